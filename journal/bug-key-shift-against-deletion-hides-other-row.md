@@ -1,11 +1,17 @@
-# A deletion against a shift of all keys hides another row (open)
+# A deletion against a shift of all keys hid another row
 
-The merge tester, a model, reported it, and it repeats on running nodes. A server deleted row 2 while a laptop ran `SET id = id + 1`. The row that got key 2
-is hidden too. Its values are in the `delete` conflict of that key, and `keep` discards them.
+The merge tester, a model, reported it, and it repeated on running nodes. A server deleted row 2 while a laptop ran `SET id = id + 1`. The row that got key 2
+was hidden too, and `keep` discarded it.
 
-**Cause.** A deletion hides every concurrent write of its key, also that of a later row.
+**Cause.** A deletion hid every concurrent write of its key, also that of a later row.
 
-**Considered.** A deletion could spare a row whose presence records that the deleted one has moved. Every rule for reverts, restores, tombstones and branches
-relies on a key with an effective deletion being empty, so that was not built.
+**Fix.** A key update onto a used key records the first generation under which its row has held that key, and a deletion of an earlier one does not hide it.
+A plain insert records nothing, because it can be the deleted row again. SQL writes, reverts and merges leave such a deletion in place, so it goes on hiding its
+own row; only a resolution or its revert ends it. `gc` keeps the children that it removed.
 
-**Test.** `test/knownbugs/testdata/key_shift_against_deletion_hides_other_row.py`, expected to fail.
+A comparison of 2,400 random histories of key updates found a second fault. A presence repeats its key's last move, so the row that the same commit brought to
+that move's destination was taken for the moved one. A row that SQL has moved is now recognized only by its marks.
+
+**Test.** `internal/sim/testdata/key_shifts`. The simulator's check of deleted rows now exempts a deletion of an earlier generation than such a row's first.
+
+**Cost.** It is part of semantics version 3. A key update onto a used key stores one more mark. Speed was not measured.

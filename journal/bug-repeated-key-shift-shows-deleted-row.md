@@ -1,13 +1,16 @@
-# A second key update from one key shows a deleted row (open)
+# A second key update from one key showed a deleted row
 
-The merge tester, a model, found it on running nodes, as did the model that removed the limit on key updates. A server deleted a row. A laptop gave that
-row another key, and then a later row with the same key too, as two runs of `SET id = id + 1` do. The deleted row is shown, beside a `delete` conflict at its old key.
+The merge tester, a model, found it on running nodes. A server deleted a row. A laptop gave that row another key, and then a later row with the same key
+too, as two runs of `SET id = id + 1` do. The deleted row was shown, beside a `delete` conflict at its old key.
 
-**Cause.** A key records only its last move, so nothing says where the first row went, or that it moved at all.
+**Cause.** A key records only its last move, so nothing said where the first row went.
 
-**Considered.** Keeping every move of a key would grow its presence without bound. The moved row has the mark of the old key, but finding it by that mark
-needs a scan of the table after every key update, or a new index in the store. The deletion's generation must also survive later inserts of the key. None of
-these was built. For repeated equal shifts alone, the lost records could be recomputed and confirmed by the last record's checksum. That was not built either:
-it covers no other destination, and the restore of children would need the same records.
+**Fix.** A removal that is concurrent with the move of a later row names the generations that it removed, and a scan of the table finds the row with such a mark.
+The scan also runs if the records of moves lead to no row. Keeping every move of a key was rejected: its presence would grow without bound. A new spelling of the
+key now keeps the marks.
 
-**Test.** `test/knownbugs/testdata/repeated_key_shift_shows_deleted_row.py`, expected to fail.
+**Test.** `internal/sim/testdata/key_shifts`.
+
+**Cost.** It is part of semantics version 3. While such a conflict is open, each commit that moves, restores or reverts a row of the table scans that table once, and so
+does a listing of its conflicts. Speed was not measured. If one node removes two rows in turn from a key, the second can be
+[taken for another node's row](bug-deletion-of-other-insert-hides-moved-row.md) of the same generation. That happened in 2 of 2,400 random histories that were right before.

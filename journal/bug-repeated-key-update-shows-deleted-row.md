@@ -11,4 +11,4 @@ any number of updates, with at most 5 marks. Keeping the mark of every key was r
 
 **Cost.** It is part of semantics version 3. From a row's second key update on, its old key stores 9 more bytes. Speed was not measured.
 
-**Open.** The row is still shown if [a later row leaves the same key](bug-repeated-key-shift-shows-deleted-row.md).
+**Later.** The row is also hidden if [a later row leaves the same key](bug-repeated-key-shift-shows-deleted-row.md).

@@ -10,6 +10,4 @@ them. The test is in `internal/sim/testdata/moved_parents`. The scan's cost was 
 **Fixed: one row is deleted, and the revert of its `restore` left it shown.** The revert repeated the earlier row's deletion only as a pending
 version, which hides no moved row. It now writes it as an effective one. The test is in `internal/sim/testdata/reverted_resolutions`.
 
-**Open: the exchange is reverted, and another node has replaced one row.** The revert returns the row under a later generation than the
-replacement's, so it is shown, without the children that the replacement deleted. No fix was tried. Seed 22596, in which the revert of a
-resolution shows such a row, looks related and was not traced. `reverted_swap_shows_replaced_row.py` is expected to fail.
+**Fixed later: [the exchange is reverted, and another node has replaced one row](bug-reverted-swap-shows-replaced-row.md).**

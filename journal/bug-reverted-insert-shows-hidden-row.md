@@ -10,6 +10,6 @@ shown beside its conflict: marking every row that two reverts restore would make
 
 **Test.** `internal/sim/testdata/reverts_of_suppressed_rows`.
 
-**Open.** `test/knownbugs/testdata/repeated_revert_shows_deleted_row.py` shows that remaining case, and is expected to fail.
+**Later.** [The marks of a key update replaced that mark](bug-repeated-revert-shows-deleted-row.md), which fixed the remaining case.
 
 **Cost.** The mark is part of semantics version 3. Speed was not measured.

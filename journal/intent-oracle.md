@@ -147,7 +147,7 @@ It found these bugs, which are fixed:
   [attached a child to another row](bug-restore-attaches-child-to-later-row.md), and [failed after an exchange of keys](bug-restore-of-swapped-row.md).
 - [A third revert undid a deletion](bug-third-revert-undoes-other-deletion.md).
 
-Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 is not traced. Three kinds from an
+Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 passes since [a revert marks the row that it returns](bug-repeated-revert-shows-deleted-row.md). Three kinds from an
 earlier run, from seed 10,001, were fixed later. `TestWideIntentRegressions` replays them:
 
 | Seeds | Result |

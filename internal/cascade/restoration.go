@@ -128,7 +128,8 @@ func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []
 			reference, lastReference := EncodeReferenced(foreignKey, moved), EncodeReferenced(foreignKey, last)
 			if slices.Equal(foreignKey.ParentIndex.Positions[:foreignKey.ColumnCount], table.Primary.Positions) {
 				lastReference = string(key)
-			} else {
+			}
+			if lastReference != string(key) || reference == lastReference {
 				err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
 			}
 			// A row that returns under its old key too takes its children there.

@@ -61,7 +61,7 @@ func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
 	if !row.stored.HasCompetingMoves() {
 		return nil
 	}
-	suppressedKeys, err := r.view.GetState().FindSuppressedKeys(row.table.ID, row.key, &row.stored) // settleSuppressedRows decides these
+	suppressedKeys, err := r.suppressions.listSuppressedKeys(r.view, row.table, row.key, &row.stored) // settleSuppressedRows decides these
 	if err != nil || len(suppressedKeys) > 0 {
 		return err
 	}

@@ -227,7 +227,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
 	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
 		return r.resolveSuppressedRow(row)
-	case action == ActionDelete:
+	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions()):
 		return r.deleteRow(open, row)
 	case open.Kind == merge.ConflictForeignKey:
 		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"meshdb/internal/cascade"
@@ -16,14 +17,39 @@ import (
 // a delete conflict, and resolving either decides the row.
 
 // suppressionIndex holds the results of derive.FindSuppressedRows for one view.
-type suppressionIndex map[*schema.Table]map[string][]string
+type suppressionIndex map[*schema.Table]tableSuppressions
+
+// tableSuppressions holds the keys that suppress each row, and the keys of the rows that each key suppresses.
+type tableSuppressions struct{ sources, suppressedKeys map[string][]string }
+
+func (i suppressionIndex) loadTable(view *store.View, table *schema.Table) (tableSuppressions, error) {
+	if loaded, isLoaded := i[table]; isLoaded {
+		return loaded, nil
+	}
+	sources, _, err := derive.FindSuppressedRows(view.GetState(), table)
+	i[table] = tableSuppressions{sources, map[string][]string{}}
+	for _, key := range slices.Sorted(maps.Keys(sources)) {
+		for _, source := range sources[key] {
+			i[table].suppressedKeys[source] = append(i[table].suppressedKeys[source], key)
+		}
+	}
+	return i[table], err
+}
 
 // listSources returns the keys that suppress the row at key.
-func (i suppressionIndex) listSources(view *store.View, table *schema.Table, key []byte) (_ []string, err error) {
-	if _, isLoaded := i[table]; !isLoaded {
-		i[table], _, err = derive.FindSuppressedRows(view.GetState(), table)
+func (i suppressionIndex) listSources(view *store.View, table *schema.Table, key []byte) ([]string, error) {
+	loaded, err := i.loadTable(view, table)
+	return loaded.sources[string(key)], err
+}
+
+// listSuppressedKeys returns the keys of the rows that source, the row at key, suppresses.
+func (i suppressionIndex) listSuppressedKeys(view *store.View, table *schema.Table, key []byte, source *merge.Row) ([]string, error) {
+	keys, untraced, err := view.GetState().FindSuppressedKeys(table.ID, key, source)
+	if err != nil || len(untraced) == 0 || table.Drop != nil {
+		return keys, err
 	}
-	return i[table][string(key)], err
+	loaded, err := i.loadTable(view, table)
+	return loaded.suppressedKeys[string(key)], err
 }
 
 // addSuppression completes the detail of the delete conflict at key.
@@ -54,8 +80,11 @@ func (b *detailBuilder) addSuppression(key []byte) error {
 
 // addMovedValues adds the versions of the rows that the row at key suppresses, and reports whether there are such rows.
 func (b *detailBuilder) addMovedValues(key []byte) (bool, error) {
-	movedKeys, err := b.view.GetState().FindSuppressedKeys(b.table.ID, key, b.row)
+	movedKeys, err := b.suppressions.listSuppressedKeys(b.view, b.table, key, b.row)
 	for _, movedKey := range movedKeys {
+		if movedKey == string(key) {
+			continue
+		}
 		moved := detailBuilder{view: b.view, table: b.table}
 		if moved.row, err = b.rows.GetRow(b.table.ID, []byte(movedKey)); err != nil {
 			return false, err
@@ -76,10 +105,12 @@ func (b *detailBuilder) addMovedValues(key []byte) (bool, error) {
 // nothing else.
 func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 	isRestore := r.request.Action == ActionRestore
-	if !isRestore {
+	sourceKeys, err := r.suppressions.listSources(r.view, row.table, row.key)
+	if !isRestore && slices.Equal(sourceKeys, []string{string(row.key)}) && row.draft.ResumeReplacement() {
+		return err
+	} else if !isRestore {
 		row.deleteSuppressed()
 	}
-	sourceKeys, err := r.suppressions.listSources(r.view, row.table, row.key)
 	if len(sourceKeys) == 0 && err == nil {
 		return r.settleSuppressedRow(row.table, row.key, nil)
 	}
@@ -88,16 +119,19 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 		if err != nil {
 			return err
 		}
-		suppressedKeys, err := r.view.GetState().FindSuppressedKeys(row.table.ID, source.key, &source.stored)
+		suppressedKeys, err := r.suppressions.listSuppressedKeys(r.view, row.table, source.key, &source.stored)
 		if err != nil {
 			return err
 		}
 		id := source.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})
-		switch isDeletion := func(version merge.Version) bool { return version.IsDeletion() && version.GetMove() == nil }; {
-		case r.selectedIDs[id] || !isRestore && len(suppressedKeys) > 1 || !source.draft.GetRow().HasCompetingMoves():
+		isDeletion := func(version merge.Version) bool {
+			return version.IsDeletion() && version.GetMove() == nil && !source.stored.IsDeletionOfEarlierRow(&version)
+		}
+		switch {
+		case r.selectedIDs[id] && !source.stored.IsSuppressed || !isRestore && len(suppressedKeys) > 1 || !source.draft.GetRow().HasCompetingMoves():
 		case isOnlyMoved(&source.stored):
 			source.draft.KeepDeletion()
-		case isRestore && source.stored.IsVisible() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
+		case isRestore && source.stored.IsShown() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
 			source.draft.KeepRow()
 		case isRestore:
 			return row.refuse("was deleted under its previous key, which has other changes; resolve conflict " + id + " with restore")
@@ -126,7 +160,7 @@ func (r *resolution) settleSuppressedRows() error {
 			if isSettled[source] || !source.stored.HasCompetingMoves() || len(source.draft.GetRow().ListSuppressingVersions()) > 0 {
 				continue
 			}
-			keys, err := r.view.GetState().FindSuppressedKeys(source.table.ID, source.key, &source.stored)
+			keys, err := r.suppressions.listSuppressedKeys(r.view, source.table, source.key, &source.stored)
 			isSettled[source], isChanged, r.current = true, isChanged || len(keys) > 0, source.cause
 			for index := 0; index < len(keys) && err == nil; index++ {
 				err = r.settleSuppressedRow(source.table, []byte(keys[index]), source.key)
@@ -142,7 +176,7 @@ func (r *resolution) settleSuppressedRows() error {
 // settleSuppressedRow decides the row at key, which sourceKey suppressed. That is nil for a copy.
 func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []byte) error {
 	row, err := r.loadRow(table, key)
-	if err != nil || !row.draft.GetRow().IsShown() {
+	if err != nil || !row.draft.GetRow().IsShown() || row.draft.GetRow().GetGeneration() != row.stored.GetGeneration() {
 		return err
 	}
 	values, err := row.getValues()

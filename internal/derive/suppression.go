@@ -13,7 +13,7 @@ import (
 )
 
 // This file maintains merge.Row.IsSuppressed. A suppressed row and the key that suppresses it are both in a delete conflict,
-// so the pass reads only the rows of those conflicts. It follows a change that has moved or restored a row of the table, and
+// so the pass reads only the rows of those conflicts, unless the records of moves do not lead to a removed row. It follows a change that has moved or restored a row of the table, and
 // reads nothing if TableCounts.Suppressions is zero.
 
 func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
@@ -32,7 +32,7 @@ func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) er
 }
 
 // FindSuppressedKeys is merge.Row.FindSuppressedKeys for source, the row of table at key.
-func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) ([]string, error) {
+func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (keys []string, untraced []uint32, _ error) {
 	var moved merge.Row
 	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, s.ReadPresence(&moved, table, key) })
 }
@@ -45,6 +45,7 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	}
 	var row merge.Row
 	copySources := source.ListCopySources(table)
+	untracedSources := map[uint32]string{}
 	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
 	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
 		key := conflictKey[len(prefix):]
@@ -58,11 +59,28 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 				sources[string(key)] = nil
 			}
 		}
-		suppressedKeys, err := source.FindSuppressedKeys(table.ID, key, &row)
+		suppressedKeys, untraced, err := source.FindSuppressedKeys(table.ID, key, &row)
 		for _, suppressed := range suppressedKeys {
 			sources[suppressed] = append(sources[suppressed], string(key))
 		}
+		for _, name := range untraced {
+			untracedSources[name] = string(key)
+		}
 		return err
+	})
+	if err != nil || len(untracedSources) == 0 {
+		return sources, storedKeys, err
+	}
+	err = source.ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, stored []byte) error {
+		if err := DecodeRow(&row, &source, table.ID, key, stored, SelectNoValues); err != nil {
+			return err
+		}
+		for _, name := range row.ListCommonSources() {
+			if sourceKey, isRemoved := untracedSources[name]; isRemoved && !slices.Contains(sources[string(key)], sourceKey) {
+				sources[string(key)] = append(sources[string(key)], sourceKey)
+			}
+		}
+		return nil
 	})
 	return sources, storedKeys, err
 }

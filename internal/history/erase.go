@@ -105,7 +105,7 @@ func findSuppressedRowsInConflict(view *store.View, table *schema.Table) (isHeld
 		if err := state.ReadPresence(&source, table.ID, open.RowKey); err != nil {
 			return err
 		}
-		keys, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
+		keys, _, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
 		for _, key := range keys {
 			isHeld[key] = true
 		}

@@ -149,13 +149,23 @@ func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, er
 
 // listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress, and of its copies of deleted rows.
 func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
+	isUntraced := map[uint32]bool{}
 	for _, key := range sourceKeys {
 		source, err := p.readPresence(table.ID, key)
 		if err != nil {
 			return nil, err
 		}
-		suppressed, err := source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return p.readPresence(table.ID, key) })
+		suppressed, untraced, err := source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return p.readPresence(table.ID, key) })
 		if keys = append(keys, suppressed...); err != nil {
+			return nil, err
+		}
+		for _, name := range untraced {
+			isUntraced[name] = true
+		}
+	}
+	if len(isUntraced) > 0 {
+		untracedKeys, err := p.findKeysBySource(table.ID, isUntraced)
+		if keys = append(keys, untracedKeys...); err != nil {
 			return nil, err
 		}
 	}
@@ -203,4 +213,18 @@ func (p pastRows) appendStaleCopies(keys []string, catalog *schema.Catalog, tabl
 		}
 	}
 	return keys, nil
+}
+
+// findKeysBySource returns the keys of the rows of table with a result of merge.Row.ListCommonSources in isSelected.
+func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[uint32]bool) (keys []string, _ error) {
+	err := p.readers.ScanRows(table, func(key []byte, row *merge.Row) (err error) {
+		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return p.isUndone(version.Dot) }) {
+			row, err = p.readPresence(table, key)
+		}
+		if err == nil && slices.ContainsFunc(row.ListCommonSources(), func(name uint32) bool { return isSelected[name] }) {
+			keys = append(keys, string(key))
+		}
+		return err
+	})
+	return keys, err
 }

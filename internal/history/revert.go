@@ -172,6 +172,10 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err != nil {
 		return nil, err
 	}
+	generations, err := indexNewGenerations(chunks, moves)
+	if err != nil {
+		return nil, err
+	}
 	writers, err := readRevertWriters(view)
 	if err != nil {
 		return nil, err
@@ -180,7 +184,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
-			editor.writers = writers
+			editor.writers, editor.newGenerations = writers, generations
 			return editor
 		},
 	}
@@ -210,6 +214,19 @@ func indexMoves(chunks []changeset.Chunk) (map[moveTarget][]byte, error) {
 	})
 }
 
+// indexNewGenerations returns, by its previous key, the generation that each row of moves got under its new one.
+func indexNewGenerations(chunks []changeset.Chunk, moves map[moveTarget][]byte) (map[moveTarget]uint32, error) {
+	if len(moves) == 0 {
+		return nil, nil
+	}
+	generations := map[moveTarget]uint32{}
+	return generations, changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row) {
+		if source := moves[moveTarget{dot, table, string(key)}]; source != nil {
+			generations[moveTarget{dot, table, string(source)}] = written.GetGeneration()
+		}
+	})
+}
+
 // revertEditor inverts the operations on a row, which are newest first.
 type revertEditor struct {
 	table *schema.Table
@@ -219,6 +236,8 @@ type revertEditor struct {
 	writers   revertWriters
 	operation commit.Operation
 	effect    merge.Effect
+	// newGenerations is the result of indexNewGenerations.
+	newGenerations map[moveTarget]uint32
 }
 
 func newRevertEditor(before, after *schema.Table, moves map[moveTarget][]byte) *revertEditor {
@@ -259,7 +278,8 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 				return classifyContentError(err, e.table)
 			}
 		}
-		e.effect.MovedFrom = e.moves[moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}]
+		target := moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}
+		e.effect.MovedFrom, e.effect.NewGeneration = e.moves[target], e.newGenerations[target]
 		draft.RecognizeMergedReverts(&e.effect, e.writers.all, e.writers.byTarget[e.effect.Dot])
 		if err := draft.CheckRevert(&e.effect); err != nil {
 			return classifyContentError(err, e.table)

@@ -12,7 +12,9 @@ import (
 // This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
 // marks: one holds a hash of the row's values, and the others the row's default identities under its last keys and its first.
 const (
-	copySubject = math.MaxUint32 - 3 // see CopyRole
+	// firstGenerationSubject holds the lowest generation under which the row has held its key; see earlier_removal.go.
+	firstGenerationSubject = math.MaxUint32 - 4
+	copySubject            = math.MaxUint32 - 3 // see CopyRole
 	// departureSubject marks a presence whose moveRecord is about a row that had moved before. It holds the row's last
 	// mark of sourceSubject plus its generation.
 	departureSubject = math.MaxUint32 - 2
@@ -21,15 +23,13 @@ const (
 	maxSourceCount   = 4
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < copySubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < firstGenerationSubject }
 
 // completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.
 func (b *writeBuilder) completeArrival(after []value.Value) {
-	marks := append(ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(b.SourceKey, b.Source.GetGeneration())}}, b.Source.listSources()...)
-	if len(marks) > maxSourceCount {
-		marks = append(marks[:maxSourceCount], marks[len(marks)-1])
-	}
+	marks := b.Source.listSources().addSource(b.SourceKey, b.Source.GetGeneration())
+	marks = marks.setFirstGeneration(max(b.firstGeneration, marks.findFirstGeneration(b.Key, b.generation)))
 	marks = append(marks, commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
 	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(slices.Concat(b.departure, marks))
 	b.moveLosingSpellings(after)
@@ -40,6 +40,29 @@ func (b *writeBuilder) completeArrival(after []value.Value) {
 			b.repeatVersion(&version, version.GetOrigin()).Priority = commit.Pending
 		}
 	}
+}
+
+// addSource returns m, the marks of a row's previous keys, after the row has left key, where it had the given generation.
+func (m ReferenceMarks) addSource(key []byte, generation uint32) ReferenceMarks {
+	marks := append(ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}}, m...)
+	if len(marks) > maxSourceCount {
+		marks = append(marks[:maxSourceCount], marks[len(marks)-1])
+	}
+	return marks
+}
+
+// markReturn returns the marks other than reference marks for the presence by which the revert of e brings back the row that e removed,
+// under the given generation. They name the row's earlier generation, and the key from which it returns.
+func (e *Effect) markReturn(generation uint32) ReferenceMarks {
+	presence := &e.Superseded.Versions[0]
+	sources := presence.getMarks().SelectSubject(sourceSubject)
+	if generation != presence.Generation {
+		sources = sources.addSource(e.key, presence.Generation)
+	}
+	if destination := e.Written.Versions[0].GetOwnMove(); destination != nil {
+		sources = sources.addSource(destination, e.NewGeneration)
+	}
+	return presence.getMarks().SelectKeyUpdates().ReplaceSubject(sourceSubject, sources...)
 }
 
 // listSources returns the marks of the row's previous keys, latest first.

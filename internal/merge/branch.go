@@ -32,7 +32,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
-	case isReplacement && (!d.row.IsShown() || d.limits.KeepsShown || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
+	case isReplacement && (!d.row.IsShown() && !d.hasDeletedOnlyEarlierRow(change) || d.limits.KeepsShown || d.row.IsShown() && d.isEditedSince(d.generation)),
+		!wasShown && isShown && d.isDeletedSince() && !d.hasDeletedOnlyEarlierRow(change):
 		d.mergeOutrankedRow(change)
 		if isReplacement {
 			pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
@@ -174,13 +175,26 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 		d.beginGeneration(change.After.GetGeneration())
 	}
 	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
-	d.supersedePresence(d.generation)
+	d.keepEarlierRemovals(func() { d.supersedePresence(d.generation) })
 	presence := change.After.Versions[0]
 	// The row keeps the identity that it has on the branch, where its generation can be another.
 	marks := presence.getMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
+	if first := change.After.getFirstGeneration(); first > 0 && first == change.After.GetGeneration() {
+		marks = marks.setFirstGeneration(d.generation)
+	}
 	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, commit.Derived)
 	d.writeBranchCells(change, false)
 	d.carryMovedValues(change)
+}
+
+// hasDeletedOnlyEarlierRow reports whether the key is deleted, and no version that the change does not expect can be of the branch's row.
+func (d *Draft) hasDeletedOnlyEarlierRow(change *BranchChange) bool {
+	for index, version := range d.row.GetPresence() {
+		if d.relations[index] != relationExpected && version.Generation >= change.After.getFirstGeneration() {
+			return false
+		}
+	}
+	return d.row.IsDeleted() && change.After.getFirstGeneration() > 0
 }
 
 // isDeletedSince reports whether the step's classification found a deletion that the change does not expect.

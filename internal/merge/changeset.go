@@ -178,7 +178,7 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 func (d *Draft) isEditedSince(minGeneration uint32) bool {
 	for index, related := range d.relations {
 		version := &d.row.Versions[index]
-		if related == relationEdit && version.Generation >= minGeneration &&
+		if related == relationEdit && version.Generation >= minGeneration && !d.previous.isRemovalOfEarlierRow(version) &&
 			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending ||
 				version.IsAffirmation() && d.stamp.Kind == commit.KindMerge || version.isMergedAffirmation()) {
 			return true
@@ -208,7 +208,7 @@ func (d *Draft) deleteExpected(presence value.Value) {
 			return version.Column == column.ID && !d.previous.IsInDropConflict(column, version)
 		})
 	}
-	d.supersedePresence(d.generation)
+	d.keepEarlierRemovals(func() { d.supersedePresence(d.generation) })
 	d.writePresence(presence, true, commit.Derived)
 }
 

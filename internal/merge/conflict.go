@@ -115,7 +115,7 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 	presence, isDeleted := r.GetPresence(), r.IsDeleted()
 	for index := range presence {
 		// A deleted row with a live version, or a shown row with a pending deletion.
-		if presence[index].IsDeletion() != isDeleted {
+		if presence[index].IsDeletion() != isDeleted && !presence[index].isEffectiveDeletion() {
 			return true
 		}
 	}

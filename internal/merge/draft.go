@@ -157,7 +157,11 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 
 // writePresence writes the state isDeleted with the key spelling and the move of model, a presence value.
 func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit.Priority) {
-	d.write(commit.PresenceColumn, priority, changePresence(model, isDeleted, d.generation))
+	presence := Version{Value: changePresence(model, isDeleted, d.generation)}
+	if !isDeleted && priority != commit.Pending && d.generation == d.stored.GetGeneration() {
+		presence.Marks = commit.NewMarks(d.stored.listKeyUpdateMarks())
+	}
+	d.rewrite(presence, priority)
 }
 
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first

@@ -26,7 +26,7 @@ func (r *Row) hasTableDropConflict(table *schema.Table) bool {
 	}
 	// One resolution can have kept the row while a concurrent one deleted it.
 	deletions := r.ListDeletions()
-	return len(deletions) > 0 && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+	return r.IsDeleted() && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return table.Drop.Accepted.Covers(version.Dot) && !slices.Contains(deletions, version.Dot)
 	})
 }

@@ -26,6 +26,11 @@ func (m moveRecord) addMove(generation uint32, destination []byte) moveRecord {
 	return encodeMoveRecord(uint64(crc32.ChecksumIEEE(m))<<checksumShift|uint64(generation), destination)
 }
 
+// isPreviousOf reports whether header is that of a result of m.addMove.
+func (m moveRecord) isPreviousOf(header uint64) bool {
+	return (uint64(crc32.ChecksumIEEE(m))<<checksumShift)>>checksumShift == header>>checksumShift
+}
+
 func (m moveRecord) markCopied() moveRecord {
 	header, destination := m.decode()
 	return encodeMoveRecord(header|flagCopied, destination)

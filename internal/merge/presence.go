@@ -84,12 +84,13 @@ func (r *Row) GetGeneration() uint32 {
 	return r.Versions[0].Generation
 }
 
-// IsDeleted reports whether the row has an effective deletion, which hides it from every concurrent write.
+// IsDeleted reports whether the row has an effective deletion, which hides it from every concurrent write. That of an earlier row
+// need not count; see earlier_removal.go.
 func (r *Row) IsDeleted() bool {
 	presence := r.GetPresence()
 	for index := range presence {
-		if presence[index].Priority != commit.Pending && presence[index].IsDeletion() {
-			return true
+		if presence[index].isEffectiveDeletion() {
+			return index == 0 || r.hasDeletionFrom(r.getFirstGeneration())
 		}
 	}
 	return false

@@ -184,7 +184,9 @@ func (d *Draft) isSameRow(key []byte, laterGeneration, generation uint32) bool {
 func (d *Draft) revertInsertion(target *Effect) {
 	presence := d.addReverseMove(d.row.Versions[0].Value, true, target)
 	if undone := &target.Superseded; target.MovedFrom == nil && undone.IsDeleted() && undone.GetGeneration() == d.generation {
-		presence = changePresence(undone.Versions[0].Value, true, d.generation) // target can have undone a primary key update
+		// Target can have undone a primary key update.
+		index := slices.IndexFunc(undone.GetPresence(), func(version Version) bool { return version.isEffectiveDeletion() && version.Generation == d.generation })
+		presence = changePresence(undone.Versions[max(0, index)].Value, true, d.generation)
 	}
 	if d.row.IsShown() {
 		d.combineInsertions(target)
@@ -310,6 +312,8 @@ func (d *Draft) rewriteConflictingPresence(target *Effect) {
 		if d.row.IsDeleted() && d.row.Versions[0].isDrafted() && version.isEffectiveDeletion() && findWrite(suppressing, version.GetID()) >= 0 &&
 			d.row.contradictsPresence(version) {
 			d.rewrite(version, commit.Derived) // a pending deletion would not hide the row under its new key
+		} else if target.Superseded.outlastsWrites(&version) && d.row.contradictsPresence(version) && d.row.isUnaffectedBy(&version) {
+			d.rewrite(version, commit.Derived)
 		} else if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
 			version.isAffirmationBefore(target.Superseded.GetGeneration()) ||
 			version.Priority == commit.Pending && target.Superseded.Versions[0].Priority == commit.Pending {

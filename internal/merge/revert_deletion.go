@@ -62,7 +62,7 @@ func (d *Draft) supersedeDeletion(target *Effect) (isUndone bool) {
 	var others []Version
 	d.supersede(func(version *Version) bool {
 		isSuperseded := !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
-			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || isEqualRevert(version)))
+			version.Generation >= target.Superseded.getFirstGeneration() && !version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || isEqualRevert(version)))
 		if isSuperseded && version.Dot != target.Dot {
 			for _, other := range d.listOtherDeletions(*version, target) {
 				other.Value = version.Value
@@ -109,7 +109,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 		presence.Value = replaceMoveRecord(presence.Value, move)
 	}
 	presence.Value = changePresence(presence.Value, false, presence.Generation)
-	if isUndone && !d.row.IsDeleted() && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
+	if isUndone && !d.row.hasDeletionFrom(target.Superseded.getFirstGeneration()) && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
 		d.restoreRow(target, presence)
 		return
 	}
@@ -145,13 +145,12 @@ func (d *Draft) proposeRow(target *Effect) {
 
 // restoreRow shows the row that target removed, whose live version was presence.
 func (d *Draft) restoreRow(target *Effect, presence Version) {
-	d.supersedePresenceToRestore(presence.Generation)
+	d.keepEarlierRemovals(func() { d.supersedePresenceToRestore(presence.Generation) })
 	if presence.Generation != d.generation {
 		d.resumeGeneration(presence.Generation)
 	}
 	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
-	presence.Marks = commit.NewMarks(slices.Concat(presence.getMarks(), target.markReturningRevert(d.table),
-		slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)))
+	presence.Marks = commit.NewMarks(slices.Concat(presence.getMarks(), target.markReturn(d.generation)))
 	d.rewrite(presence, commit.Derived)
 	d.rewriteEqualInserts(target, &presence)
 	d.reopenSpellingConflict(target)
@@ -231,7 +230,9 @@ func (d *Draft) revertRepeatedDeletion(target *Effect) {
 		d.supersedeDeletion(target)
 		for _, deletion := range target.Superseded.GetPresence() {
 			if deletion.isEffectiveDeletion() {
-				deletion.Generation = d.generation
+				if !target.Superseded.HasCompetingMoves() || deletion.Generation == target.Superseded.GetGeneration() {
+					deletion.Generation = d.generation
+				}
 				d.rewrite(deletion, commit.Derived)
 			}
 		}

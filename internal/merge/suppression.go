@@ -2,7 +2,6 @@ package merge
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -52,15 +51,45 @@ func (v *Version) removesMovedRow(move *Version) bool {
 	record := getMoveRecord(v.Value)
 	moveHeader, _ := getMoveRecord(move.Value).decode()
 	header, _ := record.decode()
-	return (uint64(crc32.ChecksumIEEE(record))<<checksumShift)>>checksumShift == moveHeader>>checksumShift && !bytes.Equal(record, getMoveRecord(move.Value)) ||
+	return record.isPreviousOf(moveHeader) && !bytes.Equal(record, getMoveRecord(move.Value)) ||
 		uint32(header) > generation && header>>checksumShift == moveHeader>>checksumShift
+}
+
+// isReturnedRow reports whether v is the presence of a row that a revert brought back from another key or generation. That generation
+// is the row's own, and was not removed.
+func (v *Version) isReturnedRow() bool {
+	return v.Kind == commit.KindRevert && !v.IsDeletion() && v.sharesMark(v, sourceSubject)
+}
+
+// listUnrecordedRemovals returns the generations of the rows that v deleted or replaced, and that the author of move, a concurrent
+// presence version, can have given another key or generation before the move that it records.
+func (v *Version) listUnrecordedRemovals(move *Version) (generations []uint32) {
+	moveHeader, destination := getMoveRecord(move.Value).decode()
+	if destination == nil || v.Priority == commit.Pending || v.isReturnedRow() {
+		return nil
+	}
+	record, end := getMoveRecord(v.Value), (&Row{Versions: []Version{*v}}).countRemovedRows()
+	if end > uint32(moveHeader) && (moveHeader>>checksumShift == 0 || record.isPreviousOf(moveHeader)) {
+		return nil // see removesMovedRow
+	}
+	end = min(end, uint32(moveHeader))
+	start := end - min(end, maxSearchedGenerations)
+	if header, ownDestination := record.decode(); ownDestination != nil {
+		start = max(start, uint32(header)+1)
+	}
+	for generation := start; generation < end; generation++ {
+		generations = append(generations, generation)
+	}
+	return generations
 }
 
 // ListSuppressingVersions returns the presence versions that deleted or replaced a row with a concurrent primary key update.
 func (r *Row) ListSuppressingVersions() []Version {
 	presence := r.GetPresence()
 	return slices.DeleteFunc(slices.Clone(presence), func(version Version) bool {
-		return !slices.ContainsFunc(presence, func(move Version) bool { return version.removesMovedRow(&move) })
+		return !slices.ContainsFunc(presence, func(move Version) bool {
+			return version.removesMovedRow(&move) || len(version.listUnrecordedRemovals(&move)) > 0
+		})
 	})
 }
 
@@ -69,6 +98,18 @@ func (r *Row) ListDepartures(key []byte) (names []uint32) {
 	for _, move := range r.GetPresence() {
 		if generation, destination := move.getMovedGeneration(); destination != nil {
 			names = append(names, GetDefaultIdentity(key, generation))
+		}
+	}
+	return append(names, r.nameUnrecordedRemovals(key)...)
+}
+
+// nameUnrecordedRemovals returns the default identities for all results of Version.listUnrecordedRemovals in r, the row at key.
+func (r *Row) nameUnrecordedRemovals(key []byte) (names []uint32) {
+	for _, move := range r.GetPresence() {
+		for _, version := range r.GetPresence() {
+			for _, generation := range version.listUnrecordedRemovals(&move) {
+				names = append(names, GetDefaultIdentity(key, generation))
+			}
 		}
 	}
 	return names
@@ -90,7 +131,8 @@ func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
 	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
 		if version.Priority != commit.Pending && version.GetOwnMove() == nil && slices.ContainsFunc(t.row.GetPresence(), func(move Version) bool {
 			generation, destination := move.getMovedGeneration()
-			return destination != nil && (&Row{Versions: []Version{version}}).countRemovedRows() == generation+1
+			return destination != nil && (&Row{Versions: []Version{version}}).countRemovedRows() == generation+1 ||
+				t.row.findVersion(version.GetReference()) >= 0 && len(version.listUnrecordedRemovals(&move)) > 0
 		}) {
 			removals = append(removals, version.Dot, version.GetOrigin())
 		}
@@ -98,24 +140,40 @@ func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
 	return removals
 }
 
-// FindSuppressedKeys returns the keys of the rows that r, the row at key, suppresses. getRow needs to return only presence versions, valid until
-// its next call.
-func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
+// FindSuppressedKeys returns the keys of the rows that r, the row at key, suppresses and to which the records of moves lead. A key
+// records only its last move, so r also suppresses each row whose ListCommonSources has one of untraced. getRow needs to return only
+// presence versions, valid until its next call.
+func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, untraced []uint32, _ error) {
 	if !r.HasCompetingMoves() {
-		return nil, nil
+		return nil, nil, nil
 	}
+	untraced = r.nameUnrecordedRemovals(key)
 	for _, move := range r.GetPresence() {
 		if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) }) {
 			continue
 		}
 		arrivals, err := move.findArrivals(key, getRow)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		keys = append(keys, arrivals...)
+		if keys = append(keys, arrivals...); len(arrivals) == 0 &&
+			slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) && !version.isReturnedRow() }) {
+			generation, _ := move.getMovedGeneration()
+			untraced = append(untraced, GetDefaultIdentity(key, generation))
+		}
 	}
 	slices.Sort(keys)
-	return slices.Compact(keys), nil
+	return slices.Compact(keys), untraced, nil
+}
+
+// ListCommonSources returns the results of ListSources that each write of the presence has, or nil if the row is not shown.
+func (r *Row) ListCommonSources() []uint32 {
+	if !r.HasPreviousKey() {
+		return nil
+	}
+	return slices.DeleteFunc(r.ListSources(), func(name uint32) bool {
+		return !r.isArrivalOf(nil, ReferenceMarks{{Subject: sourceSubject, Identity: name}}, false)
+	})
 }
 
 // FindMovedKeys returns the keys of the row that last left key, if that is the key's latest row or the one before it. getRow is as in
@@ -186,31 +244,21 @@ func (v *Version) listDepartedSources() (sources ReferenceMarks, destination []b
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence
-// has one of the marks sources or, if isDestination is true, is of the commit of move or has its mark.
+// has one of the marks sources or, if isDestination is true, is of the commit of move. A SQL commit marks each row that it moves,
+// and can bring other rows to both keys of an earlier move whose record it repeats.
 func (r *Row) isArrivalOf(move *Version, sources ReferenceMarks, isDestination bool) bool {
 	arrivals := r.listArrivals()
 	return r.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(version Version) bool {
 		hasSource := slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return slices.Contains(sources, mark) })
-		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin() &&
-			!slices.Contains(version.getMarks(), getCommitMark(move.GetOrigin())))
+		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin() ||
+			version.Kind == commit.KindWrite && version.sharesMark(&version, sourceSubject))
 	})
 }
 
-// markReturningRevert returns the mark of the revert that wrote the presence of a suppressed row, over which e inserted another. If
-// that revert undid a key update, nothing else ties the row to the key that suppresses it.
-func (e *Effect) markReturningRevert(table *schema.Table) ReferenceMarks {
-	presence := &e.Superseded.Versions[0]
-	if !e.IsReplacement() || presence.Kind != commit.KindRevert || len(presence.getMarks().SelectSubject(sourceSubject)) > maxSourceCount+1 ||
-		slices.ContainsFunc(e.Superseded.Versions, func(version Version) bool { return table.GetPosition(version.Column) >= 0 }) {
-		return nil
-	}
-	return ReferenceMarks{getCommitMark(presence.Dot)}
-}
-
 // chooseMoveRecord returns the record for a SQL write of the presence. The write removes the row or follows its removal, so
-// it takes the record of a version that suppresses, or else one that makes it suppress nothing.
+// it takes the record of a version that suppresses and that it supersedes, or else one that makes it suppress nothing.
 func (r *Row) chooseMoveRecord() moveRecord {
-	if !r.HasCompetingMoves() {
+	if r, _ = r.splitLastingRemovals(); !r.HasCompetingMoves() {
 		return getMoveRecord(r.Versions[0].Value)
 	} else if suppressing := r.ListSuppressingVersions(); len(suppressing) > 0 {
 		return getMoveRecord(suppressing[0].Value)
@@ -229,6 +277,30 @@ func (d *Draft) RestoreSuppressed() {
 		d.writeValues(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), commit.Pending)
 	}
 	d.alignGroupWrites()
+}
+
+// ResumeReplacement adds a step that discards the suppressed row in favor of the row that had replaced it under this key, if there
+// is one whose values are not superseded.
+func (d *Draft) ResumeReplacement() (isResumed bool) {
+	suppressing := d.row.ListSuppressingVersions()
+	index := slices.IndexFunc(suppressing, func(version Version) bool {
+		return !version.IsDeletion() && version.Priority != commit.Pending && version.Generation < d.generation
+	})
+	if index < 0 || slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+		return column.IsStored && !column.IsAdded &&
+			!slices.ContainsFunc(d.row.GetRegister(column.ID), func(version Version) bool { return version.Generation == suppressing[index].Generation })
+	}) {
+		return false
+	}
+	d.beginStep()
+	presence, record := suppressing[index], getMoveRecord(d.row.choosePresence())
+	d.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) || version.Generation == d.generation && d.table.GetPosition(version.Column) >= 0
+	})
+	d.resumeGeneration(presence.Generation)
+	presence.Value = replaceMoveRecord(presence.Value, record)
+	d.rewrite(presence, commit.Direct)
+	return true
 }
 
 // DeleteIntoConflict adds a step that deletes the shown row and supersedes nothing, so a delete conflict holds its values.

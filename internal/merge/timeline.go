@@ -21,6 +21,8 @@ type Effect struct {
 	Superseded, Written Row
 	// MovedFrom is set by the caller of Draft.Revert: the previous key of the row that the commit gave this key, or nil.
 	MovedFrom []byte
+	// NewGeneration is set by that caller too: the generation under its new key of the row that the commit took away from this one.
+	NewGeneration uint32
 	// IsIncomplete is true if Superseded lacks versions that are not retained.
 	IsIncomplete bool
 	key          []byte

@@ -20,8 +20,8 @@ type Intent struct {
 	MovedTo []byte
 	// Source is the stored row that a primary key update has brought to this key, or nil.
 	Source *Row
-	// SourceKey is the key of Source.
-	SourceKey []byte
+	// SourceKey is the key of Source, and Key is the one that it gets.
+	SourceKey, Key []byte
 	// ComputedPositions lists the columns whose new value can depend on their previous one.
 	ComputedPositions []int
 }
@@ -60,6 +60,8 @@ type writeBuilder struct {
 	move       moveRecord
 	// departure holds the marks of move; see departureSubject.
 	departure ReferenceMarks
+	// firstGeneration is above the generations of the deletions that the operation leaves in place.
+	firstGeneration uint32
 }
 
 func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isComputed bool) {
@@ -91,6 +93,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			}
 		}
 		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), true) // see isRespelling
+		b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(b.row.listKeyUpdateMarks())
 		b.keepLosingSpellings(encodeSpelling(b.table, before), spelling)
 		b.supersedeExcused()
 		b.repeatDroppedValues(b.row, b.row.isExcusedByCreation)
@@ -112,12 +115,13 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 
 // addReplacement deletes the row before and inserts the row after, either of which can be nil.
 func (b *writeBuilder) addReplacement(before, after []value.Value) {
-	if len(b.row.Versions) > 0 {
+	var replaced *Row
+	if replaced, b.firstGeneration = b.row.splitLastingRemovals(); len(b.row.Versions) > 0 {
 		b.move = b.row.chooseMoveRecord()
 		b.departure = b.row.getDepartureMarks(b.move)
 	}
 	removedRowCount := b.row.countRemovedRows()
-	for _, version := range b.row.GetPresence() {
+	for _, version := range replaced.GetPresence() {
 		// SQL does not show the delete conflict of an affirmation.
 		if !version.isAffirmationBefore(removedRowCount) {
 			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
@@ -134,7 +138,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	}
 	if after == nil {
 		b.addPresence(true, before)
-		b.repeatCompetingMoves(true)
+		b.repeatCompetingMoves(replaced, true)
 		return
 	}
 	if len(b.row.Versions) > 0 {
@@ -144,7 +148,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if b.Source != nil {
 		b.completeArrival(after)
 	}
-	b.repeatCompetingMoves(false)
+	b.repeatCompetingMoves(replaced, false)
 	for position, column := range b.table.Columns {
 		if column.IsStored && !b.repeatUnfitValue(b.Source, column, after[position]) {
 			if before == nil && b.Source == nil {
@@ -162,7 +166,11 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 // addPresence adds the presence of an insert or a deletion of the row with the given values.
 func (b *writeBuilder) addPresence(isDeleted bool, values []value.Value) {
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, isDeleted, encodeSpelling(b.table, values)), false)
-	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(b.departure)
+	marks := b.departure
+	if !isDeleted && b.firstGeneration > 0 {
+		marks = marks.setFirstGeneration(b.firstGeneration)
+	}
+	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(marks)
 }
 
 // inheritAnnotation applies to the last write if it repeats a value of source, under a new key or with its group. A computed
@@ -177,9 +185,10 @@ func (b *writeBuilder) inheritAnnotation(source *Row, column *schema.Column) {
 	}
 }
 
-// repeatCompetingMoves keeps open the conflict over where an earlier row went, which SQL does not show.
-func (b *writeBuilder) repeatCompetingMoves(isDeleted bool) {
-	for _, version := range b.row.GetPresence() {
+// repeatCompetingMoves keeps open the conflict over where an earlier row went, which SQL does not show. replaced has the
+// presence versions that the operation can supersede.
+func (b *writeBuilder) repeatCompetingMoves(replaced *Row, isDeleted bool) {
+	for _, version := range replaced.GetPresence() {
 		if move := getMoveRecord(version.Value); !bytes.Equal(move, b.row.chooseMoveRecord()) && !version.isAffirmationBefore(b.row.countRemovedRows()) {
 			// A later generation would turn a version that removed no row into one that suppresses.
 			generation := b.generation

@@ -27,6 +27,8 @@ type commitRegistry struct {
 	// deletions and creations list the commits that wrote an effective `deleted` or a `live` to each row.
 	deletions, creations map[reference.RowID][]causal.Dot
 	undoneDeletions      map[reference.RowID][]undoneDeletion
+	// presenceWrites holds the effective presence versions that each commit wrote to each row.
+	presenceWrites map[reference.RowID]map[causal.Dot][]commit.Write
 
 	catalogs map[string]*schema.Catalog  // by formatCoverage of the schema commits
 	states   map[string]*reference.State // by formatCoverage
@@ -39,8 +41,8 @@ func newCommitRegistry(t testing.TB) *commitRegistry {
 	return &commitRegistry{
 		t: t, coverage: causal.Coverage{}, ancestors: map[causal.Dot]causal.Coverage{},
 		deletions: map[reference.RowID][]causal.Dot{}, creations: map[reference.RowID][]causal.Dot{},
-		undoneDeletions: map[reference.RowID][]undoneDeletion{},
-		catalogs:        map[string]*schema.Catalog{}, states: map[string]*reference.State{},
+		undoneDeletions: map[reference.RowID][]undoneDeletion{}, presenceWrites: map[reference.RowID]map[causal.Dot][]commit.Write{},
+		catalogs: map[string]*schema.Catalog{}, states: map[string]*reference.State{},
 	}
 }
 
@@ -88,7 +90,14 @@ func (r *commitRegistry) addCommit(added *commit.Commit) {
 	for operation, err := range commit.ReadOperations(added.Body) {
 		require.NoError(r.t, err)
 		id := reference.RowID{Table: operation.Table, Key: string(operation.Key)}
+		if r.presenceWrites[id] == nil {
+			r.presenceWrites[id] = map[causal.Dot][]commit.Write{}
+		}
 		for _, write := range operation.Writes {
+			if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
+				write.Value = slices.Clone(write.Value)
+				r.presenceWrites[id][added.Dot] = append(r.presenceWrites[id][added.Dot], write)
+			}
 			if reference.IsEffectiveDeletion(write) {
 				r.deletions[id] = append(r.deletions[id], added.Dot)
 			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {

@@ -94,12 +94,15 @@ func (c *checker) findMissingDependencies(coverage causal.Coverage) (failures []
 }
 
 // findResurrectedRows uses the commit graph alone: each deletion of a shown row must be an ancestor of a
-// commit that created or restored the row.
+// commit that created or restored the row, unless a primary key update has brought another row to its key.
 func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference.Snapshot) (failures []string) {
 	for id := range actual.Rows {
 		for _, deletion := range c.deletions[id] {
 			isUndoneBy := func(creation causal.Dot) bool {
-				return coverage.Covers(creation) && c.ancestors[creation].Covers(deletion)
+				deletesArrival := func(removal commit.Write) bool {
+					return reference.IsDeletion(removal) && !reference.IsOtherRow(c.presenceWrites[id][creation][0], removal.Generation)
+				}
+				return coverage.Covers(creation) && (c.ancestors[creation].Covers(deletion) || !slices.ContainsFunc(c.presenceWrites[id][deletion], deletesArrival))
 			}
 			isReverted := slices.ContainsFunc(c.undoneDeletions[id], func(undone undoneDeletion) bool {
 				return coverage.Covers(undone.revert) && (undone.deletion == deletion || c.ancestors[undone.deletion].Covers(deletion))

@@ -94,7 +94,37 @@ func findPinnedRows(view *View, rules map[pinRule]bool) (pinnedRows, error) {
 			restoration.AddRow(rule.table, []byte(rule.value))
 		}
 	}
+	for _, table := range derive.ListTables(view.GetCatalog()) {
+		if err := pinChildrenOfSuppressedRows(restoration, readers, table); err != nil {
+			return nil, err
+		}
+	}
 	return rows, restoration.Run()
+}
+
+// pinChildrenOfSuppressedRows adds to restoration the children of the removals that suppress rows of table.
+func pinChildrenOfSuppressedRows(restoration *cascade.Restoration, readers *RowReaders, table *schema.Table) error {
+	if table.Drop != nil || readers.state.Counts[table.ID].Suppressions == 0 {
+		return nil
+	}
+	sources, _, err := derive.FindSuppressedRows(readers.state, table)
+	for key, sourceKeys := range sources {
+		row, err := readers.GetRow(table.ID, []byte(key))
+		if err != nil {
+			return err
+		}
+		values, err := new(merge.Projection).GetHiddenValues(table, []byte(key), row)
+		if err != nil {
+			return kv.MarkCorrupt(err)
+		}
+		for position := range values {
+			values[position] = slices.Clone(values[position])
+		}
+		for _, sourceKey := range sourceKeys {
+			restoration.AddMovedChildren(table, []byte(sourceKey), values)
+		}
+	}
+	return err
 }
 
 // pinnedRows is a cascade.Visitor that lists the rows.

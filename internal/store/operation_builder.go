@@ -116,7 +116,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	if intent.movedFrom != nil {
 		sources := b.local.base.NewRowReader(tableID)
 		defer sources.Close()
-		intent.SourceKey = intent.movedFrom
+		intent.SourceKey, intent.Key = intent.movedFrom, key
 		if intent.Source, err = sources.GetRow(intent.movedFrom); err != nil {
 			return err
 		}

@@ -94,12 +94,9 @@ func (m *referenceMarker) choosePresenceMarks(
 			return presence.Marks.GetList(), err
 		}
 	}
-	marks := previous.GetPresenceMarks()
+	marks := append(previous.GetPresenceMarks(), merge.ReferenceMarks(presence.Marks.GetList()).SelectKeyUpdates()...)
 	if isRewritten {
 		marks = presence.Marks.GetList() // the revert restores the accepted parents separately, unless it undoes them too
-	}
-	if m.isTransaction() {
-		marks = append(marks, presence.Marks.GetList()...) // those of a primary key update
 	}
 	return marks.SetIdentity(previous.GetIdentity(key), key, presence.Generation), nil
 }

@@ -47,7 +47,11 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 		},
 		"deletion in a shift of keys": {
 			clinicScript: "UPDATE beds SET id = id + 1 ORDER BY id DESC", laptopScript: "DELETE FROM beds WHERE id = 2",
-			expectedCard: "Other values were written under #2", action: "Discard both rows", expectedDialog: "those written under #2 will be discarded",
+			expectedCard: "another row has this key", action: "Discard the key change", expectedDialog: "beds #2 (one) will stay as it is", expectedRows: "2|one|1",
+		},
+		"discarded replacement of a moved row": {
+			clinicScript: moveBed, laptopScript: replaceBed, expectedCard: "Other values were written under #1",
+			action: "Discard both rows", expectedDialog: "those written under #1 will be discarded", expectedRows: "2|two|2",
 		},
 		"new row under the key of two key updates": {
 			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "values written under #1 are hidden",

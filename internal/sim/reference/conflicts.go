@@ -132,7 +132,7 @@ func (r Row) hasDeleteConflict(table *schema.Table) bool {
 		return true
 	}
 	if r.IsShown() {
-		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) })
+		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) && isPending(version) })
 	}
 	return slices.ContainsFunc(presence, func(version Version) bool { return !IsDeletion(version.Write) }) ||
 		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })

@@ -169,10 +169,22 @@ func IsEffectiveDeletion(write commit.Write) bool {
 	return IsDeletion(write) && write.Priority != commit.Pending
 }
 
-// IsShown reports whether the row has a presence version, and none that is an effective deletion.
+// IsShown reports whether the row has a presence version, and no effective deletion that one of the latest row's writes can have repeated.
 func (r Row) IsShown() bool {
 	presence := r[commit.PresenceColumn]
-	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return IsEffectiveDeletion(version.Write) })
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool {
+		if !IsEffectiveDeletion(version.Write) {
+			return false
+		}
+		arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
+		return len(arrivals) == 0 || slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherRow(arrival.Write, version.Generation) })
+	})
+}
+
+// IsOtherRow reports whether write, a presence version, is marked as that of a row which never had the given generation of its key.
+func IsOtherRow(write commit.Write, generation uint32) bool {
+	first := listIdentities(Version{Write: write}, firstGenerationSubject)
+	return !IsDeletion(write) && len(first) > 0 && generation < first[0] && generation < write.Generation
 }
 
 func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {

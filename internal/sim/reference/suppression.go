@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 )
@@ -49,6 +48,7 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 	suppressed := map[RowID]bool{}
 	// budget is the number of further moves to follow whose marks do not name the row. budgets holds the greatest of each visited row.
 	var followMove func(id RowID, first Version, sources []uint32, budget int, budgets map[RowID]int)
+	foundCount := 0
 	followMove = func(id RowID, first Version, sources []uint32, budget int, budgets map[RowID]int) {
 		row := rows[id]
 		if previous, isVisited := budgets[id]; len(row[commit.PresenceColumn]) == 0 || budget < 0 || isVisited && previous >= budget {
@@ -57,12 +57,12 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		budgets[id] = budget
 		arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
 		if row.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
-			isSameCommit := arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot) ||
-				slices.Contains(listIdentities(arrival, sourceSubject), hashMark(causal.AppendDot(nil, cmp.Or(first.Origin, first.ID.Dot)), ""))
+			isSameCommit := (arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)) &&
+				(arrival.Writer.Kind != commit.KindWrite || len(listIdentities(arrival, sourceSubject)) == 0)
 			hasSource := slices.ContainsFunc(listIdentities(arrival, sourceSubject), func(source uint32) bool { return slices.Contains(sources, source) })
 			return !hasSource && (len(budgets) > 1 || !isSameCommit)
 		}) {
-			suppressed[id] = true
+			suppressed[id], foundCount = true, foundCount+1
 			return
 		}
 		for _, next := range row[commit.PresenceColumn] {
@@ -77,23 +77,71 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 			}
 		}
 	}
+	// suppressBySource needs no records of moves.
+	suppressBySource := func(source RowID, generation uint32) {
+		for id, row := range rows {
+			if id.Table != source.Table || !row.IsShown() {
+				continue
+			}
+			arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
+			if len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
+				return !slices.Contains(listIdentities(arrival, sourceSubject), getDefaultIdentity(source.Key, generation))
+			}) {
+				suppressed[id] = true
+			}
+		}
+	}
 	for id, row := range rows {
 		presence := row[commit.PresenceColumn]
 		for _, version := range presence {
+			for _, later := range presence {
+				for _, generation := range listEarlierRemovals(version, later) {
+					suppressBySource(id, generation)
+				}
+			}
 			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
 				sources := []uint32{getDefaultIdentity(id.Key, departure.generation)}
 				for _, identity := range listIdentities(version, departureSubject) {
 					sources = append(sources, identity-departure.generation)
 				}
-				followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{})
+				foundCount = 0
+				if followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{}); foundCount == 0 &&
+					slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) && !isReturnedRow(other) }) {
+					suppressBySource(id, departure.generation)
+				}
 			}
 		}
 	}
 	return suppressed
 }
 
-// The subjects of the marks that hold a departed row's first key, a hash of a moved row's values, and its previous keys.
-const departureSubject, contentSubject, sourceSubject = 1<<32 - 3, 1<<32 - 2, 1<<32 - 1
+func isReturnedRow(version Version) bool {
+	return version.Writer.Kind == commit.KindRevert && !IsDeletion(version.Write) && len(listIdentities(version, sourceSubject)) > 0
+}
+
+// listEarlierRemovals returns the last 16 generations before that of the move of later whose rows version removed in place.
+// There are none if version removed the row of that move, and had seen all others.
+func listEarlierRemovals(version, later Version) (generations []uint32) {
+	own, hasOwn := decodeMove(version)
+	departure, exists := decodeMove(later)
+	isRemoved := func(generation uint32) bool {
+		return generation < version.Generation || generation == version.Generation && IsDeletion(version.Write)
+	}
+	isOnlyUnseenMove := departure.previous == 0 || crc32.ChecksumIEEE(getMove(version.Value))&(1<<31-1) == departure.previous
+	if !exists || isPending(version) || isReturnedRow(version) || isOnlyUnseenMove && isRemoved(departure.generation) {
+		return nil
+	}
+	for generation := range departure.generation {
+		if isRemoved(generation) && (!hasOwn || generation > own.generation) {
+			generations = append(generations, generation)
+		}
+	}
+	return generations[max(0, len(generations)-16):]
+}
+
+// The subjects of the marks that hold a row's first generation under its key, a departed row's first key, a hash of a moved row's
+// values, and its previous keys.
+const firstGenerationSubject, departureSubject, contentSubject, sourceSubject = 1<<32 - 5, 1<<32 - 3, 1<<32 - 2, 1<<32 - 1
 
 // hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
 func (r Row) hasEqualArrivals() bool {

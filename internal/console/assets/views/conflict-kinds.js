@@ -141,6 +141,17 @@ function describeCompetingKeyChanges(conflict, removals) {
 function describeHiddenKeyChange(conflict) {
   const { versions } = conflict.detail;
   const key = formatKey(conflict.row_key);
+  if (versions.some((version) => version.shown && !version.moved_to)) {
+    const unchanged = `${conflict.row.title} will stay as it is.`;
+    return {
+      explanation: `The key of an earlier row was changed from ${key} while somebody else deleted or replaced that row. It is hidden for now, and another row has this key.`,
+      sides: [...listDeletions(conflict, 'Earlier row deleted'), ...listWrites(conflict, true)],
+      resolutions: [
+        { action: 'restore', label: 'Restore it under the new key', effect: `The earlier row will return under its new key. ${unchanged}` },
+        { action: 'keep', label: 'Discard the key change', effect: `The earlier row will stay deleted, and its values will be discarded. ${unchanged}` },
+      ],
+    };
+  }
   const hasValuesUnderOldKey = versions.some((version) => version.moved_to) && versions.some((version) => !version.moved_to);
   return {
     explanation: ['This row’s key was changed while somebody else deleted or replaced the row. It is hidden under both keys for now.',
