@@ -1,7 +1,5 @@
-# A repaired branch opens a needless conflict (open)
+# A repaired branch opened a needless conflict
 
-An earlier tester's checker, run by a model, found it on running nodes in one of 12 histories. A branch inserts a key and reverts or deletes that, and its node inserts the same key. After a `repair` of the branch, the merge
-opens a `delete` conflict. The node's row stays shown.
+A tester's checker, run by a model, found it on running nodes. A branch inserted a key and reverted that, and its node inserted the same key. After a `repair` of the branch, the merge opened a `delete` conflict.
 
-The likely cause, from reading: `repair` rebuilds the branch on the node's current state, so the node's row counts as shown before the branch's deletion. No fix was attempted.
-`repaired_branch_revert_opens_needless_conflict.py` in `test/knownbugs` shows it.
+Its cause, fix, test and cost are those of [the lost equal write](bug-repaired-branch-loses-equal-write.md).

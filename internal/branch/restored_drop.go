@@ -37,7 +37,8 @@ func (w *unmergedWork) addOmittedWork(
 	}
 	var ranges []causal.Range
 	for epoch, last := range w.state.Merged {
-		if w.state.Base[epoch] < last {
+		// A rebuilt store lacks the merged commits; its repair has added their omitted work.
+		if w.state.Base[epoch] < last && w.view.Store.GetGraph().Covers(causal.Dot{Epoch: epoch, Sequence: last}) {
 			ranges = append(ranges, causal.Range{Epoch: epoch, First: w.state.Base[epoch] + 1, Last: last})
 		}
 	}

@@ -109,6 +109,10 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	work.state.Merged = maps.Clone(work.state.Held)
 	if s.original != nil {
 		work.state.Held = s.original
+		for epoch, last := range s.original {
+			// The rows have versions of merged commits under IDs that the rebuilt store lacks.
+			work.state.Merged[epoch] = cmp.Or(work.state.Merged[epoch], last)
+		}
 	}
 	var positions causal.Vector
 	for _, record := range merges {

@@ -149,7 +149,9 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	if err := f.archiveLongHistory(key); err != nil {
 		return err
 	}
-	f.encodeRow(key)
+	if f.encodeRow(key); len(f.row.Versions) == 0 {
+		f.encoded = nil // deletes the key
+	}
 	f.runs[rowRun].Add(key, f.encoded)
 	if err := f.reportGrowth(); err != nil {
 		return err

@@ -30,6 +30,11 @@ func (r *storeRepair) loadNodeHistory() (err error) {
 	return err
 }
 
+// isMergedCommit reports whether dot is a commit of the branch that a merge holds.
+func (r *storeRepair) isMergedCommit(dot causal.Dot) bool {
+	return r.Branch != nil && r.Branch.Merges[r.replacements[dot]] != nil
+}
+
 // isReplacedOnNode reports whether a repair of the branch's node has lost dot or given it a new ID.
 func (r *storeRepair) isReplacedOnNode(dot causal.Dot) bool {
 	return slices.ContainsFunc(r.nodeHistory.Lost, func(lost CommitRange) bool { return lost.contains(dot) }) ||

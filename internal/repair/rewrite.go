@@ -20,7 +20,8 @@ func (r *storeRepair) rewriteCommits() error {
 	r.attributeEpochs()
 	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
 	r.addBranchReplacements()
-	if err := r.addOmittedWork(); err != nil {
+	omittedRows, err := r.addOmittedWork()
+	if err != nil {
 		return err
 	}
 	held, hasUnattributedEpoch := r.getCoverage(), false
@@ -46,6 +47,9 @@ func (r *storeRepair) rewriteCommits() error {
 	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
+	}
+	if err := r.restorePriorRows(omittedRows); err != nil {
+		return err
 	}
 	sorted := sortCausally(r.salvaged)
 	for index, salvaged := range sorted {
@@ -192,6 +196,9 @@ func compareReferences(left, right commit.Reference) int {
 // superseded in the same cells: a merge leaves out a cell that they changed and changed back.
 func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperation) map[commit.Reference]bool {
 	superseded := maps.Clone(salvaged.supersedes)
+	if r.priorRows[row] {
+		return superseded
+	}
 	for queue := slices.Collect(maps.Keys(superseded)); len(queue) > 0; queue = queue[1:] {
 		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.operations[row] != nil {
 			for earlier := range merged.operations[row].supersedes {
@@ -206,8 +213,14 @@ func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperati
 
 func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Row) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
+	translateDot := func(dot causal.Dot) causal.Dot {
+		if r.priorRows[row] && r.isMergedCommit(dot) {
+			return dot
+		}
+		return r.translateDot(dot)
+	}
 	for reference := range r.listSuperseded(row, salvaged) {
-		reference.ID.Dot = r.translateDot(reference.ID.Dot)
+		reference.ID.Dot = translateDot(reference.ID.Dot)
 		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
 		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
 		if !reference.ID.Dot.IsZero() && (r.Branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
@@ -219,18 +232,19 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
 		write := salvaged.writes[reference]
 		// An origin only identifies a value, and that of a branch's private commit is on no node.
-		write.Origin = cmp.Or(r.translateDot(write.Origin), write.Origin)
+		write.Origin = cmp.Or(translateDot(write.Origin), write.Origin)
 		operation.Writes = append(operation.Writes, write)
 	}
 	return operation
 }
 
-// translateSettings makes each mark of a reverted commit name the commit that replaces it.
+// translateSettings makes each mark of a reverted commit name the commit that replaces it, unless that is a branch's merge, which
+// holds other commits too.
 func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Setting {
 	translated := slices.Clone(settings)
 	for index, setting := range settings {
 		if id, isRevertMark := strings.CutPrefix(setting.Key, store.RevertKeyPrefix); isRevertMark {
-			if reverted, err := causal.ParseDot(id); err == nil && !r.translateDot(reverted).IsZero() {
+			if reverted, err := causal.ParseDot(id); err == nil && !r.translateDot(reverted).IsZero() && !r.isMergedCommit(reverted) {
 				translated[index].Key = store.RevertKeyPrefix + r.translateDot(reverted).String()
 			}
 		}

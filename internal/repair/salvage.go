@@ -83,9 +83,27 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 // salvageRows recovers operations from every stored state of a row. Each version names the commit that wrote it,
 // and each history record what a commit superseded, so the order of those states does not matter.
 func (r *storeRepair) salvageRows() error {
+	return r.scanRows(func(row derive.RowID, _ *merge.Row, versions []merge.Version, records []merge.Supersession) {
+		r.addVersions(row, versions)
+		r.addHistory(row, records)
+	}, r.addSchemaRecord)
+}
+
+// rowVisitor receives a stored state of a row, with its versions and inline history, or else a large value or archived history.
+// The large values of a state are nil.
+type rowVisitor func(row derive.RowID, state *merge.Row, versions []merge.Version, records []merge.Supersession)
+
+// scanRows reads all that the damaged files hold of rows and, unless visitSchemaRecord is nil, of the schema.
+func (r *storeRepair) scanRows(visit rowVisitor, visitSchemaRecord func(key, value []byte)) error {
 	var decoded merge.Row
 	omitValue := func(version *merge.Version) error {
 		version.Value = nil
+		return nil
+	}
+	decodeHistory := func(encoded []byte) []merge.Supersession {
+		if records, err := merge.DecodeHistory(nil, encoded); err == nil {
+			return records
+		}
 		return nil
 	}
 	return kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
@@ -93,16 +111,15 @@ func (r *storeRepair) salvageRows() error {
 		switch {
 		case value == nil:
 		case target.Kind == kv.KindRow && decoded.DecodeSeparated(value, omitValue) == nil:
-			r.addVersions(row, decoded.Versions)
-			r.addHistory(row, decoded.History.Append(nil))
+			visit(row, &decoded, decoded.Versions, decodeHistory(decoded.History.Append(nil)))
 		case target.Kind == kv.KindLargeValue && decoded.Decode(value) == nil:
 			row.Key = string(derive.GetLargeValueRowKey(key))
-			r.addVersions(row, decoded.Versions)
+			visit(row, nil, decoded.Versions, nil)
 		case target.Kind == kv.KindArchive:
 			row.Key = string(derive.GetArchivedRowKey(key))
-			r.addHistory(row, value)
-		case target == kv.SchemaSpace:
-			r.addSchemaRecord(key, value)
+			visit(row, nil, nil, decodeHistory(value))
+		case target == kv.SchemaSpace && visitSchemaRecord != nil:
+			visitSchemaRecord(key, value)
 		}
 	})
 }
@@ -121,11 +138,7 @@ func (r *storeRepair) addVersions(row derive.RowID, versions []merge.Version) {
 	}
 }
 
-func (r *storeRepair) addHistory(row derive.RowID, encoded []byte) {
-	records, err := merge.DecodeHistory(nil, encoded)
-	if err != nil {
-		return
-	}
+func (r *storeRepair) addHistory(row derive.RowID, records []merge.Supersession) {
 	for _, record := range records {
 		r.addVersions(row, record.Versions)
 		if operation := r.getOperation(record.By, row); operation != nil {
