@@ -4,6 +4,10 @@ The core tester, a model, found it on running nodes. One `ADD COLUMN` on two nod
 
 **Cause.** A column's ID counts the earlier holders of its name, and an offline node lacks the merge's.
 
-**Fix.** None was tried.
+A branch that recreates a scratch table before its merge, while its node creates the table once, gets two tables for the same reason.
+
+**Fix.** None. The branch's next `ADD COLUMN` cannot take the ID of its dropped column, and the offline node takes just that one. So the node can agree with only one of them, and without the reservation
+[the other bug](bug-scratch-column-duplicates-later-migration.md) returns. Agreeing with both needs a lasting map from the branch's IDs to the node's, applied to every merged row, mark and
+schema change. It was not built.
 
 **Test.** `merged_scratch_column_splits_fleet_migration.py`, expected to fail.

@@ -41,16 +41,16 @@ func (s State) ListCopySources(table *schema.Table) []commit.TableID {
 
 // FindStaleCopies adds to keys those of the rows of table that merge.Row.IsStaleCopy selects for one of sources, which it scans.
 func (s State) FindStaleCopies(table *schema.Table, sources []commit.TableID, keys map[string][]string) error {
-	var row merge.Row
-	for index, id := range sources {
+	var original, row merge.Row
+	for _, id := range sources {
 		err := s.ScanPrefix(kv.GetRowSpace(id), nil, func(key, stored []byte) error {
 			if merge.IsShownEncoding(stored) {
 				return nil
-			} else if err := s.ReadPresence(&row, table.ID, key); err != nil {
+			} else if err := DecodeRow(&original, &s, id, key, stored, SelectNoValues); err != nil || !original.HasDeletionWithoutCopy(table.ID) {
 				return err
 			}
-			isStale, err := s.isStaleCopy(table, sources[index:index+1], key, &row)
-			if _, isListed := keys[string(key)]; isStale && !isListed {
+			err := s.ReadPresence(&row, table.ID, key)
+			if _, isListed := keys[string(key)]; err == nil && !isListed && row.IsStaleCopy(table, s.Catalog.Tables[id], &original) {
 				keys[string(key)] = nil
 			}
 			return err

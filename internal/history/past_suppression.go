@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
+	"meshdb/internal/wire"
 )
 
 // pastSuppression computes merge.Row.IsSuppressed before (index 0) and after (index 1) a span. Only its present value is stored.
@@ -24,7 +25,7 @@ type pastSuppression struct {
 	sources map[derive.RowID]bool
 	// hasArrivals holds the tables in which the span writes a row that has had another key.
 	hasArrivals map[commit.TableID]bool
-	// copyKeys holds, by table, the keys of the written rows that can be a stale copy or its original on either side.
+	// copyKeys holds, by table, the keys of the written rows that have the mark of a copy on either side.
 	copyKeys map[commit.TableID][]string
 	rows     map[derive.RowID][2]bool
 }
@@ -39,13 +40,13 @@ func newPastSuppression() *pastSuppression {
 func (p *pastSuppression) addRow(table *schema.Table, key []byte, stored *merge.Row, sides *[2]merge.Row) {
 	isSource := sides[0].HasCompetingMoves() || sides[1].HasCompetingMoves()
 	isArrival := stored.IsSuppressed || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
-	mayFormStaleCopy := sides[0].MayFormStaleCopy(table) || sides[1].MayFormStaleCopy(table)
-	if !isSource && !isArrival && !mayFormStaleCopy {
+	isCopy := sides[0].HasCopyMark() || sides[1].HasCopyMark()
+	if !isSource && !isArrival && !isCopy {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if mayFormStaleCopy {
+	if isCopy {
 		p.copyKeys[table.ID] = append(p.copyKeys[table.ID], string(key))
 	}
 	if p.hasArrivals[table.ID] = p.hasArrivals[table.ID] || isArrival; isSource {
@@ -69,7 +70,7 @@ func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *
 				keys, err = past.listSuppressedKeys(span.Catalog, table, sourceKeys)
 			}
 			if err == nil {
-				keys, err = past.appendStaleCopies(keys, span.Catalog, table, p.copyKeys)
+				keys, err = past.appendStaleCopies(keys, span, table, p.copyKeys[table.ID])
 			}
 			for _, key := range keys {
 				sides := p.rows[derive.RowID{Table: table.ID, Key: key}]
@@ -191,28 +192,36 @@ func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Tabl
 	return keys, nil
 }
 
-// appendStaleCopies appends to keys those of the stale copies in table that candidates has for it or for its source.
-func (p pastRows) appendStaleCopies(keys []string, catalog *schema.Catalog, table *schema.Table, candidates map[commit.TableID][]string) ([]string, error) {
-	if len(candidates) == 0 {
-		return keys, nil
-	}
-	for _, source := range catalog.ListCopySources(table) {
-		for _, key := range slices.Concat(candidates[table.ID], candidates[source]) {
+// appendStaleCopies appends to keys those of the stale copies in table that are among copyKeys, or whose original span writes.
+func (p pastRows) appendStaleCopies(keys []string, span *Span, table *schema.Table, copyKeys []string) ([]string, error) {
+	for _, source := range span.Catalog.ListCopySources(table) {
+		for _, key := range append(span.listWrittenKeys(source), copyKeys...) {
 			original, err := p.readPresence(source, []byte(key))
 			if err != nil {
 				return nil, err
-			} else if !original.IsDeleted() {
+			} else if !original.HasDeletionWithoutCopy(table.ID) {
 				continue
 			}
 			row, err := p.readPresence(table.ID, []byte(key))
 			if err != nil {
 				return nil, err
-			} else if row.IsStaleCopy(table, catalog.Tables[source], original) {
+			} else if row.IsStaleCopy(table, span.Catalog.Tables[source], original) {
 				keys = append(keys, key)
 			}
 		}
 	}
 	return keys, nil
+}
+
+func (s *Span) listWrittenKeys(table commit.TableID) (keys []string) {
+	for index := range s.Commits {
+		for reader := wire.NewReader(s.Commits[index].Body); len(reader.Remaining()) > 0; {
+			if written, key, _ := commit.ReadEnvelope(&reader); written == table {
+				keys = append(keys, string(key))
+			}
+		}
+	}
+	return keys
 }
 
 // findKeysBySource returns the keys of the rows of table with a result of merge.Row.ListCommonSources in isSelected.

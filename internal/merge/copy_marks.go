@@ -81,6 +81,13 @@ func (r *Row) MayFormStaleCopy(table *schema.Table) bool {
 	})
 }
 
+// HasDeletionWithoutCopy reports whether r has a deletion whose author had no copy of it in target, as IsStaleCopy requires of the original.
+func (r *Row) HasDeletionWithoutCopy(target commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.isEffectiveDeletion() && !version.hasCopyMark(RoleSeenCopy, target)
+	})
+}
+
 // IsStaleCopy reports whether each insert of r, a row of target, copied original from the dropped table source, and a node deleted
 // original without having a copy of it. Such a row is suppressed.
 func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {

@@ -86,7 +86,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			if values, ok := projection.Child.(*plan.Values); ok {
 				s.transaction.Statement.InsertIDs.RowCount = len(values.ExpressionTuples)
 			} else {
-				backend.TraceCopies(ctx, node, planner.ListStoredColumns(ctx, projection.Child))
+				err = cmp.Or(err, backend.TraceCopies(ctx, node, planner.ListStoredColumns(ctx, projection.Child)))
 			}
 		}
 		return nil, err

@@ -14,7 +14,7 @@ import (
 
 // TraceCopies records the table whose rows insert, which is about to execute, copies under their primary keys; see
 // store.Transaction.MarkCopied. origins has, for each column of its query, the stored column that it shows unchanged, or nil.
-func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Column) {
+func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Column) error {
 	tracer, transaction := assignmentTracer{ctx: ctx}, getTransaction(ctx)
 	sources := tracer.listTables(insert.Source)
 	for _, target := range tracer.listTables(insert.Destination) {
@@ -24,13 +24,16 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 				if len(insert.ColumnNames) > 0 {
 					position = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
 				}
-				if position < 0 || position >= len(origins) || origins[position] == nil || !strings.EqualFold(origins[position].Name, name) {
-					return true
-				}
-				// The column of a derived table does not name the stored one.
-				return len(sources) > 1 && !strings.EqualFold(origins[position].Source, source.definition.Name)
+				return position < 0 || position >= len(origins) || origins[position] == nil ||
+					!strings.EqualFold(origins[position].Name, name) || !strings.EqualFold(origins[position].Source, source.definition.Name)
 			}
 			if source.branchName != target.branchName || slices.ContainsFunc(target.definition.Primary.Positions, isComputedKey) {
+				continue
+			}
+			opened, err := transaction.open(ctx, target.branchName)
+			if err != nil {
+				return err
+			} else if !opened.GetCatalog().IsCopyTarget(target.definition.ID, source.definition.ID) {
 				continue
 			} else if transaction.Statement.copySources == nil {
 				transaction.Statement.copySources = map[commit.TableID]commit.TableID{}
@@ -38,11 +41,12 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 			transaction.Statement.copySources[target.definition.ID] = source.definition.ID
 		}
 	}
+	return nil
 }
 
 // markCopied follows the insert of a row with values into table.
 func (t *Transaction) markCopied(target *source, table *schema.Table, values []value.Value) {
-	if id, isCopy := t.Statement.copySources[table.ID]; isCopy && target.GetCatalog().IsCopyTarget(table.ID, id) {
+	if id, isCopy := t.Statement.copySources[table.ID]; isCopy {
 		target.MarkCopied(table.ID, table.AppendKey(nil, table.Primary, values), id)
 	}
 }

@@ -21,6 +21,8 @@ type ColumnOrigin struct {
 	IsNullable bool
 	// IsStored means that every value is one of a single column of a table, also through a view or derived table.
 	IsStored bool
+
+	storedColumn *sql.Column // that column, if IsStored is true
 }
 
 // FindColumnOrigins returns the origin of each column of root, or nil if no alias, join or set operation hides it in the schema of root.
@@ -44,13 +46,10 @@ func FindColumnOrigins(ctx *sql.Context, root sql.Node) []ColumnOrigin {
 	return traceColumns(ctx, root)
 }
 
-// ListStoredColumns returns, for each column of query, ColumnOrigin.Column if IsStored is true, or else nil.
+// ListStoredColumns returns, for each column of query, the column of a table whose values it shows unchanged, or nil.
 func ListStoredColumns(ctx *sql.Context, query sql.Node) (columns []*sql.Column) {
 	for _, origin := range traceColumns(ctx, query) {
-		if !origin.IsStored {
-			origin.Column = nil
-		}
-		columns = append(columns, origin.Column)
+		columns = append(columns, origin.storedColumn)
 	}
 	return columns
 }
@@ -66,7 +65,7 @@ func traceColumns(ctx *sql.Context, node sql.Node) []ColumnOrigin {
 	origins := make([]ColumnOrigin, len(columns))
 	if _, isTable := node.(sql.TableNode); isTable {
 		for index, column := range columns {
-			origins[index] = ColumnOrigin{column, column.Source, column.Nullable, true}
+			origins[index] = ColumnOrigin{column, column.Source, column.Nullable, true, column}
 		}
 		return origins
 	}
@@ -85,9 +84,9 @@ func traceColumns(ctx *sql.Context, node sql.Node) []ColumnOrigin {
 		origin := &origins[index]
 		switch node := node.(type) {
 		case *plan.TableAlias:
-			*origin = ColumnOrigin{inputs[index].Column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored}
+			*origin = ColumnOrigin{inputs[index].Column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored, inputs[index].storedColumn}
 		case *plan.SubqueryAlias:
-			*origin = ColumnOrigin{column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored}
+			*origin = ColumnOrigin{column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored, inputs[index].storedColumn}
 		case *plan.SetOp, *plan.RecursiveCte:
 			origin.IsNullable = inputs[index].IsNullable || inputs[len(inputs)-len(columns)+index].IsNullable
 		case *plan.Project, *plan.GroupBy, *plan.Window:
