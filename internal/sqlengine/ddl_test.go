@@ -120,3 +120,17 @@ func TestColumnsTableShowsOnUpdate(t *testing.T) {
 	session.requireRows("SELECT extra FROM information_schema.columns WHERE table_name = 't' ORDER BY column_name",
 		"on update CURRENT_TIMESTAMP", "DEFAULT_GENERATED on update CURRENT_TIMESTAMP(3)")
 }
+
+func TestShownDefinitionKeepsABackslashInALabel(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (unit ENUM('a\\c') DEFAULT 'a\\c', flags SET('p\\q'))`)
+	definition := strings.TrimPrefix(session.execute("SHOW CREATE TABLE t")[0], "t ")
+	session.requireRows("DROP TABLE t; "+definition+"; INSERT INTO t (flags) VALUES (1); SELECT * FROM t", `a\c p\q`)
+}
+
+func TestViewWithALockingReadIsRefused(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+	session.requireError("CREATE VIEW v AS SELECT * FROM t FOR UPDATE", 1235)
+	session.requireError("CREATE VIEW v AS SELECT (SELECT MAX(id) FROM t LOCK IN SHARE MODE) AS highest", 1235)
+}

@@ -53,3 +53,22 @@ func TestJSONTableFollowsMySQL(t *testing.T) {
 		session.requireRows("SELECT * FROM JSON_TABLE("+arguments+") AS j", expected...)
 	}
 }
+
+func TestMutationNeedsTheParentOfItsPath(t *testing.T) {
+	session := newTestNode(t).root
+	for call, expected := range map[string]string{
+		`JSON_SET('{"a": [{"b": 1}]}', '$.a[2].b', 9)`:             `{"a": [{"b": 1}]}`,
+		`JSON_SET('{}', '$.a[1]', 9)`:                              `{}`,
+		`JSON_INSERT('[]', '$[0][0]', 9, '$[last]', 8)`:            `[8]`,
+		`JSON_REPLACE('{"a": 1, "b": 2}', '$[0].a', 9)`:            `{"a": 9, "b": 2}`,
+		`JSON_SET('[1]', '$[last-3]', 9, '$[1][1]', 8)`:            `[9, [1, 8]]`,
+		`JSON_ARRAY_APPEND('{"a": 1}', '$[0].a', 9)`:               `{"a": [1, 9]}`,
+		`JSON_ARRAY_INSERT('[[1]]', '$[3][0]', 9, '$[0][0]', 8)`:   `[[8, 1]]`,
+		`JSON_REMOVE('{"a": 1, "b": [2, 3]}', '$[0].a', '$.b[0]')`: `{"b": [3]}`,
+	} {
+		session.requireRows("SELECT "+call, expected)
+	}
+	session.requireError("SELECT JSON_SET('{}', '$.*', 1)", 3149)
+	session.requireError("SELECT JSON_REMOVE('{}', '$')", 3153)
+	session.requireError("SELECT JSON_ARRAY_INSERT('{}', '$.a', 1)", 3165)
+}

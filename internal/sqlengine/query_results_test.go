@@ -266,3 +266,9 @@ func TestWindowOrdersTheRowsOfAQueryWithoutOrderBy(t *testing.T) {
 	session.requireRows(query+"LIMIT 1", "3 1 3")
 	session.requireRows(query+"ORDER BY id LIMIT 1", "1 3 3")
 }
+
+func TestSubqueryInParenthesesAfterInIsTheList(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+	session.requireRows("SELECT 2 IN ((SELECT id FROM t)), 2 NOT IN (((SELECT id FROM t WHERE id > 5))), 2 IN ((SELECT 1), 2)", "1 1 1")
+}

@@ -70,7 +70,7 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
 	case *json.JSONArray, json.JSONObject, json.JSONArrayAppend, json.JSONArrayInsert, json.JSONInsert, json.JSONReplace, *json.JSONSet,
-		*json.JSONQuote:
+		json.JSONRemove, *json.JSONQuote:
 		aligned = newBoundedDocument(ctx, original)
 	case *json.JsonValue:
 		if _, isSearched := original.JSON.(*searchedOperand); !isSearched {

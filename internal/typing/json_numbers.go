@@ -141,7 +141,7 @@ func (m *mutatedOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 type mutatedDocument struct{ types.JSONDocument }
 
 func (d mutatedDocument) Clone(context.Context) sql.JSONWrapper {
-	return &types.JSONDocument{Val: copyJSON(d.Val, keepNumber)}
+	return mutableDocument{types.JSONDocument{Val: copyJSON(d.Val, keepNumber)}}
 }
 
 // computePrettyText is JSON_PRETTY. go-mysql-server would write a DECIMAL as a string.

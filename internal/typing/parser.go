@@ -56,6 +56,9 @@ func correctNode(node any) any {
 		}
 	case *sqlparser.ComparisonExpr:
 		node.Left, node.Right = ProtectLiteral(node.Left), ProtectLiteral(node.Right)
+		if subquery := findEnclosedSubquery(node.Right); subquery != nil && (node.Operator == sqlparser.InStr || node.Operator == sqlparser.NotInStr) {
+			node.Right = subquery
+		}
 	case *sqlparser.BinaryExpr:
 		node.Left, node.Right = expandAverage(node.Left), expandAverage(node.Right)
 	case *sqlparser.UnaryExpr:
@@ -93,6 +96,18 @@ func correctNode(node any) any {
 		return injectCharacterSetCast(node)
 	}
 	return node
+}
+
+// findEnclosedSubquery returns the subquery that operand is inside any number of parentheses, or nil. After IN, it is the
+// list itself, and not its only element.
+func findEnclosedSubquery(operand sqlparser.Expr) *sqlparser.Subquery {
+	if list, isList := operand.(sqlparser.ValTuple); isList && len(list) == 1 {
+		return findEnclosedSubquery(list[0])
+	} else if enclosed, isEnclosed := operand.(*sqlparser.ParenExpr); isEnclosed {
+		return findEnclosedSubquery(enclosed.Expr)
+	}
+	subquery, _ := operand.(*sqlparser.Subquery)
+	return subquery
 }
 
 // convertBitLiteral replaces listed by x'41' if it is b'1000001', which the plan builder would make a number.

@@ -66,6 +66,8 @@ func (d *boundedDocument) Eval(ctx *sql.Context, row sql.Row) (_ any, err error)
 	built, err := call.Eval(ctx, row)
 	if err != nil {
 		return nil, err
+	} else if changed, isChanged := built.(mutableDocument); isChanged {
+		built = changed.JSONDocument
 	}
 	return built, checkResultSize(built)
 }

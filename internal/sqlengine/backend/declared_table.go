@@ -40,6 +40,7 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 		column.Type = definition.Columns[position].Type.GetDeclaredType()
 		if getTransaction(ctx).Statement.IsQuery {
 			column.Default, column.Generated = showAsStored(column.Default), showAsStored(column.Generated)
+			column.Type = escapeLabels(column.Type)
 		}
 		if label, ok := getDefaultLabel(definition.Columns[position]); ok {
 			column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), Literal: true, OutType: types.LongText}
@@ -55,6 +56,25 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
 	return declaredTable{table: declared}
+}
+
+// escapeLabels doubles each backslash in the labels of an ENUM or SET, which the library prints as they are.
+func escapeLabels(declared sql.Type) sql.Type {
+	labelled, hasLabels := declared.(interface {
+		Values() []string
+		Collation() sql.CollationID
+	})
+	if !hasLabels {
+		return declared
+	}
+	labels := slices.Clone(labelled.Values())
+	for index, label := range labels {
+		labels[index] = strings.ReplaceAll(label, `\`, `\\`)
+	}
+	if types.IsSet(declared) {
+		return types.MustCreateSetType(labels, labelled.Collation())
+	}
+	return types.MustCreateEnumType(labels, labelled.Collation())
 }
 
 // describeOnUpdate returns MySQL's EXTRA for a column with ON UPDATE, which can only be the current time.
