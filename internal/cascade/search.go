@@ -168,7 +168,7 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 			return err
 		}
 		deleters := listDeleters(row)
-		if len(deleters) == 0 || scan.kind == searchDeletedChildren && slices.ContainsFunc(row.GetPresence(), isMove) {
+		if !row.IsDeleted() || scan.kind == searchDeletedChildren && row.HasMoved() {
 			return nil
 		}
 		timeline, err := r.readTimeline(table, key, row)

@@ -2,7 +2,9 @@ package history
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commitlog"
@@ -11,6 +13,12 @@ import (
 
 // IsKnownAncestor reports whether the retained headers show that later depends on earlier, which can be pruned.
 func IsKnownAncestor(ctx context.Context, view *store.View, earlier, later causal.Dot) (isAncestor bool, _ error) {
+	ancestors, err := findAncestors(ctx, view, later, earlier)
+	return ancestors.Covers(earlier), err
+}
+
+// findAncestors returns the commits on which the retained headers show that later depends. It stops once those include earlier.
+func findAncestors(ctx context.Context, view *store.View, later, earlier causal.Dot) (causal.Coverage, error) {
 	graph := view.Store.GetGraph()
 	ancestors := graph.Expand(causal.Vector{later})
 	err := ignoreStop(view.ScanLog(true, func(block *commitlog.Block) error {
@@ -31,5 +39,27 @@ func IsKnownAncestor(ctx context.Context, view *store.View, earlier, later causa
 		}
 		return ctx.Err()
 	}))
-	return ancestors.Covers(earlier), err
+	return ancestors, err
+}
+
+// ancestryCache holds results of findAncestors on one view. It is safe for concurrent use.
+type ancestryCache struct {
+	ctx   context.Context
+	view  *store.View
+	mutex sync.Mutex
+	// ancestors is by the later commit. Each result is that of a whole scan.
+	ancestors map[causal.Dot]causal.Coverage
+}
+
+// isConcurrent reports whether later is known not to depend on earlier.
+func (c *ancestryCache) isConcurrent(earlier, later causal.Dot) (_ bool, err error) {
+	if c.view.IsOnPath(earlier, later) || c.view.IsPruned(earlier) {
+		return false, nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ancestors[later] == nil {
+		c.ancestors[later], err = findAncestors(c.ctx, c.view, later, causal.Dot{Epoch: later.Epoch, Sequence: math.MaxUint64})
+	}
+	return !c.ancestors[later].Covers(earlier), err
 }

@@ -103,7 +103,7 @@ func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
 
 // NameRow returns the name of row, which is at key and has been written.
 func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
-	values, err := new(merge.Projection).GetHiddenValues(table, key, &merge.Row{Versions: row.GetPresence()})
+	values, err := new(merge.Projection).GetHiddenValues(table, key, row.SelectNamingPresence())
 	if err != nil {
 		return RowName{}, fmt.Errorf("table %s: %w", table.Name, err)
 	}

@@ -180,11 +180,12 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err != nil {
 		return nil, err
 	}
+	ancestry := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]causal.Coverage{}}
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
-			editor.writers, editor.newGenerations = writers, generations
+			editor.writers, editor.newGenerations, editor.ancestry = writers, generations, ancestry
 			return editor
 		},
 	}
@@ -238,6 +239,7 @@ type revertEditor struct {
 	effect    merge.Effect
 	// newGenerations is the result of indexNewGenerations.
 	newGenerations map[moveTarget]uint32
+	ancestry       *ancestryCache
 }
 
 func newRevertEditor(before, after *schema.Table, moves map[moveTarget][]byte) *revertEditor {
@@ -280,6 +282,9 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 		}
 		target := moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}
 		e.effect.MovedFrom, e.effect.NewGeneration = e.moves[target], e.newGenerations[target]
+		if err := e.effect.FindUnseenEdits(stored, e.ancestry.isConcurrent); err != nil {
+			return err
+		}
 		draft.RecognizeMergedReverts(&e.effect, e.writers.all, e.writers.byTarget[e.effect.Dot])
 		if err := draft.CheckRevert(&e.effect); err != nil {
 			return classifyContentError(err, e.table)

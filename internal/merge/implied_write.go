@@ -74,13 +74,30 @@ func (d *Draft) storeImpliedVersions(generation uint32, showsEdits bool, parts .
 func (d *Draft) restoreImpliedVersions(target *Effect) {
 	if len(target.Superseded.GetPresence())+len(d.previous.GetPresence()) > 2 {
 		survivors := slices.DeleteFunc(slices.Clone(d.previous.Versions), func(version Version) bool { return version.Dot == target.Dot })
-		d.storeImpliedVersions(target.Superseded.GetGeneration(), false, target.Superseded.Versions, survivors)
+		d.storeImpliedVersions(target.Superseded.GetGeneration(), false, d.skipDiscardedInserts(&target.Superseded), survivors)
 	}
 	for _, column := range d.table.Columns {
 		if column.IsAdded && target.Superseded.lacksGroupOf(column) && d.row.differsFromFill(column) && d.row.GetRegister(column.ID)[0].Priority == commit.Pending {
 			d.write(column.ID, commit.Derived, column.WrittenFill)
 		}
 	}
+}
+
+// skipDiscardedInserts returns the versions of removed without the presence of each losing insert whose values a resolution has
+// discarded while the row was deleted.
+func (d *Draft) skipDiscardedInserts(removed *Row) []Version {
+	var discarded []Version
+	for _, deletion := range d.previous.GetPresence() {
+		if deletion.Kind == commit.KindResolution && deletion.isEffectiveDeletion() {
+			superseded, _ := d.getTimeline().readSuperseded(deletion.Dot)
+			discarded = append(discarded, superseded.Versions[len(superseded.GetPresence()):]...)
+		}
+	}
+	inserts := removed.listInserts()
+	return slices.DeleteFunc(slices.Clone(removed.Versions), func(version Version) bool {
+		return !isColumn(version.Column) && findWrite(inserts, version.GetID()) > 0 &&
+			slices.ContainsFunc(discarded, func(other Version) bool { return other.belongsToInsert(version) })
+	})
 }
 
 // reopenImpliedConflicts follows the revert of a resolution. Each version that the row's inserts implied before it gets its rank back.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -60,6 +61,27 @@ func (e *Effect) withdrawMove(presence []Version) (remaining []Version) {
 	return remaining
 }
 
+// FindUnseenEdits precedes Revert. If the commit restored the row, it records the direct edits in stored that the commit had not seen although
+// their clocks are earlier, in the columns where it found a surviving edit. isConcurrent reports whether later does not depend on earlier.
+func (e *Effect) FindUnseenEdits(stored *Row, isConcurrent func(earlier, later causal.Dot) (bool, error)) error {
+	if !e.IsInsertion() {
+		return nil
+	}
+	for _, version := range stored.Versions[len(stored.GetPresence()):] {
+		written := e.Written.GetRegister(version.Column)
+		if len(written) == 0 || written[0].Priority != commit.Pending || version.Priority != commit.Direct || version.Clock >= e.Clock ||
+			slices.ContainsFunc(written, func(repeated Version) bool { return repeated.Origin == version.Dot }) {
+			continue
+		}
+		if isUnseen, err := isConcurrent(version.Dot, e.Dot); err != nil {
+			return err
+		} else if isUnseen {
+			e.unseenEdits = append(e.unseenEdits, version.Dot)
+		}
+	}
+	return nil
+}
+
 func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	if target.MovedFrom != nil && slices.ContainsFunc(d.table.DroppedColumns, func(column *schema.Column) bool {
 		return column.ID == version.Column && d.row.wasDroppedInConflict(column)
@@ -77,7 +99,7 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	}
 	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
 	written := target.Written.GetRegister(version.Column)
-	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock &&
+	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock && !slices.Contains(target.unseenEdits, version.Dot) &&
 		(written[0].Priority == commit.Pending || version.Priority == commit.Pending ||
 			version.Kind == commit.KindRevert && bytes.Equal(version.Value, written[0].Value)) {
 		return relationKnown

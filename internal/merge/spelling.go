@@ -157,6 +157,13 @@ func (r *Row) chooseRestoredSpelling(presence value.Value, generation uint32, sh
 	return presence
 }
 
+// SelectNamingPresence returns a row with only the presence version whose spelling the row shows, or would show after a restore.
+func (r *Row) SelectNamingPresence() *Row {
+	presence := selectGeneration(r.GetPresence(), r.GetGeneration())
+	index := max(0, slices.IndexFunc(presence, func(version Version) bool { return version.isKeyWrite() }))
+	return &Row{Versions: presence[index:min(index+1, len(presence))]}
+}
+
 // revertLosingKeyWrites undoes what target, which wrote no effective presence, changed in the losing writes of the shown row's key.
 func (d *Draft) revertLosingKeyWrites(target *Effect) {
 	written := target.Written.GetPresence()

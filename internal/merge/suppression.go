@@ -39,6 +39,15 @@ func (v *Version) getMovedGeneration() (generation uint32, destination []byte) {
 	return uint32(header), getMoveRecord(v.Value).getDestination(uint32(header))
 }
 
+// HasMoved reports whether a deletion in the presence gave its row another key. A merge records that as a pending version if the
+// node had deleted the row.
+func (r *Row) HasMoved() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		_, destination := version.getMovedGeneration()
+		return destination != nil && version.GetMove() != nil && (version.Priority != commit.Pending || version.Generation == r.GetGeneration())
+	})
+}
+
 // removesMovedRow reports whether v deleted or replaced the row that move, a concurrent presence version, gave another key.
 func (v *Version) removesMovedRow(move *Version) bool {
 	generation, destination := move.getMovedGeneration()
@@ -153,6 +162,9 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 			continue
 		}
 		arrivals, err := move.findArrivals(key, getRow)
+		if err == nil && len(arrivals) == 0 {
+			arrivals, err = move.findUnmarkedArrival(getRow)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

@@ -26,6 +26,8 @@ type Effect struct {
 	// IsIncomplete is true if Superseded lacks versions that are not retained.
 	IsIncomplete bool
 	key          []byte
+	// unseenEdits is the result of FindUnseenEdits.
+	unseenEdits []causal.Dot
 }
 
 // IsInsertion reports whether the commit made the row appear to its author.
@@ -40,7 +42,7 @@ func (e *Effect) IsReplacement() bool {
 }
 
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
-	e.Stamp, e.key, e.IsIncomplete = stamp, operation.Key, false
+	e.Stamp, e.key, e.IsIncomplete, e.unseenEdits = stamp, operation.Key, false, nil
 	e.Superseded.Reset()
 	e.Written.Reset()
 	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)

@@ -105,7 +105,10 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 					sources = append(sources, identity-departure.generation)
 				}
 				foundCount = 0
-				if followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{}); foundCount == 0 &&
+				followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{})
+				if arrival, isFound := findUnmarkedArrival(rows, id.Table, version, 0); foundCount == 0 && isFound {
+					suppressed[arrival] = true
+				} else if foundCount == 0 &&
 					slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) && !isReturnedRow(other) }) {
 					suppressBySource(id, departure.generation)
 				}
@@ -113,6 +116,27 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		}
 	}
 	return suppressed
+}
+
+// findUnmarkedArrival follows the SQL move that version records, and further ones from keys that have had no other row, while those
+// have no marks. moveCount counts the moves before version.
+func findUnmarkedArrival(rows map[RowID]Row, table commit.TableID, version Version, moveCount int) (arrival RowID, isFound bool) {
+	departure, exists := findDeparture(version)
+	arrival = RowID{table, departure.destination}
+	presence := rows[arrival][commit.PresenceColumn]
+	if !exists || version.Writer.Kind != commit.KindWrite || isPending(version) || moveCount > len(rows) ||
+		slices.ContainsFunc(version.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject >= firstGenerationSubject }) ||
+		len(presence) != 1 || presence[0].Writer.Kind != commit.KindWrite {
+		return arrival, false
+	}
+	switch next := presence[0]; {
+	case !rows[arrival].IsShown() && next.Generation == 0:
+		return findUnmarkedArrival(rows, table, next, moveCount+1)
+	case moveCount == 0:
+		return arrival, next.Generation == 0 && len(listIdentities(next, sourceSubject)) == 0
+	default:
+		return arrival, rows[arrival].IsShown() && (next.Generation == 0 || next.ID.Dot == version.ID.Dot)
+	}
 }
 
 func isReturnedRow(version Version) bool {
