@@ -7,10 +7,13 @@ values, even if the laptop had that `REPLACE` before it edited the parent. [An e
 
 **Fix, in part.** A surviving edit is concurrent with the deletion, so no commit that it depends on follows the deletion. Such a key reuse no longer counts.
 
-**Still open.** The log shows that dependency only through retained headers and each node's own sequence. If the edit depends on the `REPLACE` only through
-another node's pruned commit, the restore is still refused: `test/knownbugs/testdata/late_restore_refused_after_pruned_replace.py`. The refusal was kept,
-because without it a child is omitted silently. A fix needs the version vector of a state sync in the log, or a marker that records its children.
+The log shows that dependency only through retained headers. So a key reuse does not count either if one of the node's arrival records, which date commits for
+retention, covers it and not the deletion; a state sync now writes one before it installs. Nor does it count if the key contains the reference to another parent.
 
-**Test.** `internal/sim/testdata/repeated_restores`.
+**Still open** for a reuse that the laptop missed together with the deletion: `test/knownbugs/testdata/late_restore_refused_after_missed_replace.py`. The laptop's
+own copy of that key cannot decide, since the row can have been given to the deleted parent meanwhile, and accepting would omit a child silently. A fix needs
+a digest of the removed children in the parent's deletion, which every deletion of a parent would have to compute and its marker to keep.
 
-**Cost.** A restore that would otherwise be refused scans the log's headers once for each surviving edit and key reuse. Speed was not measured.
+**Test.** `internal/sim/testdata/repeated_restores` and `late_restores`.
+
+**Cost.** A restore that would otherwise be refused reads the arrival records, and scans the log's headers once for each surviving edit and key reuse. Speed was not measured.

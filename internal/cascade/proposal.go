@@ -22,7 +22,7 @@ func (r *Restoration) addProposal(key *schema.ForeignKey, kind searchKind, child
 			return nil
 		}
 		r.proposed[id] = true
-		return r.proposeRow(key.Child, &child)
+		return r.proposeRow(r.getChildTable(key), &child)
 	})
 }
 

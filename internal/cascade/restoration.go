@@ -68,7 +68,8 @@ type Restoration struct {
 	// references holds the results of listReferences.
 	references map[*schema.Table][]*schema.ForeignKey
 	visited    map[rowID]bool
-	restored   map[restoredValue]bool
+	// restored is true for a UNIQUE value that a restored row holds, and false for a value that it had, whose children follow it.
+	restored map[restoredValue]bool
 	// departures holds the results of indexDepartures.
 	departures map[*schema.Table]map[uint32][]byte
 	searches   map[search]*searchResult
@@ -252,6 +253,11 @@ func (r *Restoration) listReferences(table *schema.Table) []*schema.ForeignKey {
 	return r.references[table]
 }
 
+// getChildTable returns key.Child, without the dropped columns of a former foreign key.
+func (r *Restoration) getChildTable(key *schema.ForeignKey) *schema.Table {
+	return r.source.GetCatalog().Tables[key.Child.ID]
+}
+
 func (r *Restoration) readTimeline(table *schema.Table, key []byte, row *merge.Row) (*merge.Timeline, error) {
 	records, err := r.source.GetHistory(table.ID, key, row)
 	return new(merge.NewTimeline(row, records)), err
@@ -314,9 +320,12 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 		return err
 	}
 	r.addParents(table, contents)
-	foreignKeys := r.listReferences(table)
-	if len(foreignKeys) == 0 || len(contents) == 0 {
+	if len(contents) == 0 {
 		return nil
+	}
+	foreignKeys := r.listReferences(table)
+	if err := r.addReturnedReferences(table, key, contents[0]); err != nil || len(foreignKeys) == 0 {
+		return err
 	}
 	r.earlierDeletions = r.tombstone.ListDeletionsOfEarlierRows(&r.row)
 	defer func() { r.earlierDeletions = nil }()
@@ -348,14 +357,14 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, mark
 	} else if key.Parent == nil {
 		return r.visitor.ReportMissingParent(key)
 	}
-	isRestored, isShown := r.restored[restoredValue{key, reference}], false
+	_, isRestored := r.restored[restoredValue{key, reference}]
 	if RefersToPrimaryKey(key) {
 		if isRestored {
 			return nil
 		}
 		return r.visitParentRow(key, reference)
 	}
-	hasMarks := len(marks.SelectMeantParents(key, []byte(reference))) > 0
+	isShown, hasMarks := false, len(marks.SelectMeantParents(key, []byte(reference))) > 0
 	err := r.source.FindRows(key.Parent, key.ParentIndex, []byte(reference), func([]byte) error { isShown = true; return nil })
 	if err != nil || isShown || isRestored && !hasMarks {
 		return err
@@ -387,7 +396,10 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, mark
 // visitChildren restores the results of scanChildren. Unless edited is nil, they get the reference that it has.
 func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string, edited []value.Value) error {
 	if reference != "" && (!RefersToPrimaryKey(key) || edited != nil) {
-		r.restored[restoredValue{key, reference}] = true
+		r.restored[restoredValue{key, reference}] = edited == nil || r.restored[restoredValue{key, reference}]
+	}
+	if key.Child != r.getChildTable(key) {
+		edited = nil
 	}
 	changesKey := edited != nil && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
 		return slices.Contains(key.Child.Primary.Positions, position)
@@ -407,7 +419,7 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 			return
 		} else if kind == searchDeletedChildren {
 			expected = reference
-			r.AddRow(key.Child, child.key)
+			r.AddRow(r.getChildTable(key), child.key)
 		}
 		if edited != nil {
 			child.prior = edited
@@ -435,6 +447,9 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 		return !slices.Contains(r.tombstone.Deletions, dot) && !slices.Contains(r.tombstone.OriginalDeletions, dot)
 	}
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
+		if kind == searchDetachedChildren && key.Child != r.getChildTable(key) {
+			break // no reference returns to a dropped column
+		}
 		found, err := r.searchRows(search{key, kind})
 		if err == nil {
 			err = r.checkRecordsComplete(key, parentKey, found)

@@ -351,6 +351,12 @@ func (r *Restoration) readPriorReference(key *schema.ForeignKey, childKey []byte
 		return nil, err
 	}
 	values, err := new(merge.Projection).GetValues(key.Child, childKey, row)
+	return replaceReference(key, values, superseded), err
+}
+
+// replaceReference returns a copy of child with the versions of superseded in the columns of key.
+func replaceReference(key *schema.ForeignKey, child []value.Value, superseded *merge.Row) []value.Value {
+	values := slices.Clone(child)
 	for position := range values {
 		column := key.Child.Columns[position]
 		if register := superseded.GetRegister(column.ID); len(register) > 0 && slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position) {
@@ -358,5 +364,5 @@ func (r *Restoration) readPriorReference(key *schema.ForeignKey, childKey []byte
 		}
 		values[position] = bytes.Clone(values[position])
 	}
-	return values, err
+	return values
 }

@@ -27,7 +27,10 @@ func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []cau
 		}
 		switch first := operation.Writes[0]; {
 		case key != nil:
-			if slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Column == key.Columns[0].ID }) {
+			index := slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return write.Column == key.Columns[0].ID })
+			if index >= 0 && encoded.Header.Kind == commit.KindMerge && p.set.Kind == commit.KindMerge { // a refresh; see separateDeletions
+				dots = append(dots, cmp.Or(operation.Writes[index].Origin, encoded.Header.Dot))
+			} else if index >= 0 {
 				dots = append(dots, encoded.Header.Dot)
 			}
 		case first.Column != commit.PresenceColumn:
@@ -50,7 +53,7 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 	}
 	childDots, err := p.listRemovals(child, key)
 	for _, encoded := range parent.Operations {
-		if key != nil && encoded.Header.Kind == commit.KindMerge { // a refresh gives no origin to a reference
+		if key != nil && encoded.Header.Kind == commit.KindMerge { // a refresh gives no origin to a reference that a removal has cleared
 			parentDots = append(parentDots, encoded.Header.Dot)
 		}
 	}
@@ -70,7 +73,7 @@ func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*
 	}
 	for _, parentKey := range parentKeys {
 		for _, key := range keys {
-			children, err := planners.findChildren(key, parentKey)
+			children, err := planners.findChildren(childSearch{key, p.set.Kind == commit.KindMerge}, parentKey)
 			for index := 0; index < len(children) && err == nil; index++ {
 				var isKept bool
 				if isKept, err = p.restrictChild(parent, children[index], key); isKept {
@@ -135,7 +138,8 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 }
 
 // separateDeletions makes a transaction of the branch the origin of its deletions, if it deleted a child and another
-// transaction the parent. A restore of that parent then does not take the child for a cascade.
+// transaction the parent. A restore of that parent then does not take the child for a cascade. It does the same for a reference
+// that such a transaction set to NULL.
 func (p *Plan) separateDeletions(planners *rowPlanners) error {
 	isSeparate, err := p.findSeparateDeletions(planners)
 	for _, chunk := range p.chunks {
@@ -170,27 +174,42 @@ func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[caus
 
 func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
 	for _, key := range planners.listReferences(parent.table) {
-		children, err := planners.findChildren(key, parent.Key)
+		children, err := planners.findChildren(childSearch{key: key}, parent.Key)
 		if err != nil {
 			return err
 		}
 		for _, child := range children {
-			if !child.writesDeletion() {
+			var detachedBy *schema.ForeignKey
+			if child.clearsReference(key) && !child.isReplaced {
+				detachedBy = key
+			} else if !child.writesDeletion() {
 				continue
 			}
-			if isCascade, err := p.isRemovedWith(parent, child, nil); err != nil {
+			if isCascade, err := p.isRemovedWith(parent, child, detachedBy); err != nil {
 				return err
 			} else if isCascade {
 				continue
 			}
-			if removals, err := p.listRemovals(child, nil); err != nil {
-				return err
-			} else if len(removals) > 0 {
+			removals, err := p.listRemovals(child, detachedBy)
+			if len(removals) > 0 && detachedBy == nil {
 				isSeparate[removals[len(removals)-1]] = true
+			} else if len(removals) > 0 {
+				err = child.separateDetachment(key, removals[len(removals)-1], planners)
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (r *plannedRow) separateDetachment(key *schema.ForeignKey, origin causal.Dot, planners *rowPlanners) error {
+	if r.detachmentOrigins == nil {
+		r.detachmentOrigins = map[commit.ColumnID]causal.Dot{}
+	}
+	r.detachmentOrigins[key.Columns[0].ID] = origin
+	return planners.planRow(r)
 }
 
 func isMove(row *merge.Row) bool { return row.IsDeleted() && row.Versions[0].GetMove() != nil }

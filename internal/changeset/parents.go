@@ -166,13 +166,25 @@ func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceT
 	return slices.Concat(found...), err
 }
 
+// findIndexedKey returns the view's foreign key on the columns of key, or else key. The view has no entries of an index that the
+// change set adds or rebuilds.
+func (p *Plan) findIndexedKey(key *schema.ForeignKey) *schema.ForeignKey {
+	if child := p.view.GetCatalog().Tables[key.Child.ID]; child != nil {
+		if index := slices.IndexFunc(child.ForeignKeys, key.HasSameColumns); index >= 0 {
+			return child.ForeignKeys[index]
+		}
+	}
+	return key
+}
+
 // childVisitor receives a child that the view shows. It returns false to skip the parent's other children.
 type childVisitor func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error)
 
 // visitChildren visits the children of the deleted rows of chunk.
 func (p *Plan) visitChildren(chunk *plannedChunk, visit childVisitor) error {
 	for keyIndex, key := range chunk.table.ReferencedBy {
-		index, children := p.view.NewIndexReader(key.Child, key.ChildIndex), p.view.NewRowReader(key.Child.ID)
+		indexed := p.findIndexedKey(key)
+		index, children := p.view.NewIndexReader(indexed.Child, indexed.ChildIndex), p.view.NewRowReader(key.Child.ID)
 		var err error
 		for position := 0; position < len(chunk.rows) && err == nil; position++ {
 			parent := &chunk.rows[position]

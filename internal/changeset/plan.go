@@ -71,6 +71,8 @@ type plannedRow struct {
 	isMoved, isRemovalPending, isMovedRowKept bool
 	limits                                    merge.ChangeLimits
 	fingerprint                               uint64 // of the stored row
+	// detachmentOrigins holds, by its first column, the origin of a reference that the operation sets to NULL; see separateDeletions.
+	detachmentOrigins map[commit.ColumnID]causal.Dot
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -112,7 +114,7 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, err
 func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 	planners := &rowPlanners{
 		ctx: ctx, plan: p, byTable: map[commit.TableID]*rowPlanner{},
-		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]map[string][]*plannedRow{},
+		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[childSearch]map[string][]*plannedRow{},
 	}
 	defer func() {
 		for _, planner := range planners.byTable {
@@ -132,7 +134,7 @@ type rowPlanners struct {
 	byTable map[commit.TableID]*rowPlanner
 	// references and children hold the results of listReferences and indexChildren.
 	references map[*schema.Table][]*schema.ForeignKey
-	children   map[*schema.ForeignKey]map[string][]*plannedRow
+	children   map[childSearch]map[string][]*plannedRow
 }
 
 func (p *rowPlanners) getPlanner(table commit.TableID) *rowPlanner {
@@ -210,6 +212,11 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 		row.removesRow = !row.isShown && row.writesPresence && highest.Priority != commit.Pending ||
 			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
+		for index := 0; index < len(p.operation.Writes) && row.detachmentOrigins != nil; index++ {
+			if write := &p.operation.Writes[index]; write.Value.IsNull() && write.Origin.IsZero() {
+				write.Origin = row.detachmentOrigins[write.Column]
+			}
+		}
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key
 		p.encoded = commit.AppendOperation(p.encoded[:0], &p.operation)
 		if p.plan.operationBytes.Add(int64(len(p.encoded))) > int64(min(store.MaxTransactionBytes, p.plan.view.Store.GetOptions().MaxRequestBytes)) {

@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/cascade"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -31,39 +32,83 @@ func (p *rowPlanners) listReferences(table *schema.Table) []*schema.ForeignKey {
 	return p.references[table]
 }
 
-// findChildren returns the rows that the plan removes or detaches, and that refer by key to the view's row at parentKey.
-func (p *rowPlanners) findChildren(key *schema.ForeignKey, parentKey []byte) ([]*plannedRow, error) {
-	children, err := p.indexChildren(key)
+// childSearch selects the rows that the plan removes or detaches, and that refer by key in the view or, if includesEdits is true,
+// after any of a branch's edits.
+type childSearch struct {
+	key           *schema.ForeignKey
+	includesEdits bool
+}
+
+// findChildren returns the results of search that refer to the view's row at parentKey. It can list a row twice.
+func (p *rowPlanners) findChildren(search childSearch, parentKey []byte) (found []*plannedRow, _ error) {
+	children, err := p.indexChildren(search)
 	if err != nil || len(children) == 0 {
 		return nil, err
 	}
-	parent, err := p.readLastValues(key.Parent, parentKey)
-	return children[cascade.EncodeReferenced(key, parent)], err
+	references, err := p.listHeldValues(search, search.key.Parent, parentKey, cascade.EncodeReferenced)
+	for _, reference := range references {
+		found = append(found, children[reference]...)
+	}
+	return found, err
 }
 
-// indexChildren returns the rows of key.Child that the plan removes or detaches, by their references in the view.
-func (p *rowPlanners) indexChildren(key *schema.ForeignKey) (map[string][]*plannedRow, error) {
-	if children := p.children[key]; children != nil {
+// indexChildren returns the results of search by their references.
+func (p *rowPlanners) indexChildren(search childSearch) (map[string][]*plannedRow, error) {
+	if children := p.children[search]; children != nil {
 		return children, nil
 	}
-	children := map[string][]*plannedRow{}
-	p.children[key] = children
+	key, children := search.key, map[string][]*plannedRow{}
+	p.children[search] = children
 	for _, chunk := range p.plan.chunks {
 		for index := 0; index < len(chunk.rows) && chunk.table.ID == key.Child.ID; index++ {
 			row := &chunk.rows[index]
 			if !row.isReplaced && !row.writesDeletion() && !row.clearsReference(key) {
 				continue
 			}
-			values, err := p.readLastValues(key.Child, row.Key)
+			references, err := p.listHeldValues(search, key.Child, row.Key, cascade.EncodeReference)
 			if err != nil {
 				return nil, err
 			}
-			if reference := cascade.EncodeReference(key, values); reference != "" {
+			for _, reference := range references {
 				children[reference] = append(children[reference], row)
 			}
 		}
 	}
 	return children, nil
+}
+
+// listHeldValues returns the distinct results of encode, but the empty one, for the view's row at key, in the states that search includes.
+func (p *rowPlanners) listHeldValues(
+	search childSearch, table *schema.Table, key []byte, encode func(*schema.ForeignKey, []value.Value) string,
+) (held []string, _ error) {
+	values, err := p.readLastValues(table, key)
+	if values == nil {
+		return nil, err
+	}
+	addValues := func() {
+		if encoded := encode(search.key, values); encoded != "" && !slices.Contains(held, encoded) {
+			held = append(held, encoded)
+		}
+	}
+	addValues()
+	row := p.plan.findRow(table.ID, key)
+	if row == nil || !search.includesEdits {
+		return held, nil
+	}
+	// The last operation is the removal, or has set the reference to NULL.
+	for _, encoded := range row.Operations[:len(row.Operations)-1] {
+		var operation commit.Operation
+		if err := encoded.Decode(&operation); err != nil {
+			return nil, err
+		}
+		for _, write := range operation.Writes {
+			if position := table.GetPosition(write.Column); position >= 0 && write.Priority != commit.Pending {
+				values[position] = merge.GetShownValue(table.Columns[position], []merge.Version{{Value: write.Value}})
+			}
+		}
+		addValues()
+	}
+	return held, nil
 }
 
 // readLastValues returns the values that the view's row at key shows, or showed before its deletion, or nil if those are not

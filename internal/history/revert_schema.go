@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -18,8 +19,21 @@ import (
 // revertSchema adds the inverses of the targets' schema changes to transaction.
 //
 // The inverse of a creation is a drop, which would hide the data that was written since. If there is such
-// data, a schema commit is refused; a commit that also changed rows is reverted without that drop.
+// data, a schema commit is refused; a commit that also changed rows is reverted without that drop. The table or column
+// then keeps its constraints, and the tables that those refer to.
 func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte) error {
+	kept := keptObjects{}
+	for {
+		savepoint, keptCount := transaction.CreateSavepoint(), len(kept)
+		if err := addInverses(transaction, targets, chunks, moves, kept); err != nil || len(kept) == keptCount {
+			return err
+		}
+		transaction.RollbackTo(savepoint) // an earlier inverse can have dropped a constraint of a newly kept object
+	}
+}
+
+// addInverses is one attempt of revertSchema. It adds to kept the objects whose drops it skips.
+func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte, kept keptObjects) error {
 	isTarget := map[causal.Dot]bool{}
 	check := dropCheck{transaction.GetView(), isTarget, chunks, moves}
 	for index := range targets {
@@ -41,13 +55,20 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunk
 		for _, inverse := range inverses {
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
 			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
+				// The constraints of kept objects refuse the drop of what they need.
+				if len(kept) > 0 && target.OperationCount > 0 &&
+					slices.Contains([]schema.Kind{schema.KindDropTable, schema.KindDropColumn, schema.KindDropIndex}, inverse.Kind) {
+					transaction.RollbackTo(savepoint)
+					continue
+				}
 				return NewError(ErrRefused, "commit %s cannot be reverted: %w", target.Dot, err)
 			}
-			err := check.checkDrops(before, transaction.GetCatalog(), &target.Header)
+			err := cmp.Or(check.checkDrops(before, transaction.GetCatalog(), &target.Header), kept.checkConstraints(before, transaction.GetCatalog()))
 			if err == nil {
 				err = acceptOwnDrops(transaction, transaction.GetLastChange(), chunks)
 			}
 			if errors.Is(err, ErrRefused) && target.OperationCount > 0 {
+				kept.addDropped(before, transaction.GetCatalog())
 				transaction.RollbackTo(savepoint)
 			} else if err != nil {
 				return err

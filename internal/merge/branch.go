@@ -131,7 +131,11 @@ func (d *Draft) mergeKeptPresence(change *BranchChange) {
 	d.supersedeExpected(func(id commit.ColumnID) bool {
 		return !isColumn(id) || isDeleted && d.table.GetPosition(id) >= 0 || change.changesCell(id) || change.discardsDroppedValue(id)
 	})
-	d.writePresence(presence, isDeleted, commit.Derived)
+	kept := Version{Value: changePresence(presence, isDeleted, d.generation)}
+	if isDeleted && !change.After.Versions[0].Origin.IsZero() { // the branch has kept the deletion; see KeepDeletion
+		kept.Origin = d.previous.findOnlyDeletionOrigin()
+	}
+	d.rewrite(kept, commit.Derived)
 	d.writeBranchCells(change, isDeleted)
 }
 

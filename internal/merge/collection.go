@@ -17,7 +17,7 @@ type Collector struct {
 	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
 	// version, only the first to apply recorded it.
 	missing map[commit.Reference]Version
-	// checksums has the marker checksum of each of the row's deletions whose record was dropped.
+	// checksums has the marker checksum of each deletion whose record was dropped, and superseded a presence.
 	checksums map[causal.Dot]causal.Clock
 }
 
@@ -92,14 +92,33 @@ func (c *Collector) FilterRecords(row *Row, records []Supersession) (encoded []b
 	return retained.added, isChanged
 }
 
+// saveChecksum receives the records in the order of their application.
 func (c *Collector) saveChecksum(row *Row, record *Supersession) {
 	isDeletion := func(version Version) bool { return version.Dot == record.By.Dot && version.isEffectiveDeletion() }
-	if !record.isLocal() && slices.ContainsFunc(row.GetPresence(), isDeletion) {
-		if c.checksums == nil {
-			c.checksums = map[causal.Dot]causal.Clock{}
-		}
-		c.checksums[record.By.Dot] = computeMarkerChecksum(record.Versions)
+	if record.isLocal() || !row.IsDeleted() || !slices.ContainsFunc(record.Versions, func(version Version) bool { return !isColumn(version.Column) }) {
+		return
 	}
+	presence := row.GetPresence()
+	index := slices.IndexFunc(presence, isDeletion)
+	if index < 0 && !slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() }) {
+		return
+	}
+	if c.checksums == nil {
+		c.checksums = map[causal.Dot]causal.Clock{}
+	}
+	c.checksums[record.By.Dot] = computeMarkerChecksum(record.Versions)
+	if kept := findOnlyPresence(record.Versions); kept != nil && kept.isEffectiveDeletion() &&
+		slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() && version.Origin == kept.GetOrigin() }) {
+		c.checksums[record.By.Dot] = c.getChecksum(kept)
+	}
+}
+
+// getChecksum returns the checksum of deletion, which can be a marker already, or zero.
+func (c *Collector) getChecksum(deletion *Version) causal.Clock {
+	if checksum := c.checksums[deletion.Dot]; checksum != 0 || deletion.Clock > MaxMarkerChecksum {
+		return checksum
+	}
+	return deletion.Clock
 }
 
 // FinishCollection replaces the history of row. A tombstone becomes a deletion marker.
@@ -107,10 +126,18 @@ func (c *Collector) FinishCollection(row *Row, inline []byte, hasArchive bool) {
 	row.History.SetInline(inline)
 	if row.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && row.IsDeleted() {
 		presence := row.GetPresence()
+		isAdded := func(version *Version) bool {
+			return version.Kind == commit.KindMerge && version.isEffectiveDeletion() && version.Clock > MaxMarkerChecksum && c.checksums[version.Dot] == 0
+		}
 		for index := range presence {
-			if checksum := c.checksums[presence[index].Dot]; checksum != 0 || presence[index].Clock > MaxMarkerChecksum {
-				presence[index].Clock = checksum
+			deletion := &presence[index]
+			// A merge's deletion of a deleted row has removed nothing, and stands for the deletion beside it.
+			if other := slices.IndexFunc(presence, func(other Version) bool {
+				return other.isEffectiveDeletion() && other.Generation == deletion.Generation && c.getChecksum(&other) != 0
+			}); other >= 0 && isAdded(deletion) {
+				deletion = &presence[other]
 			}
+			presence[index].Clock = c.getChecksum(deletion)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 // In place of its clock, a deletion marker has a checksum of the versions that the deletion removed, or zero if those
 // are unknown. A node that receives a marker can hold older versions of the row, and uses them only if they match.
+// A deletion that only keeps or repeats another has the checksum of that one.
 const (
 	// MaxMarkerChecksum takes 4 bytes. It is below the clock of any commit made after the first five minutes of 1970.
 	MaxMarkerChecksum causal.Clock = 1<<28 - 1
@@ -60,8 +61,36 @@ func matchesMarker(versions []Version, marker *Version) bool {
 		marker.Clock == computeMarkerChecksum(versions) && versions[0].Generation == marker.Generation)
 }
 
+// isKeptDeletion reports whether v is a deletion that a resolution, on a node or a branch, can have written in place of its origin.
+func (v *Version) isKeptDeletion() bool {
+	return v.isEffectiveDeletion() && !v.Origin.IsZero() && (v.Kind == commit.KindResolution || v.Kind == commit.KindMerge)
+}
+
+// findOnlyPresence returns the presence among versions, or nil if there are none or several, or its value is collected.
+func findOnlyPresence(versions []Version) *Version {
+	isPresence := func(version Version) bool { return !isColumn(version.Column) }
+	if index := slices.IndexFunc(versions, isPresence); index >= 0 && versions[index].Value != nil && !slices.ContainsFunc(versions[index+1:], isPresence) {
+		return &versions[index]
+	}
+	return nil
+}
+
 // isLocal reports whether s holds the versions that a node had when it received a deletion without its record.
 func (s *Supersession) isLocal() bool { return s.By.Clock == 0 }
+
+// findMarkerChecksum returns the checksum that the marker of deletion has, or zero if that is unknown.
+func (t *Timeline) findMarkerChecksum(deletion *Version) causal.Clock {
+	if deletion.Clock <= MaxMarkerChecksum {
+		return deletion.Clock
+	}
+	removed, isComplete := t.readSuperseded(deletion.Dot)
+	if kept := findOnlyPresence(removed.Versions); kept != nil && kept.isEffectiveDeletion() && deletion.isKeptDeletion() {
+		return t.findMarkerChecksum(kept)
+	} else if !isComplete {
+		return 0
+	}
+	return computeMarkerChecksum(removed.Versions)
+}
 
 // findRemovedByChecksum returns the versions that marker removed, or nil if the timeline lacks one. It starts from the
 // versions in local records, and undoes, newest first, the edits that the deletion may not have seen.
@@ -74,6 +103,11 @@ func (t *Timeline) findRemovedByChecksum(marker *Version) []Version {
 		} else {
 			edits = append(edits, record)
 		}
+	}
+	if kept := findOnlyPresence(removed); kept != nil && marker.isKeptDeletion() && kept.isEffectiveDeletion() && kept.GetOrigin() == marker.Origin &&
+		t.findMarkerChecksum(kept) == marker.Clock {
+		sortVersions(removed)
+		return removed // this node has the deletion that marker has kept
 	}
 	edits = slices.DeleteFunc(edits, func(edit *Supersession) bool {
 		return slices.ContainsFunc(removed, func(version Version) bool { return version.Dot == edit.By.Dot }) ||

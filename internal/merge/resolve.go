@@ -113,10 +113,20 @@ func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 // whose deletion cascaded to this one still restores both.
 func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 	d.Delete(keptColumns...)
-	deletions := slices.DeleteFunc(slices.Clone(d.stored.GetPresence()), func(version Version) bool { return !version.isEffectiveDeletion() })
-	if !slices.ContainsFunc(deletions, func(version Version) bool { return version.GetOrigin() != deletions[0].GetOrigin() }) {
-		d.row.Versions[0].Origin = deletions[0].GetOrigin()
+	d.row.Versions[0].Origin = d.stored.findOnlyDeletionOrigin()
+}
+
+// findOnlyDeletionOrigin returns the origin of the row's effective deletions, or zero if they have none or several.
+func (r *Row) findOnlyDeletionOrigin() (origin causal.Dot) {
+	for _, version := range r.GetPresence() {
+		if !version.isEffectiveDeletion() {
+			continue
+		} else if !origin.IsZero() && origin != version.GetOrigin() {
+			return causal.Dot{}
+		}
+		origin = version.GetOrigin()
 	}
+	return origin
 }
 
 // KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.

@@ -204,7 +204,11 @@ func (v *Version) isPendingReplacement() bool {
 // inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded no presence.
 func (t *Timeline) inferRemoval(deletion *Version) (removed Row, isComplete bool) {
 	if deletion.Clock != 0 && deletion.Clock <= MaxMarkerChecksum {
-		removed.Versions = t.findRemovedByChecksum(deletion)
+		if removed.Versions = t.findRemovedByChecksum(deletion); removed.Versions == nil && deletion.Kind == commit.KindMerge {
+			if last, hasAll := t.readLastRemoval(deletion.Generation); hasAll && matchesMarker(last.Versions, deletion) {
+				removed = last
+			}
+		}
 		return removed, removed.Versions != nil
 	} else if deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert {
 		return t.readLastRemoval(deletion.Generation)

@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
+	"meshdb/internal/disk"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
@@ -75,6 +76,10 @@ func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapsho
 	}
 	if join.result.CommitCount == 0 {
 		return join, nil
+	}
+	// The record shows that no commit held so far depends on a pruned one that the join adds.
+	if err := r.RecordArrivals(); err != nil && !errors.Is(err, disk.ErrFull) {
+		return nil, err
 	}
 	job.SpilledPaths = append(join.rowSpill.ListPaths(), join.logSpill.ListPaths()...)
 	return join, job.Install()

@@ -1,0 +1,52 @@
+package history
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// keptObjects holds the tables and columns that a revert leaves although their creation is among its targets.
+type keptObjects map[keptObject]bool
+
+// keptObject is a column, or a table if column is zero.
+type keptObject struct {
+	table  commit.TableID
+	column commit.ColumnID
+}
+
+// addDropped adds the tables and columns that are live in before and dropped in after.
+func (k keptObjects) addDropped(before, after *schema.Catalog) {
+	for id, table := range before.Tables {
+		if table.Drop == nil && after.Tables[id].Drop != nil {
+			k[keptObject{table: id}] = true
+		}
+		for _, column := range listDroppedColumns(table, after.Tables[id]) {
+			k[keptObject{id, column.ID}] = true
+		}
+	}
+}
+
+// checkConstraints returns ErrRefused if after lacks a UNIQUE index or a foreign key that a kept object has in before, or the parent of that key.
+func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {
+	for object := range k {
+		table, changed := before.Tables[object.table], after.Tables[object.table]
+		isOnObject := func(positions []int) bool {
+			return object.column == 0 || slices.Contains(positions, table.GetPosition(object.column))
+		}
+		lacksIndex := func(index *schema.Index) bool {
+			return index.Unique && isOnObject(index.Positions) && !slices.ContainsFunc(changed.Indexes, func(other *schema.Index) bool {
+				return other.Unique && slices.EqualFunc(index.Positions, other.Positions, func(left, right int) bool { return table.Columns[left].ID == changed.Columns[right].ID })
+			})
+		}
+		lacksKey := func(key *schema.ForeignKey) bool {
+			return key.Parent != nil && isOnObject(key.ChildIndex.Positions[:key.ColumnCount]) &&
+				!slices.ContainsFunc(changed.ForeignKeys, func(other *schema.ForeignKey) bool { return other.Parent != nil && other.HasSameColumns(key) })
+		}
+		if slices.ContainsFunc(table.Indexes, lacksIndex) || slices.ContainsFunc(table.ForeignKeys, lacksKey) {
+			return NewError(ErrRefused, "the revert would drop a constraint of table %s, which holds data of other commits; revert those with it", table.Name)
+		}
+	}
+	return nil
+}
