@@ -29,7 +29,7 @@ func (c *Catalog) ListEffectiveChanges(dot causal.Dot) (effective []Change) {
 		e := newEditor(before)
 		e.clock = c.records[index].Clock
 		e.apply(&change, dot)
-		if !reflect.DeepEqual(before.listDefinitions(&change), e.listDefinitions(&change)) {
+		if change.SeenDropCount > 0 || !reflect.DeepEqual(before.listDefinitions(&change), e.listDefinitions(&change)) {
 			if change.Kind == KindModifyColumn && len(e.conflicts) > len(before.conflicts) { // some attributes lost
 				change.Expected.Column = &before.tables[change.Table].findColumn(change.Column).ColumnDefinition
 				change.NewColumn = &e.tables[change.Table].findColumn(change.Column).ColumnDefinition

@@ -60,7 +60,11 @@ func (s *state) invert(change *Change) ([]Change, error) {
 	var merge attributeMerge
 	switch database := s.databases[change.Database]; change.Kind {
 	case KindAcceptDrop:
-		// It covers only its own commit, whose versions a revert supersedes.
+		// It covers only its own commit, whose versions a revert supersedes. That of a merge stands for a restore and a drop,
+		// which the revert must repeat around its writes.
+		if change.SeenDropCount > 0 {
+			return []Change{{Kind: KindAcceptDrop, Table: change.Table, Column: change.Column, SeenDropCount: change.SeenDropCount}}, nil
+		}
 		return nil, nil
 	case KindReserveName:
 		return nil, nil
