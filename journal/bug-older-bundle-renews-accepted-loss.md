@@ -1,10 +1,13 @@
-# An older bundle undoes `accept-loss` (open)
+# An older bundle undid `accept-loss`
 
-The sync tester, a model, found it on running nodes. A restored site applies the newer of two bundles, and accepts its loss. The older one names a commit from before a
-restart of the site, and blocks SQL until a second `accept-loss`.
+The sync tester, a model, found it on running nodes. A restored site applied the newer of two bundles, and accepted its loss. The older one named a commit from before a
+restart of the site, and blocked SQL until a second `accept-loss`.
 
-**Cause.** The site has lost the records of those epochs, so `isLossAccepted` cannot tell that the commit is an ancestor of an accepted one.
+**Cause.** The site has lost the records of those epochs, so it cannot tell that the commit is an ancestor of an accepted one. Sending that ancestry would put every epoch in each header.
 
-**Not fixed**, and no change was tried. Comparing the bundles' times would hide a real loss if the writer's clock is wrong. A fix needs the ancestry of `base` in the header.
+**Fix.** The site remembers the latest bundle that it refused from each writer. Once that one's loss is accepted, an earlier bundle does not renew it. It must be earlier on two clocks: by its writer's
+time, and by the time of the site's own bundle that it answers.
 
-**Test.** `test/knownbugs/testdata/older_bundle_renews_accepted_loss.py`, which is expected to fail.
+**Test.** `TestOlderBundleDoesNotRenewAnAcceptedLoss`.
+
+**Cost.** One field of a local record. A second loss would pass for the first if the writer's clock had gone back, and it had read no later bundle of the site. That bundle is still refused.

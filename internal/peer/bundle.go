@@ -170,13 +170,17 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)
 	// The writer of a superseded bundle can have lost since what it held then.
 	isCurrent := !isSuperseded && !isOutdated
-	isAccepted, acceptedErr := n.isLossAccepted(header.Base)
+	var isNewLoss bool
+	var acceptedErr error
+	if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() {
+		isNewLoss, acceptedErr = n.recordRefusal(report.Writer, header)
+	}
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
 		if isCurrent {
 			n.recordConfirmedLocked(report.Writer, now, header.Vector)
 		}
-		if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() && !isAccepted {
+		if isNewLoss {
 			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))
 		}
 		// A bundle from before the loss says nothing of what its writer has received from this node since.

@@ -30,6 +30,33 @@ type bundleWriterRecord struct {
 	// PendingHistoryMicros and PendingHistoryAnsweredMicros are the UnixMicros and AnsweredMicros of that bundle.
 	PendingHistoryMicros         int64 `json:"pending_history_time,omitempty"`
 	PendingHistoryAnsweredMicros int64 `json:"pending_history_answers,omitempty"`
+	// Refused is the latest bundle for this node whose Base this node lacked.
+	Refused refusedBundle `json:"refused,omitzero"`
+}
+
+// refusedBundle has those fields of a bundleHeader.
+type refusedBundle struct {
+	Base           causal.Vector `json:"base"`
+	UnixMicros     int64         `json:"time"`
+	AnsweredMicros int64         `json:"answers"`
+}
+
+// recordRefusal reports whether a bundle for this node, which lacks its Base, shows a loss that no operator has accepted. This node
+// can have lost the ancestry of the accepted commits too, so it also counts as accepted the Base of a bundle that precedes an accepted
+// one, by the writer's clock and by its own.
+func (n *Network) recordRefusal(writer string, header bundleHeader) (isNewLoss bool, _ error) {
+	record, err := n.loadBundleWriter(writer)
+	if err != nil {
+		return true, err
+	}
+	isAccepted, err := n.isLossAccepted(header.Base)
+	if latest := record.Refused; header.UnixMicros >= latest.UnixMicros || header.AnsweredMicros > latest.AnsweredMicros {
+		record.Refused = refusedBundle{header.Base, header.UnixMicros, header.AnsweredMicros}
+		err = cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
+	} else if !isAccepted && err == nil && !n.holdsAll(latest.Base) {
+		isAccepted, err = n.isLossAccepted(latest.Base)
+	}
+	return !isAccepted, err
 }
 
 func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -238,6 +239,44 @@ func TestRepeatedBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
 	}
 	require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
 	require.NotNil(t, site.network.GetLoss())
+}
+
+func TestOlderBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	for name, isServerAuthor := range map[string]bool{"site": false, "server": true} {
+		t.Run("epochs of the "+name, func(t *testing.T) {
+			t.Parallel()
+			server := createFounder(t, "server")
+			site := server.addMember("site")
+			author := site
+			if isServerAuthor {
+				author = server
+			}
+			backup := site.CopyDisk()
+			var files [][]byte
+			for index := range 3 {
+				author.ChangeSchema(fmt.Sprintf("CREATE TABLE table_%d (id INT PRIMARY KEY)", index)) // it starts an epoch
+				for range 2 {
+					request, _ := site.writeBundle("server")
+					server.applyBundle(request)
+					answer, _ := server.writeBundle("site")
+					site.applyBundle(answer)
+					files = append(files[:index], answer)
+				}
+			}
+			site.stop()
+			site.Restore(backup)
+			site.start(Options{})
+			require.ErrorIs(t, site.tryApplyBundle(files[1]), ErrBundleOutOfOrder)
+			accepted, err := site.network.AcceptLoss()
+			require.NoError(t, err)
+			require.NotNil(t, accepted)
+			require.ErrorIs(t, site.tryApplyBundle(files[0]), ErrBundleOutOfOrder)
+			require.Nil(t, site.network.GetLoss())
+			require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
+			require.NotNil(t, site.network.GetLoss())
+		})
+	}
 }
 
 func TestBundleAndLinkHoldAtMostOneCopyOfALargeCommit(t *testing.T) {

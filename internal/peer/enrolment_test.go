@@ -161,3 +161,21 @@ func TestRestartReportsAConfirmationThatWasStoredWithoutItsReport(t *testing.T) 
 	server.start(Options{})
 	waitUntil(t, "the restarted server reports the first copy", isReported)
 }
+
+func TestIdentityOfALaterJoinKeepsTheFirstCopyComplete(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	laptop.stop()
+	server.writeNotes(1)
+	replacement := server.addMember("laptop")
+	replacement.stop()
+	laptop.directory = replacement.directory
+	laptop.start(Options{})
+	require.True(t, laptop.network.hasFirstCopy())
+
+	empty := newTestNode(t, "laptop")
+	empty.directory = replacement.directory
+	empty.start(Options{})
+	require.False(t, empty.network.hasFirstCopy())
+}

@@ -104,6 +104,8 @@ type Network struct {
 	relayFault            string // see sendRelayStatusLocked
 	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
 	acceptedCommits []causal.Dot
+	// storedFirstCopy is the value of firstCopyKey. It does not change after Start.
+	storedFirstCopy []causal.Dot
 	// startupHandshakeCount counts the inbound handshakes that guardStartup waits for.
 	startupHandshakeCount int
 }
@@ -132,7 +134,7 @@ func Start(options Options) (*Network, error) {
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
-	stateErr = n.loadState()
+	stateErr = errors.Join(n.loadState(), n.loadFirstCopy())
 	members, membershipErr := n.getMembership()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
 	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {

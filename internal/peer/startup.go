@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/replication"
 )
 
@@ -103,6 +104,25 @@ func (a *startupAttempts) recordFailure(wasConnected bool, cause error) {
 	a.isStartupResolved = a.isStartupResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
 }
 
+// firstCopyKey is the local key of the Identity.firstCopy with which the store first had a Network.
+const firstCopyKey = "peer/first-copy"
+
+// loadFirstCopy sets n.storedFirstCopy, which stays complete when the identity of a later join replaces a damaged one.
+func (n *Network) loadFirstCopy() error {
+	var stored *[]causal.Dot
+	if err := loadLocal(n.store.Store, firstCopyKey, &stored); err != nil {
+		return err
+	} else if stored != nil {
+		n.storedFirstCopy = *stored
+		return nil
+	}
+	n.storedFirstCopy = append([]causal.Dot{}, n.identity.firstCopy...) // a founder's is empty, and not null
+	if err := saveLocal(n.store.Store, firstCopyKey, n.storedFirstCopy); err != nil {
+		n.logger.Warn("recording the heads of the first copy failed", "error", err)
+	}
+	return nil
+}
+
 func (n *Network) hasFirstCopy() bool {
-	return n.holdsAll(n.identity.firstCopy) || slices.ContainsFunc(n.identity.earlierFirstCopies, n.holdsAll)
+	return n.holdsAll(n.identity.firstCopy) || n.holdsAll(n.storedFirstCopy) || slices.ContainsFunc(n.identity.earlierFirstCopies, n.holdsAll)
 }
