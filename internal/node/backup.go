@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/history"
+	"meshdb/internal/peer"
 )
 
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
@@ -27,7 +29,22 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(n.copyTo(ctx, destination), lock.Unlock())
+	// Another backup may have finished before this one got the lock.
+	if err := checkEmpty(destination); err != nil {
+		return errors.Join(history.NewError(history.ErrInvalidInput, "%v", err), lock.Unlock())
+	}
+	if err = n.copyTo(ctx, destination); err != nil {
+		err = errors.Join(err, removeIncompleteBackup(destination))
+	}
+	return errors.Join(err, lock.Unlock())
+}
+
+// removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
+func removeIncompleteBackup(destination string) (err error) {
+	for _, name := range []string{peer.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(destination, name)))
+	}
+	return err
 }
 
 func (n *Node) copyTo(ctx context.Context, destination string) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -35,5 +36,19 @@ func TestBackupFromBeforeTheFirstEnrolmentWaitsOnlyIfServedWithAPeer(t *testing.
 				require.NoError(t, restored.WaitUntilReady(t.Context()))
 			}
 		})
+	}
+}
+
+func TestFailedBackupCanBeRepeated(t *testing.T) {
+	original, err := Init(t.Context(), Options{Directory: filepath.Join(t.TempDir(), "clinic")}, "clinic")
+	require.NoError(t, err)
+	defer original.Close()
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, destination := range []string{t.TempDir(), filepath.Join(t.TempDir(), "new")} {
+		require.ErrorIs(t, original.Backup(cancelled, destination), context.Canceled)
+		require.NoError(t, original.Backup(t.Context(), destination))
+		require.ErrorContains(t, original.Backup(t.Context(), destination), "already holds")
+		require.NoError(t, CheckDirectory(destination))
 	}
 }
