@@ -31,6 +31,12 @@ func (r checkedRegion) isValid(file []byte) bool {
 	return computeStoredChecksum(file[r.start:r.end]) == binary.LittleEndian.Uint32(file[r.checksumOffset:])
 }
 
+// IsBlockIntact reports whether a table's block, with its trailer, has the right checksum.
+func IsBlockIntact(block []byte) bool {
+	end := len(block) - checksumBytes
+	return checkedRegion{0, end, end}.isValid(block)
+}
+
 // findFlippedBit returns the index in file of the one bit whose inversion makes an invalid region valid.
 //
 // CRC-32C never confuses one wrong bit with two. It confuses n random bytes with one wrong bit with a probability

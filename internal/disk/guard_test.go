@@ -1,13 +1,17 @@
 package disk
 
 import (
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -140,4 +144,33 @@ func TestOpeningNeedsRoomOnlyForTheReplayedRecords(t *testing.T) {
 		require.ErrorIs(t, err, expectedErr)
 		require.NoError(t, guard.Close())
 	}
+}
+
+func TestLargeDamagedBlockFailsBeforePebbleSearchesIt(t *testing.T) {
+	disk, reportCount := vfs.NewMem(), 0
+	guard, err := NewGuard(Options{
+		Directory: damage.Directory{FileSystem: disk}, Logger: slog.New(slog.DiscardHandler), ReportMediaError: func(string) { reportCount++ },
+	}, pebble.DefaultOptions())
+	require.NoError(t, err)
+	defer guard.Close()
+	file, err := disk.Create("000003.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	content := make([]byte, 2*minCheckedBlockBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{})
+	require.NoError(t, errors.Join(writer.Set([]byte("key"), content), writer.Close()))
+	readValue := func() error {
+		table, err := guard.Open("000003.sst")
+		require.NoError(t, err)
+		readable, err := sstable.NewSimpleReadable(table)
+		require.NoError(t, err)
+		reader, err := sstable.NewReader(t.Context(), readable, sstable.ReaderOptions{})
+		require.NoError(t, err)
+		defer reader.Close()
+		return reader.ValidateBlockChecksums()
+	}
+	require.NoError(t, readValue())
+	damagetest.DamageAt(t, disk, "000003.sst", damagetest.ZeroSector, minCheckedBlockBytes)
+	require.ErrorIs(t, readValue(), damage.ErrDamaged)
+	require.Equal(t, 1, reportCount)
 }
