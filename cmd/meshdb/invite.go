@@ -19,10 +19,10 @@ An invitation is a secret: whoever holds it can copy all the data.`,
 		Example: `  meshdb invite --data north --name laptop-7
   meshdb invite --data north --name clinic-south --admin --expires 1d`,
 	}
-	request := api.InvitationRequest{Lifetime: node.Duration(peer.DefaultInvitationLifetime)}
+	request := api.InvitationRequest{Lifetime: new(node.Duration(peer.DefaultInvitationLifetime))}
 	command.Flags().StringVar(&request.Name, "name", "", "the new node's `NAME`")
 	command.Flags().BoolVar(&request.IsAdministrator, "admin", false, "let the new node invite, revoke and change accounts")
-	command.Flags().Var(durationFlag{&request.Lifetime}, "expires", "how long the invitation is valid")
+	command.Flags().Var(durationFlag{request.Lifetime}, "expires", "how long the invitation is valid")
 	markRequired(command, "name")
 	return newClientCommand(command, func(i *invocation) error {
 		return callAPI(i, "Inviting", http.MethodPost, "/invitations", request, func(invitation api.Invitation) {

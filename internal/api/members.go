@@ -21,9 +21,9 @@ type SyncResult = peer.Traffic
 
 // InvitationRequest is the body of POST /invitations.
 type InvitationRequest struct {
-	Name            string        `json:"name"`
-	IsAdministrator bool          `json:"administrator"`
-	Lifetime        node.Duration `json:"lifetime,omitzero"`
+	Name            string         `json:"name"`
+	IsAdministrator bool           `json:"administrator"`
+	Lifetime        *node.Duration `json:"lifetime,omitzero"`
 }
 
 // Invitation is the response of POST /invitations.
@@ -59,11 +59,15 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 }
 
 func (s *Server) createInvitation(_ *call, request InvitationRequest) (Invitation, error) {
-	if request.Lifetime < 0 {
-		return Invitation{}, classInvalidInput.newError("lifetime %s is negative", request.Lifetime)
+	lifetime := peer.DefaultInvitationLifetime
+	if request.Lifetime != nil {
+		lifetime = time.Duration(*request.Lifetime)
+	}
+	if lifetime <= 0 {
+		return Invitation{}, classInvalidInput.newError("lifetime %s is not positive", lifetime)
 	}
 	text, err := s.node.Network.Invite(peer.InviteOptions{
-		Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: time.Duration(request.Lifetime),
+		Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime,
 	})
 	return Invitation{Name: request.Name, Text: text}, err
 }

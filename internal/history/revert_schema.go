@@ -20,7 +20,7 @@ import (
 //
 // The inverse of a creation is a drop, which would hide the data that was written since. If there is such
 // data, a schema commit is refused; a commit that also changed rows is reverted without that drop. The table or column
-// then keeps its constraints, and the tables that those refer to.
+// then keeps its constraints, and the tables that those refer to. A merge likewise keeps a wider type that is still needed.
 func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte) error {
 	kept := keptObjects{}
 	for {
@@ -48,12 +48,21 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 		if target.Kind == commit.KindMerge && len(changes) > 0 {
 			changes = transaction.GetCatalog().ListEffectiveChanges(target.Dot)
 		}
+		mergesRows := target.Kind == commit.KindMerge && target.OperationCount > 0
+		if mergesRows {
+			changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return widensKey(transaction.GetCatalog(), change) })
+		}
 		inverses, err := transaction.GetCatalog().Invert(changes)
 		if err != nil {
 			return NewError(ErrRefused, "commit %s: %w", target.Dot, err)
 		}
 		for _, inverse := range inverses {
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
+			if err := check.checkRetype(before, inverse); errors.Is(err, ErrRefused) && mergesRows {
+				continue
+			} else if err != nil {
+				return err
+			}
 			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
 				// The constraints of kept objects refuse the drop of what they need.
 				if len(kept) > 0 && target.OperationCount > 0 &&
@@ -75,7 +84,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 			}
 		}
 	}
-	return nil
+	return check.checkCopyDeletions(transaction.GetCatalog())
 }
 
 // acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to the rows in chunks.

@@ -20,7 +20,7 @@ type accountChange struct {
 	// zero for the accounts of format 1.
 	Order  int64          `json:"order"`
 	Writes []accountWrite `json:"writes"`
-	// KeepsRemovals makes the writes that take access away outlast the signer's revocation. It is false in formats 1 and 2.
+	// KeepsRemovals makes the writes that take access away outlast a revocation of format 1 or 2 too. It is false in those formats.
 	KeepsRemovals bool `json:"keeps_removals,omitempty"`
 
 	id     string // the last 16 bytes of the signature
@@ -86,15 +86,17 @@ func (m *membership) listAccountChanges() (changes []*accountChange) {
 	for _, id := range slices.Sorted(maps.Keys(m.accountChanges)) {
 		change := m.accountChanges[id]
 		leaf := change.signer.getLeaf()
-		isRevoked := slices.ContainsFunc(m.revocations[leaf.name], func(revoked *revocation) bool {
-			_, isKept := slices.BinarySearch(revoked.KeptAccountChanges, id)
-			return leaf.generation < revoked.MinGeneration && !isKept
-		})
+		isRevoked, keepsRemovals := false, change.Order < maxRemovalOrder
+		for _, revoked := range m.revocations[leaf.name] {
+			if _, isKept := slices.BinarySearch(revoked.KeptAccountChanges, id); leaf.generation < revoked.MinGeneration && !isKept {
+				isRevoked, keepsRemovals = true, keepsRemovals && (change.KeepsRemovals || revoked.ID != "")
+			}
+		}
 		if m.checkIssuers(change.signer) != nil {
 			continue
 		} else if !isRevoked {
 			changes = append(changes, change)
-		} else if removals := *change; change.KeepsRemovals && change.Order < maxRemovalOrder {
+		} else if removals := *change; keepsRemovals {
 			removals.Writes = slices.DeleteFunc(slices.Clone(change.Writes), func(write accountWrite) bool { return !write.removesAccess() })
 			if len(removals.Writes) > 0 {
 				changes = append(changes, &removals)

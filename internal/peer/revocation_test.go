@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/store"
 )
 
 func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
@@ -61,4 +62,17 @@ func TestRevokedAdministratorsUnreceivedRemovalsCount(t *testing.T) {
 	}
 	require.NoError(t, founder.changeAccount("dropped/bob", ""))
 	founder.requireAccounts(map[string]string{"dropped/eve": "1", "grant-version/ada": "1"})
+}
+
+func TestRevocationKeepsARemovalOfFormat2(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
+	change := accountChange{Order: 1, Writes: []accountWrite{{Key: "dropped/bob", Value: []byte("1")}, {Key: "grant/eve", Value: []byte("1")}}}
+	_, err := server.network.commitAccountRecord(t.Context(), store.CommitOptions{}, change)
+	require.NoError(t, err)
+	server.syncWith(laptop)
+	founder.revoke("server")
+	laptop.syncWith(founder)
+	laptop.requireAccounts(map[string]string{"dropped/bob": "1"})
 }

@@ -194,3 +194,14 @@ func TestProcedureIsListedWhateverTheSessionSettings(t *testing.T) {
 	node.openSession("pharmacist", "pharmacy").requireRows(query)
 	node.openSession("backup", "main").requireError(query+"; CALL plain()", 1142)
 }
+
+func TestViewWithoutDefinerKeepsAnIllegalCollationMix(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs); INSERT INTO t VALUES ('a', 'A');
+		SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
+		CREATE SQL SECURITY INVOKER VIEW names AS SELECT a FROM t WHERE a = b UNION SELECT b FROM t;
+		CREATE VIEW loaded AS SELECT a FROM t UNION SELECT b FROM t; SET foreign_key_checks = 1, sql_mode = DEFAULT`)
+	session.requireRows("SELECT * FROM names", "a")
+	session.execute("SHOW CREATE TABLE loaded; SHOW COLUMNS FROM loaded")
+	session.requireError("SELECT a FROM t UNION SELECT b FROM t", 1267)
+}

@@ -92,6 +92,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 func TestSecondAdministratorReplacesTheFirst(t *testing.T) {
 	clinic := startDisconnectedNodes(t, noteSchema, "clinic")[0]
 	district := clinic.addNode("district")
+	clinic.requireFailure("not positive", "invite", "--name", "late", "--expires", "0s")
 	district.runCommand("join", "--invite", clinic.runCommand("invite", "--name", "district", "--admin"), "--peer", clinic.SyncAddress)
 	laptop := clinic.addMembers("laptop")[1]
 	require.NoError(t, clinic.Kill())

@@ -88,7 +88,8 @@ type Statement struct {
 	HasHandlers bool
 
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
-	viewExpansionCount int
+	viewExpansionCount      int
+	readsViewWithoutDefiner bool
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
@@ -389,4 +390,11 @@ func (t *Transaction) listSeenCommits() []causal.Dot {
 		}
 	}
 	return nil
+}
+
+// AllowsCollationMix reports whether the statement can meet an illegal mix of collations in a view that an earlier format accepted:
+// it reads a view without a definer, shows a definition or loads a dump.
+func AllowsCollationMix(ctx *sql.Context) bool {
+	statement := &getTransaction(ctx).Statement
+	return statement.readsViewWithoutDefiner || statement.IsQuery && statement.NeedsDeclarations || IsLoadingDump(ctx)
 }

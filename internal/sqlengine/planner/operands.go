@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
@@ -215,7 +216,7 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	} else if marked := a.markLiteralColumns(ctx, original); marked != nil {
 		aligned, _, err := a.alignExpression(ctx, marked)
 		return unmarkComparedColumns(ctx, aligned), transform.NewTree, err
-	} else if err := a.checkCollations(ctx, original); err != nil && !a.allowsCollationMix {
+	} else if err := a.checkCollations(ctx, original); err != nil && !a.allowsCollationMix && !backend.AllowsCollationMix(ctx) {
 		return nil, transform.SameTree, err
 	}
 	var aligned sql.Expression

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
@@ -21,7 +22,7 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 	for i := range min(len(left), len(right)) {
 		if operation.Distinct || operation.SetOpType != plan.UnionType {
 			isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
-			if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil {
+			if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) {
 				return nil, transform.SameTree, err
 			}
 		}

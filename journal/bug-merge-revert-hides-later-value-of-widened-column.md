@@ -1,0 +1,11 @@
+# A revert narrowed a column under a later value
+
+Found by the history tester, a model. The value showed as NULL, and a conflict held it.
+
+**Cause.** Only the inverses that drop something were checked against later data.
+
+**Fix.** A merge's revert leaves the wide type, and that of a schema commit is refused.
+
+**Test.** The scenario `reverts_of_migrations`.
+
+**Cost.** That refusal, and a scan of the table for each narrowing; not measured.
