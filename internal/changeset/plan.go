@@ -124,7 +124,10 @@ func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 	if err := p.keepRelatedRows(ctx, planners); err != nil || p.set.Kind != commit.KindMerge {
 		return err
 	}
-	return p.separateDeletions(planners)
+	if err := p.separateDeletions(planners); err != nil {
+		return err
+	}
+	return p.separatePendingDetachments(planners)
 }
 
 // rowPlanners plans single rows of any table.

@@ -47,10 +47,11 @@ func (d *Draft) applyDeletionOrigin() {
 func (d *Draft) IsRemovalPending() bool { return d.isRemovalPending && d.row.IsShown() }
 
 // IsMovedRowKept reports whether the removal that a step would have made is pending, at a key that a row has left for another.
+// A deletion with an origin only reopens a conflict.
 func (d *Draft) IsMovedRowKept() bool {
 	return slices.ContainsFunc(d.stored.GetPresence(), func(version Version) bool { return version.GetOwnMove() != nil }) &&
 		(d.isRemovalPending || slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
-			return version.isDrafted() && version.Priority == commit.Pending && version.IsDeletion()
+			return version.isDrafted() && version.Priority == commit.Pending && version.IsDeletion() && version.Origin.IsZero()
 		}))
 }
 

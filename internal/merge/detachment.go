@@ -36,6 +36,13 @@ func (t *Timeline) TraceDetachment(detachment *Detachment, register []Version) (
 			detachment.Writers, detachment.Prior = append(detachment.Writers, writer), superseded
 		}
 	}
+	// The NULL of a merge or revert is pending if the node has cleared the reference too. That of a merge's cascade has no origin.
+	for _, version := range register {
+		if version.Priority == commit.Pending && (version.Kind == commit.KindMerge || version.Kind == commit.KindRevert) && version.Value.IsNull() &&
+			!version.Origin.IsZero() && !isVisited[version.Origin] && version.Generation == register[0].Generation && len(detachment.Writers) > 0 {
+			detachment.Writers = append(detachment.Writers, version.Origin)
+		}
+	}
 	return unrecorded
 }
 

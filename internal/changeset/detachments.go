@@ -1,0 +1,55 @@
+package changeset
+
+import (
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/wire"
+)
+
+// separatePendingDetachments is separateDeletions for a reference that the node has changed too, as its deletion of the parent does. The
+// branch's NULL gets its transaction as the origin, unless that has removed a row of the parent table.
+func (p *Plan) separatePendingDetachments(planners *rowPlanners) error {
+	removals := map[*schema.Table]map[causal.Dot]bool{}
+	var operation commit.Operation
+	for _, chunk := range p.chunks {
+		for _, key := range chunk.table.ForeignKeys {
+			for index := range chunk.rows {
+				row := &chunk.rows[index]
+				if key.Parent == nil || !row.clearsReference(key) || len(row.operation) == 0 {
+					continue
+				}
+				if err := operation.Read(new(wire.NewReader(row.operation))); err != nil {
+					return err
+				} else if !slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
+					return write.Column == key.Columns[0].ID && write.Priority == commit.Pending && write.Value.IsNull()
+				}) {
+					continue
+				}
+				writers, err := p.listRemovals(row, key)
+				if err == nil && removals[key.Parent] == nil {
+					removals[key.Parent], err = p.collectRemovals(key.Parent)
+				}
+				if err == nil && len(writers) > 0 && !removals[key.Parent][writers[len(writers)-1]] {
+					err = row.separateDetachment(key, writers[len(writers)-1], planners)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// collectRemovals returns the commits that can have removed a row of table: all that write a presence there.
+func (p *Plan) collectRemovals(table *schema.Table) (map[causal.Dot]bool, error) {
+	isRemoval := map[causal.Dot]bool{}
+	chunks := slices.DeleteFunc(slices.Clone(p.set.Chunks), func(chunk Chunk) bool { return chunk.Table != table.ID })
+	return isRemoval, VisitWrites(chunks, func(_ commit.TableID, _ []byte, dot causal.Dot, written *merge.Row) {
+		isRemoval[dot] = isRemoval[dot] || len(written.GetPresence()) > 0
+	})
+}
