@@ -460,6 +460,17 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 		if err != nil {
 			return err
 		}
+		for _, deletion := range r.tombstone.Deletions {
+			if children := found.repointed[deletion]; len(children) > 0 {
+				found.repointed[deletion] = slices.DeleteFunc(children, func(child candidate) bool {
+					isProposed := !slices.ContainsFunc(child.writers, isSeparate)
+					if isProposed {
+						r.addProposal(key, kind, child)
+					}
+					return isProposed
+				})
+			}
+		}
 		for _, child := range found.byReference[reference] {
 			if slices.ContainsFunc(child.writers, isSeparate) {
 				continue

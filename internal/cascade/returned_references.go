@@ -16,9 +16,8 @@ import (
 // addReturnedReferences adds the references of the row in progress, which is at childKey and shows values afterwards.
 func (r *Restoration) addReturnedReferences(table *schema.Table, childKey []byte, values []value.Value) error {
 	for _, key := range table.ForeignKeys {
-		position := key.ChildIndex.Positions[0]
-		column := table.Columns[position]
-		if key.Parent == nil || !values[position].IsNull() || len(r.row.GetRegister(column.ID)) > 0 {
+		position := findNullPosition(key, values)
+		if key.Parent == nil || position < 0 || len(r.row.GetRegister(table.Columns[position].ID)) > 0 {
 			continue
 		}
 		timeline, err := r.readTimeline(table, childKey, &r.row)
@@ -27,7 +26,7 @@ func (r *Restoration) addReturnedReferences(table *schema.Table, childKey []byte
 		}
 		var detachment merge.Detachment
 		for pair := range slices.Chunk(r.tombstone.Deletions, 2) {
-			timeline.TraceDetachment(&detachment, timeline.ReadRemovedRow(pair[0]).GetRegister(column.ID))
+			timeline.TraceDetachment(&detachment, timeline.ReadRemovedRow(pair[0]).GetRegister(table.Columns[position].ID))
 		}
 		prior := replaceReference(key, values, &detachment.Prior)
 		if reference := EncodeReference(key, prior); reference != "" {

@@ -49,6 +49,8 @@ type searchResult struct {
 	byReference map[string][]candidate
 	// byWriter holds the key of each candidate under its first writer.
 	byWriter map[causal.Dot][][]byte
+	// repointed holds, by their first writer, the children whose last reference is known only to the branch that deleted them.
+	repointed map[causal.Dot][]candidate
 	// unknownWriters holds the commits that deleted or detached a row whose reference is collected.
 	unknownWriters map[causal.Dot]bool
 	// incompleteRows holds, by writer, the keys of those rows that have its record, but not the reference in it.
@@ -105,7 +107,8 @@ func (r *Restoration) searchRows(scan search) (*searchResult, error) {
 		return found, nil
 	}
 	found := &searchResult{
-		map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}, map[string]map[causal.Epoch]merge.Stamp{},
+		byReference: map[string][]candidate{}, byWriter: map[causal.Dot][][]byte{}, repointed: map[causal.Dot][]candidate{}, unknownWriters: map[causal.Dot]bool{},
+		incompleteRows: map[causal.Dot][][]byte{}, keyReuses: map[string]map[causal.Epoch]merge.Stamp{},
 	}
 	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
 		return found, r.scanDetachedChildren(scan.key, found)
@@ -190,6 +193,9 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 			deleted.identity, deleted.isMoved = row.GetIdentity(key), slices.ContainsFunc(row.GetPresence(), isMove)
 		}
 		found.addCandidate(encode(scan.key, values), deleted)
+		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return version.IsDeletion() && version.IsComputed }) {
+			found.repointed[deleters[0]] = append(found.repointed[deleters[0]], deleted)
+		}
 		return err
 	})
 }
@@ -251,7 +257,7 @@ type moveDestination struct {
 
 // scanDetachedChildren adds each row without a reference under the one that it had last.
 func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *searchResult) error {
-	if key.Child.Columns[key.ChildIndex.Positions[0]].NotNull {
+	if !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !key.Child.Columns[position].NotNull }) {
 		return nil
 	}
 	sources := map[moveDestination][]byte{}
@@ -266,9 +272,9 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 	if err != nil {
 		return err
 	}
-	return r.findNullReferences(key, func(childKey []byte) error {
+	return r.findNullReferences(key, func(childKey []byte, position int) error {
 		childKey = bytes.Clone(childKey)
-		trace := detachmentTrace{key: key, sources: sources, found: found}
+		trace := detachmentTrace{key: key, position: position, sources: sources, found: found}
 		if err := r.traceDetachment(&trace, childKey, causal.Dot{}); err != nil || len(trace.Writers) == 0 {
 			return err
 		}
@@ -280,26 +286,38 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 	})
 }
 
-// findNullReferences visits the shown children whose first column of key is NULL. A former foreign key has no index.
-func (r *Restoration) findNullReferences(key *schema.ForeignKey, visit func(childKey []byte) error) error {
-	position := key.ChildIndex.Positions[0]
-	if slices.Contains(key.Parent.ReferencedBy, key) {
-		return r.source.FindRows(key.Child, key.ChildIndex, key.Child.Columns[position].Type.AppendKey(nil, value.Null), visit)
+// findNullReferences visits the shown children that have a NULL in key, with the result of findNullPosition. A former foreign key has no index.
+func (r *Restoration) findNullReferences(key *schema.ForeignKey, visit func(childKey []byte, position int) error) error {
+	if position := key.ChildIndex.Positions[0]; key.ColumnCount == 1 && slices.Contains(key.Parent.ReferencedBy, key) {
+		prefix := key.Child.Columns[position].Type.AppendKey(nil, value.Null)
+		return r.source.FindRows(key.Child, key.ChildIndex, prefix, func(childKey []byte) error { return visit(childKey, position) })
 	}
 	var projection merge.Projection
 	return r.source.ScanRows(key.Child.ID, func(childKey []byte, row *merge.Row) error {
 		values, err := projection.GetValues(key.Child, childKey, row)
-		if values == nil || !values[position].IsNull() {
-			return err
+		if position := findNullPosition(key, values); position >= 0 {
+			return visit(childKey, position)
 		}
-		return visit(childKey)
+		return err
 	})
+}
+
+// findNullPosition returns the position of the first column of key that is NULL in child, or -1.
+func findNullPosition(key *schema.ForeignKey, child []value.Value) int {
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		if child != nil && child[position].IsNull() {
+			return position
+		}
+	}
+	return -1
 }
 
 // detachmentTrace is the merge.Detachment of one child, across its primary key updates.
 type detachmentTrace struct {
 	merge.Detachment
 	key *schema.ForeignKey
+	// position is that of the NULL column.
+	position int
 	// sources holds the previous key of each moved row of the table.
 	sources      map[moveDestination][]byte
 	previousKeys [][]byte
@@ -324,7 +342,7 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 	} else if !move.IsZero() {
 		row = timeline.ReadRemovedRow(move)
 	}
-	column := table.Columns[trace.key.ChildIndex.Positions[0]]
+	column := table.Columns[trace.position]
 	register := row.GetRegister(column.ID)
 	for _, writer := range timeline.TraceDetachment(&trace.Detachment, register) {
 		if source := trace.sources[moveDestination{writer, string(childKey)}]; source != nil && writer != move {
@@ -338,7 +356,7 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			if column.Group == "" && slices.ContainsFunc(register, func(version merge.Version) bool { return version.Dot == writer && version.Kind == commit.KindWrite }) {
 				trace.Writers = append(trace.Writers, writer)
 			}
-			trace.found.addIncompleteRow(timeline, childKey, writer, table, trace.key.ChildIndex.Positions[:1])
+			trace.found.addIncompleteRow(timeline, childKey, writer, table, []int{trace.position})
 		}
 	}
 	return nil
@@ -354,13 +372,16 @@ func (r *Restoration) readPriorReference(key *schema.ForeignKey, childKey []byte
 	return replaceReference(key, values, superseded), err
 }
 
-// replaceReference returns a copy of child with the versions of superseded in the columns of key.
+// replaceReference returns a copy of child with the versions of superseded in the columns of key. It returns nil if one of those
+// has got another value than NULL since.
 func replaceReference(key *schema.ForeignKey, child []value.Value, superseded *merge.Row) []value.Value {
 	values := slices.Clone(child)
 	for position := range values {
 		column := key.Child.Columns[position]
 		if register := superseded.GetRegister(column.ID); len(register) > 0 && slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position) {
-			values[position] = merge.GetShownValue(column, register)
+			if values[position] = merge.GetShownValue(column, register); !child[position].IsNull() && !bytes.Equal(values[position], child[position]) {
+				return nil
+			}
 		}
 		values[position] = bytes.Clone(values[position])
 	}

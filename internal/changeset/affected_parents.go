@@ -167,7 +167,17 @@ func (r *transitionReader) readTransition(row *Row) (transition rowTransition, _
 		return transition, err
 	}
 	transition.after = slices.Clone(transition.before)
+	var last []value.Value // of a deleted row, whose cells the revert can only write as pending
+	if timeline.GetRow().IsDeleted() && slices.ContainsFunc(r.effect.Written.Versions, func(version merge.Version) bool { return version.ReplacesDeleted }) {
+		if last, err = cascade.ReadLastValues(r.table, row.Key, &timeline); err != nil {
+			return transition, err
+		}
+	}
 	for position, column := range r.table.Columns {
+		if written := r.effect.Written.GetRegister(column.ID); last != nil && len(written) > 0 && written[0].ReplacesDeleted {
+			transition.before[position], transition.after[position] = last[position], merge.GetShownValue(column, written)
+			continue
+		}
 		if superseded := r.effect.Superseded.GetRegister(column.ID); len(superseded) > 0 {
 			transition.before[position] = merge.GetShownValue(column, superseded)
 		}

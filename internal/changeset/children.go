@@ -2,6 +2,7 @@ package changeset
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -15,19 +16,23 @@ import (
 // or by its own statements.
 
 // listRemovals returns the commits whose effect on row, or its inverse, can remove it or, unless key is nil, set its
-// reference to NULL. A revert counts only the commits that restore rows, since it removes inserted rows one by one.
+// reference to NULL. A revert counts only the commits that restore rows, since it removes inserted rows one by one. A merge can do both.
 func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []causal.Dot, _ error) {
 	var operation commit.Operation
 	for _, encoded := range row.Operations {
-		if kind := encoded.Header.Kind; p.set.Kind == commit.KindRevert && kind != commit.KindRevert && kind != commit.KindResolution {
-			continue
-		}
 		if err := encoded.Decode(&operation); err != nil {
 			return nil, err
 		}
+		if kind := encoded.Header.Kind; p.set.Kind == commit.KindRevert && kind != commit.KindRevert && kind != commit.KindResolution &&
+			(kind != commit.KindMerge || key == nil && !restoresRow(&operation)) {
+			continue
+		}
 		switch first := operation.Writes[0]; {
 		case key != nil:
-			index := slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return write.Column == key.Columns[0].ID })
+			index := slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return isReferenceColumn(key, write.Column) && write.Value.IsNull() })
+			if index < 0 && p.set.Kind == commit.KindRevert {
+				index = slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return isReferenceColumn(key, write.Column) })
+			}
 			if index >= 0 && encoded.Header.Kind == commit.KindMerge && p.set.Kind == commit.KindMerge { // a refresh; see separateDeletions
 				dots = append(dots, cmp.Or(operation.Writes[index].Origin, encoded.Header.Dot))
 			} else if index >= 0 {
@@ -43,6 +48,16 @@ func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []cau
 		}
 	}
 	return dots, nil
+}
+
+// restoresRow reports whether operation, of a merge, replaces a presence by that of the key's first row, or of a row with older values.
+func restoresRow(operation *commit.Operation) bool {
+	return slices.ContainsFunc(operation.Supersedes, func(reference commit.Reference) bool { return reference.Column == commit.PresenceColumn }) &&
+		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Generation == 0 || !write.Origin.IsZero() })
+}
+
+func isReferenceColumn(key *schema.ForeignKey, id commit.ColumnID) bool {
+	return slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return column.ID == id })
 }
 
 // isRemovedWith reports whether one commit is behind the removal of parent and that of child or, unless key is nil, of its reference.
@@ -127,7 +142,8 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 	if (child.isDeleted() && !child.isMoved || child.isReplaced) && !child.limits.KeepsShown {
 		isKept, err = p.isRemovedWith(parent, child, nil)
 		child.limits.KeepsShown = isKept
-	} else if child.clearsReference(key) && !slices.Contains(child.limits.KeptColumns, key.Columns[0].ID) {
+	} else if child.clearsReference(key) &&
+		slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return !slices.Contains(child.limits.KeptColumns, column.ID) }) {
 		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
 			for _, column := range key.Columns {
 				child.limits.KeptColumns = append(child.limits.KeptColumns, column.ID)
@@ -165,7 +181,7 @@ func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[caus
 	for _, chunk := range p.chunks {
 		for index := 0; index < len(chunk.rows) && err == nil; index++ {
 			if parent := &chunk.rows[index]; !parent.isShown && parent.writesPresence {
-				err = p.addSeparateDeletions(isSeparate, parent, planners)
+				err = errors.Join(p.addSeparateDeletions(isSeparate, parent, planners), p.markRepointedChildren(isSeparate, parent, planners))
 			}
 		}
 	}
@@ -204,11 +220,50 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 	return nil
 }
 
+// markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones have the node's references,
+// so only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
+func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
+	var operation commit.Operation
+	if last := parent.Operations[len(parent.Operations)-1]; last.Header.Kind == commit.KindMerge && parent.writesDeletion() {
+		if err := last.Decode(&operation); err != nil {
+			return err
+		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && first.IsComputed && first.Priority != commit.Pending {
+			parent.isRepointed, isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true, true
+		}
+	}
+	for _, key := range planners.listReferences(parent.table) {
+		children, err := planners.findChildren(childSearch{key, true}, parent.Key)
+		unchanged, findErr := planners.findChildren(childSearch{key, false}, parent.Key)
+		if err = errors.Join(err, findErr); err != nil {
+			return err
+		}
+		isUnchanged := map[*plannedRow]bool{}
+		for _, child := range unchanged {
+			isUnchanged[child] = true
+		}
+		for _, child := range children {
+			if isUnchanged[child] || !child.writesDeletion() {
+				continue
+			}
+			isCascade, err := p.isRemovedWith(parent, child, nil)
+			removals, listErr := p.listRemovals(child, nil)
+			if err = errors.Join(err, listErr); err != nil {
+				return err
+			} else if isCascade {
+				child.isRepointed, isSeparate[removals[len(removals)-1]] = true, true
+			}
+		}
+	}
+	return nil
+}
+
 func (r *plannedRow) separateDetachment(key *schema.ForeignKey, origin causal.Dot, planners *rowPlanners) error {
 	if r.detachmentOrigins == nil {
 		r.detachmentOrigins = map[commit.ColumnID]causal.Dot{}
 	}
-	r.detachmentOrigins[key.Columns[0].ID] = origin
+	for _, column := range key.Columns {
+		r.detachmentOrigins[column.ID] = origin
+	}
 	return planners.planRow(r)
 }
 

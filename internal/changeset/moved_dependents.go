@@ -2,11 +2,13 @@ package changeset
 
 import (
 	"bytes"
+	"slices"
 
 	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
+	"meshdb/internal/schema"
 	"meshdb/internal/store"
 )
 
@@ -16,8 +18,8 @@ type moveDestination struct {
 	key    string
 }
 
-// TraceAuthors sets the Author of each dependent whose reference a primary key update only took along to the commit that
-// wrote it under the previous key, if that is retained.
+// TraceAuthors sets the Author of each dependent whose reference a primary key update only took along, or a write of its group only
+// repeated, to the commit that wrote it before, if that is retained.
 func TraceAuthors(view *store.View, dependents []Dependent) error {
 	rows, sources := view.NewRowReaders(), map[commit.TableID]map[moveDestination][]byte{}
 	defer rows.Close()
@@ -48,7 +50,10 @@ func TraceAuthors(view *store.View, dependents []Dependent) error {
 func traceAuthor(dependent *Dependent, rows *store.RowReader, sources map[moveDestination][]byte) error {
 	foreignKey := dependent.ForeignKey
 	for key := dependent.ChildKey; ; {
-		if key = sources[moveDestination{dependent.Author, string(key)}]; key == nil {
+		source := sources[moveDestination{dependent.Author, string(key)}]
+		if source != nil {
+			key = source
+		} else if !slices.ContainsFunc(foreignKey.ChildIndex.Positions[:foreignKey.ColumnCount], func(position int) bool { return foreignKey.Child.Columns[position].Group != "" }) {
 			return nil
 		}
 		timeline, err := ReadTimeline(rows, key)
@@ -56,10 +61,23 @@ func traceAuthor(dependent *Dependent, rows *store.RowReader, sources map[moveDe
 			return err
 		}
 		previous := timeline.ReadRemovedRow(dependent.Author)
+		if source == nil && !hasOnlyReference(foreignKey, previous) {
+			return nil
+		} else if source == nil {
+			previous.AddVersion(merge.Version{Value: timeline.GetRow().Versions[0].Value, Priority: commit.Pending, Annotation: commit.Annotation{Generation: previous.GetGeneration()}})
+		}
 		values, err := new(merge.Projection).GetValues(foreignKey.Child, key, previous)
 		if cascade.EncodeReference(foreignKey, values) != dependent.Reference {
 			return err
 		}
 		dependent.Author = cascade.GetReferenceVersion(foreignKey, previous).GetOrigin()
 	}
+}
+
+// hasOnlyReference reports whether superseded, the versions that an update replaced, has the stored columns of key and no presence.
+func hasOnlyReference(key *schema.ForeignKey, superseded *merge.Row) bool {
+	return len(superseded.GetPresence()) == 0 && !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		column := key.Child.Columns[position]
+		return column.Generated.IsSet() || column.IsStored && len(superseded.GetRegister(column.ID)) == 0
+	})
 }

@@ -71,7 +71,9 @@ type plannedRow struct {
 	isMoved, isRemovalPending, isMovedRowKept bool
 	limits                                    merge.ChangeLimits
 	fingerprint                               uint64 // of the stored row
-	// detachmentOrigins holds, by its first column, the origin of a reference that the operation sets to NULL; see separateDeletions.
+	// isRepointed sets IsComputed in the operation's deletion; see markRepointedChildren.
+	isRepointed bool
+	// detachmentOrigins holds, by its columns, the origin of a reference that the operation sets to NULL; see separateDeletions.
 	detachmentOrigins map[commit.ColumnID]causal.Dot
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
@@ -215,6 +217,9 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 		row.removesRow = !row.isShown && row.writesPresence && highest.Priority != commit.Pending ||
 			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
+		if row.isRepointed && row.writesDeletion() {
+			p.operation.Writes[0].IsComputed = true
+		}
 		for index := 0; index < len(p.operation.Writes) && row.detachmentOrigins != nil; index++ {
 			if write := &p.operation.Writes[index]; write.Value.IsNull() && write.Origin.IsZero() {
 				write.Origin = row.detachmentOrigins[write.Column]

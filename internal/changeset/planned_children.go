@@ -139,7 +139,7 @@ func (r *plannedRow) clearsReference(key *schema.ForeignKey) bool {
 	}
 	for operation, err := range commit.ReadOperations(r.operation) {
 		return err == nil && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
-			return write.Column == key.Columns[0].ID && write.Value.IsNull()
+			return isReferenceColumn(key, write.Column) && write.Value.IsNull()
 		})
 	}
 	return false

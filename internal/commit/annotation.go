@@ -18,7 +18,8 @@ type Annotation struct {
 	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
 	Generation uint32
 	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
-	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation.
+	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation,
+	// or its deletion of a child whose last reference on the branch was to another parent.
 	IsComputed bool
 	// IsPriorValue is true if a revert put the value back, or a retype converted it. It ranks below the other versions of its priority,
 	// such as that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.

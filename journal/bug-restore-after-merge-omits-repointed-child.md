@@ -1,0 +1,17 @@
+# `restore` omitted a child that a branch had given to the restored row
+
+The history tester, a model, found it on running nodes. A branch moved a visit to a patient and later deleted that patient. After the merge the visit
+returned with neither patient, and no conflict named it.
+
+**Cause.** A merge delivers net changes, so the visit's tombstone has its reference on the node. An earlier fix then recorded it as deleted separately from that parent.
+
+**Fix.** The merge flags the deletion of such a child, and records the branch's transaction as its origin and its parent's. `restore` of that parent holds the child in a
+`delete` conflict. Returning it with its earlier parent was rejected, since somebody had taken it away from that one.
+
+**Still open.** The tombstone lacks the branch's edits, since an operation cannot supersede its own writes and a merge is one commit. So `restore` shows the
+node's last values (`restore_after_merge_shows_corrected_dose.py`), and returns the parent that those name (`restore_after_merge_returns_separately_deleted_patient.py`).
+Both scripts are expected to fail. A fix needs a kind of version that a deletion carries without opening a conflict.
+
+**Test.** `internal/sim/testdata/restores_after_branch_removals`.
+
+**Cost.** A merge that deletes parents reads each removed child twice. A deletion can have the existing computed flag. Speed was not measured.
