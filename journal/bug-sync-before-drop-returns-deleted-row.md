@@ -10,7 +10,7 @@ has a deletion without that mark.
 
 Two nodes can each copy a part and then empty the old table, so that each deletes rows of which it has no copy. A deletion therefore also marks the tables that a migration can be filling,
 and such a deletion hides nothing if another one followed a copy. Recording what `CREATE TABLE` had seen was rejected: it misses a deletion by a node that never runs the migration.
-The rule by clocks remains for copies without marks, such as an application's. A drop says whether its node had marked copies, and then no other insert of its run counts.
+A merge keeps the marks of its branch's deletions, and adds those for the node's copies in tables that the branch did not create. The rule by clocks [is gone](bug-unrelated-drop-hides-new-table-rows.md).
 
 **Test.** `TestCopyMigrationOrders`, and `internal/sim/testdata/marked_copies`.
 

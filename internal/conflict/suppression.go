@@ -218,7 +218,7 @@ func (r *resolution) deleteSuppressedCopies(original *draftRow) error {
 		row, err := r.loadRow(table, original.key)
 		if err != nil {
 			return err
-		} else if row.stored.IsSuppressed {
+		} else if row.stored.IsSuppressed && row.stored.HasCopyMarkOf(original.table.ID) {
 			row.deleteSuppressed()
 		}
 	}

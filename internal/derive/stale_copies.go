@@ -1,7 +1,6 @@
 package derive
 
 import (
-	"cmp"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -9,27 +8,6 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
-
-// FindCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects for
-// one of copies. Each original is in a schema conflict.
-func FindCopiesOfDeletedRows(source State, table *schema.Table, copies []schema.Copy) (map[string][]string, error) {
-	var original, row merge.Row
-	keys, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictSchema}, nil, nil)
-	for _, copied := range copies {
-		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
-			key := conflictKey[len(prefix):]
-			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))
-			if err == nil && row.IsCopyOfDeletedRow(copies, source.Catalog.Tables[copied.Source], &original) {
-				keys[string(key)] = nil
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return keys, nil
-}
 
 // ListCopySources is schema.Catalog.ListCopySources, but empty if table has no marked copy.
 func (s State) ListCopySources(table *schema.Table) []commit.TableID {
@@ -81,7 +59,6 @@ func (s State) ListCopyTables(source *schema.Table) []*schema.Table {
 		return nil
 	}
 	return slices.DeleteFunc(ListTables(s.Catalog), func(table *schema.Table) bool {
-		return !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return copied.Source == source.ID }) &&
-			(table.Drop != nil || s.Counts[table.ID].Copies == 0 || !s.Catalog.IsCopyTarget(table.ID, source.ID))
+		return table.Drop != nil || s.Counts[table.ID].Copies == 0 || !s.Catalog.IsCopyTarget(table.ID, source.ID)
 	})
 }

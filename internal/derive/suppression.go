@@ -40,8 +40,8 @@ func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merg
 // FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
 // a copy. It omits the new results of FindStaleCopies. It also returns the keys of the rows that are stored as suppressed.
 func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
-	if sources, err = FindCopiesOfDeletedRows(source, table, table.Copies); err != nil || source.Counts[table.ID].Suppressions == 0 {
-		return sources, nil, err
+	if sources = map[string][]string{}; source.Counts[table.ID].Suppressions == 0 {
+		return sources, nil, nil
 	}
 	var row merge.Row
 	copySources := source.ListCopySources(table)

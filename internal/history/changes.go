@@ -254,8 +254,7 @@ func (s Span) listAffectedTables(view *store.View, filter ChangeFilter) []*schem
 	selected, _ := FindTable(view.GetCatalog(), filter.Table) // nil without a filter, and Changes.start has checked any other
 	return slices.DeleteFunc(derive.ListTables(s.Catalog), func(table *schema.Table) bool {
 		return selected != nil && selected.ID != table.ID ||
-			!isWritten[table.ID] && !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return isWritten[copied.Source] }) &&
-				!slices.ContainsFunc(s.Catalog.ListCopySources(table), func(source commit.TableID) bool { return isWritten[source] })
+			!isWritten[table.ID] && !slices.ContainsFunc(s.Catalog.ListCopySources(table), func(source commit.TableID) bool { return isWritten[source] })
 	})
 }
 

@@ -67,7 +67,7 @@ func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *
 			past := pastRows{ctx, readers, isUndone}
 			var keys []string
 			if err == nil {
-				keys, err = past.listSuppressedKeys(span.Catalog, table, sourceKeys)
+				keys, err = past.listSuppressedKeys(table, sourceKeys)
 			}
 			if err == nil {
 				keys, err = past.appendStaleCopies(keys, span, table, p.copyKeys[table.ID])
@@ -148,8 +148,8 @@ func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, er
 	return past, err
 }
 
-// listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress, and of its copies of deleted rows.
-func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
+// listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress.
+func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
 	isUntraced := map[uint32]bool{}
 	for _, key := range sourceKeys {
 		source, err := p.readPresence(table.ID, key)
@@ -167,25 +167,6 @@ func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Tabl
 	if len(isUntraced) > 0 {
 		untracedKeys, err := p.findKeysBySource(table.ID, isUntraced)
 		if keys = append(keys, untracedKeys...); err != nil {
-			return nil, err
-		}
-	}
-	for _, copied := range table.Copies {
-		err := p.readers.ScanDeletedRows(copied.Source, func(key []byte, stored *merge.Row) error {
-			if !slices.ContainsFunc(stored.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) }) {
-				return nil
-			}
-			original, err := p.readPresence(copied.Source, key)
-			if err != nil {
-				return err
-			}
-			row, err := p.readPresence(table.ID, key)
-			if row.IsCopyOfDeletedRow(table.Copies, catalog.Tables[copied.Source], original) {
-				keys = append(keys, string(key))
-			}
-			return err
-		})
-		if err != nil {
 			return nil, err
 		}
 	}

@@ -79,6 +79,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeAffirmation(change)
 	d.mergeAcceptance(change)
 	d.mergeLosingKeyWrites(change)
+	d.mergeCopyMarks(change)
 }
 
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.

@@ -47,9 +47,23 @@ func (v *Version) hasCopyMark(role CopyRole, table commit.TableID) bool {
 	return slices.Contains(v.getMarks(), NewCopyMark(role, table)) || slices.Contains(v.getMarks(), NewCopyMark(role, 0))
 }
 
-// HasCopySubject reports whether m has a mark of any CopyRole.
-func (m ReferenceMarks) HasCopySubject() bool {
-	return slices.ContainsFunc(m, func(mark commit.Mark) bool { return mark.Subject == copySubject })
+// SelectCopyMarks returns the marks of any CopyRole.
+func (m ReferenceMarks) SelectCopyMarks() ReferenceMarks { return m.SelectSubject(copySubject) }
+
+// mergeCopyMarks gives the step's deletion the marks that it has on the branch.
+func (d *Draft) mergeCopyMarks(change *BranchChange) {
+	for index, version := range d.row.GetPresence() {
+		if version.Dot != d.stamp.Dot || !version.isEffectiveDeletion() {
+			continue
+		}
+		marks := version.getMarks()
+		for _, deletion := range change.After.GetPresence() {
+			if deletion.isEffectiveDeletion() && change.State.IsUnmerged(deletion.Dot) {
+				marks = marks.addMarks(deletion.getMarks().SelectCopyMarks()...)
+			}
+		}
+		d.row.Versions[index].Marks = commit.NewMarks(marks)
+	}
 }
 
 func (v *Version) hasCopyRole(role CopyRole) bool {
@@ -91,7 +105,10 @@ func (r *Row) HasDeletionWithoutCopy(target commit.TableID) bool {
 // IsStaleCopy reports whether each insert of r, a row of target, copied original from the dropped table source, and a node deleted
 // original without having a copy of it. Such a row is suppressed.
 func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
-	inserts := r.listPresenceWrites()
+	// A revert that only withdraws a version repeats the row's state.
+	inserts := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
+		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
+	})
 	if len(inserts) == 0 || slices.ContainsFunc(inserts, func(insert Version) bool {
 		return insert.Kind == commit.KindRevert || insert.Kind == commit.KindResolution || insert.IsDeletion() || !insert.hasCopyMark(RoleCopy, source.ID)
 	}) {

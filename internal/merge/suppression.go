@@ -24,8 +24,7 @@ func (r *Row) HasPreviousKey() bool {
 // MayAffectSuppression reports whether a change to or from the row's presence can suppress a row, or end that.
 func (r *Row) MayAffectSuppression(table *schema.Table) bool {
 	return r.IsSuppressed || table.Drop != nil || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil || len(version.getMarks().SelectSubject(sourceSubject)) > 0 ||
-			slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return version.Clock <= copied.DropClock })
+		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil || len(version.getMarks().SelectSubject(sourceSubject)) > 0
 	})
 }
 

@@ -52,7 +52,6 @@ func buildCatalog(s *state, previous *Catalog) *Catalog {
 			c.buildForeignKeys(c.Tables[id])
 		}
 	}
-	c.buildCopies(ids)
 
 	slices.SortStableFunc(c.allConflicts, func(a, b Conflict) int { return cmp.Compare(a.ID, b.ID) })
 	for _, conflict := range c.allConflicts {

@@ -81,8 +81,6 @@ type Change struct {
 	SeesOwnCommit []commit.TableID `json:",omitempty"`
 	// SeenDropCount is set by Catalog.AcceptSeenDrops, to the number of drops of the object that the author had seen.
 	SeenDropCount int `json:",omitzero"`
-	// CopiedTo lists, in the drop of a table, the results of Catalog.ListCopyTargets in which its author had marked copies.
-	CopiedTo []commit.TableID `json:",omitempty"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in
 	// a drop of format 1 or 2.
 	SeenChanges []ID `json:",omitzero"`

@@ -5,76 +5,17 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 )
 
-// Copy is one node's run of a copy migration that several nodes ran: each created the table that has the Copy, and then
-// dropped Source, whose key and most of whose columns it shares. Unless HasMarks is true, any insert
-// between the two clocks counts as the copy of the row with its key.
-type Copy struct {
-	Source                   commit.TableID
-	CreationClock, DropClock causal.Clock
-	// Seen is what that node's drop had seen.
-	Seen causal.Coverage
-	// HasMarks is true if the run copied by INSERT ... SELECT, which marks its rows.
-	HasMarks bool
-
-	copiedTo []commit.TableID // see Change.CopiedTo
-}
-
-// recordCopyStep records each creation and drop of a table, repeated or not. It follows the change.
-func (e *editor) recordCopyStep(change *Change) {
-	switch {
-	case e.tables[change.Table] == nil:
-	case change.Kind == KindCreateTable:
-		table := e.editTable(change.Table)
-		table.creationClocks = append(slices.Clip(table.creationClocks), e.clock)
-	case change.Kind == KindDropTable && e.tables[change.Table].drop != nil:
-		table := e.editTable(change.Table)
-		table.drops = append(slices.Clip(table.drops), Copy{Source: table.id, DropClock: e.clock, Seen: change.getSeenWrites(table.id, e.dot), copiedTo: change.CopiedTo})
-	case change.Kind == KindRestoreTable:
-		table := e.editTable(change.Table)
-		table.drops, table.undoneDrops = nil, table.listCopyDrops()
+// countCreation records each creation of a table, repeated or not. It follows the change.
+func (e *editor) countCreation(change *Change) {
+	if change.Kind != KindCreateTable || e.tables[change.Table] == nil {
+		return
 	}
-}
-
-// listCopyDrops returns the drops of t that several nodes made, undone or not, by ascending clock.
-func (t *tableState) listCopyDrops() []Copy {
-	if len(t.drops) < 2 {
-		return t.undoneDrops
-	}
-	return slices.Concat(t.undoneDrops, t.drops)
-}
-
-// buildCopies sets HasSeveralCreations, and the Copies of each live table. ids is sorted.
-func (c *Catalog) buildCopies(ids []commit.TableID) {
-	for _, sourceID := range ids {
-		source := c.state.tables[sourceID]
-		c.Tables[sourceID].HasSeveralCreations = len(source.creationClocks) > 1
-		drops := source.listCopyDrops()
-		if source.drop == nil || len(drops) == 0 {
-			continue
-		}
-		for _, id := range ids {
-			table, clocks := c.Tables[id], c.state.tables[id].creationClocks
-			if table.Drop != nil || len(clocks) < 2 || !c.IsCopyTarget(id, sourceID) {
-				continue
-			}
-			// No statement says which creation precedes which drop, so runs that overlap share the first of their creations.
-			first, finishedCount := 0, 0
-			for _, copied := range drops {
-				startedCount, _ := slices.BinarySearch(clocks, copied.DropClock+1) // a branch merge has both statements
-				if startedCount == 0 {
-					continue
-				}
-				copied.CreationClock, copied.HasMarks = clocks[min(first, startedCount-1)], slices.Contains(copied.copiedTo, id)
-				table.Copies = append(table.Copies, copied)
-				if finishedCount = min(finishedCount+1, startedCount); finishedCount == startedCount {
-					first = startedCount
-				}
-			}
-		}
+	table := e.editTable(change.Table)
+	if table.creationCount++; table.creationCount == 1 {
+		table.creationClock = e.clock
 	}
 }
 
@@ -84,7 +25,7 @@ func (c *Catalog) IsCopyTarget(table, source commit.TableID) bool {
 }
 
 func (c *Catalog) compareCreations(left, right commit.TableID) int {
-	return cmp.Compare(c.state.tables[left].creationClocks[0], c.state.tables[right].creationClocks[0])
+	return cmp.Compare(c.state.tables[left].creationClock, c.state.tables[right].creationClock)
 }
 
 // ListTablesWithKeyOf returns, newest first, the tables for which isSelected is true that are newer than source and encode keys alike.

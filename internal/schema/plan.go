@@ -59,7 +59,7 @@ func (c *Change) getIdentity() Change {
 	identity := *c
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
-	identity.Reverted, identity.PrefersSignedKey, identity.CopiedTo = Reverted{}, false, nil
+	identity.Reverted, identity.PrefersSignedKey = Reverted{}, false
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}

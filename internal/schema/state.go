@@ -47,10 +47,9 @@ type tableState struct {
 	checks         []member[CheckDefinition]
 	confirmations  []Conflict // see confirmDrop
 	changes        []appliedChange
-	creationClocks []causal.Clock // ascending
-	drops          []Copy         // since the last restore, without CreationClock
-	undoneDrops    []Copy         // the result of listCopyDrops at that restore
-	replacesParent bool           // see Table.ReplacesParent
+	creationClock  causal.Clock // of the first creation
+	creationCount  int
+	replacesParent bool // see Table.ReplacesParent
 	dropState
 }
 

@@ -22,14 +22,6 @@ func (t *Transaction) MarkCopied(table commit.TableID, key []byte, source commit
 	t.pending.writes.Set(getCopiedSpace(table), key, kv.EncodeNumbers(uint64(source)))
 }
 
-// listCopiedTables returns the tables that hold marked copies, and into which a migration can have copied source.
-func (t *Transaction) listCopiedTables(source *schema.Table) (ids []commit.TableID) {
-	for _, target := range t.GetCatalog().ListCopyTargets(source, func(id commit.TableID) bool { return t.view.GetTableCounts(id).Copies > 0 }) {
-		ids = append(ids, target.ID)
-	}
-	return ids
-}
-
 // copyMarker marks the operations of one commit. Its caller must close it.
 type copyMarker struct {
 	*Transaction
@@ -47,13 +39,17 @@ func (m *copyMarker) close() {
 
 func (m *copyMarker) selectSource(id commit.TableID) {
 	catalog, pendingSpaces := m.GetCatalog(), m.pending.writes.ListSpaces(kindCopied)
+	// A branch has marked its deletions for the tables that its merge creates. It had not seen the node's copies in those.
+	isCreated := func(id commit.TableID) bool {
+		return slices.ContainsFunc(m.pending.changes, func(change schema.Change) bool { return change.Kind == schema.KindCreateTable && change.Table == id })
+	}
 	hasCopies := func(id commit.TableID) bool {
-		return m.view.GetTableCounts(id).Copies > 0 || slices.Contains(pendingSpaces, getCopiedSpace(id))
+		return m.view.GetTableCounts(id).Copies > 0 && !isCreated(id) || slices.Contains(pendingSpaces, getCopiedSpace(id))
 	}
 	// The columns of either table can have changed since the copy, so copyTables does not depend on them.
 	m.source, m.copyTables = id, catalog.ListTablesWithKeyOf(catalog.Tables[id], hasCopies)
 	m.targets = catalog.ListCopyTargets(catalog.Tables[id], func(id commit.TableID) bool {
-		return hasCopies(id) || m.view.GetTableCounts(id).Rows == 0 && catalog.Tables[id].Drop == nil
+		return !isCreated(id) && (hasCopies(id) || m.view.GetTableCounts(id).Rows == 0 && catalog.Tables[id].Drop == nil)
 	})
 	if m.rows == nil && len(m.copyTables) > 0 {
 		m.rows = m.view.NewRowReaders()
@@ -68,12 +64,12 @@ func (t *Transaction) findCopySource(table commit.TableID, key []byte) commit.Ta
 	return 0
 }
 
-// markOperation marks the presence that operation writes, unless it repeats an earlier version with its marks.
+// markOperation marks the presence that operation writes, in addition to the marks of a version that it repeats.
 func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, err error) {
 	for index := 0; index < len(operation.Writes) && operation.Writes[index].Column == commit.PresenceColumn; index++ {
 		write := &operation.Writes[index]
 		var marks []commit.Mark
-		if write.Priority == commit.Pending || merge.ReferenceMarks(write.Marks.GetList()).HasCopySubject() {
+		if write.Priority == commit.Pending {
 			continue
 		} else if (&merge.Version{Value: write.Value}).IsDeletion() {
 			marks, err = m.listDeletionMarks(operation)
@@ -82,7 +78,7 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 		}
 		if err != nil {
 			return false, err
-		} else if len(marks) > 0 {
+		} else if marks = slices.DeleteFunc(marks, func(mark commit.Mark) bool { return slices.Contains(write.Marks.GetList(), mark) }); len(marks) > 0 {
 			write.Marks, isMarked = commit.NewMarks(slices.Concat(write.Marks.GetList(), marks)), true
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
 	"meshdb/internal/merge"
-	"meshdb/internal/schema"
 )
 
 // deleteHiddenCopies applies to a transaction that undoes the drop of a table that a migration copied. The copies of its deleted rows
@@ -18,16 +17,12 @@ func (t *Transaction) deleteHiddenCopies(kind commit.Kind) error {
 	}
 	after := t.GetCatalog()
 	for _, table := range derive.ListTables(t.view.GetCatalog()) {
-		restored := slices.DeleteFunc(slices.Clone(table.Copies), func(copied schema.Copy) bool { return after.Tables[copied.Source].Drop != nil })
 		sources := slices.DeleteFunc(t.view.state.ListCopySources(table), func(id commit.TableID) bool { return after.Tables[id].Drop != nil })
-		if len(restored)+len(sources) == 0 || after.Tables[table.ID].Drop != nil {
+		if len(sources) == 0 || after.Tables[table.ID].Drop != nil {
 			continue
 		}
-		keys, err := derive.FindCopiesOfDeletedRows(t.view.state, table, restored)
-		if err == nil {
-			err = t.view.state.FindStaleCopies(table, sources, keys)
-		}
-		if err != nil {
+		keys := map[string][]string{}
+		if err := t.view.state.FindStaleCopies(table, sources, keys); err != nil {
 			return err
 		}
 		for operation, err := range commit.ReadOperations(t.pending.operations) {

@@ -222,7 +222,7 @@ func (j *MergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
 	for _, table := range after.Catalog.Tables {
 		previous := cmp.Or(before.Catalog.Tables[table.ID], table)
 		sources, previousSources := after.ListCopySources(table), before.ListCopySources(previous)
-		if previous.Drop != nil || len(previous.Copies)+len(table.Copies)+len(previousSources)+len(sources) > 0 {
+		if previous.Drop != nil || len(previousSources)+len(sources) > 0 {
 			scope.AddTable(table, len(sources) > 0 && (!slices.Equal(sources, previousSources) ||
 				previous.HasSeveralCreations != table.HasSeveralCreations || slices.ContainsFunc(sources, hasOtherAcceptances)))
 		}

@@ -224,9 +224,6 @@ func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Ta
 	if t.pending.byteCount > 0 {
 		return errors.New("a schema change cannot follow row changes in one transaction")
 	}
-	if source := t.pending.catalog.Tables[change.Table]; source != nil && change.Kind == schema.KindDropTable {
-		change.CopiedTo = t.listCopiedTables(source)
-	}
 	planned, catalog, err := t.pending.catalog.Plan(change, getSeen)
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func ComputeState(catalog *schema.Catalog, commits []*commit.Commit) (*State, er
 	state := &State{Snapshot: NewSnapshot(catalog), Versions: rows}
 	suppressed := findSuppressedRows(rows)
 	for id, row := range rows {
-		if table := catalog.Tables[id.Table]; table.Drop == nil && (suppressed[id] || isCopyOfDeletedRow(catalog, rows, id) || isStaleCopy(catalog, rows, id)) {
+		if table := catalog.Tables[id.Table]; table.Drop == nil && (suppressed[id] || isStaleCopy(catalog, rows, id)) {
 			state.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
 			for _, column := range table.DroppedColumns {
 				if row.hasUnacceptedValue(column.Drop, column) {

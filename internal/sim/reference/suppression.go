@@ -182,37 +182,3 @@ func (r Row) hasEqualArrivals() bool {
 	}
 	return false
 }
-
-// isCopyOfDeletedRow reports whether each insert of the row id is by a run of a copy migration that had not seen the
-// deletion of its original.
-func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
-	presence := slices.DeleteFunc(slices.Clone(rows[id][commit.PresenceColumn]), func(version Version) bool {
-		return isPending(version) && version.Writer.Kind == commit.KindRevert && version.Origin.IsZero() && !IsDeletion(version.Write)
-	})
-	copies := catalog.Tables[id.Table].Copies
-	isCopiedFrom := func(source commit.TableID, insert Version) bool {
-		return !IsDeletion(insert.Write) && (insert.Writer.Kind == commit.KindWrite || insert.Writer.Kind == commit.KindMerge) &&
-			slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-				return copied.Source == source && copied.CreationClock <= insert.Writer.Clock && insert.Writer.Clock <= copied.DropClock &&
-					(!copied.HasMarks || hasCopyRole(insert, roleCopy)) &&
-					slices.ContainsFunc(rows[RowID{source, id.Key}][commit.PresenceColumn], func(version Version) bool {
-						return IsEffectiveDeletion(version.Write) && !copied.Seen.Covers(version.ID.Dot) && !catalog.Tables[source].Drop.Seen.Covers(version.ID.Dot)
-					})
-			})
-	}
-	// A migration can delete the original after it has copied the row.
-	isMovedFrom := func(source commit.TableID, insert Version) bool {
-		return slices.ContainsFunc(rows[RowID{source, id.Key}][commit.PresenceColumn], func(version Version) bool {
-			deletion, clock := version.ID.Dot, insert.Writer.Clock
-			return IsEffectiveDeletion(version.Write) && (deletion.Epoch == insert.ID.Dot.Epoch && deletion.Sequence >= insert.ID.Dot.Sequence ||
-				slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-					return copied.Source == source && copied.Seen.Covers(deletion) && copied.CreationClock <= clock && clock <= copied.DropClock
-				}))
-		})
-	}
-	return len(presence) > 0 && slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-		return !slices.ContainsFunc(presence, func(insert Version) bool {
-			return !isCopiedFrom(copied.Source, insert) || isMovedFrom(copied.Source, insert)
-		})
-	})
-}
