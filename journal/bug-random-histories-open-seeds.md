@@ -25,3 +25,5 @@ Run many seeds as several processes. One process with 20,000 seeds and `GOGC=400
 
 A reviewer, a model, who did not write the change, confirmed the expectation for seeds 13368, 13564 and 2035, because the edit is concurrent with the
 deleted value and had lost to it, two separate reverts give the same state, and the test requires both the exact shown value and the held edit.
+
+**Cost.** No format changed; speed was not measured.

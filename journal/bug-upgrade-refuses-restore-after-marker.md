@@ -10,3 +10,5 @@ The refusal loses nothing: `history` shows the values, and an `INSERT` returns t
 
 Another model confirmed that the refusal is right: with an update before the deletion, format 2 restored the outdated value. `TestLocalValuesAreRestoredOnlyIfTheMarkerHasTheirChecksum`
 shows the refusal.
+
+**Cost.** Such a row must be inserted again by hand.

@@ -219,3 +219,9 @@ func TestUnionTakesCollateClauseOfOneSide(t *testing.T) {
 func TestSafeUpdatesClientCanSetItsVariables(t *testing.T) {
 	newTestNode(t).root.requireRows("SET SQL_SAFE_UPDATES=1,SQL_SELECT_LIMIT=1000,MAX_JOIN_SIZE=1000000; SELECT @@sql_safe_updates", "1")
 }
+
+func TestNationalStringIsNoColumn(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (n TEXT); INSERT INTO t VALUES (N'é')")
+	session.requireRows("SELECT N'x', n'y', t.n'alias', n 'alias' FROM t WHERE n = N'é'", "x y é é")
+}

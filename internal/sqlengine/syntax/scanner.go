@@ -132,7 +132,8 @@ const dumpedYearType = " year(4)"
 
 // NormalizeText returns text with the same meaning to MySQL, on which vitess agrees. It has no executable comment. vitess
 // takes "//" and any "--" for a comment, drops the backslash of '\%' and '\_', runs the executable comments of any
-// version without the options, does not join strings across a comment, and drops the collation of SET NAMES.
+// version without the options, does not join strings across a comment, drops the collation of SET NAMES, and takes the
+// prefix of N'text' for a column.
 func NormalizeText(text string, options sqlparser.ParserOptions) string {
 	var normalized []byte
 	var last, lastCode token
@@ -157,6 +158,8 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 					}
 				}
 			}
+		case (strings.HasPrefix(rest, "N'") || strings.HasPrefix(rest, "n'")) && last.text != "." && last.text != "@":
+			replace(current.offset, current.getEnd(), " ")
 		case current.kind == tokenSpace && strings.HasPrefix(rest, dumpedYearType):
 			replace(current.offset, current.offset+len(dumpedYearType), " year")
 		case strings.EqualFold(current.text, "collate") && strings.EqualFold(earlierCode[0], "set") && strings.EqualFold(earlierCode[1], "names"):
