@@ -10,4 +10,4 @@ that it is not taken for one. The change itself decides, so nodes agree whenever
 
 **Test.** `TestOnlyLegacyDropRepeatsAfterItsRestore` in `internal/schema`.
 
-**Cost.** A node that has not upgraded can still undo a revert by repeating the drop.
+**Cost.** A node that has not upgraded can still undo a revert of format 1 or 2 by repeating the drop, but [no later one](bug-format-2-laptop-drop-undoes-revert.md).

@@ -176,7 +176,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 	case KindRestoreColumn:
 		if column.drop != nil {
 			err = getFirstError(table.claimColumnName(column), table.claimAutoIncrement(column))
-			column.undoDrop()
+			column.undoDrop(change)
 			e.closeConflicts(errColumnDropped, table.id, column.id)
 		}
 	}

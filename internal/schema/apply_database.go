@@ -22,8 +22,9 @@ func (e *editor) activateDatabase(id ID, database databaseState) (err error) {
 	return err
 }
 
-func (e *editor) restoreDatabase(id ID) error {
+func (e *editor) restoreDatabase(id ID, restore *Change) error {
 	if database := e.databases[id]; database.isDropped {
+		database.isRestoredAfterUpgrade = restore.FollowsUpgrade
 		return e.activateDatabase(id, database)
 	}
 	return nil
@@ -36,7 +37,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 	}
 	switch change.Kind {
 	case KindRestoreDatabase:
-		return e.restoreDatabase(change.Database)
+		return e.restoreDatabase(change.Database, change)
 	case KindAlterDatabase:
 		var merge attributeMerge
 		mergeAttribute(&merge, "collation", &database.collation, change.Expected.Options.Collation, change.Options.Collation)

@@ -101,9 +101,9 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
 		if table.drop != nil {
-			table.undoDrop()
+			table.undoDrop(change)
 			e.closeConflicts(errTableDropped, table.id, 0)
-			return getFirstError(e.restoreDatabase(table.name.database), e.claimTableName(table, table.name))
+			return getFirstError(e.restoreDatabase(table.name.database, change), e.claimTableName(table, table.name))
 		}
 	case KindAddColumn:
 		return table.addColumn(change, e.dot)

@@ -79,6 +79,8 @@ type Change struct {
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
 	// SeesOwnCommit lists the tables of Seen in which the author had also seen the writes of the change's own commit, a branch merge.
 	SeesOwnCommit []commit.TableID `json:",omitempty"`
+	// FollowsUpgrade is set in a restore, except in one of format 1 or 2. No drop of those formats has seen such a restore.
+	FollowsUpgrade bool `json:",omitzero"`
 	// SeenDropCount is set by Catalog.AcceptSeenDrops, to the number of drops of the object that the author had seen.
 	SeenDropCount int `json:",omitzero"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in

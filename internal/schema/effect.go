@@ -83,12 +83,15 @@ func isDroppedMember[T any](members []member[T], id ID) bool {
 }
 
 // repeatsUndoneDrop reports whether change is a drop that has applied before, and was undone since. Its author had not
-// seen the restore, or the change would have another ID. It is false for a legacy drop, which later commits can depend on.
+// seen the restore, or the change would have another ID. It is false for a legacy drop after a legacy restore, since later
+// commits can depend on that drop.
 func (s *state) repeatsUndoneDrop(change *Change) bool {
-	if !s.applied[change.ID] || change.isLegacyDrop() {
+	if !s.applied[change.ID] {
 		return false
 	} else if table := s.tables[change.Table]; table != nil && (change.Kind == KindDropTable || change.Kind == KindDropColumn) {
-		return table.getDropState(change.Column).drop == nil
+		state := table.getDropState(change.Column)
+		return state.drop == nil && (state.isRestoredAfterUpgrade || !change.isLegacyDrop())
 	}
-	return change.Kind == KindDropDatabase && !s.databases[change.Database].isDropped
+	database := s.databases[change.Database]
+	return change.Kind == KindDropDatabase && !database.isDropped && (database.isRestoredAfterUpgrade || !change.isLegacyDrop())
 }

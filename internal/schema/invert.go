@@ -189,7 +189,7 @@ func (c *Catalog) FindUndoneDrop(restoring causal.Dot, table commit.TableID, col
 			case isRestore && record.Dot == restoring:
 				return dropped.drop
 			case isRestore:
-				dropped.undoDrop()
+				dropped.undoDrop(&change)
 			}
 		}
 	}

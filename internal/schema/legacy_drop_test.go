@@ -29,14 +29,15 @@ func TestOnlyLegacyDropRepeatsAfterItsRestore(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			describeCatalog := func(n *node) []any { return []any{formatTables(n.catalog), len(n.catalog.Databases)} }
-			for _, isLegacy := range []bool{true, false} {
+			for _, format := range []struct{ isLegacyDrop, isLegacyRestore bool }{{true, true}, {true, false}, {false, false}} {
+				isLegacy := format.isLegacyDrop
 				server, laptop := newNode(1), newNode(2)
 				server.run(t, test.base)
 				laptop.receive(server.records)
 				laptop.clock += 1000
 				expected := describeCatalog(server)
 				server.runInFormat(t, test.drop, isLegacy)
-				if isLegacy {
+				if format.isLegacyRestore {
 					expected = describeCatalog(server)
 				}
 				drop := server.getLastChanges()[0]
@@ -50,9 +51,15 @@ func TestOnlyLegacyDropRepeatsAfterItsRestore(t *testing.T) {
 						require.NoError(t, server.apply(t, schema.RestoreTable(table)))
 					}
 				}
+				for _, record := range server.records {
+					for index := 0; index < len(record.Changes) && format.isLegacyRestore; index++ {
+						record.Changes[index].FollowsUpgrade = false
+					}
+				}
+				server.catalog = schema.NewCatalog().Replay(server.records)
 				laptop.runInFormat(t, test.drop, isLegacy)
 				server.receive(laptop.records)
-				require.Equal(t, expected, describeCatalog(server), "isLegacy=%t", isLegacy)
+				require.Equal(t, expected, describeCatalog(server), "%+v", format)
 			}
 		})
 	}
@@ -79,4 +86,16 @@ func TestOnlyLegacyDropReleasesUnseenForeignKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLegacyDropByAnotherStatementConflictsWithARestore(t *testing.T) {
+	server, laptop := newNode(1), newNode(2)
+	server.run(t, "create database other; create table other.t (id int primary key)")
+	laptop.receive(server.records)
+	laptop.clock += 1000
+	server.run(t, "drop table other.t")
+	require.NoError(t, server.apply(t, schema.RestoreTable(server.getLastChanges()[0].Table)))
+	laptop.runInFormat(t, "drop database other", true)
+	server.receive(laptop.records)
+	require.Len(t, server.catalog.Conflicts, 1)
 }

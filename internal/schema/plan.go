@@ -59,7 +59,7 @@ func (c *Change) getIdentity() Change {
 	identity := *c
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
-	identity.Reverted, identity.PrefersSignedKey = Reverted{}, false
+	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}
@@ -69,6 +69,7 @@ func (c *Change) getIdentity() Change {
 func (p *planner) completeChange() error {
 	change := p.change
 	change.Seen, change.SeesOwnCommit, change.SeenChanges, change.Dependents = nil, nil, nil, nil
+	change.FollowsUpgrade = change.Kind.isRestore()
 	switch change.Kind {
 	case KindDismissConflict:
 		if !hasConflict(p.catalog.Conflicts, change.Object) {

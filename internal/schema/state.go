@@ -27,10 +27,11 @@ type databaseState struct {
 	name      string
 	collation string
 	// createdCollation is compared with that of a second CREATE DATABASE under the same ID.
-	createdCollation string
-	isDropped        bool
-	hasLegacyDrop    bool // the latest drop has format 1 or 2
-	objects          []member[StoredObject]
+	createdCollation       string
+	isDropped              bool
+	hasLegacyDrop          bool // the latest drop has format 1 or 2
+	isRestoredAfterUpgrade bool // as in dropState
+	objects                []member[StoredObject]
 }
 
 type tableState struct {
@@ -76,11 +77,13 @@ type columnState struct {
 	dropState
 }
 
-// dropState has only dropCount for a live table or column.
+// dropState has only dropCount and isRestoredAfterUpgrade for a live table or column.
 type dropState struct {
 	drop *Drop
 	// dropCount includes the drops that were undone.
 	dropCount int
+	// isRestoredAfterUpgrade is Change.FollowsUpgrade of the restore that made the object live.
+	isRestoredAfterUpgrade bool
 	// knownDependents holds the indexes and constraints that an author of the drop chose to lose with it.
 	knownDependents []ID
 	// isUnknownToAuthors is true for a table that only drops of its database, made without it, have dropped.
@@ -136,7 +139,9 @@ func (d *dropState) acceptDrop(change *Change, dot causal.Dot) {
 	}
 }
 
-func (d *dropState) undoDrop() { *d = dropState{dropCount: d.dropCount} }
+func (d *dropState) undoDrop(restore *Change) {
+	*d = dropState{dropCount: d.dropCount, isRestoredAfterUpgrade: restore.FollowsUpgrade}
+}
 
 // member is an index, constraint or stored object. Its ID hashes its definition, so two creations under
 // one ID are identical.

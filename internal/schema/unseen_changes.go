@@ -45,7 +45,7 @@ func (e *editor) reportUnseenChanges(table *tableState, drop *Change) {
 	}
 	for _, applied := range table.changes {
 		switch id := getChangeConflictID(applied.ID); {
-		case drop.isLegacyDrop() || !applied.isLostWith(drop.Column):
+		case drop.isLegacyDrop() && !applied.FollowsUpgrade || !applied.isLostWith(drop.Column):
 		case slices.Contains(drop.SeenChanges, applied.ID):
 			e.conflicts = slices.DeleteFunc(e.conflicts, func(conflict Conflict) bool { return conflict.ID == id && errors.Is(conflict.cause, cause) })
 		case table.getDropState(drop.Column).drop == nil:
