@@ -1,8 +1,6 @@
 package derive
 
 import (
-	"slices"
-
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
@@ -58,7 +56,5 @@ func (s State) ListCopyTables(source *schema.Table) []*schema.Table {
 	if source.Drop == nil {
 		return nil
 	}
-	return slices.DeleteFunc(ListTables(s.Catalog), func(table *schema.Table) bool {
-		return table.Drop != nil || s.Counts[table.ID].Copies == 0 || !s.Catalog.IsCopyTarget(table.ID, source.ID)
-	})
+	return s.Catalog.ListCopyTargets(source, func(id commit.TableID) bool { return s.Counts[id].Copies > 0 && s.Catalog.Tables[id].Drop == nil })
 }

@@ -220,6 +220,9 @@ func (j *MergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
 		return !maps.Equal(before.Catalog.Tables[id].Drop.Accepted, after.Catalog.Tables[id].Drop.Accepted)
 	}
 	for _, table := range after.Catalog.Tables {
+		if table.Drop != nil {
+			continue
+		}
 		previous := cmp.Or(before.Catalog.Tables[table.ID], table)
 		sources, previousSources := after.ListCopySources(table), before.ListCopySources(previous)
 		if previous.Drop != nil || len(previousSources)+len(sources) > 0 {
