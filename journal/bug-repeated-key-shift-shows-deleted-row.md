@@ -7,7 +7,7 @@ too, as two runs of `SET id = id + 1` do. The deleted row was shown, beside a `d
 
 **Fix.** A removal that is concurrent with the move of a later row names the generations that it removed, and a scan of the table finds the row with such a mark.
 The scan also runs if the records of moves lead to no row. Keeping every move of a key was rejected: its presence would grow without bound. A new spelling of the
-key now keeps the marks.
+key now keeps the marks, and a merge records the move of the node's row instead of that of a later row on the branch.
 
 **Test.** `internal/sim/testdata/key_shifts`.
 

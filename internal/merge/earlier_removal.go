@@ -82,7 +82,8 @@ func (r *Row) isUnaffectedBy(removal *Version) bool {
 }
 
 // splitLastingRemovals returns the row's presence without the versions for which outlastsWrites is true, and the
-// lowest generation that none of those deletes.
+// lowest generation that none of those deletes. It leaves out none if the rest would not have the row's state, which a revert
+// of the write reads from the superseded versions.
 func (r *Row) splitLastingRemovals() (rest *Row, firstGeneration uint32) {
 	if !r.HasCompetingMoves() {
 		return r, 0
@@ -94,6 +95,9 @@ func (r *Row) splitLastingRemovals() (rest *Row, firstGeneration uint32) {
 		} else if version.IsDeletion() {
 			firstGeneration = max(firstGeneration, version.Generation+1)
 		}
+	}
+	if len(rest.listArrivals()) == 0 || rest.IsDeleted() != r.IsDeleted() {
+		return r, 0
 	}
 	return rest, firstGeneration
 }

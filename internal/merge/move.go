@@ -84,7 +84,9 @@ func (t *Timeline) findMove(generation uint32) (move *Version) {
 // none of the keys in between. timeline is that of the change's key, and readTimeline returns the branch's for another.
 func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []byte) (Timeline, error)) error {
 	generation := c.Before.GetGeneration()
-	if !c.Before.IsShown() || getMoveRecord(c.After.Versions[0].Value).getDestination(generation) == nil {
+	// A later row can have left the key too, and its record does not apply to the node.
+	last := getMoveRecord(c.After.Versions[0].Value)
+	if !c.Before.IsShown() || last.getDestination(generation) == nil && (!last.isAboutRowAfter(generation) || timeline.findMove(generation) == nil) {
 		return nil
 	}
 	var record moveRecord

@@ -255,15 +255,20 @@ func (v *Version) listDepartedSources() (sources ReferenceMarks, destination []b
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence
-// has one of the marks sources or, if isDestination is true, is of the commit of move. A SQL commit marks each row that it moves,
-// and can bring other rows to both keys of an earlier move whose record it repeats.
+// has one of the marks sources or, if isDestination is true, is of the commit of move.
 func (r *Row) isArrivalOf(move *Version, sources ReferenceMarks, isDestination bool) bool {
 	arrivals := r.listArrivals()
 	return r.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(version Version) bool {
 		hasSource := slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return slices.Contains(sources, mark) })
-		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin() ||
-			version.Kind == commit.KindWrite && version.sharesMark(&version, sourceSubject))
+		return !hasSource && (!isDestination || !version.isWrittenWith(move))
 	})
+}
+
+// isWrittenWith reports whether v, a presence version under the destination of move, belongs to that move by its commit. A commit
+// can repeat the record of an earlier move, and bring other rows to its keys. SQL marks each row that it moves.
+func (v *Version) isWrittenWith(move *Version) bool {
+	isRepeat := move.Priority == commit.Pending && !move.Origin.IsZero()
+	return (v.Dot == move.Dot && !isRepeat || v.GetOrigin() == move.GetOrigin()) && (v.Kind != commit.KindWrite || !v.sharesMark(v, sourceSubject))
 }
 
 // chooseMoveRecord returns the record for a SQL write of the presence. The write removes the row or follows its removal, so

@@ -57,7 +57,8 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		budgets[id] = budget
 		arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
 		if row.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
-			isSameCommit := (arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)) &&
+			isSameCommit := (arrival.ID.Dot == first.ID.Dot && (!isPending(first) || first.Origin.IsZero()) ||
+				cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)) &&
 				(arrival.Writer.Kind != commit.KindWrite || len(listIdentities(arrival, sourceSubject)) == 0)
 			hasSource := slices.ContainsFunc(listIdentities(arrival, sourceSubject), func(source uint32) bool { return slices.Contains(sources, source) })
 			return !hasSource && (len(budgets) > 1 || !isSameCommit)
