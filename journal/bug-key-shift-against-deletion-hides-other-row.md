@@ -12,6 +12,9 @@ own row; only a resolution or its revert ends it. `gc` keeps the children that i
 A comparison of 2,400 random histories of key updates found a second fault. A presence repeats its key's last move, so the row that the same commit brought to
 that move's destination was taken for the moved one. A row that SQL has moved is now recognized only by its marks.
 
-**Test.** `internal/sim/testdata/key_shifts`. The simulator's check of deleted rows now exempts a deletion of an earlier generation than such a row's first.
+`TestWideIntentHistories` then found two faults of the fix: the revert of an exchange of keys gave the deletion a later generation, and the `restore` of two
+exchanged rows did not repeat their values, so a concurrent resolution could discard them.
+
+**Test.** `internal/sim/testdata/key_shifts`, and seeds 37139, 38678 and 43313. The simulator's check of deleted rows now exempts a deletion of an earlier generation than such a row's first.
 
 **Cost.** It is part of semantics version 3. A key update onto a used key stores one more mark. Speed was not measured.

@@ -205,7 +205,9 @@ func (d *Draft) keepPendingDeletions(target *Effect, generation uint32) {
 // resumeGeneration passes the key back to the row of the given generation, with the edits that survived its removal.
 func (d *Draft) resumeGeneration(generation uint32) {
 	d.beginGeneration(generation)
-	d.rewriteSelected(func(version *Version) bool { return version.Generation == generation })
+	d.rewriteSelected(func(version *Version) bool {
+		return version.Generation == generation && (isColumn(version.Column) || version.Priority == commit.Pending)
+	})
 }
 
 // reopenDropConflicts writes the values of dropped columns that were in a schema conflict before target removed them.

@@ -146,7 +146,8 @@ func TestDeleteKeepsTheVersionsOfAnUnlistedConflict(t *testing.T) {
 }
 
 func TestRestoreOfAParentLeavesItsKeyUpdateInConflict(t *testing.T) {
-	node, _ := mergeScripts(t, clinicSetup+"; INSERT INTO p (id) VALUES (2)", "UPDATE p SET id = id + 1 ORDER BY id DESC", "DELETE FROM p WHERE id = 2")
+	node, _ := mergeScripts(t, clinicSetup+"; INSERT INTO p (id) VALUES (2)",
+		"UPDATE p SET id = 3 WHERE id = 2; DELETE FROM p WHERE id = 1; INSERT INTO p (id) VALUES (2); INSERT INTO rx VALUES (2, 2, 5)", "DELETE FROM p WHERE id = 2")
 	node.root.resolveConflict("kind = 'foreign_key'", "restore")
 	node.root.requireRows("SELECT id FROM p ORDER BY id", "2", "3")
 	node.root.requireRows(listConflicts, "delete [2] NULL")
