@@ -4,8 +4,8 @@ An operator tester, a model, noted that `verify` took 30 seconds for one damaged
 
 **Cause.** Before Pebble reports a wrong checksum, it tries 327,680 flipped bits for its error message, and computes the whole block's checksum for each. The time grows with the value.
 
-**Fix.** The file system under Pebble verifies each read of 32 KiB or more from a table, which is always one block, and fails it first. Both cases now take 0.2 s.
+**Fix.** The file system under Pebble verifies each read of 4 KiB or more from a table, which is always one block, and fails it first. Both cases now take 0.2 s.
 
 **Test.** `TestLargeDamagedBlockFailsBeforePebbleSearchesIt`.
 
-**Cost.** A large block's checksum is computed twice; not measured.
+**Cost.** Such a block's checksum is computed twice; not measured.

@@ -41,7 +41,7 @@ type tableFile struct {
 
 // minCheckedBlockBytes is the size from which ReadAt verifies a block itself. Before it reports a wrong checksum, Pebble searches for a
 // flipped bit, which takes about 16 seconds for each MiB. Each of its reads of that size from a local table is one block.
-const minCheckedBlockBytes = 32 << 10
+const minCheckedBlockBytes = 4 << 10
 
 // ReadAt implements vfs.File.
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {

@@ -8,7 +8,6 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
-	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 )
 
@@ -41,7 +40,7 @@ func (r *storeRepair) restorePriorRows(excluded map[derive.RowID]bool) error {
 			if rowsByTable[id.Table] == nil {
 				rowsByTable[id.Table] = map[string]*merge.Row{}
 			}
-			rowsByTable[id.Table][id.Key] = row
+			rowsByTable[id.Table][id.Key], r.priorRows[id] = row, true
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(rowsByTable)) {
@@ -105,45 +104,4 @@ func (r *storeRepair) buildPriorRow(evidence *priorRow) *merge.Row {
 		return nil
 	}
 	return row
-}
-
-// replaceRows gives rows of one table, by key, the versions in rows and no history.
-func (r *storeRepair) replaceRows(id commit.TableID, rows map[string]*merge.Row) error {
-	unlock, err := r.target.LockMerges(r.ctx)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	job := r.target.StartMergeJob(r.ctx)
-	defer job.Close()
-	table, base := job.Base.GetCatalog().Tables[id], job.Base.GetState()
-	if table == nil {
-		return nil
-	}
-	var archiveDeletions kv.Run
-	replace := func(updater *derive.RowUpdater) error {
-		for _, key := range slices.Sorted(maps.Keys(rows)) {
-			r.priorRows[derive.RowID{Table: id, Key: key}] = true
-			err := updater.EditRow([]byte(key), func(row *merge.Row) error {
-				row.Versions = append(row.Versions[:0], rows[key].Versions...)
-				hasArchive := row.History.HasArchive
-				if row.History.Reset(); !hasArchive {
-					return nil
-				}
-				return base.ScanPrefix(kv.GetArchiveSpace(id), []byte(key), func(archiveKey, _ []byte) error {
-					archiveDeletions.Add(archiveKey, nil)
-					return nil
-				})
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if err := job.Result.Add(derive.ApplyTasks(job.Pool, base, []derive.FoldTask{{Table: table, Run: replace}})); err != nil {
-		return err
-	}
-	job.Result.Writes.AddRun(kv.GetArchiveSpace(id), &archiveDeletions)
-	return job.Install()
 }

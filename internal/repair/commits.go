@@ -52,8 +52,8 @@ func (r *storeRepair) getCoverage() causal.Coverage {
 	return r.target.GetGraph().Expand(r.target.GetGraph().GetVector())
 }
 
-// loadLogEntries returns the entries of source that have a commit outside held, by position.
-func (r *storeRepair) loadLogEntries(source damage.Directory, held causal.Coverage) (entries []*logEntry, err error) {
+// loadLogEntries returns the entries of source that have a range for which isSelected is true, by position.
+func (r *storeRepair) loadLogEntries(source damage.Directory, isSelected func(causal.Range) bool) (entries []*logEntry, err error) {
 	const numberBytes = 8
 	partsByKey := map[string][]*[][]byte{}
 	entriesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key []byte, read damage.Entry) {
@@ -63,7 +63,7 @@ func (r *storeRepair) loadLogEntries(source damage.Directory, held causal.Covera
 		// An entry that does not decode has no ranges.
 		segment, bodyKeys, _ := commitlog.DecodeSegment(read.Value)
 		ranges, _ := commit.DecodeRanges(segment.Headers)
-		if slices.ContainsFunc(ranges, func(stored causal.Range) bool { return stored.Last > held[stored.Epoch] }) {
+		if slices.ContainsFunc(ranges, isSelected) {
 			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][][]byte{{bytes.Clone(segment.Bodies)}}, read.IsUnconfirmed}
 			if entries = append(entries, entry); bodyKeys != nil {
 				entry.bodyParts = make([][][]byte, len(bodyKeys))
@@ -101,7 +101,7 @@ func (r *storeRepair) restoreCommits() error {
 // applyCommits applies the commits of source whose dependencies the target has, and passes the others to visitRejected.
 func (r *storeRepair) applyCommits(source damage.Directory, visitRejected func(*commit.Commit)) error {
 	before := r.getCoverage()
-	entries, err := r.loadLogEntries(source, before)
+	entries, err := r.loadLogEntries(source, func(stored causal.Range) bool { return stored.Last > before[stored.Epoch] })
 	if err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func (r *storeRepair) buildReplacement() error {
 	if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
-	steps := []func() error{r.loadEpochs, r.syncWithPeer, r.restoreCommits, r.salvageRows, r.rewriteCommits, r.saveHistory, r.finishTarget}
+	steps := []func() error{r.loadEpochs, r.syncWithPeer, r.restoreCommits, r.restoreHistory, r.salvageRows, r.rewriteCommits, r.saveHistory, r.finishTarget}
 	if r.hasNewBase = !isUsable; r.hasNewBase {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}
@@ -226,7 +226,10 @@ func (r *storeRepair) openNewBase() (err error) {
 	if r.target, err = store.Open(r.Store); err != nil {
 		return err
 	}
-	return r.restoreLocalValues()
+	if r.Branch == nil {
+		err = r.reserveKeptPositions()
+	}
+	return errors.Join(err, r.restoreLocalValues())
 }
 
 func (r *storeRepair) syncWithPeer() error {

@@ -31,8 +31,11 @@ type Admission struct {
 	AddedGap *commitlog.Gap
 	// RemainingGap, if not nil, is what remains of the first gap, into which LogEntries go.
 	RemainingGap *commitlog.Gap
-	lastLocal    causal.Dot // zero unless the commits were written here
-	isCollection bool       // the write frees disk space, so it may use the reserve
+	// SkippedPositionCount leaves positions of the log free. FirstEntryPosition, if not nil, is one of those, from which LogEntries go.
+	SkippedPositionCount uint64
+	FirstEntryPosition   *uint64
+	lastLocal            causal.Dot // zero unless the commits were written here
+	isCollection         bool       // the write frees disk space, so it may use the reserve
 }
 
 // recordSource has the epoch records of the commit set that an admission extends.

@@ -42,7 +42,10 @@ func (a *Admission) writeLog(batch *pebble.Batch, next *summary) error {
 	if a.RemainingGap != nil {
 		remaining := *a.RemainingGap
 		next.gaps, position = append(commitlog.Gaps{&remaining}, previous[1:]...), &remaining.NextPosition
+	} else if a.FirstEntryPosition != nil {
+		position = new(*a.FirstEntryPosition)
 	}
+	next.nextPosition += a.SkippedPositionCount
 	for _, added := range a.LogEntries {
 		if err := added.Write(batch, *position); err != nil {
 			return err
