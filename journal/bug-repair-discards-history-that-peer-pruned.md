@@ -5,7 +5,8 @@ The operator tester, a model, found it on running nodes. After `repair --peer` f
 **Cause.** The new store starts with the peer's state sync, and then skipped every readable commit that this covered.
 
 **Fix.** The new log leaves its first positions free, and gets those commits there, as commits that a state sync has kept. Each readable row of the old store is joined with the new
-one, as that state sync would have done. If the old store does not open, the rows get the history records of those commits from its files.
+one, as that state sync would have done. If the old store does not open, the rows get the history records of those commits from its files, and the stored state
+with the highest clock stands for the old row.
 
 **Test.** `TestRepairKeepsTheHistoryThatThePeerHasCollected`.
 

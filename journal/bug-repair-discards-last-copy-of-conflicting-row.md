@@ -2,5 +2,4 @@
 
 The operator tester, a model, found it on running nodes. A laptop edited a row that its server had deleted and collected. After `repair --peer` of an unrelated block, no node could `restore` it.
 
-Its cause, fix, test and cost are those of [the discarded history](bug-repair-discards-history-that-peer-pruned.md). If the old store does not open, the row's values stay only in `DIR/damaged/`:
-nothing then shows which of its stored states is the last.
+Its cause, fix, test and cost are those of [the discarded history](bug-repair-discards-history-that-peer-pruned.md).

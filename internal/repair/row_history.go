@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -45,7 +46,7 @@ func (r *storeRepair) restoreHistory() (err error) {
 	if selectResourceError(err) != nil {
 		return err
 	} else if err != nil {
-		return r.restoreKeptRecords(kept)
+		return cmp.Or(r.restoreKeptRecords(kept), r.restoreLastStates())
 	}
 	defer func() { err = errors.Join(err, selectResourceError(source.Close())) }()
 	restoration := historyRestoration{r, source.AcquireView(), source.GetGraph().Expand(source.GetGraph().GetVector()), r.getCoverage()}
@@ -79,11 +80,12 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 			_, sourceRows = sourceRows.Close(), h.source.NewRowReader(table)
 			return selectResourceError(err)
 		} else if joined != nil {
-			encoded := joined.Append(nil)
-			restored[string(key)], byteCount = new(merge.Row), byteCount+len(key)+len(encoded)
-			err = restored[string(key)].Decode(encoded)
+			restored[string(key)], byteCount = joined, byteCount+len(key)+joined.History.GetSize()
+			for _, version := range joined.Versions {
+				byteCount += len(version.Value)
+			}
 		}
-		if err == nil && byteCount >= h.target.GetOptions().StepBytes {
+		if byteCount >= h.target.GetOptions().StepBytes {
 			err, restored, byteCount = h.writeRows(table, restored), map[string]*merge.Row{}, 0
 		}
 		return errors.Join(err, h.ctx.Err())
@@ -102,16 +104,24 @@ func (h historyRestoration) writeRows(table commit.TableID, rows map[string]*mer
 	return h.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) { row.History.SetInline(rows[key].History.Append(nil)) })
 }
 
-// joinRow returns row, the target's at key, with the source's history too. It returns nil if that adds no value, or if the target
-// lacks a commit of the source's row.
+// joinRow is joinHistory for the row of sourceRows.
 func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key []byte, row *merge.Row) (*merge.Row, error) {
 	stored, err := sourceRows.GetRow(key)
 	if err != nil || stored.History.GetSize() == 0 && !stored.History.HasArchive && !row.IsDeleted() {
 		return nil, err
 	}
-	records, sourceErr := sourceRows.GetHistory(key, stored)
-	targetRecords, targetErr := targetRows.GetHistory(key, row)
-	if err := errors.Join(sourceErr, targetErr); err != nil || stored.HasVersionOf(records, func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }) {
+	records, err := sourceRows.GetHistory(key, stored)
+	if err != nil {
+		return nil, err
+	}
+	return h.joinHistory(stored, records, targetRows, key, row)
+}
+
+// joinHistory returns a copy of row, the target's at key, with the history of stored too, which is records. It returns nil if that adds no
+// value, or if the target lacks a commit of stored.
+func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Row) (*merge.Row, error) {
+	targetRecords, err := targetRows.GetHistory(key, row)
+	if err != nil || stored.HasVersionOf(records, func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }) {
 		return nil, err
 	}
 	targetValueCount, joined := countValues(targetRecords), &merge.Row{Versions: slices.Clone(stored.Versions), IsSuppressed: row.IsSuppressed}
@@ -130,7 +140,8 @@ func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key
 			joined.Versions[index] = version // the source has only the deletion's marker
 		}
 	}
-	return joined, nil
+	copied := new(merge.Row)
+	return copied, copied.Decode(joined.Append(nil))
 }
 
 // uniteRecords returns the source's records, and those of the target that the source had collected or never received.

@@ -85,12 +85,8 @@ func checkRepairedHistory(t *testing.T, canOpen bool) {
 	repaired := storetest.OpenNode(t, "repaired", disk)
 	laptop.CatchUp(server)
 	require.Equal(t, laptop.GetDigest(), repaired.GetDigest())
-	comparedRowCount := 2 // the later rows need the store's last state
-	if canOpen {
-		comparedRowCount = rowCount
-		require.Equal(t, laptop.GetTotalCounts(), repaired.GetTotalCounts())
-	}
-	for id := range comparedRowCount {
+	require.Equal(t, laptop.GetTotalCounts(), repaired.GetTotalCounts())
+	for id := range rowCount {
 		require.ElementsMatch(t, listHistoryValues(t, laptop, id), listHistoryValues(t, repaired, id), "row %d", id)
 	}
 	for _, node := range []*storetest.Node{laptop, repaired} {
