@@ -9,8 +9,8 @@ returned with neither patient, and no conflict named it.
 `delete` conflict. Returning it with its earlier parent was rejected, since somebody had taken it away from that one.
 
 **Still open.** The tombstone lacks the branch's edits, since an operation cannot supersede its own writes and a merge is one commit. So `restore` shows the
-node's last values (`restore_after_merge_shows_corrected_dose.py`), and returns the parent that those name (`restore_after_merge_returns_separately_deleted_patient.py`).
-Both scripts are expected to fail. A fix needs a kind of version that a deletion carries without opening a conflict.
+node's last values: `restore_after_merge_shows_corrected_dose.py` is expected to fail. Two commits would break the single revert of a merge. A fix needs a
+kind of version that a deletion carries without opening a conflict.
 
 **Test.** `internal/sim/testdata/restores_after_branch_removals`.
 

@@ -20,6 +20,13 @@ import (
 func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []causal.Dot, _ error) {
 	var operation commit.Operation
 	for _, encoded := range row.Operations {
+		if key == nil && p.set.Kind == commit.KindMerge && !row.isMoved {
+			removal, err := p.findRemovalAfterMove(row.table.ID, encoded)
+			if err != nil {
+				return nil, err
+			}
+			encoded = removal
+		}
 		if err := encoded.Decode(&operation); err != nil {
 			return nil, err
 		}
@@ -68,7 +75,8 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 	}
 	childDots, err := p.listRemovals(child, key)
 	for _, encoded := range parent.Operations {
-		if key != nil && encoded.Header.Kind == commit.KindMerge { // a refresh gives no origin to a reference that a removal has cleared
+		// A refresh gives no origin to a reference that a removal has cleared, and a primary key update can have cleared one.
+		if key != nil && (encoded.Header.Kind == commit.KindMerge || p.set.Kind == commit.KindMerge && encoded.isMove()) {
 			parentDots = append(parentDots, encoded.Header.Dot)
 		}
 	}
@@ -208,7 +216,9 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 			}
 			removals, err := p.listRemovals(child, detachedBy)
 			if len(removals) > 0 && detachedBy == nil {
-				isSeparate[removals[len(removals)-1]] = true
+				var detachments []causal.Dot
+				detachments, err = p.listRemovals(child, key)
+				isSeparate[removals[len(removals)-1]], child.wasDetached = true, child.wasDetached || len(detachments) > 0
 			} else if len(removals) > 0 {
 				err = child.separateDetachment(key, removals[len(removals)-1], planners)
 			}
@@ -221,14 +231,15 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 }
 
 // markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones have the node's references,
-// so only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
+// so only the mark and the origin of their deletion relate them to parent. It also repeats the marks that a refresh gave parent itself.
 func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
 	var operation commit.Operation
 	if last := parent.Operations[len(parent.Operations)-1]; last.Header.Kind == commit.KindMerge && parent.writesDeletion() {
 		if err := last.Decode(&operation); err != nil {
 			return err
-		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && first.IsComputed && first.Priority != commit.Pending {
-			parent.isRepointed, isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true, true
+		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && (first.IsComputed || first.ReplacesDeleted) && first.Priority != commit.Pending {
+			parent.isRepointed, parent.wasDetached = parent.isRepointed || first.IsComputed, parent.wasDetached || first.ReplacesDeleted
+			isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true
 		}
 	}
 	for _, key := range planners.listReferences(parent.table) {

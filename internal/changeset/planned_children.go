@@ -95,18 +95,30 @@ func (p *rowPlanners) listHeldValues(
 	if row == nil || !search.includesEdits {
 		return held, nil
 	}
-	// The last operation is the removal, or has set the reference to NULL.
-	for _, encoded := range row.Operations[:len(row.Operations)-1] {
-		var operation commit.Operation
-		if err := encoded.Decode(&operation); err != nil {
+	operations := slices.Clip(row.Operations)
+	for _, encoded := range row.Operations {
+		moved, err := p.plan.listOperationsAfterMove(table.ID, encoded)
+		if err != nil {
 			return nil, err
 		}
-		for _, write := range operation.Writes {
-			if position := table.GetPosition(write.Column); position >= 0 && write.Priority != commit.Pending {
-				values[position] = merge.GetShownValue(table.Columns[position], []merge.Version{{Value: write.Value}})
+		operations = append(operations, moved...)
+	}
+	// The last operation is the removal, or has set the reference to NULL.
+	for _, encoded := range operations[:len(operations)-1] {
+		written, err := encoded.readWrites()
+		if err != nil {
+			return nil, err
+		}
+		edited, err := new(merge.Projection).GetHiddenValues(table, encoded.key, written)
+		for position := 0; position < len(edited); position++ {
+			register := written.GetRegister(table.Columns[position].ID)
+			if len(register) > 0 && register[0].Priority != commit.Pending || written.IsShown() && slices.Contains(table.Primary.Positions, position) {
+				values[position] = edited[position]
 			}
 		}
-		addValues()
+		if addValues(); err != nil {
+			return nil, err
+		}
 	}
 	return held, nil
 }

@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -129,9 +130,10 @@ type tablePreviewBuilder struct {
 
 func (b *tablePreviewBuilder) isDroppedOrRestored() bool { return b.wasLive != (b.table.Drop == nil) }
 
-func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) error {
-	rows := b.effect.Before.NewRowReader(b.table.ID)
+func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) (err error) {
+	rows, committed := b.effect.Before.NewRowReader(b.table.ID), b.effect.NewRowCursor(b.table.ID)
 	defer rows.Close()
+	defer kv.CloseCursor(committed, &err)
 	var operation commit.Operation
 	var after merge.Row
 	for _, row := range written {
@@ -142,6 +144,7 @@ func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) error {
 		after.Reset()
 		after.Versions = append(after.Versions, before.Versions...)
 		after.Apply(&operation, merge.GetStamp(&b.effect.Commit.Header))
+		after.IsSuppressed = after.IsShown() && !merge.IsShownEncoding(committed.Lookup(row.Key))
 		if err := b.addRow(row.Key, before, &after, operation.Writes); err != nil {
 			return err
 		}

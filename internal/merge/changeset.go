@@ -49,7 +49,7 @@ func (d *Draft) IsRemovalPending() bool { return d.isRemovalPending && d.row.IsS
 // IsMovedRowKept reports whether the removal that a step would have made is pending, at a key that a row has left for another.
 // A deletion with an origin only reopens a conflict.
 func (d *Draft) IsMovedRowKept() bool {
-	return slices.ContainsFunc(d.stored.GetPresence(), func(version Version) bool { return version.GetOwnMove() != nil }) &&
+	return slices.ContainsFunc(d.stored.GetPresence(), func(version Version) bool { return version.recordsMove() }) &&
 		(d.isRemovalPending || slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 			return version.isDrafted() && version.Priority == commit.Pending && version.IsDeletion() && version.Origin.IsZero()
 		}))

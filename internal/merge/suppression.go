@@ -38,6 +38,12 @@ func (v *Version) getMovedGeneration() (generation uint32, destination []byte) {
 	return uint32(header), getMoveRecord(v.Value).getDestination(uint32(header))
 }
 
+// recordsMove reports whether v, a presence version, names the new key of its row or of an earlier one.
+func (v *Version) recordsMove() bool {
+	_, destination := v.getMovedGeneration()
+	return destination != nil || v.GetOwnMove() != nil
+}
+
 // HasMoved reports whether a deletion in the presence gave its row another key. A merge records that as a pending version if the
 // node had deleted the row.
 func (r *Row) HasMoved() bool {
@@ -187,11 +193,10 @@ func (r *Row) ListCommonSources() []uint32 {
 	})
 }
 
-// FindMovedKeys returns the keys of the row that last left key, if that is the key's latest row or the one before it. getRow is as in
-// FindSuppressedKeys.
+// FindMovedKeys returns the keys of the row that last left key. getRow is as in FindSuppressedKeys.
 func (r *Row) FindMovedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
 	for _, move := range r.GetPresence() {
-		if move.Priority != commit.Pending && move.GetOwnMove() != nil {
+		if move.Priority != commit.Pending && move.recordsMove() {
 			arrivals, err := move.findArrivals(key, getRow)
 			if err != nil {
 				return nil, err

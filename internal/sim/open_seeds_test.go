@@ -14,7 +14,6 @@ func TestOpenWideHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, expectedMessage := range map[int]string{
 		40259: "is neither in effect nor in a conflict",
-		40789: "which was removed only with it",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}

@@ -127,7 +127,7 @@ func (s *scenario) dispatch(n *node, nodes []*node) (err error) {
 	case "branch":
 		_, err = n.getBranches().Create(ctx, branchName)
 	case "merge":
-		_, err = n.getBranches().Merge(ctx, branchName, history.CommitOptions{})
+		return s.mergeBranch(n)
 	case "refresh":
 		_, err = n.getBranches().Refresh(ctx, branchName)
 	case "collect":
@@ -212,6 +212,17 @@ func (s *scenario) revertCommits(n *node) error {
 	result, err := history.Revert(context.Background(), n.Store, ids, history.CommitOptions{DryRun: s.command.HasArg("dry-run")})
 	for _, dependent := range result.DependentRows {
 		fmt.Fprintf(&s.output, "to review: %s %s refers to %s %s\n", dependent.Table, dependent.Key, dependent.Parent.Table, dependent.Parent.Key)
+	}
+	return err
+}
+
+// mergeBranch prints the counts of a dry run's preview.
+func (s *scenario) mergeBranch(n *node) error {
+	result, err := n.getBranches().Merge(context.Background(), branchName, history.CommitOptions{DryRun: s.command.HasArg("dry-run")})
+	if result.DryRun {
+		for _, table := range result.Preview.Tables {
+			fmt.Fprintf(&s.output, "%s: %d inserted, %d deleted\n", table.Table, table.InsertedCount, table.DeletedCount)
+		}
 	}
 	return err
 }

@@ -18,6 +18,11 @@ type CommitEffect struct {
 	after   derive.State
 }
 
+// NewRowCursor returns a cursor over the encoded rows of table after the commit. It must be closed.
+func (e CommitEffect) NewRowCursor(table commit.TableID) kv.Cursor {
+	return e.after.NewCursor(kv.GetRowSpace(table))
+}
+
 // ScanClosedConflicts calls visit for each conflict of a row that is open in Before and not after the commit, until
 // visit returns an error.
 func (e CommitEffect) ScanClosedConflicts(visit func(Conflict) error) error {

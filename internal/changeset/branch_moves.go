@@ -1,0 +1,80 @@
+package changeset
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+)
+
+// A branch can give a row other keys before it removes it. Its merge writes only the first key, where the last operation on that
+// row is a primary key update, and not the removal.
+
+// listOperationsAfterMove returns the branch's operations on a row from its arrival under another key to its removal, or nil if
+// it has not removed the row. move is the operation on a key of table that can have taken the row away.
+func (p *Plan) listOperationsAfterMove(table commit.TableID, move EncodedOperation) (operations []EncodedOperation, _ error) {
+	for {
+		presence, err := move.readPresence()
+		// A refresh has followed the moves already.
+		if presence == nil || presence.GetOwnMove() == nil || presence.Kind == commit.KindMerge {
+			return operations, err
+		}
+		destination := p.findRow(table, presence.GetOwnMove())
+		if destination == nil {
+			return operations, nil
+		}
+		arrival := slices.IndexFunc(destination.Operations, func(encoded EncodedOperation) bool { return encoded.Header == move.Header })
+		if arrival < 0 {
+			return operations, nil
+		}
+		arrived, err := destination.Operations[arrival].readPresence()
+		if arrived == nil || arrived.IsDeletion() {
+			return operations, err
+		}
+		isRemoved := false
+		for index := arrival; index < len(destination.Operations) && !isRemoved; index++ {
+			move, operations = destination.Operations[index], append(operations, destination.Operations[index])
+			if presence, err = move.readPresence(); err != nil {
+				return nil, err
+			}
+			isRemoved = presence != nil && (presence.IsDeletion() || presence.Generation != arrived.Generation)
+		}
+		if !isRemoved {
+			return nil, nil
+		}
+	}
+}
+
+// findRemovalAfterMove returns the operation that removed the row which move gave another key, or else move.
+func (p *Plan) findRemovalAfterMove(table commit.TableID, move EncodedOperation) (EncodedOperation, error) {
+	operations, err := p.listOperationsAfterMove(table, move)
+	if len(operations) == 0 {
+		return move, err
+	}
+	return operations[len(operations)-1], nil
+}
+
+// isMove reports whether the operation is a primary key update's on the old key.
+func (o *EncodedOperation) isMove() bool {
+	presence, _ := o.readPresence()
+	return presence != nil && presence.GetOwnMove() != nil
+}
+
+// readPresence returns the effective presence version that the operation writes, or nil.
+func (o *EncodedOperation) readPresence() (*merge.Version, error) {
+	written, err := o.readWrites()
+	if presence := written.GetPresence(); len(presence) > 0 && presence[0].Priority != commit.Pending {
+		return &presence[0], err
+	}
+	return nil, err
+}
+
+// readWrites returns a row with the versions that the operation adds.
+func (o *EncodedOperation) readWrites() (*merge.Row, error) {
+	var operation commit.Operation
+	written, err := new(merge.Row), o.Decode(&operation)
+	if err == nil {
+		written.Apply(&commit.Operation{Writes: operation.Writes}, merge.GetStamp(o.Header))
+	}
+	return written, err
+}
