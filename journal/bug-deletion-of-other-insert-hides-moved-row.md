@@ -8,6 +8,9 @@ deleted its own. Both rows are hidden, and conflicts hold the moved one.
 **Fix.** None. `restore` shows the row. The deletion would need to record the identity of the row. The rule was kept, because without it every deleted
 row returns after a concurrent key update.
 
-**Test.** None in the repository.
+Only the deletion's author knows which insert it removed, and a deletion marker already takes up to its 16 bytes. Reading that insert from the operation instead would show
+other rows after `gc` than before. The same cause makes the second of two removals from one key hide another node's row of that generation.
+
+**Test.** `test/knownbugs/testdata/deletion_of_other_insert_hides_moved_row.py`, expected to fail.
 
 **Cost.** docs/conflicts.md states the behavior.
