@@ -4,8 +4,9 @@ Found by the history tester, a model. The row had been deleted from the copy, an
 
 **Cause.** The check of a drop reads only shown rows.
 
-**Fix.** The revert is refused if it restores a table, and drops a copy of it in which another commit deleted one of its rows.
+**Fix.** The revert is refused if it restores a table, and another commit has deleted a row that the reverted commits wrote to a new table with most of its column names.
+The first version needed equal keys and an unused copy; the SQL tester, a model, showed both gaps.
 
 **Test.** The scenario `reverts_of_migrations`.
 
-**Cost.** That refusal, and a scan of the copy; not measured.
+**Cost.** That refusal, and a lookup of each copied row; not measured.

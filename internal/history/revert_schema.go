@@ -39,6 +39,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 	for index := range targets {
 		isTarget[targets[index].Dot] = true
 	}
+	var createdTables []commit.TableID
 	for index, target := range targets {
 		changes, err := changeset.ListSchemaChanges(targets[index : index+1])
 		if err != nil {
@@ -56,11 +57,14 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 		if err != nil {
 			return NewError(ErrRefused, "commit %s: %w", target.Dot, err)
 		}
+		for _, change := range changes {
+			if change.Kind == schema.KindCreateTable {
+				createdTables = append(createdTables, change.Table)
+			}
+		}
 		for _, inverse := range inverses {
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
-			if err := check.checkRetype(before, inverse); errors.Is(err, ErrRefused) && mergesRows {
-				continue
-			} else if err != nil {
+			if inverse, err = check.adaptRetype(before, inverse, mergesRows); err != nil {
 				return err
 			}
 			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
@@ -84,7 +88,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 			}
 		}
 	}
-	return check.checkCopyDeletions(transaction.GetCatalog())
+	return check.checkCopyDeletions(transaction.GetCatalog(), createdTables)
 }
 
 // acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to the rows in chunks.
@@ -102,6 +106,12 @@ func acceptOwnDrops(transaction *store.Transaction, applied schema.Change, chunk
 // listDroppedColumns returns the columns that are live in before and dropped in after.
 func listDroppedColumns(before, after *schema.Table) []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool { return after.GetPosition(column.ID) >= 0 })
+}
+
+// isUpdateOf reports whether an UPDATE of a client assigned version. The write of a group can repeat a value instead.
+func isUpdateOf(row *merge.Row, column *schema.Column, version merge.Version) bool {
+	return version.Kind == commit.KindWrite && column.Group == "" &&
+		!slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.Dot == version.Dot })
 }
 
 // dropCheck finds the data that the drops of a revert would hide.
@@ -171,9 +181,9 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 					"the revert would drop table %s, which holds rows of other commits; revert those with it, or use DROP TABLE", table.Name)
 			}
 			for _, column := range columns {
-				// An insert writes every column, so a value that old rows show as well is no data.
+				// An insert writes every column, so a value that old rows show as well is data only if an update assigned it.
 				if slices.ContainsFunc(row.GetRegister(column.ID), func(version merge.Version) bool {
-					return isLater(version) && !bytes.Equal(version.Value, column.Fill)
+					return isLater(version) && (!bytes.Equal(version.Value, column.Fill) || isUpdateOf(row, column, version))
 				}) {
 					return NewError(ErrRefused,
 						"the revert would drop column %s.%s, which holds values of other commits; revert those with it, or use DROP COLUMN", table.Name, column.Name)

@@ -112,6 +112,8 @@ func TestChangedColumnCanBeDeclaredUniqueAgain(t *testing.T) {
 		ALTER TABLE t MODIFY email VARCHAR(99) UNIQUE; ALTER TABLE t CHANGE code number INT UNIQUE KEY; INSERT INTO t VALUES (1, 'a', 1)`)
 	session.requireRows("SELECT GROUP_CONCAT(index_name ORDER BY index_name) FROM information_schema.statistics WHERE table_name = 't'", "email,email_2,number,PRIMARY")
 	session.requireError("INSERT INTO t VALUES (2, 'b', 1)", 1062)
+	session.execute("CREATE TABLE u (k INT); ALTER TABLE u ADD serial_number BIGINT AUTO_INCREMENT UNIQUE, MODIFY k BIGINT UNIQUE, ADD INDEX (k, serial_number)")
+	session.requireRows("SELECT non_unique FROM information_schema.statistics WHERE table_name = 'u' AND index_name = 'k'", "0")
 }
 
 func TestColumnsTableShowsOnUpdate(t *testing.T) {

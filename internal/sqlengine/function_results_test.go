@@ -157,6 +157,7 @@ func TestDerivedDigestTakesTheCollationOfAColumnInEachOperator(t *testing.T) {
 		for _, condition := range []string{
 			"hashed IN (digest, 'x')", "digest IN (hashed, 'x')", "digest LIKE CONCAT(hashed, '%')", "hashed BETWEEN digest AND digest",
 			"CASE hashed WHEN digest THEN 1 END", "STRCMP(hashed, digest) = 0", "LOCATE(hashed, digest)", "(hashed, 1) = (digest, 1)",
+			"digest IN (SELECT hashed FROM nested)", "digest IN (SELECT * FROM (SELECT '0cc175b9c0f1b6a831c399e269772661' UNION ALL SELECT 'x') AS listed)",
 			"hashed IN (SELECT digest FROM t)", "COALESCE(hashed, '') = digest", "CONCAT(letter, digest) = CONCAT('x', hashed)",
 		} {
 			session.requireRows("SELECT COUNT(*) FROM t, nested WHERE "+condition, "1")

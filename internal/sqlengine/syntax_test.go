@@ -225,3 +225,9 @@ func TestNationalStringIsNoColumn(t *testing.T) {
 	session.execute("CREATE TABLE t (n TEXT); INSERT INTO t VALUES (N'é')")
 	session.requireRows("SELECT N'x', n'y', t.n'alias', n 'alias' FROM t WHERE n = N'é'", "x y é é")
 }
+
+func TestChangeTakesAColumnWhoseNameIsAKeyword(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (name TEXT, status INT, `change` INT); ALTER TABLE t CHANGE name value TEXT, CHANGE COLUMN status date INT")
+	session.requireRows("SELECT value, date FROM t ORDER BY t.change DESC")
+}

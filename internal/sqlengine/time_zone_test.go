@@ -63,9 +63,18 @@ func TestOffsetInDateTextIsConvertedToTheSessionZone(t *testing.T) {
 	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, started DATETIME, source TEXT, derived DATETIME AS (CAST(source AS DATETIME)) STORED);
 		INSERT INTO t (id, started, source) VALUES (1, CAST(` + text + " AS DATETIME), " + text + ")")
 	session.requireRows("SELECT HOUR(started), HOUR(derived) FROM t", "9 11")
+	session.requireRows("SELECT DATE(started) = '2024-01-31 00:00:00+02:00', started = "+text+" FROM t", "1 0")
 	for zone, expected := range map[string]string{"+00:00": "1", "+01:00": "0"} {
 		for range 5 { // a plan is reused after a few executions
-			session.requireRows("SET time_zone = '"+zone+"'; SELECT COUNT(*) FROM t WHERE started = "+text, expected)
+			session.requireRows("SET time_zone = '"+zone+"'; SELECT COUNT(*) FROM t WHERE started = CAST("+text+" AS DATETIME)", expected)
 		}
 	}
+}
+
+func TestAssignedOffsetIsConvertedToTheSessionZone(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, given TIMESTAMP); SET time_zone = '+02:00';
+		INSERT IGNORE INTO t VALUES (1, '2024-01-31T10:00:00+02:00'), (2, '2024-01-31 09:00:00+01:00'), (3, '2024-01-31T08:00:00.000Z')`)
+	session.requireRows("SELECT GROUP_CONCAT(HOUR(given)) FROM t", "10,10,10")
+	session.requireError("UPDATE t SET given = '2024-01-31 10:00:00+25:00'", 1366)
 }

@@ -27,6 +27,7 @@ type updateTarget struct {
 	start             int
 	assignedPositions []int
 	hasTriggers       bool
+	isFirstTable      bool
 	// visitedKeys holds the primary keys that a join has returned. It is nil without a join.
 	visitedKeys map[string]bool
 }
@@ -87,7 +88,7 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 		index := slices.IndexFunc(e.targets, func(target *updateTarget) bool { return target.node.Id() == node.Id() })
 		position := node.Schema(ctx).IndexOfColName(column.Name())
 		if index < 0 {
-			target := &updateTarget{node: node, start: column.Index() - position}
+			target := &updateTarget{node: node, start: column.Index() - position, isFirstTable: planner.IsFirstTable(source, node)}
 			if target.TriggerTable, target.hasTriggers, err = e.session.enableTriggers(ctx, node, source.UpdateExprs); err != nil {
 				return err
 			} else if !target.IsStored() {
@@ -117,7 +118,8 @@ func (t *updateTarget) checkColumns(inputColumns sql.Schema) error {
 	return backend.NewUnsupportedError(fmt.Sprintf("this join in an UPDATE of the table %s", t.node.Name()), "join the tables with ON")
 }
 
-// Next evaluates the assignments in their order. One table or alias does not see the assignments to another.
+// Next evaluates the assignments in their order. Each sees the earlier ones to its own alias and, as in MySQL, those to the
+// first table of the join, unless that is another alias of its table.
 func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	oldRow, err := e.RowIter.Next(ctx)
 	if err != nil {
@@ -128,7 +130,7 @@ func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	for index, assignment := range e.assignments {
 		target, visible := e.assignedTargets[index], newRow
 		for _, other := range e.targets {
-			if other != target {
+			if other != target && (!other.isFirstTable || other.IsSameTable(target.TriggerTable)) {
 				visible = slices.Clone(visible)
 				copy(other.getColumnsOf(visible), other.getColumnsOf(oldRow))
 			}

@@ -98,8 +98,14 @@ func TestIgnoredUpsertKeepsOtherColumns(t *testing.T) {
 	root.requireRows("SELECT seen FROM patients", "0000-00-00")
 }
 
-func TestJoinedUpdateReadsTheOldValuesOfOtherTables(t *testing.T) {
+func TestJoinedUpdateReadsTheOldValuesOfLaterTables(t *testing.T) {
 	session := newTestNode(t).root
-	session.execute(deliveryTables + "; UPDATE stock AS s JOIN deliveries AS d USING (id) SET d.n = 0, s.n = s.n + d.n, s.reserve = d.spare, d.spare = s.reserve")
+	session.execute(deliveryTables + "; UPDATE stock AS s JOIN deliveries AS d USING (id) SET d.n = 0, s.n = s.n + d.n, d.spare = s.reserve, s.reserve = d.spare")
 	session.requireRows("SELECT s.n, d.n, reserve, spare FROM stock AS s JOIN deliveries AS d USING (id) ORDER BY id", "10 0 100 7", "20 0 200 7")
+}
+
+func TestJoinedUpdateReadsTheNewValuesOfTheFirstTable(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(deliveryTables + "; UPDATE deliveries AS d, stock AS s SET d.n = d.n + 1, s.n = d.n WHERE d.id = 1 AND s.id = 2")
+	session.requireRows("SELECT n FROM stock WHERE id = 2", "11")
 }

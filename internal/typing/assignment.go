@@ -3,6 +3,7 @@ package typing
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -67,7 +68,9 @@ func (a *assignedFloat) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return FormatDouble(shortest), err
 }
 
-// assignedDate reads a number or text as a date. Outside strict mode, the empty string is the zero date. It leaves any
+var utcSuffixPattern = regexp.MustCompile(`(\d)Z$`)
+
+// assignedDate reads a number, or text of digits or with an offset, as a date. Outside strict mode, the empty string is the zero date. It leaves any
 // other value to the column's type, which refuses what is no date.
 type assignedDate struct{ Conversion }
 
@@ -79,6 +82,8 @@ func (a *assignedDate) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	assigned, err := a.Expression.Eval(ctx, row)
 	if text, isText := assigned.(string); isText && text == "" && !sql.LoadSqlMode(ctx).Strict() {
 		return types.ZeroTime, err
+	} else if zoned := utcSuffixPattern.ReplaceAllString(text, "$1+00:00"); zoneOffsetPattern.MatchString(zoned) {
+		assigned = zoned
 	} else if err != nil || assigned == nil || isText && strings.Trim(text, "0123456789/") != "" {
 		return assigned, err
 	}

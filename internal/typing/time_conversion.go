@@ -169,7 +169,7 @@ func convertToTemporal(ctx *sql.Context, original any, source, target sql.Type) 
 	return nil, nil
 }
 
-var zoneOffsetPattern = regexp.MustCompile(`[T\s]\d+:\d+:[\d.]+([+-]\d\d:\d\d)\s*$`)
+var zoneOffsetPattern = regexp.MustCompile(`[T\s]\d+:\d+:[\d.]+([+-](?:0\d|1[0-4]):[0-5]\d)\s*$`)
 
 // applyZoneOffset converts date to the session's time zone if its text ends in an offset. A CHECK or generated column ignores
 // the offset, because its results are replicated and must not change.
@@ -237,6 +237,11 @@ func (c *comparedTime) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	source := c.Expression.Type(ctx)
+	if text, isText := evaluated.(string); isText { // MySQL ignores an offset in a comparison
+		if match := zoneOffsetPattern.FindStringSubmatchIndex(text); match != nil {
+			evaluated = text[:match[2]]
+		}
+	}
 	// A bound such as '2024-02-31' or '' is valid, so it must not raise the warning that fails a strict write.
 	if text, isText := evaluated.(string); isText && getClass(c.Target) == classDate && len(c.Expression.Children()) == 0 {
 		if _, isColumn := c.Expression.(*expression.GetField); !isColumn {

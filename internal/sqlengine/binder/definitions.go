@@ -17,23 +17,26 @@ func prepareDefinitions(statement sqlparser.Statement) {
 	case *sqlparser.DDL:
 		prepareDefinition(statement)
 	case *sqlparser.AlterTable:
+		var clauses []*sqlparser.DDL
 		for _, clause := range statement.Statements {
 			prepareDefinition(clause)
+			clauses = append(clauses, clause)
 			if index := extractUniqueIndex(clause); index != nil {
-				statement.Statements = append(statement.Statements, index)
+				clauses = append(clauses, index)
 			}
 		}
+		statement.Statements = clauses
 	}
 }
 
-// extractUniqueIndex moves the UNIQUE of the column that clause adds or changes to a clause of its own, or returns nil. The builder
+// extractUniqueIndex moves the UNIQUE of the column that clause changes to a clause of its own, or returns nil. The builder
 // would give the index a name that can be taken, and look for the column before it is renamed.
 func extractUniqueIndex(clause *sqlparser.DDL) *sqlparser.DDL {
-	if clause.ColumnAction == "" || clause.TableSpec == nil {
+	if clause.ColumnAction != sqlparser.ModifyStr && clause.ColumnAction != sqlparser.ChangeStr {
 		return nil
 	}
 	column := clause.TableSpec.Columns[0]
-	if column.Type.KeyOpt != syntax.ColumnUnique && column.Type.KeyOpt != syntax.ColumnUniqueKey {
+	if column.Type.KeyOpt != syntax.ColumnUnique && column.Type.KeyOpt != syntax.ColumnUniqueKey || column.Type.Autoincrement { // it must stay a key
 		return nil
 	}
 	column.Type.KeyOpt = 0

@@ -39,6 +39,10 @@ func alignSubqueryTest(ctx *sql.Context, test *plan.InSubquery, scales map[int][
 	}
 	pairs := listComparedTypes(ctx, test)
 	_, isTuple := test.LeftChild.(expression.Tuple)
+	if subquery := getTestedSubquery(test); len(pairs) == 1 && typing.IsCollated(typing.GetCollatedType(ctx, test.LeftChild)) &&
+		subquery != nil && typing.SelectsLiteral(ctx, subquery.Query, 0) { // a join would not let the literal take the operand's collation
+		return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub}
+	}
 	for _, pair := range pairs {
 		if !typing.ComparesExactly(pair[0], pair[1]) || len(pairs) > 1 && (!isTuple || !pair[0].Equals(pair[1]) || typing.IsCollated(pair[0])) {
 			return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub}

@@ -51,6 +51,11 @@ func listTables(root sql.Node) (tables []sql.TableId) {
 	return tables
 }
 
+// IsFirstTable reports whether the FROM of root names table first, whichever order its plan has.
+func IsFirstTable(root sql.Node, table plan.TableIdNode) bool {
+	return !slices.ContainsFunc(listTables(root), func(id sql.TableId) bool { return id != 0 && id < table.Id() })
+}
+
 // getScannedTable returns nil unless node is a table or its alias.
 func getScannedTable(node sql.Node) *plan.ResolvedTable {
 	if alias, isAlias := node.(*plan.TableAlias); isAlias {

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -160,6 +161,8 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			}
 		case (strings.HasPrefix(rest, "N'") || strings.HasPrefix(rest, "n'")) && last.text != "." && last.text != "@":
 			replace(current.offset, current.getEnd(), " ")
+		case current.kind == tokenWord && !strings.EqualFold(current.text, "column") && endsInChange(earlierCode, lastCode.text):
+			replace(current.offset, current.getEnd(), "`"+current.text+"`")
 		case current.kind == tokenSpace && strings.HasPrefix(rest, dumpedYearType):
 			replace(current.offset, current.offset+len(dumpedYearType), " year")
 		case strings.EqualFold(current.text, "collate") && strings.EqualFold(earlierCode[0], "set") && strings.EqualFold(earlierCode[1], "names"):
@@ -186,6 +189,14 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 		return text
 	}
 	return string(append(normalized, text[copiedEnd:]...))
+}
+
+// endsInChange reports whether three tokens end in the CHANGE [COLUMN] of ALTER TABLE, after which vitess refuses a name that is a keyword.
+func endsInChange(earlierCode [2]string, last string) bool {
+	if strings.EqualFold(last, "column") {
+		earlierCode[1], last = earlierCode[0], earlierCode[1]
+	}
+	return strings.EqualFold(last, "change") && !slices.Contains([]string{"", ".", "@", ";"}, earlierCode[1])
 }
 
 // maskQuotations replaces each byte of a comment by a space, and of a quotation by a quote.
