@@ -183,7 +183,7 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	d.keepEarlierRemovals(func() { d.supersedePresence(d.generation) })
 	presence := change.After.Versions[0]
 	// The row keeps the identity that it has on the branch, where its generation can be another.
-	marks := presence.getMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
+	marks := presence.getMergedMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
 	if first := change.After.getFirstGeneration(); first > 0 && first == change.After.GetGeneration() {
 		marks = marks.setFirstGeneration(d.generation)
 	}

@@ -50,6 +50,14 @@ func (v *Version) hasCopyMark(role CopyRole, table commit.TableID) bool {
 // SelectCopyMarks returns the marks of any CopyRole.
 func (m ReferenceMarks) SelectCopyMarks() ReferenceMarks { return m.SelectSubject(copySubject) }
 
+// getMergedMarks returns the marks with which a merge delivers v, a live presence. A row that a person brought back is no copy any more.
+func (v *Version) getMergedMarks() ReferenceMarks {
+	if v.Kind == commit.KindRevert || v.Kind == commit.KindResolution {
+		return v.getMarks().ReplaceSubject(copySubject)
+	}
+	return v.getMarks()
+}
+
 // mergeCopyMarks gives the step's deletion the marks that it has on the branch.
 func (d *Draft) mergeCopyMarks(change *BranchChange) {
 	for index, version := range d.row.GetPresence() {
@@ -114,11 +122,15 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 	}) {
 		return false
 	}
+	// No deletion has seen such an insert, whose row the copy can be.
+	if slices.ContainsFunc(original.GetPresence(), func(version Version) bool { return version.Priority != commit.Pending && !version.IsDeletion() }) {
+		return false
+	}
 	isMoved, hasDeletionWithoutCopy := false, false
 	for _, deletion := range original.GetPresence() {
 		switch {
-		// Only a node that runs the migration too copies a row under its new key.
-		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.GetOwnMove() != nil && !target.HasSeveralCreations:
+		// The copy can be the only one of a row that has another key now.
+		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.GetOwnMove() != nil, deletion.Generation < original.GetGeneration():
 		case deletion.hasCopyMark(RoleSeenCopy, target.ID),
 			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
 			isMoved = true

@@ -36,6 +36,7 @@ func (e *editor) createTable(change *Change) (err error) {
 	} else {
 		table = newTableState(change.Table, definition)
 		table.origin, table.replacesParent = e.dot, e.hadReferencedHolder(tableName{change.Database, definition.Name})
+		table.creationClock = e.clock
 		for i := range table.columns {
 			table.columns[i].origin = e.dot
 		}

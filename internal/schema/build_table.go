@@ -21,7 +21,7 @@ type builtTable struct {
 func buildTable(source *tableState) *builtTable {
 	b := &builtTable{source: source, Table: Table{
 		ID: source.id, DatabaseID: source.name.database, Name: source.name.name, TableOptions: source.options, Drop: source.drop,
-		ReplacesParent: source.replacesParent, HasSeveralCreations: source.creationCount > 1,
+		ReplacesParent: source.replacesParent,
 	}}
 	b.buildColumns()
 	b.setGroupMembers()

@@ -64,8 +64,6 @@ type Table struct {
 	ReferencedBy []*ForeignKey
 	// DroppedColumns lists the columns that were dropped.
 	DroppedColumns []*Column
-	// HasSeveralCreations is true if several nodes created the table.
-	HasSeveralCreations bool
 	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
 	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.

@@ -8,17 +8,6 @@ import (
 	"meshdb/internal/commit"
 )
 
-// countCreation records each creation of a table, repeated or not. It follows the change.
-func (e *editor) countCreation(change *Change) {
-	if change.Kind != KindCreateTable || e.tables[change.Table] == nil {
-		return
-	}
-	table := e.editTable(change.Table)
-	if table.creationCount++; table.creationCount == 1 {
-		table.creationClock = e.clock
-	}
-}
-
 // IsCopyTarget reports whether a migration can copy source into table, which is then newer and resembles it.
 func (c *Catalog) IsCopyTarget(table, source commit.TableID) bool {
 	return c.compareCreations(table, source) > 0 && c.resemblesSource(c.Tables[table], c.Tables[source])

@@ -100,7 +100,6 @@ func (k Kind) AffectsOnlyDroppedData() bool {
 
 func (e *editor) apply(change *Change, dot causal.Dot) {
 	e.countRepetition(appliedChange{change, dot})
-	defer e.countCreation(change)
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||
 		e.repeatsUndoneDrop(change) {

@@ -49,8 +49,7 @@ type tableState struct {
 	confirmations  []Conflict // see confirmDrop
 	changes        []appliedChange
 	creationClock  causal.Clock // of the first creation
-	creationCount  int
-	replacesParent bool // see Table.ReplacesParent
+	replacesParent bool         // see Table.ReplacesParent
 	dropState
 }
 

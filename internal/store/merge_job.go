@@ -226,8 +226,7 @@ func (j *MergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
 		previous := cmp.Or(before.Catalog.Tables[table.ID], table)
 		sources, previousSources := after.ListCopySources(table), before.ListCopySources(previous)
 		if previous.Drop != nil || len(previousSources)+len(sources) > 0 {
-			scope.AddTable(table, len(sources) > 0 && (!slices.Equal(sources, previousSources) ||
-				previous.HasSeveralCreations != table.HasSeveralCreations || slices.ContainsFunc(sources, hasOtherAcceptances)))
+			scope.AddTable(table, len(sources) > 0 && (!slices.Equal(sources, previousSources) || slices.ContainsFunc(sources, hasOtherAcceptances)))
 		}
 	}
 	return scope

@@ -37,10 +37,16 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 		return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool { return insert.ID.Dot == deletion.ID.Dot })
 	}
 	return slices.ContainsFunc(catalog.ListCopySources(table), func(source commit.TableID) bool {
-		deletions := slices.DeleteFunc(slices.Clone(rows[RowID{source, id.Key}][commit.PresenceColumn]), func(version Version) bool {
+		original, generation := rows[RowID{source, id.Key}][commit.PresenceColumn], uint32(0)
+		for _, version := range original {
+			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) {
+				return false
+			}
+		}
+		deletions := slices.DeleteFunc(slices.Clone(original), func(version Version) bool {
 			departure, isMove := decodeMove(version)
 			return !IsEffectiveDeletion(version.Write) || catalog.Tables[source].Drop.Accepted.Covers(version.ID.Dot) ||
-				isMove && !departure.isCopied && departure.generation == version.Generation && !table.HasSeveralCreations
+				isMove && !departure.isCopied && departure.generation == version.Generation || version.Generation < generation
 		})
 		return !slices.ContainsFunc(inserts, func(insert Version) bool {
 			return !hasCopyMark(insert, roleCopy, source) || insert.Writer.Kind == commit.KindRevert || insert.Writer.Kind == commit.KindResolution
