@@ -1,10 +1,12 @@
-# A state sync prunes pending history that the peer keeps (open)
+# A state sync pruned pending history that the peer kept
 
-The sync tester, a model, found it on running nodes. A site has a commit pending, and lacks a later one of that epoch which its peer has skipped. The state sync from that
-peer prunes the pending commit, although the peer keeps it, and `revert` is refused at the site. The rows are correct.
+The sync tester, a model, found it on running nodes. A site had a commit pending, and lacked a later one of that epoch which its peer had skipped. The state sync from that
+peer pruned the pending commit, although the peer kept it, and `revert` was refused at the site. The rows were correct.
 
-**Cause**, by reading. `addEpoch` raises `Pruned` to the sender's, and `writeLog` removes every commit through `Pruned` from the gaps.
+**Cause.** The join raised the epoch's `Pruned` to the sender's, and every write removed the commits through `Pruned` from the gaps.
 
-**Not fixed**, and no change was tried. Pruning and backfill assume that no gap lies below `Pruned`. A fix must allow that, or fetch pending history before the state sync.
+**Fix.** A gap loses only the commits that have expired or that the node abandons, so it can lie among an epoch's kept commits.
 
-**Test.** `test/knownbugs/testdata/state_sync_prunes_history_that_the_peer_retains.py`, which is expected to fail.
+**Test.** `TestStateSyncThatSkipsACommitKeepsEarlierOnesPending`.
+
+**Cost.** If no peer has such a commit, it stays pending until a request for it is refused.

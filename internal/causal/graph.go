@@ -33,8 +33,8 @@ type EpochRecord struct {
 	Last      uint64 // the node has applied commits 1 through Last
 	Hash      Hash   // chain hash of commit Last
 	Pruned    uint64 // the log holds every commit after Pruned, unless it is pending
-	// KeptCount counts the last commits through Pruned that have not expired here. The log has those that it had received
-	// before a later one arrived without its history.
+	// KeptCount counts the last commits through Pruned that have not expired here. The log has, or awaits, those that had arrived
+	// before a later one did without its history.
 	KeptCount uint64
 }
 

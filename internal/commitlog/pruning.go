@@ -90,6 +90,11 @@ func (r *Reader) checkRetained(selected causal.Range) error {
 	}
 	selected.Last = min(selected.Last, record.Pruned)
 	keptCount, err := r.CountRetained(selected)
+	for _, gap := range r.gaps {
+		if pending := gap.findRange(selected.Epoch); pending.Overlaps(selected) {
+			keptCount += min(pending.Last, selected.Last) - max(pending.First, selected.First) + 1
+		}
+	}
 	if err == nil && keptCount <= selected.Last-selected.First {
 		return fmt.Errorf("%w: %s", ErrPruned, causal.Dot{Epoch: selected.Epoch, Sequence: selected.First})
 	}

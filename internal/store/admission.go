@@ -34,8 +34,9 @@ type Admission struct {
 	// SkippedPositionCount leaves positions of the log free. FirstEntryPosition, if not nil, is one of those, from which LogEntries go.
 	SkippedPositionCount uint64
 	FirstEntryPosition   *uint64
-	lastLocal            causal.Dot // zero unless the commits were written here
-	isCollection         bool       // the write frees disk space, so it may use the reserve
+	lastLocal            causal.Dot      // zero unless the commits were written here
+	abandoned            causal.Coverage // the pending commits that the write gives up
+	isCollection         bool            // the write frees disk space, so it may use the reserve
 }
 
 // recordSource has the epoch records of the commit set that an admission extends.

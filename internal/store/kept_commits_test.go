@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,4 +227,33 @@ func TestSnapshotThatWasJustJoinedCanBeJoinedAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	storetest.RequireConverged(server, laptop)
+}
+
+func TestStateSyncThatSkipsACommitKeepsEarlierOnesPending(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		t.Run(fmt.Sprint("isAbandoned=", isAbandoned), func(t *testing.T) {
+			clinic, laptop, updates := newPendingLaptop(t)
+			pending, segments := laptop.GetGaps().ListRanges(), readGap(t, laptop, clinic)
+			skipped, lastUpdate := renamePatient(clinic, 3, "skipped"), updates[len(updates)-1]
+			confirmAll(t, clinic)
+			clinic.CollectAll()
+			pullRows(t, laptop, clinic)
+			laptop.Restart()
+			laptop.GetDigest() // it verifies the store
+			require.Equal(t, pending, laptop.GetGaps().ListRanges())
+			require.ErrorIs(t, getCommitError(laptop, lastUpdate), commitlog.ErrHistoryPending)
+			if isAbandoned {
+				require.NoError(t, laptop.AbandonHistory(t.Context(), causal.Coverage{pending[0].Epoch: pending[0].Last}))
+				require.ErrorIs(t, getCommitError(laptop, lastUpdate), commitlog.ErrPruned)
+			} else {
+				require.NoError(t, laptop.Backfill(t.Context(), segments))
+				historytest.Revert(t, laptop, lastUpdate)
+				require.Contains(t, strings.Join(laptop.ListRows("patients"), " "), "2|name 10|")
+			}
+			require.Empty(t, laptop.GetGaps())
+			require.ErrorIs(t, getCommitError(laptop, skipped), commitlog.ErrPruned)
+			clinic.CatchUp(laptop)
+			storetest.RequireConverged(clinic, laptop)
+		})
+	}
 }

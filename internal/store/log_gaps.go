@@ -22,6 +22,7 @@ func (s *Store) GetGaps() commitlog.Gaps {
 func (s *Store) AbandonHistory(ctx context.Context, coverage causal.Coverage) error {
 	prunedCount, err := s.runWithRecordsLocked(ctx, func() (int64, error) {
 		admitted, gaps := NewAdmission(writtenGraph{s}), s.GetGaps()
+		admitted.abandoned = coverage
 		for epoch, last := range coverage {
 			record := admitted.GetRecord(epoch)
 			record.SkipHistory(last)
@@ -61,7 +62,9 @@ func (a *Admission) writeLog(batch *pebble.Batch, next *summary) error {
 	if len(next.gaps) == 0 || !a.lastLocal.IsZero() {
 		return nil
 	}
-	if next.gaps = next.gaps.RemovePruned(func(epoch causal.Epoch) uint64 { return a.GetRecord(epoch).Pruned }); slices.Equal(next.gaps, previous) {
+	// A commit stays pending when a state sync skips a later one, since a peer can have kept it.
+	next.gaps = next.gaps.RemovePruned(func(epoch causal.Epoch) uint64 { return max(a.GetRecord(epoch).GetLastExpired(), a.abandoned[epoch]) })
+	if slices.Equal(next.gaps, previous) {
 		return nil
 	}
 	if len(previous.SelectLackingRowHistory()) > 0 && len(next.gaps.SelectLackingRowHistory()) == 0 {

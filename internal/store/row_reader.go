@@ -120,7 +120,7 @@ func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row
 // IsPruned reports whether the log no longer retains the applied commit dot.
 func (v *View) IsPruned(dot causal.Dot) bool {
 	record, _ := v.Store.graph.GetRecord(dot.Epoch)
-	if dot.Sequence > record.Pruned {
+	if dot.Sequence > record.Pruned || v.GetGaps().Contains(dot) {
 		return false
 	}
 	keptCount, _ := v.CountRetained(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}) // zero after an error

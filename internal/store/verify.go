@@ -157,7 +157,7 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 	skipGaps := func(position uint64) {
 		for ; len(gaps) > 0 && gaps[0].NextPosition < position; gaps = gaps[1:] {
 			for _, pending := range gaps[0].Ranges {
-				if pending.First != max(verified[pending.Epoch].Last, records[pending.Epoch].Pruned)+1 {
+				if last := verified[pending.Epoch].Last; pending.First <= last || pending.First > max(last, records[pending.Epoch].Pruned)+1 {
 					report.addProblem("the pending history of epoch %016x does not continue the log", uint64(pending.Epoch))
 				}
 				verified[pending.Epoch] = causal.EpochRecord{Last: pending.Last, Hash: pending.LastHash}
