@@ -290,7 +290,9 @@ func (r *Row) chooseMoveRecord() moveRecord {
 // RestoreSuppressed adds a step for a resolution that shows the suppressed row. Like Restore, it repeats every value as a
 // pending version, so that a conflict holds them if a concurrent resolution deletes the row.
 func (d *Draft) RestoreSuppressed() {
-	if slices.ContainsFunc(d.row.Versions, func(version Version) bool { return version.isDrafted() && isColumn(version.Column) }) {
+	if slices.ContainsFunc(d.row.Versions, func(version Version) bool {
+		return version.isDrafted() && isColumn(version.Column) && version.Generation == d.generation
+	}) {
 		return
 	}
 	d.beginStep()
