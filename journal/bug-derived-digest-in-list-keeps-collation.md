@@ -11,4 +11,4 @@ condition was aligned before the types of derived columns were known; it now wai
 
 **Test.** `TestDerivedDigestTakesTheCollationOfAColumnInEachOperator`.
 
-**Cost.** None was seen in nine joins and subqueries of 20,000 rows.
+**Cost.** None was seen in nine joins and subqueries of 20,000 rows. In a query with a derived table, `NOT BETWEEN` uses no index.

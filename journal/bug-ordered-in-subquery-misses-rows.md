@@ -4,8 +4,8 @@ Found by the clients tester, a model. Queries, updates and deletions silently sk
 
 **Cause.** The join planner kept the sort between an index and a merge join that needs the index's order.
 
-**Fix.** A list with `ORDER BY` or `LIMIT` becomes a derived table, or stays a subquery.
+**Fix.** An `ORDER BY` without `LIMIT` is removed. A list with `LIMIT` becomes a derived table, or stays a subquery. Treating both so made a point query read the whole list, as the SQL tester, a model, showed.
 
 **Test.** `TestOrderedAndLimitedListsKeepEachMatch`.
 
-**Cost.** Such a subquery is computed whole; not measured.
+**Cost.** Not measured.

@@ -26,7 +26,8 @@ func TestJoinsOfFewRowsScanNoTable(t *testing.T) {
 		"SELECT (SELECT COUNT(*) FROM visits v WHERE v.patient_id = p.id) FROM patients p WHERE p.id = 7",
 		"UPDATE visits v JOIN patients p ON p.id = v.patient_id SET v.state = 1 WHERE p.number = '7'",
 		"DELETE FROM prescriptions WHERE visit_id IN (SELECT id FROM visits WHERE patient_id = 7)",
-		"SELECT * FROM visits WHERE state = 0 AND patient_id = 7",
+		"SELECT * FROM visits WHERE state = 0 AND patient_id = 7", "SELECT * FROM visits WHERE id NOT BETWEEN 12 AND 5000",
+		"SELECT * FROM patients WHERE id = 7 AND id IN (SELECT patient_id FROM visits ORDER BY state)",
 		"SELECT * FROM patients WHERE id = 7 OR number = '8'", joins + "WHERE p.id = 7 OR p.number = '8'",
 	} {
 		plan := strings.Join(session.execute("EXPLAIN PLAN "+query), "\n")

@@ -60,7 +60,8 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "validateOperands", allowWidenedRows)
 		case "default-rules":
 			batch.Rules = slices.Concat(newRules(
-				restrictDerivedTables, probeSubqueries, extendToInSubqueries(protectNotIn), extendToInSubqueries(keepSubqueries),
+				extendToInSubqueries(removeListOrders), restrictDerivedTables, probeSubqueries,
+				extendToInSubqueries(protectNotIn), extendToInSubqueries(keepSubqueries),
 			), batch.Rules)
 			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 			removeRule(batch, "hoistOutOfScopeFilters")

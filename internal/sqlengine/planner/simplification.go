@@ -18,7 +18,7 @@ func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		protected, protectedIdentity, err := protectFilters(ctx, root)
+		protected, protectedIdentity, err := filterProtector{}.protectFilters(ctx, root)
 		if err != nil {
 			return nil, protectedIdentity, err
 		}
@@ -52,26 +52,30 @@ func protectFalseJoins(ctx *sql.Context, root sql.Node, isFalse func(*plan.Filte
 	return protected, err
 }
 
+// filterProtector knows whether a condition can read a derived table, whose column types alignOperands has yet to correct.
+type filterProtector struct{ hasDerivedTable bool }
+
 // protectFilters changes only the nodes that the rule does.
-func protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func (p filterProtector) protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	p.hasDerivedTable = p.hasDerivedTable || containsNode(root, isDerivedTable)
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		if marked := markLateralCondition(ctx, node); marked != nil {
-			marked, _, err := transform.OneNodeExpressions(ctx, marked, protectExpression)
+			marked, _, err := transform.OneNodeExpressions(ctx, marked, p.protectExpression)
 			return marked, transform.NewTree, err
 		}
 		switch node.(type) {
 		case *plan.Filter, *plan.JoinNode:
-			return transform.OneNodeExpressions(ctx, node, protectExpression)
+			return transform.OneNodeExpressions(ctx, node, p.protectExpression)
 		default:
 			return node, transform.SameTree, nil
 		}
 	})
 }
 
-func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func (p filterProtector) protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
-		return rewriteSubquery(ctx, candidate, protectFilters)
+		return rewriteSubquery(ctx, candidate, p.protectFilters)
 	case *expression.Like:
 		if protected := protectPattern(ctx, candidate); protected != nil {
 			if !readsInput(protected) {
@@ -81,12 +85,12 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		}
 	}
 	if folded := typing.FoldDecimalOperands(ctx, candidate); folded != nil {
-		protected, _, err := protectExpression(ctx, folded)
+		protected, _, err := p.protectExpression(ctx, folded)
 		return protected, transform.NewTree, err
 	}
-	if _, isRange := candidate.(*expression.Between); isRange && readsInput(candidate) {
+	if _, isRange := candidate.(*expression.Between); isRange && p.hasDerivedTable && readsInput(candidate) {
 		return &deferredRange{candidate}, transform.NewTree, nil
-	} else if readsInput(candidate) {
+	} else if !isRange && readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
 	aligned, identity, err := typing.Align(ctx, candidate)

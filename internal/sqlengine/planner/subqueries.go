@@ -59,7 +59,7 @@ func keepSubqueries(
 			return wrapped
 		}
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
-			isOrderedList(condition) || isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
+			isLimitedList(condition) || isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
 			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) ||
 			breaksJoinPlanning(getTestedSubquery(condition), filter.Child) || hasCorrelatedKey(ctx, condition) {
 			return &typing.OpaqueCondition{Expression: condition}
@@ -130,22 +130,45 @@ func summarizesRows(subquery *plan.Subquery) bool {
 	})
 }
 
-// isOrderedList recognizes [NOT] IN (subquery) with ORDER BY or LIMIT. The join planner would apply those to the rows of an
-// index, whose order a merge join needs, or to each lookup.
-func isOrderedList(condition sql.Expression) bool {
+// removeListOrders removes the ORDER BY of each IN (subquery) without LIMIT. The join planner would keep it between an index and a
+// merge join that needs the order of that index.
+func removeListOrders(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	if !flags.SubqueryIsSet() {
+		return root, transform.SameTree, nil
+	}
+	return transform.NodeExprs(ctx, root, func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if test, isTest := original.(*plan.InSubquery); isTest && getTestedSubquery(test) != nil {
+			if unordered := removeSort(ctx, getTestedSubquery(test).Query); unordered != nil {
+				return plan.NewInSubquery(ctx, test.LeftChild, getTestedSubquery(test).WithQuery(unordered)), transform.NewTree, nil
+			}
+		}
+		return original, transform.SameTree, nil
+	})
+}
+
+// removeSort returns nil unless query has an ORDER BY and no LIMIT.
+func removeSort(ctx *sql.Context, query sql.Node) sql.Node {
+	switch query := query.(type) {
+	case *plan.Sort:
+		return query.Child
+	case *plan.Project, *plan.Distinct:
+		return replaceFirstChild(ctx, query, removeSort(ctx, query.Children()[0]))
+	default:
+		return nil
+	}
+}
+
+// isLimitedList recognizes [NOT] IN (subquery) with LIMIT, whose order and limit the join planner would apply to the rows of an index,
+// or to each lookup.
+func isLimitedList(condition sql.Expression) bool {
 	if negation, isNegation := condition.(*expression.Not); isNegation {
 		condition = negation.Child
 	}
 	_, isList := condition.(*plan.InSubquery)
 	subquery := getTestedSubquery(condition)
-	return isList && subquery != nil && containsNode(subquery.Query, func(node sql.Node) bool {
-		switch node.(type) {
-		case *plan.Sort, *plan.Limit:
-			return true
-		default:
-			return false
-		}
-	})
+	return isList && subquery != nil && isLimit(subquery.Query)
 }
 
 // hasEmptyPart reports whether subquery, which can be nil, has a table or a LIMIT that can allow no rows. As a join, EXISTS
@@ -171,11 +194,11 @@ func comparesWithScalarSubquery(condition sql.Expression) bool {
 	return isComparison && !isList && isConstantSubquery(comparison.Right())
 }
 
-// wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes or orders rows and an index
+// wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes or limits rows and an index
 // has column. The join planner accepts a derived table, and can look its rows up. It returns nil for another condition.
 func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter, scope *plan.Scope) sql.Expression {
 	test, isTest := condition.(*plan.InSubquery)
-	if !isTest || !scope.IsEmpty() || !isConstantSubquery(test.RightChild) || !summarizesRows(getTestedSubquery(test)) && !isOrderedList(test) {
+	if !isTest || !scope.IsEmpty() || !isConstantSubquery(test.RightChild) || !summarizesRows(getTestedSubquery(test)) && !isLimitedList(test) {
 		return nil
 	}
 	subquery := getTestedSubquery(test)
