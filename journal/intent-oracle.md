@@ -162,3 +162,6 @@ histories pass.
 
 A reviewer, a model, who did not write the change, confirmed that the reference expects no conflict between equal values of a `mesh:merge=max` column,
 because `IsComputed` marks a restored maximum there, and different values of different rows still conflict.
+
+Seeds 35667, 40259 and 47540 report an undone deletion in a dropped table. In the first two, which were traced, a `restore` had returned that row with its
+parent while the table was dropped, as the manual says. The oracle observes only live tables, so it seems to miss that return. It was left unchanged.

@@ -235,6 +235,15 @@ func TestRestoredBranchRemovesARowThatALaterMergeOmitted(t *testing.T) {
 
 // TestRestoredBranchAgainstLegacyMerge restores a backup whose epoch the record of the later merge does not name.
 func TestRestoredBranchAgainstLegacyMerge(t *testing.T) {
+	checkLegacyMerge(t, func(key string) string { return key })
+}
+
+// A refresh of format 1 or 2 gave the branch a new ID.
+func TestRestoredBranchAgainstLegacyMergeUnderAnotherID(t *testing.T) {
+	checkLegacyMerge(t, func(key string) string { return settingPrefix + "other-" + key[len(settingPrefix):] })
+}
+
+func checkLegacyMerge(t *testing.T, changeKey func(string) string) {
 	runWithAndWithoutRefresh(t, "notes", func(t *testing.T, refresh func(testManager)) {
 		node := storetest.NewNode(t, "clinic")
 		node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
@@ -263,7 +272,7 @@ func TestRestoredBranchAgainstLegacyMerge(t *testing.T) {
 		var record mergeRecord
 		require.NoError(t, json.Unmarshal(settings[0].Value, &record))
 		record.Tips = nil
-		settings[0].Value = history.EncodeJSON(record)
+		settings[0].Key, settings[0].Value = changeKey(settings[0].Key), history.EncodeJSON(record)
 		_, err = history.CommitOptions{}.Commit(ctx, transaction, commit.KindMerge, settings, store.AllConstraintConflicts)
 		require.NoError(t, err)
 		handle.Release()

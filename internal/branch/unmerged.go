@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -91,15 +92,36 @@ func (m manifest) listMerges(target *store.View) (merges []mergeRecord, err erro
 	return merges, errors.Join(err, scanErr)
 }
 
+// listMergesUnderOtherIDs returns the merges of format 1 or 2 outside held that the branch's node made of a branch with its name. A refresh
+// of those formats gave a branch a new ID, so they are merges of another copy.
+func (s source) listMergesUnderOtherIDs(target *store.View, held causal.Coverage) (merges []mergeRecord, err error) {
+	scanErr := target.ScanSettings(settingPrefix, func(key string, version store.SettingVersion) {
+		if held.Covers(version.Dot) || len(version.Value) == 0 || strings.HasPrefix(key, s.manifest.getSettingPrefix()) {
+			return
+		}
+		record := mergeRecord{commit: version.Dot, clock: version.Clock}
+		err = errors.Join(err, json.Unmarshal(version.Value, &record))
+		if epoch, _ := target.Store.GetGraph().GetRecord(version.Dot.Epoch); len(record.Tips) == 0 && epoch.Node+"@"+record.Name == s.store.GetOptions().Node {
+			merges = append(merges, record)
+		}
+	})
+	return merges, errors.Join(err, scanErr)
+}
+
 // findUnmergedWork returns the branch's commits that no merge in target holds.
 func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	merges, err := s.manifest.listMerges(target)
 	if err != nil {
 		return nil, err
 	}
+	graph := s.store.GetGraph()
+	legacyMerges, err := s.listMergesUnderOtherIDs(target, graph.Expand(graph.GetVector()))
+	if err != nil {
+		return nil, err
+	}
+	merges = append(merges, legacyMerges...)
 	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
 	work.view, work.mergesByPosition = s.store.AcquireView(), map[causal.Dot]mergeRecord{}
-	graph := s.store.GetGraph()
 	work.state.Held = graph.Expand(graph.GetVector())
 	work.state.Base = maps.Clone(work.state.Held)
 	maps.DeleteFunc(work.state.Base, func(epoch causal.Epoch, _ uint64) bool {

@@ -30,6 +30,8 @@ type Visitor interface {
 	// RestoreRow is called once for a deleted row. It returns each set of values that the row can show afterwards.
 	// It can keep values, but not row or tombstone.
 	RestoreRow(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error)
+	// ShowsEdits reports whether RestoreRow shows the surviving edits of the row at key.
+	ShowsEdits(table *schema.Table, key []byte) bool
 	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL, and for a restored
 	// row whose parent's surviving edit changed the referenced value. prior has the reference to write. A row that shows
 	// another reference than expected, by a surviving edit of its own, keeps it.
@@ -219,12 +221,7 @@ func (r *Restoration) AddParent(key *schema.ForeignKey, reference string, childK
 
 // addParents adds the parents of the row in progress, which is at childKey and can show each of contents.
 func (r *Restoration) addParents(table *schema.Table, childKey []byte, contents [][]value.Value) error {
-	var marks merge.ReferenceMarks
-	for _, versions := range [][]merge.Version{r.row.Versions, r.tombstone.Last.Versions} {
-		for index := range versions {
-			marks = append(marks, versions[index].Marks.GetList()...)
-		}
-	}
+	marks := append(listMarks(r.row.Versions), listMarks(r.tombstone.Last.Versions)...)
 	for _, values := range contents {
 		for _, key := range table.ForeignKeys {
 			reference := EncodeReference(key, values)
@@ -427,7 +424,7 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 			expected = reference
 			r.AddRow(r.getChildTable(key), child.key)
 		}
-		if edited != nil {
+		if edited != nil && (!child.hasOtherParent || !r.visitor.ShowsEdits(key.Child, child.key)) {
 			child.prior = edited
 		}
 		if child.prior != nil {

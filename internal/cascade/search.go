@@ -41,6 +41,8 @@ type candidate struct {
 	isSuppressed bool
 	// identity is that of a parent; see merge.ReferenceMarks.
 	identity uint32
+	// hasOtherParent is true for a deleted child whose surviving edit wrote its last reference again, for another row.
+	hasOtherParent bool
 	// isMoved is true for a parent that a primary key update took from key.
 	isMoved bool
 }
@@ -192,7 +194,13 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 		if scan.kind == searchDeletedParents {
 			deleted.identity, deleted.isMoved = row.GetIdentity(key), slices.ContainsFunc(row.GetPresence(), isMove)
 		}
-		found.addCandidate(encode(scan.key, values), deleted)
+		reference := encode(scan.key, values)
+		if scan.kind == searchDeletedChildren && row.HasReferenceMarks() {
+			subject := merge.GetSubject(scan.key, []byte(reference))
+			edited := listMarks(row.Versions[len(row.GetPresence()):]).SelectSubject(subject)
+			deleted.hasOtherParent = len(edited) > 0 && !slices.ContainsFunc(listMarks(tombstone.Last.Versions), func(mark commit.Mark) bool { return slices.Contains(edited, mark) })
+		}
+		found.addCandidate(reference, deleted)
 		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return version.IsDeletion() && version.IsComputed }) {
 			found.repointed[deleters[0]] = append(found.repointed[deleters[0]], deleted)
 		}
@@ -234,6 +242,13 @@ func (r *Restoration) addPreviousRows(key *schema.ForeignKey, childKey []byte, r
 		found.addCandidate(EncodeReference(key, values), child)
 	}
 	return nil
+}
+
+func listMarks(versions []merge.Version) (marks merge.ReferenceMarks) {
+	for index := range versions {
+		marks = append(marks, versions[index].Marks.GetList()...)
+	}
+	return marks
 }
 
 func isMove(presence merge.Version) bool {

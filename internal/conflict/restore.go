@@ -17,14 +17,18 @@ import (
 // restorer is the cascade.Visitor of a resolution.
 type restorer struct{ *resolution }
 
-// RestoreRow shows a row's surviving edits only if its own delete conflict is among those resolved.
+// ShowsEdits is true only if the row's own delete conflict is among those resolved.
+func (r restorer) ShowsEdits(table *schema.Table, key []byte) bool {
+	return r.selectedIDs[(&draftRow{table: table, key: key}).getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
+}
+
 func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error) {
 	row := r.drafts[rowID{table.ID, string(key)}]
 	if row == nil {
 		row = r.addDraft(table, key, merge.Row{Versions: slices.Clone(stored.Versions), History: stored.History})
 	}
 	restore := row.draft.RestoreWithoutEdits
-	if r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})] {
+	if r.ShowsEdits(table, key) {
 		restore = row.draft.Restore
 	}
 	if restore(tombstone) != nil {

@@ -147,6 +147,8 @@ func (p pinnedRows) RestoreRow(table *schema.Table, key []byte, row *merge.Row, 
 	return slices.CompactFunc(contents, func(left, right []value.Value) bool { return slices.EqualFunc(left, right, slices.Equal) }), nil
 }
 
+func (pinnedRows) ShowsEdits(*schema.Table, []byte) bool { return false }
+
 func (p pinnedRows) ReattachChild(key *schema.ForeignKey, childKey []byte, _ string, _ []value.Value) error {
 	p[derive.RowID{Table: key.Child.ID, Key: string(childKey)}] = true
 	return nil
