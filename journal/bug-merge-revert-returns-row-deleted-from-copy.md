@@ -9,4 +9,4 @@ The first version needed equal keys and an unused copy; the SQL tester, a model,
 
 **Test.** The scenario `reverts_of_migrations`.
 
-**Cost.** That refusal, and a lookup of each copied row; not measured.
+**Cost.** That refusal, also for a new table that only has the old one's column names, as the rules tester, a model, showed; and a lookup of each copied row; not measured.

@@ -34,7 +34,7 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve --data DIR",
 		Short: "Run a node",
 		Long: `Run a node until SIGINT or SIGTERM. It syncs continuously with each --peer and with members that
---advertise, and dials nothing else.
+--advertise, and a laptop to which a server refers it.
 
 The file DIR/token holds the password of the SQL account root, which is also the HTTP API's bearer token.
 SQL and HTTP need --tls-cert and --tls-key to listen beyond loopback. Sync always uses mutual TLS.`,

@@ -28,7 +28,8 @@ func (k keptObjects) addDropped(before, after *schema.Catalog) {
 	}
 }
 
-// checkConstraints returns ErrRefused if after lacks a UNIQUE index or a foreign key that a kept object has in before, or the parent of that key.
+// checkConstraints returns ErrRefused if after lacks a foreign key that a kept object has in before, the parent of that key, or a
+// UNIQUE index of a kept table. That of a kept column can go, because the revert resets the column in the older rows.
 func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {
 	for object := range k {
 		table, changed := before.Tables[object.table], after.Tables[object.table]
@@ -36,7 +37,7 @@ func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {
 			return object.column == 0 || slices.Contains(positions, table.GetPosition(object.column))
 		}
 		lacksIndex := func(index *schema.Index) bool {
-			return index.Unique && isOnObject(index.Positions) && !slices.ContainsFunc(changed.Indexes, func(other *schema.Index) bool {
+			return index.Unique && object.column == 0 && !slices.ContainsFunc(changed.Indexes, func(other *schema.Index) bool {
 				return other.Unique && slices.EqualFunc(index.Positions, other.Positions, func(left, right int) bool { return table.Columns[left].ID == changed.Columns[right].ID })
 			})
 		}

@@ -22,9 +22,10 @@ func widensKey(catalog *schema.Catalog, change schema.Change) bool {
 		!change.Expected.Column.Type.Contains(change.NewColumn.Type)
 }
 
-// adaptRetype returns inverse, unless that gives a column a type which a value of another commit does not fit. It then returns
-// inverse with the current type, if mayKeepType is true and the restored values fit that, and else ErrRefused.
-func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, mayKeepType bool) (schema.Change, error) {
+// adaptRetype returns inverse, unless that gives a column a type which a value of another commit does not fit. The revert of a merge
+// with rows then keeps the current type if the restored values fit that, or else leaves the later value to a conflict.
+// Any other revert fails with ErrRefused, as does one after which the value would only look different.
+func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, mergesRows bool) (schema.Change, error) {
 	if inverse.Kind != schema.KindModifyColumn {
 		return inverse, nil
 	}
@@ -33,19 +34,20 @@ func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, ma
 	if column == nil || c.view.GetCatalog().Tables[table.ID] == nil || priorType.Contains(column.Type) {
 		return inverse, nil
 	}
-	needsCurrentType := false
+	needsCurrentType, mayKeepType, changesSilently := false, mergesRows, false
 	err := c.scanRevertedRows(table, func(row *merge.Row) error {
 		shown := row.FindShown(table, column)
 		switch {
 		case !row.IsShown() || shown == nil:
 		case shown.Dot.Epoch == 0 || c.isTarget[shown.Dot]: // the first is a write of this revert
 			mayKeepType = mayKeepType && survivesRetype(shown.Value, priorType, column.Type)
-		default:
-			needsCurrentType = needsCurrentType || !survivesRetype(shown.Value, column.Type, priorType)
+		case !survivesRetype(shown.Value, column.Type, priorType):
+			_, fits := priorType.Coerce(shown.Value)
+			needsCurrentType, changesSilently = true, changesSilently || fits
 		}
 		return nil
 	})
-	if err != nil || !needsCurrentType {
+	if err != nil || !needsCurrentType || mergesRows && !mayKeepType && !changesSilently {
 		return inverse, err
 	} else if !mayKeepType {
 		return inverse, NewError(ErrRefused, "the revert would make column %s.%s %s, which a value of another commit does not fit; "+

@@ -99,7 +99,8 @@ func TestCreateTableSelectCopiesTheDefaultOfEachSelectedColumn(t *testing.T) {
 		"id, d FROM source":                          "7 NULL",
 		"id, c AS a, d FROM source":                  "7 5 NULL",
 		"id, e, c FROM source JOIN other USING (id)": "7 9 5",
-		"id, b FROM narrow":                          "7 x",
+		"* FROM (SELECT id, c FROM source UNION SELECT id, b FROM source) AS mixed": "7 NULL",
+		"id, b FROM narrow": "7 x",
 	} {
 		session.requireRows("CREATE TABLE created (PRIMARY KEY (id)) SELECT "+query+"; INSERT INTO created (id) VALUES (7); SELECT * FROM created", expected)
 		session.execute("SHOW CREATE TABLE created; DROP TABLE created")

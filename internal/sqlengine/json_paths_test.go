@@ -57,14 +57,15 @@ func TestJSONTableFollowsMySQL(t *testing.T) {
 func TestMutationNeedsTheParentOfItsPath(t *testing.T) {
 	session := newTestNode(t).root
 	for call, expected := range map[string]string{
-		`JSON_SET('{"a": [{"b": 1}]}', '$.a[2].b', 9)`:             `{"a": [{"b": 1}]}`,
-		`JSON_SET('{}', '$.a[1]', 9)`:                              `{}`,
-		`JSON_INSERT('[]', '$[0][0]', 9, '$[last]', 8)`:            `[8]`,
-		`JSON_REPLACE('{"a": 1, "b": 2}', '$[0].a', 9)`:            `{"a": 9, "b": 2}`,
-		`JSON_SET('[1]', '$[last-3]', 9, '$[1][1]', 8)`:            `[9, [1, 8]]`,
-		`JSON_ARRAY_APPEND('{"a": 1}', '$[0].a', 9)`:               `{"a": [1, 9]}`,
-		`JSON_ARRAY_INSERT('[[1]]', '$[3][0]', 9, '$[0][0]', 8)`:   `[[8, 1]]`,
-		`JSON_REMOVE('{"a": 1, "b": [2, 3]}', '$[0].a', '$.b[0]')`: `{"b": [3]}`,
+		`JSON_SET('{"a": [{"b": 1}]}', '$.a[2].b', 9)`:                                             `{"a": [{"b": 1}]}`,
+		`JSON_LENGTH(JSON_SET(ST_AsGeoJSON(POINT(1, 2)), '$.coordinates[0]', 9), '$.coordinates')`: `2`,
+		`JSON_SET('{}', '$.a[1]', 9)`:                                                              `{}`,
+		`JSON_INSERT('[]', '$[0][0]', 9, '$[last]', 8)`:                                            `[8]`,
+		`JSON_REPLACE('{"a": 1, "b": 2}', '$[0].a', 9)`:                                            `{"a": 9, "b": 2}`,
+		`JSON_SET('[1]', '$[last-3]', 9, '$[1][1]', 8)`:                                            `[9, [1, 8]]`,
+		`JSON_ARRAY_APPEND('{"a": 1}', '$[0].a', 9)`:                                               `{"a": [1, 9]}`,
+		`JSON_ARRAY_INSERT('[[1]]', '$[3][0]', 9, '$[0][0]', 8)`:                                   `[[8, 1]]`,
+		`JSON_REMOVE('{"a": 1, "b": [2, 3]}', '$[0].a', '$.b[0]')`:                                 `{"b": [3]}`,
 	} {
 		session.requireRows("SELECT "+call, expected)
 	}

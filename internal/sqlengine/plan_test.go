@@ -164,3 +164,13 @@ func TestNestedNotInKeepsNulls(t *testing.T) {
 		"1", "2", "3")
 	session.requireRows("SELECT id FROM t WHERE id IN (SELECT a.id FROM t a WHERE a.n NOT IN (SELECT b.id FROM t b))", "3")
 }
+
+func TestJoinToRangesSortsNothing(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE claims (id INT PRIMARY KEY, amount INT); CREATE TABLE bands (id INT PRIMARY KEY, low INT, high INT);
+		INSERT INTO claims WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 499) SELECT i, i FROM n;
+		INSERT INTO bands SELECT id, id * 10, id * 10 + 9 FROM claims WHERE id < 40`)
+	const query = "SELECT COUNT(*) FROM claims JOIN bands ON amount BETWEEN low AND high"
+	session.requireRows(query, "400")
+	assert.NotRegexp(t, "Sort|RangeHeap", strings.Join(session.execute("EXPLAIN PLAN "+query), "\n"))
+}

@@ -3,6 +3,7 @@ package typing
 import (
 	"context"
 	"encoding/json"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -109,6 +110,13 @@ func copyJSON(node any, replaceNumber func(any) any) any {
 		}
 		return copied
 	default:
+		if list := reflect.ValueOf(node); list.Kind() == reflect.Slice || list.Kind() == reflect.Array { // ST_AsGeoJSON has typed ones
+			copied := make(types.JsonArray, list.Len())
+			for i := range copied {
+				copied[i] = copyJSON(list.Index(i).Interface(), replaceNumber)
+			}
+			return copied
+		}
 		return replaceNumber(node)
 	}
 }

@@ -71,23 +71,11 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 		return getOrderedScanCost(ctx, join.InnerScan) + getOrderedScanCost(ctx, join.OuterScan), nil
 	case *memo.HashJoin:
 		return left.readCost + right.readCost + left.rowCount*hashProbeCost + right.rowCount*hashBuildCost, nil
-	case *memo.RangeHeapJoin:
-		if !hasUniformTypes(ctx, join.RangeHeap) {
-			return prohibitiveCost, nil
-		}
-		return left.readCost + right.readCost + (left.rowCount+right.rowCount)*seekCost, nil
+	case *memo.RangeHeapJoin: // it sorts its ranges again for each left row, and never closes them
+		return prohibitiveCost, nil
 	default: // a nested loop, which runs its right side for each left row
 		return left.readCost + left.rowCount*(seekCost+right.readCost+right.rowCount+base.Right.Cost), nil
 	}
-}
-
-// hasUniformTypes reports whether the type of the upper bound, in which a range join compares all three columns, orders the other two.
-func hasUniformTypes(ctx *sql.Context, heap *memo.RangeHeap) bool {
-	upperType := heap.MaxColRef.Type(ctx)
-	isComparable := func(other sql.Type) bool {
-		return other.Equals(upperType) || types.IsSigned(other) && types.IsSigned(upperType)
-	}
-	return isComparable(heap.ValueCol.Type(ctx)) && isComparable(heap.MinColRef.Type(ctx))
 }
 
 func (c *coster) hasFirstTable(group *memo.ExprGroup) bool {

@@ -51,7 +51,7 @@ func widenCreatedColumns(resolve analyzer.RuleFunc) analyzer.RuleFunc {
 
 // findCopiedDefault returns the default of origin, unless it reads a column that the query does not select under its own name.
 func findCopiedDefault(origin ColumnOrigin, origins []ColumnOrigin, selected sql.Schema) *sql.ColumnDefaultValue {
-	if origin.Column == nil || origin.Column.Default == nil {
+	if !origin.IsStored || origin.Column.Default == nil {
 		return nil
 	}
 	template, err := expression.Parse(origin.Column.Default.Expr.String())
