@@ -117,8 +117,15 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		if index == nil {
 			return newError(ErrUnknownObject, "index %s", change.TargetName)
 		}
-		mergeAttribute(&merge, "name", &index.definition.Name, change.Expected.Name, change.Name)
+		equivalent, _ := table.findEquivalentIndex(index.id)
+		if mergeAttribute(&merge, "name", &index.definition.Name, change.Expected.Name, change.Name); equivalent != nil {
+			equivalent.definition.Name = index.definition.Name
+		}
 	case KindDropIndex:
+		// The revert of one creation leaves the index of the other.
+		if equivalent, _ := table.findEquivalentIndex(change.Object); equivalent != nil && change.Reverted.Change == 0 {
+			equivalent.isDropped, equivalent.dropClock = true, e.clock
+		}
 		return dropMember(table.indexes, change.Object, e.clock)
 	case KindAddForeignKey:
 		table.addForeignKey(*change.NewForeignKey, e.dot)

@@ -42,7 +42,7 @@ func buildTable(source *tableState) *builtTable {
 		return b
 	}
 	for _, index := range source.indexes {
-		if !index.isDropped {
+		if _, hasWholeForm := source.findEquivalentIndex(index.id); !index.isDropped && !hasWholeForm {
 			b.buildIndex(index)
 		}
 	}

@@ -82,6 +82,34 @@ func (c *Change) referToReducedIndexes(isReduced func(ID) bool) {
 	}
 }
 
+// findEquivalentIndex returns the other form of the index id, or nil, if a node has also dropped the scratch column from the whole index
+// and both are live under one name. They then count as one index, which is shown as the whole one.
+func (t *tableState) findEquivalentIndex(id ID) (other *member[IndexDefinition], isWhole bool) {
+	index := findMember(t.indexes, id)
+	if index == nil || index.isDropped {
+		return nil, false
+	}
+	for position := range t.indexes {
+		other = &t.indexes[position]
+		if other == index || other.isDropped || other.definition.Name != index.definition.Name {
+			continue
+		} else if t.isReducedAlike(other, index) {
+			return other, true
+		} else if t.isReducedAlike(index, other) {
+			return other, false
+		}
+	}
+	return nil, false
+}
+
+// isReducedAlike reports whether reduced is the reduced form of whole, and the column that it lacks has had a drop, even an undone one.
+func (t *tableState) isReducedAlike(whole, reduced *member[IndexDefinition]) bool {
+	return reduced.id == getReducedID(whole.id) && !slices.ContainsFunc(getColumnIDs(whole.definition.Columns), func(id commit.ColumnID) bool {
+		column := t.findColumn(id)
+		return !slices.Contains(getColumnIDs(reduced.definition.Columns), id) && (column == nil || column.dropCount == 0)
+	})
+}
+
 // findReducedIndex returns the reduced form that an earlier merge has given the index id of table, or nil. The branch itself has
 // that form only after a refresh.
 func (n *netChanges) findReducedIndex(table commit.TableID, id ID) *member[IndexDefinition] {
