@@ -56,5 +56,5 @@ func (s State) ListCopyTables(source *schema.Table) []*schema.Table {
 	if source.Drop == nil {
 		return nil
 	}
-	return s.Catalog.ListCopyTargets(source, func(id commit.TableID) bool { return s.Counts[id].Copies > 0 && s.Catalog.Tables[id].Drop == nil })
+	return s.Catalog.ListTablesWithKeyOf(source, func(id commit.TableID) bool { return s.Counts[id].Copies > 0 && s.Catalog.Tables[id].Drop == nil })
 }

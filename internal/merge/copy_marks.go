@@ -21,6 +21,8 @@ const (
 	RoleSeenTarget
 	// RoleSeenCopy is on a deletion whose author had a copy of the row in the table.
 	RoleSeenCopy
+	// RoleRenamedCopy accompanies RoleCopy if the two tables have other column names. No deletion has RoleSeenTarget for such a target.
+	RoleRenamedCopy
 	copyRoleMask = 3
 )
 
@@ -135,7 +137,8 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
 			isMoved = true
 		// It can be the DELETE of a migration that copied other rows, or into another table.
-		case deletion.hasCopyMark(RoleSeenTarget, target.ID), deletion.hasCopyRole(RoleSeenCopy):
+		case deletion.hasCopyMark(RoleSeenTarget, target.ID), deletion.hasCopyRole(RoleSeenCopy),
+			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.hasCopyRole(RoleRenamedCopy) }):
 			hasDeletionWithoutCopy = true
 		default:
 			return true

@@ -8,19 +8,19 @@ import (
 	"meshdb/internal/commit"
 )
 
-// IsCopyTarget reports whether a migration can copy source into table, which is then newer and resembles it.
+// IsCopyTarget reports whether a migration can copy source into table, which is then newer and encodes keys alike.
 func (c *Catalog) IsCopyTarget(table, source commit.TableID) bool {
-	return c.compareCreations(table, source) > 0 && c.resemblesSource(c.Tables[table], c.Tables[source])
+	return c.compareCreations(table, source) > 0 && c.Tables[table].hasKeyTypesOf(c.Tables[source])
 }
 
 func (c *Catalog) compareCreations(left, right commit.TableID) int {
 	return cmp.Compare(c.state.tables[left].creationClock, c.state.tables[right].creationClock)
 }
 
-// ListTablesWithKeyOf returns, newest first, the tables for which isSelected is true that are newer than source and encode keys alike.
+// ListTablesWithKeyOf returns, newest first, the tables for which isSelected and IsCopyTarget are true.
 func (c *Catalog) ListTablesWithKeyOf(source *Table, isSelected func(commit.TableID) bool) (tables []*Table) {
 	for id, table := range c.Tables {
-		if isSelected(id) && c.compareCreations(id, source.ID) > 0 && table.hasKeyTypesOf(source) {
+		if isSelected(id) && c.IsCopyTarget(id, source.ID) {
 			tables = append(tables, table)
 		}
 	}
@@ -30,15 +30,15 @@ func (c *Catalog) ListTablesWithKeyOf(source *Table, isSelected func(commit.Tabl
 	return tables
 }
 
-// ListCopyTargets returns the results of ListTablesWithKeyOf for which IsCopyTarget is true.
+// ListCopyTargets returns the results of ListTablesWithKeyOf for which ResemblesSource is true.
 func (c *Catalog) ListCopyTargets(source *Table, isSelected func(commit.TableID) bool) []*Table {
-	return slices.DeleteFunc(c.ListTablesWithKeyOf(source, isSelected), func(table *Table) bool { return !c.resemblesSource(table, source) })
+	return slices.DeleteFunc(c.ListTablesWithKeyOf(source, isSelected), func(table *Table) bool { return !c.ResemblesSource(table, source) })
 }
 
 // ListCopySources returns, in ascending order, the dropped tables for which IsCopyTarget is true of table. A dropped table has none.
 func (c *Catalog) ListCopySources(table *Table) (ids []commit.TableID) {
 	for id, source := range c.Tables {
-		if source.Drop != nil && table.Drop == nil && table.hasKeyTypesOf(source) && c.IsCopyTarget(table.ID, id) {
+		if source.Drop != nil && table.Drop == nil && c.IsCopyTarget(table.ID, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -52,22 +52,28 @@ func (t *Table) hasKeyTypesOf(other *Table) bool {
 	})
 }
 
-// resemblesSource reports whether table has the primary key of source, and more than half of its other columns. It compares every name
-// that a column has had, dropped or not, so a later change of table shows no hidden copy.
-func (c *Catalog) resemblesSource(table, source *Table) bool {
+// ResemblesSource reports whether table has the primary key of source, and more than half of its other columns. It compares every name
+// that a column has had, dropped or not.
+func (c *Catalog) ResemblesSource(table, source *Table) bool {
 	state := c.state.tables[table.ID]
 	hasNameOf := func(column *columnState, sourceColumn *Column) bool {
 		return slices.Contains(column.heldNames, strings.ToLower(sourceColumn.Name))
 	}
-	sharedCount := 0
-	for _, sourceColumn := range source.Columns {
-		if slices.ContainsFunc(state.columns, func(column columnState) bool { return hasNameOf(&column, sourceColumn) }) {
-			sharedCount++
-		}
-	}
-	keyCount := len(source.Primary.Positions)
-	return (sharedCount == len(source.Columns) || 2*(sharedCount-keyCount) > len(source.Columns)-keyCount) &&
+	return source.HasColumnMajority(func(sourceColumn *Column) bool {
+		return slices.ContainsFunc(state.columns, func(column columnState) bool { return hasNameOf(&column, sourceColumn) })
+	}) &&
 		slices.EqualFunc(table.Primary.Positions, source.Primary.Positions, func(position, sourcePosition int) bool {
 			return hasNameOf(state.findColumn(table.Columns[position].ID), source.Columns[sourcePosition])
 		}) && table.hasKeyTypesOf(source)
+}
+
+// HasColumnMajority reports whether isSelected, which must select the primary key of t, selects all or more than half of its other columns.
+func (t *Table) HasColumnMajority(isSelected func(*Column) bool) bool {
+	selectedCount, keyCount := 0, len(t.Primary.Positions)
+	for _, column := range t.Columns {
+		if isSelected(column) {
+			selectedCount++
+		}
+	}
+	return selectedCount == len(t.Columns) || 2*(selectedCount-keyCount) > len(t.Columns)-keyCount
 }

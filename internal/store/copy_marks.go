@@ -75,6 +75,9 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 			marks, err = m.listDeletionMarks(operation)
 		} else if source := m.findCopySource(operation.Table, operation.Key); source != 0 {
 			marks = []commit.Mark{merge.NewCopyMark(merge.RoleCopy, source)}
+			if catalog := m.GetCatalog(); !catalog.ResemblesSource(catalog.Tables[operation.Table], catalog.Tables[source]) {
+				marks = append(marks, merge.NewCopyMark(merge.RoleRenamedCopy, source))
+			}
 		}
 		if err != nil {
 			return false, err

@@ -10,8 +10,8 @@ import (
 
 // A mark of copySubject holds a table's hash, and a role in its two low bits. Table zero stands for every table.
 const (
-	copySubject                            = 1<<32 - 4
-	roleCopy, roleSeenTarget, roleSeenCopy = 0, 1, 2
+	copySubject                                             = 1<<32 - 4
+	roleCopy, roleSeenTarget, roleSeenCopy, roleRenamedCopy = 0, 1, 2, 3
 )
 
 func hasCopyRole(version Version, role uint32) bool {
@@ -51,7 +51,8 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 		return !slices.ContainsFunc(inserts, func(insert Version) bool {
 			return !hasCopyMark(insert, roleCopy, source) || insert.Writer.Kind == commit.KindRevert || insert.Writer.Kind == commit.KindResolution
 		}) && slices.ContainsFunc(deletions, func(deletion Version) bool {
-			mayBeOfMigration := hasCopyMark(deletion, roleSeenTarget, id.Table) || hasCopyRole(deletion, roleSeenCopy)
+			mayBeOfMigration := hasCopyMark(deletion, roleSeenTarget, id.Table) || hasCopyRole(deletion, roleSeenCopy) ||
+				slices.ContainsFunc(inserts, func(insert Version) bool { return hasCopyRole(insert, roleRenamedCopy) })
 			return !followsCopy(deletion) && (!mayBeOfMigration || !slices.ContainsFunc(deletions, followsCopy))
 		})
 	})

@@ -19,21 +19,28 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 	sources := tracer.listTables(insert.Source)
 	for _, target := range tracer.listTables(insert.Destination) {
 		for _, source := range sources {
-			isComputedKey := func(position int) bool {
+			showsColumn := func(origin *sql.Column, column *schema.Column) bool {
+				return origin != nil && strings.EqualFold(origin.Name, column.Name) && strings.EqualFold(origin.Source, source.definition.Name)
+			}
+			isCopiedKey := func(position, sourcePosition int) bool {
 				name := target.definition.Columns[position].Name
 				if len(insert.ColumnNames) > 0 {
 					position = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
 				}
-				return position < 0 || position >= len(origins) || origins[position] == nil ||
-					!strings.EqualFold(origins[position].Name, name) || !strings.EqualFold(origins[position].Source, source.definition.Name)
+				return position >= 0 && position < len(origins) && showsColumn(origins[position], source.definition.Columns[sourcePosition])
 			}
-			if source.branchName != target.branchName || slices.ContainsFunc(target.definition.Primary.Positions, isComputedKey) {
+			isCopiedColumn := func(column *schema.Column) bool {
+				return slices.ContainsFunc(origins, func(origin *sql.Column) bool { return showsColumn(origin, column) })
+			}
+			if source.branchName != target.branchName ||
+				!slices.EqualFunc(target.definition.Primary.Positions, source.definition.Primary.Positions, isCopiedKey) {
 				continue
 			}
 			opened, err := transaction.open(ctx, target.branchName)
 			if err != nil {
 				return err
-			} else if !opened.GetCatalog().IsCopyTarget(target.definition.ID, source.definition.ID) {
+			} else if catalog := opened.GetCatalog(); !catalog.IsCopyTarget(target.definition.ID, source.definition.ID) ||
+				!source.definition.HasColumnMajority(isCopiedColumn) && !catalog.ResemblesSource(target.definition, source.definition) {
 				continue
 			} else if transaction.Statement.copySources == nil {
 				transaction.Statement.copySources = map[commit.TableID]commit.TableID{}
