@@ -23,12 +23,37 @@ const (
 	RoleSeenCopy
 	// RoleRenamedCopy accompanies RoleCopy if the two tables have other column names. No deletion has RoleSeenTarget for such a target.
 	RoleRenamedCopy
-	copyRoleMask = 3
+	// roleSourceGeneration accompanies RoleCopy. In place of a hash it has the generation of the original, which is not zero.
+	roleSourceGeneration
+	copyRoleBitCount = 3
+	copyRoleMask     = 1<<copyRoleBitCount - 1
 )
 
 // NewCopyMark returns the mark that gives table a role.
 func NewCopyMark(role CopyRole, table commit.TableID) commit.Mark {
 	return commit.Mark{Subject: copySubject, Identity: hashNonzero(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(table)))&^copyRoleMask | uint32(role)}
+}
+
+// ListInsertMarks returns the marks of an insert that copied original, a row of source. isRenamed selects RoleRenamedCopy.
+func ListInsertMarks(source commit.TableID, original *Row, isRenamed bool) []commit.Mark {
+	marks := []commit.Mark{NewCopyMark(RoleCopy, source)}
+	if isRenamed {
+		marks = append(marks, NewCopyMark(RoleRenamedCopy, source))
+	}
+	if generation := original.GetGeneration(); generation > 0 {
+		marks = append(marks, commit.Mark{Subject: copySubject, Identity: generation<<copyRoleBitCount | uint32(roleSourceGeneration)})
+	}
+	return marks
+}
+
+// getSourceGeneration returns the generation of the row that v, an insert with RoleCopy, copied.
+func (v *Version) getSourceGeneration() uint32 {
+	for _, mark := range v.getMarks() {
+		if mark.Subject == copySubject && CopyRole(mark.Identity&copyRoleMask) == roleSourceGeneration {
+			return mark.Identity >> copyRoleBitCount
+		}
+	}
+	return 0
 }
 
 // maxCopyMarkCount bounds the marks of one role on a deletion.
@@ -124,15 +149,20 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 	}) {
 		return false
 	}
-	// No deletion has seen such an insert, whose row the copy can be.
-	if slices.ContainsFunc(original.GetPresence(), func(version Version) bool { return version.Priority != commit.Pending && !version.IsDeletion() }) {
+	// No deletion has seen such an insert, whose row the copy can be. A revert or a resolution inserts no other row.
+	if slices.ContainsFunc(original.GetPresence(), func(version Version) bool {
+		return version.Priority != commit.Pending && !version.IsDeletion() && version.Kind != commit.KindRevert && version.Kind != commit.KindResolution
+	}) {
 		return false
 	}
 	isMoved, hasDeletionWithoutCopy := false, false
 	for _, deletion := range original.GetPresence() {
+		movedGeneration, destination := deletion.getMovedGeneration()
 		switch {
-		// The copy can be the only one of a row that has another key now.
-		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.GetOwnMove() != nil, deletion.Generation < original.GetGeneration():
+		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.Generation < original.GetGeneration():
+		// The copy can be the only one of a row that has another key now. A key records only its last move.
+		case destination != nil && slices.ContainsFunc(inserts, func(insert Version) bool { return insert.getSourceGeneration() <= movedGeneration }),
+			deletion.GetOwnMove() != nil:
 		case deletion.hasCopyMark(RoleSeenCopy, target.ID),
 			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
 			isMoved = true

@@ -29,6 +29,9 @@ type copyMarker struct {
 	// source is the table of the last deletion. copyTables can hold copies of its rows, and a migration can be filling targets.
 	source              commit.TableID
 	copyTables, targets []*schema.Table
+	// isRenamed is true if comparedTables, the target and the source of the last copy, have other column names.
+	comparedTables [2]commit.TableID
+	isRenamed      bool
 }
 
 func (m *copyMarker) close() {
@@ -74,10 +77,7 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 		} else if (&merge.Version{Value: write.Value}).IsDeletion() {
 			marks, err = m.listDeletionMarks(operation)
 		} else if source := m.findCopySource(operation.Table, operation.Key); source != 0 {
-			marks = []commit.Mark{merge.NewCopyMark(merge.RoleCopy, source)}
-			if catalog := m.GetCatalog(); !catalog.ResemblesSource(catalog.Tables[operation.Table], catalog.Tables[source]) {
-				marks = append(marks, merge.NewCopyMark(merge.RoleRenamedCopy, source))
-			}
+			marks, err = m.listInsertMarks(operation, source)
 		}
 		if err != nil {
 			return false, err
@@ -86,6 +86,21 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 		}
 	}
 	return isMarked, nil
+}
+
+func (m *copyMarker) listInsertMarks(operation *commit.Operation, source commit.TableID) ([]commit.Mark, error) {
+	if m.rows == nil {
+		m.rows = m.view.NewRowReaders()
+	}
+	original, err := m.rows.GetRow(source, operation.Key)
+	if err != nil {
+		return nil, err
+	}
+	if tables := [2]commit.TableID{operation.Table, source}; m.comparedTables != tables {
+		catalog := m.GetCatalog()
+		m.comparedTables, m.isRenamed = tables, !catalog.ResemblesSource(catalog.Tables[operation.Table], catalog.Tables[source])
+	}
+	return merge.ListInsertMarks(source, original, m.isRenamed), nil
 }
 
 func (m *copyMarker) listDeletionMarks(operation *commit.Operation) ([]commit.Mark, error) {

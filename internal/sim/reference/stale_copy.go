@@ -8,19 +8,19 @@ import (
 	"meshdb/internal/schema"
 )
 
-// A mark of copySubject holds a table's hash, and a role in its two low bits. Table zero stands for every table.
+// A mark of copySubject holds a table's hash, and a role in its three low bits. Table zero stands for every table.
 const (
-	copySubject                                             = 1<<32 - 4
-	roleCopy, roleSeenTarget, roleSeenCopy, roleRenamedCopy = 0, 1, 2, 3
+	copySubject                                                                   = 1<<32 - 4
+	roleCopy, roleSeenTarget, roleSeenCopy, roleRenamedCopy, roleSourceGeneration = 0, 1, 2, 3, 4
 )
 
 func hasCopyRole(version Version, role uint32) bool {
-	return slices.ContainsFunc(listIdentities(version, copySubject), func(identity uint32) bool { return identity&3 == role })
+	return slices.ContainsFunc(listIdentities(version, copySubject), func(identity uint32) bool { return identity&7 == role })
 }
 
 func hasCopyMark(version Version, role uint32, table commit.TableID) bool {
 	return slices.ContainsFunc([]commit.TableID{table, 0}, func(marked commit.TableID) bool {
-		return slices.Contains(listIdentities(version, copySubject), hashMark(binary.BigEndian.AppendUint64(nil, uint64(marked)), "")&^3|role)
+		return slices.Contains(listIdentities(version, copySubject), hashMark(binary.BigEndian.AppendUint64(nil, uint64(marked)), "")&^7|role)
 	})
 }
 
@@ -36,17 +36,23 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 	followsCopy := func(deletion Version) bool {
 		return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool { return insert.ID.Dot == deletion.ID.Dot })
 	}
+	mayHaveCopied := func(generation uint32) bool {
+		return slices.ContainsFunc(inserts, func(insert Version) bool {
+			return !slices.ContainsFunc(listIdentities(insert, copySubject), func(identity uint32) bool { return identity&7 == roleSourceGeneration && identity>>3 > generation })
+		})
+	}
 	return slices.ContainsFunc(catalog.ListCopySources(table), func(source commit.TableID) bool {
 		original, generation := rows[RowID{source, id.Key}][commit.PresenceColumn], uint32(0)
 		for _, version := range original {
-			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) {
+			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) &&
+				version.Writer.Kind != commit.KindRevert && version.Writer.Kind != commit.KindResolution {
 				return false
 			}
 		}
 		deletions := slices.DeleteFunc(slices.Clone(original), func(version Version) bool {
 			departure, isMove := decodeMove(version)
 			return !IsEffectiveDeletion(version.Write) || catalog.Tables[source].Drop.Accepted.Covers(version.ID.Dot) ||
-				isMove && !departure.isCopied && departure.generation == version.Generation || version.Generation < generation
+				isMove && !departure.isCopied && (departure.generation == version.Generation || mayHaveCopied(departure.generation)) || version.Generation < generation
 		})
 		return !slices.ContainsFunc(inserts, func(insert Version) bool {
 			return !hasCopyMark(insert, roleCopy, source) || insert.Writer.Kind == commit.KindRevert || insert.Writer.Kind == commit.KindResolution
