@@ -5,8 +5,8 @@ key failed every `UPDATE` and `DELETE` with 1406.
 
 **Cause.** If neither type contained the other, the first stood.
 
-**Fix.** Two text types combine into a `VARCHAR` of the greater length. A signed and an unsigned `BIGINT` give the signed one. That still fails for a
-key of 2^63 or more that was inserted under the unsigned type: no integer type holds both ranges, and a `DECIMAL` encodes keys differently.
+**Fix.** Two text types combine into a `VARCHAR` of the greater length. A signed and an unsigned `BIGINT` give the signed one. A key of 2^63 or more that was
+inserted under the unsigned type [is then in a conflict](bug-concurrent-signed-key-makes-table-unreadable.md): no integer type holds both ranges, and a `DECIMAL` encodes keys differently.
 
 **Test.** `internal/sim/testdata/concurrent_definitions`.
 

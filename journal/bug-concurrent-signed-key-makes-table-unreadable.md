@@ -1,13 +1,15 @@
-# Concurrent signed and unsigned key types make a table unreadable (open)
+# Concurrent signed and unsigned key types made a table unreadable
 
 A model that corrected the upgrade found it on running nodes. Format 2 read this order of changes, and failed in the other.
 
 **Cause.** [The signed type wins](bug-concurrent-key-widening-leaves-unwritable-row.md), and cannot hold a key from 2^63 on.
 
-**Attempt.** A type with both ranges, the encodings of an integer and the SQL type `DECIMAL(20,0)` took about 25 lines. The script passed with it, and ranges, joins, key updates, cascades and a
-rename gave correct results. It was not kept, because the schema cannot depend on rows: after every such pair of changes, even if no key needs it, clients get a `DECIMAL`, and `MODIFY ... BIGINT` is
-refused. A `BIGINT` child cannot refer to a declared `DECIMAL` (error 3780), so a dump would not load either.
+**Fix.** Such a key is treated like any other value that does not fit: queries show NULL, and a `schema` conflict holds the key. `delete` resolves it. A write that reads the key still fails with 1264,
+because NULL names no row.
 
-**Next.** Keep that type, and let `MODIFY` return it to either `BIGINT` after a scan of the keys.
+**Attempts.** A type with both ranges, shown as `DECIMAL(20,0)`, read every key. But the schema cannot depend on rows, so clients got a `DECIMAL` after every such pair of changes, and a dump with a
+`BIGINT` child would not load. Showing NULL while queries used indexes gave a merge join an extra row, since that NULL sorts last.
 
-**Test.** `test/knownbugs/testdata/concurrent_signed_key_makes_table_unreadable.py`, expected to fail.
+**Test.** `internal/sim/testdata/unfit_keys`.
+
+**Cost.** It is part of semantics version 3. Until the conflict is resolved, queries use no index of the table, and a dump has NULL for the key. Speed was not measured.

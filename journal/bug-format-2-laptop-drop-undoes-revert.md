@@ -8,4 +8,4 @@ The operator tester, a model, found it on running nodes. An upgraded server drop
 
 **Test.** `TestOnlyLegacyDropRepeatsAfterItsRestore` and `TestLegacyDropByAnotherStatementConflictsWithARestore` in `internal/schema`.
 
-**Cost.** An optional field of a restore, in format 3. An older drop still opens no conflict with an earlier `ALTER` that it had not seen: it does not say whether its own node ran the same one.
+**Cost.** An optional field of a restore, in format 3. An older drop still opens no conflict with an earlier `ALTER` that it had not seen: it does not say whether its own node ran the same one. That is the result of format 2, which an upgrade must keep.

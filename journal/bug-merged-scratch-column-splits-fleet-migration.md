@@ -10,4 +10,7 @@ A branch that recreates a scratch table before its merge, while its node creates
 [the other bug](bug-scratch-column-duplicates-later-migration.md) returns. Agreeing with both needs a lasting map from the branch's IDs to the node's, applied to every merged row, mark and
 schema change. It was not built.
 
+A node could count a reservation only while it has the unrefreshed branch. That was not built either: two synced nodes, which agree now, would split whenever one of them keeps the branch.
+In format 2 the script ends with one column, and the offline node's value only in a conflict.
+
 **Test.** `merged_scratch_column_splits_fleet_migration.py`, expected to fail.

@@ -240,6 +240,8 @@ func (b *detailBuilder) describeUnfitValue(column *schema.Column) {
 	b.addColumns([]int{b.table.GetPosition(column.ID)})
 	b.Versions = b.Versions[:0]
 	switch unfit := b.row.ListUnfitVersions(b.table, column); {
+	case !column.IsStored:
+		b.Reason = "the key does not fit the type " + column.Type.String()
 	case len(unfit) > 0:
 		b.addVersions(column, unfit)
 	case column.HasRowDefault:

@@ -64,6 +64,8 @@ func (c *openConflict) listActions() []Action {
 		return []Action{ActionRestore, ActionDelete}
 	case c.Kind == merge.ConflictUnique || c.Kind == merge.ConflictCheck:
 		return []Action{ActionDelete}
+	case c.Kind == merge.ConflictSchema && c.Table.Drop == nil && slices.Contains(c.Table.Primary.Positions, c.Table.GetPosition(commit.ColumnID(c.Subject))):
+		return []Action{ActionDelete}
 	case c.Kind == merge.ConflictSchema && c.Table.Drop == nil && c.getColumn().Drop == nil:
 		return []Action{ActionKeep, ActionDelete}
 	}

@@ -59,7 +59,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 		if r.hasImplicitConflict(table, column) {
 			conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column.ID)})
 		}
-		if (column.MayHoldOtherTypes || column.HasFillConflict) && r.hasUnfitValue(table, column) {
+		if (column.MayHoldOtherTypes || column.HasFillConflict) && (r.hasUnfitValue(table, column) || IsUnfitKey(column, values[position])) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})

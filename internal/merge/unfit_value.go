@@ -19,6 +19,12 @@ func isUnfit(column *schema.Column, stored value.Value) bool {
 	return !fits
 }
 
+// IsUnfitKey reports whether column is in the primary key, and shown, its value in a row's projection, is outside the range of its type.
+// Concurrent changes to a signed and an unsigned BIGINT cause that.
+func IsUnfitKey(column *schema.Column, shown value.Value) bool {
+	return column.MayHoldOtherTypes && !column.IsStored && !column.Generated.IsSet() && !column.Type.IsString() && isUnfit(column, shown)
+}
+
 // ListUnfitVersions returns the versions of column that the row could show if they fitted its type.
 func (r *Row) ListUnfitVersions(table *schema.Table, column *schema.Column) []Version {
 	if column.MergesByMax {

@@ -147,7 +147,9 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
 		shown := row.FindShown(table, column)
-		if shown == nil && column.HasFillConflict || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
+		_, fits := column.Type.Coerce(values[position])
+		isUnfitKey := slices.Contains(table.Primary.Positions, position) && !column.Type.IsString() && !fits
+		if isUnfitKey || shown == nil && column.HasFillConflict || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
 			return isUnfit(column, version) && (column.MergesByMax || shown != nil && shown.ID == version.ID)
 		}) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true

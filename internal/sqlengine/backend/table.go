@@ -35,6 +35,8 @@ type table struct {
 	quantityPositions []int
 	// allowsTableScan is true if a lookup can return every row, in any order; see WithTableScanFallback.
 	allowsTableScan bool
+	// showsUnfitKeys is true if a value that satisfies merge.IsUnfitKey is read as NULL. A write gets an error instead, since NULL names no row.
+	showsUnfitKeys bool
 	// distinctPrefix has no index unless a scan can leave out duplicates; see WithDistinctColumns.
 	distinctPrefix indexPrefix
 }
@@ -84,6 +86,9 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		return cached.(*table), nil
 	}
 	created := newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken)
+	if t.Statement.IsQuery && !t.Statement.NeedsDeclarations && hasUnfitKeys(definition, inspected.broken) {
+		created.showsUnfitKeys, created.indexes = true, nil // no index orders such a key as NULL
+	}
 	if key.isUpdate { // go-mysql-server would assign these by column name, in every joined table
 		for _, column := range created.columns.Schema {
 			column.Generated, column.OnUpdate = nil, nil
@@ -119,6 +124,13 @@ func newTableWithShownKey(definition *schema.Table, branchName string, zoneOffse
 
 func hasHiddenKey(definition *schema.Table) bool {
 	return definition.Columns[definition.Primary.Positions[0]].Hidden
+}
+
+// hasUnfitKeys reports whether broken, a result of findBrokenConstraints, has the conflict of a value that satisfies merge.IsUnfitKey.
+func hasUnfitKeys(definition *schema.Table, broken []merge.Conflict) bool {
+	return slices.ContainsFunc(definition.Primary.Columns, func(column schema.ColumnReference) bool {
+		return slices.Contains(broken, merge.Conflict{Kind: merge.ConflictSchema, Subject: uint64(column.ID)})
+	})
 }
 
 func getUniqueConflict(index *schema.Index) merge.Conflict {
@@ -268,7 +280,8 @@ func (t *table) decodeRow(values []value.Value) (sql.Row, error) {
 func (t *table) decodeColumns(row sql.Row, values []value.Value, columns []int) (err error) {
 	for _, column := range columns {
 		position := t.positions[column]
-		if row[column], err = t.columnTypes[position].Decode(values[position]); err != nil {
+		if row[column], err = t.columnTypes[position].Decode(values[position]); err != nil &&
+			(!t.showsUnfitKeys || !merge.IsUnfitKey(t.definition.Columns[position], values[position])) {
 			return fmt.Errorf("reading column %s of table %s: %w", t.projected[column].Name, t.Name(), err)
 		}
 	}
