@@ -14,4 +14,5 @@ kind of version that a deletion carries without opening a conflict.
 
 **Test.** `internal/sim/testdata/restores_after_branch_removals`.
 
-**Cost.** A merge that deletes parents reads each removed child twice. A deletion can have the existing computed flag. Speed was not measured.
+**Cost.** A deletion can have the existing computed flag. A merge of several transactions reads each removed child. The dry run of one that deletes 100,000 related
+rows took a median of 0.86 s instead of 0.81 s, in five runs each on a busy machine.

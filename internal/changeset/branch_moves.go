@@ -62,11 +62,15 @@ func (o *EncodedOperation) isMove() bool {
 
 // readPresence returns the effective presence version that the operation writes, or nil.
 func (o *EncodedOperation) readPresence() (*merge.Version, error) {
-	written, err := o.readWrites()
-	if presence := written.GetPresence(); len(presence) > 0 && presence[0].Priority != commit.Pending {
-		return &presence[0], err
+	var operation commit.Operation
+	if err := o.Decode(&operation); err != nil {
+		return nil, err
 	}
-	return nil, err
+	write := operation.Writes[0]
+	if write.Column != commit.PresenceColumn || write.Priority == commit.Pending {
+		return nil, nil
+	}
+	return &merge.Version{Stamp: merge.GetStamp(o.Header), Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}, nil
 }
 
 // readWrites returns a row with the versions that the operation adds.

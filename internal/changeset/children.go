@@ -96,7 +96,7 @@ func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*
 	}
 	for _, parentKey := range parentKeys {
 		for _, key := range keys {
-			children, err := planners.findChildren(childSearch{key, p.set.Kind == commit.KindMerge}, parentKey)
+			children, err := planners.findAllChildren(key, parentKey)
 			for index := 0; index < len(children) && err == nil; index++ {
 				var isKept bool
 				if isKept, err = p.restrictChild(parent, children[index], key); isKept {
@@ -185,6 +185,9 @@ func (p *Plan) separateDeletions(planners *rowPlanners) error {
 // findSeparateDeletions returns the commits that deleted a child without its parent, which another commit removed. The node can
 // have deleted either row already.
 func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[causal.Dot]bool, err error) {
+	if p.hasOneTransaction() {
+		return nil, nil
+	}
 	isSeparate = map[causal.Dot]bool{}
 	for _, chunk := range p.chunks {
 		for index := 0; index < len(chunk.rows) && err == nil; index++ {
@@ -196,9 +199,19 @@ func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[caus
 	return isSeparate, err
 }
 
+// hasOneTransaction reports whether all operations are of one commit, which is no refresh.
+func (p *Plan) hasOneTransaction() bool {
+	return !slices.ContainsFunc(p.chunks, func(chunk plannedChunk) bool {
+		return slices.ContainsFunc(chunk.rows, func(row plannedRow) bool {
+			header := row.Operations[0].Header
+			return len(row.Operations) > 1 || header != p.chunks[0].rows[0].Operations[0].Header || header.Kind == commit.KindMerge
+		})
+	})
+}
+
 func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
 	for _, key := range planners.listReferences(parent.table) {
-		children, err := planners.findChildren(childSearch{key: key}, parent.Key)
+		children, err := planners.findChildren(childSearch{key, false}, parent.Key, false)
 		if err != nil {
 			return err
 		}
@@ -243,9 +256,14 @@ func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *pla
 		}
 	}
 	for _, key := range planners.listReferences(parent.table) {
-		children, err := planners.findChildren(childSearch{key, true}, parent.Key)
-		unchanged, findErr := planners.findChildren(childSearch{key, false}, parent.Key)
-		if err = errors.Join(err, findErr); err != nil {
+		children, err := planners.findChildren(childSearch{key, true}, parent.Key, true)
+		if err != nil {
+			return err
+		} else if len(children) == 0 {
+			continue
+		}
+		unchanged, err := planners.findChildren(childSearch{key, false}, parent.Key, false)
+		if err != nil {
 			return err
 		}
 		isUnchanged := map[*plannedRow]bool{}

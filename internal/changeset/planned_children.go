@@ -32,24 +32,36 @@ func (p *rowPlanners) listReferences(table *schema.Table) []*schema.ForeignKey {
 	return p.references[table]
 }
 
-// childSearch selects the rows that the plan removes or detaches, and that refer by key in the view or, if includesEdits is true,
-// after any of a branch's edits.
+// childSearch selects the rows that the plan removes or detaches, and that refer by key in the view. If includesEdits is true, it
+// selects only those that a branch has edited, by their references after each edit too.
 type childSearch struct {
 	key           *schema.ForeignKey
 	includesEdits bool
 }
 
-// findChildren returns the results of search that refer to the view's row at parentKey. It can list a row twice.
-func (p *rowPlanners) findChildren(search childSearch, parentKey []byte) (found []*plannedRow, _ error) {
+// findChildren returns the results of search that refer to the view's row at parentKey or, if includesParentEdits is true, to that row
+// after one of a branch's edits. It can list a row twice.
+func (p *rowPlanners) findChildren(search childSearch, parentKey []byte, includesParentEdits bool) (found []*plannedRow, _ error) {
 	children, err := p.indexChildren(search)
 	if err != nil || len(children) == 0 {
 		return nil, err
 	}
-	references, err := p.listHeldValues(search, search.key.Parent, parentKey, cascade.EncodeReferenced)
+	references, err := p.listHeldValues(childSearch{search.key, includesParentEdits}, search.key.Parent, parentKey, cascade.EncodeReferenced)
 	for _, reference := range references {
 		found = append(found, children[reference]...)
 	}
 	return found, err
+}
+
+// findAllChildren is findChildren for every reference that a child has had, in the view or on a branch.
+func (p *rowPlanners) findAllChildren(key *schema.ForeignKey, parentKey []byte) ([]*plannedRow, error) {
+	isMerge := p.plan.set.Kind == commit.KindMerge
+	children, err := p.findChildren(childSearch{key, false}, parentKey, isMerge)
+	if err != nil || !isMerge {
+		return children, err
+	}
+	edited, err := p.findChildren(childSearch{key, true}, parentKey, true)
+	return append(children, edited...), err
 }
 
 // indexChildren returns the results of search by their references.
@@ -62,7 +74,8 @@ func (p *rowPlanners) indexChildren(search childSearch) (map[string][]*plannedRo
 	for _, chunk := range p.plan.chunks {
 		for index := 0; index < len(chunk.rows) && chunk.table.ID == key.Child.ID; index++ {
 			row := &chunk.rows[index]
-			if !row.isReplaced && !row.writesDeletion() && !row.clearsReference(key) {
+			if !row.isReplaced && !row.writesDeletion() && !row.clearsReference(key) ||
+				search.includesEdits && len(row.Operations) == 1 && !row.Operations[0].isMove() {
 				continue
 			}
 			references, err := p.listHeldValues(search, key.Child, row.Key, cascade.EncodeReference)
