@@ -18,3 +18,6 @@ a conflict too. Speed was not measured.
 
 **Later.** With [marks on copies and deletions](bug-sync-before-drop-returns-deleted-row.md), the row is hidden also if only the stale node migrates. Its commits are those of
 an archive that a node makes, before it drops the table, while another purges that. So the archive's scenario now expects the purged row in a `delete` conflict: the archive would lack it too had the purge come first, and `restore` shows it.
+
+A reviewer, a model, who did not write the change, confirmed that expectation, because the old one showed a deleted row after a late sync, and the new one requires
+its value in a conflict.

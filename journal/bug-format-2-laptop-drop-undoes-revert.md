@@ -9,3 +9,6 @@ The operator tester, a model, found it on running nodes. An upgraded server drop
 **Test.** `TestOnlyLegacyDropRepeatsAfterItsRestore` and `TestLegacyDropByAnotherStatementConflictsWithARestore` in `internal/schema`.
 
 **Cost.** An optional field of a restore, in format 3. An older drop still opens no conflict with an earlier `ALTER` that it had not seen: it does not say whether its own node ran the same one. That is the result of format 2, which an upgrade must keep.
+
+A reviewer, a model, who did not write the change, confirmed the change to the first test, because it keeps both earlier cases with their results, and only adds
+the older drop against a restore of format 3.

@@ -18,3 +18,12 @@ exchanged rows did not repeat their values, so a concurrent resolution could dis
 **Test.** `internal/sim/testdata/key_shifts`, and seeds 37139, 38678 and 43313. The simulator's check of deleted rows now exempts a deletion of an earlier generation than such a row's first.
 
 **Cost.** It is part of semantics version 3. A key update onto a used key stores one more mark. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed that exemption, because a deletion of the arriving row is still checked by itself, although the check
+now trusts the writer's mark of a first generation. The reviewer also confirmed these expectations:
+
+| Test | Reason |
+|---|---|
+| `moved_parents`, `reverted_resolutions`, the console's "deletion in a shift of keys" | They hid or discarded a row that nobody had deleted. The `restore` that was refused after `gc` must now return the child, and "Discard both rows" has a case of its own. |
+| `TestRestoreOfAParentLeavesItsKeyUpdateInConflict` | A shift no longer hides the parent, so a plain insert takes its key. The assertions are the same. |
+| `repeated_key_updates`, `suppressed_restores`, `suppressed_rows` | The rows and conflicts are the same. The details list the deletion that now stays in place. |

@@ -11,3 +11,6 @@ no row, so that a `schema` conflict holds each. The names now only choose betwee
 **Test.** `TestDropAfterALostCopyIsNotRepeated`. Its cases with a reused name expected no conflict, which was the fault; they now expect the row's.
 
 **Cost.** After an unrelated lost commit, such a migration opens a conflict for each row. A `DELETE` after a lost copy is still repeated: omitting every deletion would lose readable edits.
+
+A reviewer, a model, who did not write the change, confirmed that expectation, because the repeated drop removed the only copy of the dose without a conflict, and
+the earlier cases still compare the exact rows and conflicts.

@@ -17,3 +17,6 @@ A merge keeps the marks of its branch's deletions, and adds those for the node's
 **Cost.** It is part of format and semantics version 3. A mark takes 8 bytes, and the first of a version 2 more. A deletion reads one row in each newer table that holds copies under the same type of key. The drop, and a copy or
 deletion that arrives after it, scan the old table once more. In single runs on a busy machine, copying 524,288 rows took 10.7 s of CPU
 time instead of 7.7 s, deleting half of the originals 3.8 s instead of 3.5 s, and the drop 1.3 s instead of 0.9 s.
+
+A reviewer, a model, who did not write the change, confirmed the reference's new rule, because the old one repeated the guess from clocks; the new one trusts the
+writers' marks, but `TestCopyMigrationOrders` states its expected rows without them.

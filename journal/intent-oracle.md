@@ -165,3 +165,6 @@ because `IsComputed` marks a restored maximum there, and different values of dif
 
 Seeds 35667, 40259 and 47540 report an undone deletion in a dropped table. In the first two, which were traced, a `restore` had returned that row with its
 parent while the table was dropped, as the manual says. The oracle observes only live tables, so it seems to miss that return. It was left unchanged.
+
+A reviewer, a model, who did not write the change, confirmed the move of seeds 13202, 14263, 14839, 15638 and 22596 to `TestWideIntentRegressions`, because they must
+now pass, and the intent oracle is unchanged.
