@@ -9,3 +9,5 @@ An operator tester, a model, noted that `verify` took 30 seconds for one damaged
 **Test.** `TestLargeDamagedBlockFailsBeforePebbleSearchesIt`.
 
 **Cost.** Such a block's checksum is computed twice; not measured.
+
+The first version's error did not name `meshdb repair`. `TestQueryOfAnUnreadableBlockNamesTheRemedy` failed when its damage hit a large block, and `TestReadOfADamagedTableNamesTheRemedy` always shows it.

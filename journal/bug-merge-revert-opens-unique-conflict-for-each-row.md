@@ -4,7 +4,7 @@ Found by the rules tester, a model, as a regression of keeping a kept column's c
 
 **Cause.** The index stayed with its column.
 
-**Fix.** Only a kept table keeps its `UNIQUE` indexes, unless a foreign key needs one.
+**Fix.** Only a kept table keeps its `UNIQUE` indexes, unless a foreign key needs one. An index or foreign key that returns beside a kept one of its name gets a generated name.
 
 **Test.** The scenario `reverts_of_migrations`.
 

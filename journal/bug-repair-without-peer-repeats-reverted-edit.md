@@ -6,3 +6,5 @@ Two ways were considered and not built. A merge rule that cancels the copy with 
 A commit that withdraws the copy once the original arrives would be the first row change that a sync writes by itself.
 
 `repair_without_peer_repeats_reverted_edit.py` in `test/knownbugs` shows it.
+
+**Failed attempt.** A prototype wrote the copies with the priority of reverts and merges. The script still showed the reverted value, in a conflict, so it was discarded.

@@ -39,6 +39,9 @@ type tableFile struct {
 	name  string
 }
 
+// ErrUnreadableTable is the damage that ReadAt finds in a table.
+var ErrUnreadableTable = fmt.Errorf("%w: a table is unreadable", damage.ErrDamaged)
+
 // minCheckedBlockBytes is the size from which ReadAt verifies a block itself. Before it reports a wrong checksum, Pebble searches for a
 // flipped bit, which takes about 16 seconds for each MiB. Each of its reads of that size from a local table is one block.
 const minCheckedBlockBytes = 4 << 10
@@ -48,9 +51,9 @@ func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
 	// Pebble reads only what the table had, and its callers would take io.EOF for the end of the rows.
 	if errors.Is(err, io.EOF) && count < len(buffer) {
-		err = fmt.Errorf("%w: a table is truncated", damage.ErrDamaged)
+		err = fmt.Errorf("%w: it is truncated", ErrUnreadableTable)
 	} else if count == len(buffer) && count >= minCheckedBlockBytes && !damage.IsBlockIntact(buffer) {
-		err = fmt.Errorf("%w: the block at offset %d of a table has a wrong checksum", damage.ErrDamaged, offset)
+		err = fmt.Errorf("%w: the block at offset %d has a wrong checksum", ErrUnreadableTable, offset)
 	}
 	if errors.Is(err, damage.ErrDamaged) || err != nil && damage.IsMediaError(err) {
 		f.guard.options.ReportMediaError(f.name)

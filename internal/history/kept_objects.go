@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
@@ -50,4 +51,18 @@ func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {
 		}
 	}
 	return nil
+}
+
+// omitTakenName returns inverse without the name of the index or foreign key that it creates, if a kept one has that name.
+func omitTakenName(catalog *schema.Catalog, inverse schema.Change) schema.Change {
+	switch table := catalog.Tables[inverse.Table]; {
+	case inverse.NewIndex != nil && slices.ContainsFunc(table.Indexes, func(index *schema.Index) bool { return strings.EqualFold(index.Name, inverse.NewIndex.Name) }):
+		inverse.NewIndex = new(*inverse.NewIndex)
+		inverse.NewIndex.Name = ""
+	case inverse.NewForeignKey != nil &&
+		slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return strings.EqualFold(key.Name, inverse.NewForeignKey.Name) }):
+		inverse.NewForeignKey = new(*inverse.NewForeignKey)
+		inverse.NewForeignKey.Name = ""
+	}
+	return inverse
 }

@@ -51,7 +51,9 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 		}
 		mergesRows := target.Kind == commit.KindMerge && target.OperationCount > 0
 		if mergesRows {
-			changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return widensKey(transaction.GetCatalog(), change) })
+			for position, change := range changes {
+				changes[position] = keepKeyType(transaction.GetCatalog(), change)
+			}
 		}
 		inverses, err := transaction.GetCatalog().Invert(changes)
 		if err != nil {
@@ -66,6 +68,9 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
 			if inverse, err = check.adaptRetype(before, inverse, mergesRows); err != nil {
 				return err
+			}
+			if len(kept) > 0 {
+				inverse = omitTakenName(before, inverse)
 			}
 			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
 				// The constraints of kept objects refuse the drop of what they need.
@@ -159,6 +164,7 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 		if !isDropped {
 			droppedColumn = columns[0].ID
 		}
+		hasTargetRows := slices.ContainsFunc(c.chunks, func(chunk changeset.Chunk) bool { return chunk.Table == table.ID })
 		undoneDrop := c.view.GetCatalog().FindUndoneDrop(target.Dot, table.ID, droppedColumn)
 		isLater := func(version merge.Version) bool {
 			switch {
@@ -181,9 +187,9 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 					"the revert would drop table %s, which holds rows of other commits; revert those with it, or use DROP TABLE", table.Name)
 			}
 			for _, column := range columns {
-				// An insert writes every column, so a value that old rows show as well is data only if an update assigned it.
+				// An insert writes every column, so a value that old rows show as well is data only if an update assigned it over what a target may have copied.
 				if slices.ContainsFunc(row.GetRegister(column.ID), func(version merge.Version) bool {
-					return isLater(version) && (!bytes.Equal(version.Value, column.Fill) || isUpdateOf(row, column, version))
+					return isLater(version) && (!bytes.Equal(version.Value, column.Fill) || hasTargetRows && isUpdateOf(row, column, version))
 				}) {
 					return NewError(ErrRefused,
 						"the revert would drop column %s.%s, which holds values of other commits; revert those with it, or use DROP COLUMN", table.Name, column.Name)

@@ -15,15 +15,18 @@ import (
 
 // This file finds the later edits that the inverse of a retype or of a copy migration would undo.
 
-// widensKey reports whether change gave a primary key column a type that cannot be narrowed again.
-func widensKey(catalog *schema.Catalog, change schema.Change) bool {
-	table := catalog.Tables[change.Table]
-	return change.Kind == schema.KindModifyColumn && table != nil && slices.Contains(table.Primary.Positions, table.GetPosition(change.Column)) &&
-		!change.Expected.Column.Type.Contains(change.NewColumn.Type)
+// keepKeyType returns change without its widening of a primary key column, which no inverse can narrow again.
+func keepKeyType(catalog *schema.Catalog, change schema.Change) schema.Change {
+	if table := catalog.Tables[change.Table]; change.Kind == schema.KindModifyColumn && table != nil &&
+		slices.Contains(table.Primary.Positions, table.GetPosition(change.Column)) && !change.Expected.Column.Type.Contains(change.NewColumn.Type) {
+		change.Expected.Column = new(*change.Expected.Column)
+		change.Expected.Column.Type = change.NewColumn.Type
+	}
+	return change
 }
 
 // adaptRetype returns inverse, unless that gives a column a type which a value of another commit does not fit. The revert of a merge
-// with rows then keeps the current type if the restored values fit that, or else leaves the later value to a conflict.
+// with rows then keeps the current type if the restored values and default fit that, or else leaves the later value to a conflict.
 // Any other revert fails with ErrRefused, as does one after which the value would only look different.
 func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, mergesRows bool) (schema.Change, error) {
 	if inverse.Kind != schema.KindModifyColumn {
@@ -34,7 +37,7 @@ func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, me
 	if column == nil || c.view.GetCatalog().Tables[table.ID] == nil || priorType.Contains(column.Type) {
 		return inverse, nil
 	}
-	needsCurrentType, mayKeepType, changesSilently := false, mergesRows, false
+	needsCurrentType, mayKeepType, changesSilently := false, mergesRows && (!inverse.NewColumn.Default.IsSet() || column.Type.Contains(priorType)), false
 	err := c.scanRevertedRows(table, func(row *merge.Row) error {
 		shown := row.FindShown(table, column)
 		switch {

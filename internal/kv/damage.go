@@ -34,9 +34,9 @@ func IsResourceError(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(disk.MarkFull(err), disk.ErrFull)
 }
 
-// ExplainDamage replaces Pebble's error for a damaged table, which quotes checksums and keys. It returns any other err as it is.
+// ExplainDamage replaces the error of a read of a damaged table, which names no remedy and can quote keys. It returns any other err as it is.
 func ExplainDamage(err error) error {
-	if !IsDamage(err) || errors.Is(err, damage.ErrDamaged) {
+	if !IsDamage(err) || errors.Is(err, damage.ErrDamaged) && !errors.Is(err, disk.ErrUnreadableTable) {
 		return err
 	}
 	return fmt.Errorf("%w, and this request needs an unreadable part of it; retry, and if that fails, stop the node and run `meshdb repair`", damage.ErrDamaged)

@@ -158,6 +158,7 @@ func TestDerivedDigestTakesTheCollationOfAColumnInEachOperator(t *testing.T) {
 			"hashed IN (digest, 'x')", "digest IN (hashed, 'x')", "digest LIKE CONCAT(hashed, '%')", "hashed BETWEEN digest AND digest",
 			"CASE hashed WHEN digest THEN 1 END", "STRCMP(hashed, digest) = 0", "LOCATE(hashed, digest)", "(hashed, 1) = (digest, 1)",
 			"digest IN (SELECT hashed FROM nested)", "digest IN (SELECT * FROM (SELECT '0cc175b9c0f1b6a831c399e269772661' UNION ALL SELECT 'x') AS listed)",
+			"digest IN (SELECT * FROM (SELECT LOWER('0CC175B9C0F1B6A831C399E269772661')) AS listed)",
 			"hashed IN (SELECT digest FROM t)", "COALESCE(hashed, '') = digest", "CONCAT(letter, digest) = CONCAT('x', hashed)",
 		} {
 			session.requireRows("SELECT COUNT(*) FROM t, nested WHERE "+condition, "1")
@@ -171,6 +172,7 @@ func TestDateFormatHasTheCollationOfTheConnection(t *testing.T) {
 	const query = "SELECT DATE_FORMAT('2020-01-01', folded) = 'am', DATE_FORMAT('2020-01-01', exact) = 'am', TIME_FORMAT('01:00', exact) = 'am' FROM t"
 	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_bin;"+query, "0 0 0")
 	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci;"+query, "1 1 1")
+	session.requireRows("SELECT DATE_FORMAT('2020-01-01', '%p') LIKE 'a%', half = 'am' FROM (SELECT DATE_FORMAT('2020-01-01', '%p') AS half) AS d", "1 1")
 }
 
 func TestQuoteOfNullIsTheWordNull(t *testing.T) {

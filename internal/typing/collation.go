@@ -78,11 +78,11 @@ func isDateFormatCall(operand sql.Expression) bool {
 }
 
 // isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions,
-// or from a CoercibleText.
+// of DATE_FORMAT, or from a CoercibleText.
 func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		_, isDerived := part.(*CoercibleText)
-		return isDerived || isFormattingCall(part)
+		return isDerived || isFormattingCall(part) || isDateFormatCall(part)
 	}) {
 		return false
 	}
@@ -288,12 +288,13 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 	return deriveCollation(ctx, c)
 }
 
-// SelectsLiteral reports whether each select list of query has a literal at index, or a call whose text is as coercible.
+// SelectsLiteral reports whether each select list of query has a literal at index, or an expression whose text is as coercible.
 func SelectsLiteral(ctx *sql.Context, query sql.Node, index int) bool {
 	return selectsMatch(query, index, func(selected sql.Expression, source sql.Node) bool {
 		field, isField := selected.(*expression.GetField)
 		if !isField {
-			return IsLiteral(selected) || isFormattedText(ctx, selected)
+			_, coercibility := deriveCollation(ctx, selected)
+			return IsLiteral(selected) || coercibility == derivedCoercibility || coercibility == literalCoercibility
 		}
 		sourceIndex := source.Schema(ctx).IndexOf(field.Name(), field.Table())
 		return sourceIndex >= 0 && SelectsLiteral(ctx, source, sourceIndex)

@@ -87,6 +87,8 @@ var refusals = []struct {
 		"a stored function", "use a view, a procedure, or the expression itself",
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
+	{regexp.MustCompile(`(?i)\bdefault\s*\(\s*[\w']+\s*\)\s*[-+*/]`), "DEFAULT in an expression", "write its value"},
+	{regexp.MustCompile(`(?i)\bpassword\s+expire\b`), "a limit on an account's passwords", "omit it"},
 	{regexp.MustCompile(`(?i)\bgroup\s+by\s[^;]*\b(asc|desc)\b`), "ASC or DESC in GROUP BY", "use ORDER BY"},
 	{
 		regexp.MustCompile(`(?i)\bfor\s+each\s+row\s+((follows|precedes)\s+\S+\s+)?((if|case|loop|while|repeat|signal|select)\b|\w+\s*:)`),
