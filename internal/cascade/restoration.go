@@ -219,23 +219,16 @@ func (r *Restoration) AddParent(key *schema.ForeignKey, reference string, childK
 	})
 }
 
-// addParents adds the parents of the row in progress, which is at childKey and can show each of contents.
-func (r *Restoration) addParents(table *schema.Table, childKey []byte, contents [][]value.Value) error {
+// addParents adds the parents of the row in progress, which can show each of contents.
+func (r *Restoration) addParents(table *schema.Table, contents [][]value.Value) {
 	marks := append(listMarks(r.row.Versions), listMarks(r.tombstone.Last.Versions)...)
 	for _, values := range contents {
 		for _, key := range table.ForeignKeys {
-			reference := EncodeReference(key, values)
-			if reference == "" {
-				continue
-			}
-			if isCleared, err := r.addClearedReference(key, childKey, values); err != nil {
-				return err
-			} else if !isCleared {
+			if reference := EncodeReference(key, values); reference != "" {
 				r.steps = append(r.steps, func() error { return r.visitParent(key, reference, marks) })
 			}
 		}
 	}
-	return nil
 }
 
 // Run visits the rows that were added, and all that follow from them.
@@ -323,8 +316,9 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := r.addParents(table, key, contents); err != nil || len(contents) == 0 {
-		return err
+	r.addParents(table, contents)
+	if len(contents) == 0 {
+		return nil
 	}
 	foreignKeys := r.listReferences(table)
 	if err := r.addReturnedReferences(table, key, contents[0]); err != nil || len(foreignKeys) == 0 {

@@ -229,9 +229,7 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 			}
 			removals, err := p.listRemovals(child, detachedBy)
 			if len(removals) > 0 && detachedBy == nil {
-				var detachments []causal.Dot
-				detachments, err = p.listRemovals(child, key)
-				isSeparate[removals[len(removals)-1]], child.wasDetached = true, child.wasDetached || len(detachments) > 0
+				isSeparate[removals[len(removals)-1]] = true
 			} else if len(removals) > 0 {
 				err = child.separateDetachment(key, removals[len(removals)-1], planners)
 			}
@@ -244,15 +242,14 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 }
 
 // markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones have the node's references,
-// so only the mark and the origin of their deletion relate them to parent. It also repeats the marks that a refresh gave parent itself.
+// so only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
 func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
 	var operation commit.Operation
 	if last := parent.Operations[len(parent.Operations)-1]; last.Header.Kind == commit.KindMerge && parent.writesDeletion() {
 		if err := last.Decode(&operation); err != nil {
 			return err
-		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && (first.IsComputed || first.ReplacesDeleted) && first.Priority != commit.Pending {
-			parent.isRepointed, parent.wasDetached = parent.isRepointed || first.IsComputed, parent.wasDetached || first.ReplacesDeleted
-			isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true
+		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && first.IsComputed && first.Priority != commit.Pending {
+			parent.isRepointed, isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true, true
 		}
 	}
 	for _, key := range planners.listReferences(parent.table) {

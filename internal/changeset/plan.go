@@ -71,9 +71,8 @@ type plannedRow struct {
 	isMoved, isRemovalPending, isMovedRowKept bool
 	limits                                    merge.ChangeLimits
 	fingerprint                               uint64 // of the stored row
-	// isRepointed sets IsComputed in the operation's deletion; see markRepointedChildren. wasDetached sets ReplacesDeleted there, if the branch
-	// had cleared a reference to a parent that it removed by another commit.
-	isRepointed, wasDetached bool
+	// isRepointed sets IsComputed in the operation's deletion; see markRepointedChildren.
+	isRepointed bool
 	// detachmentOrigins holds, by its columns, the origin of a reference that the operation sets to NULL; see separateDeletions.
 	detachmentOrigins map[commit.ColumnID]causal.Dot
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
@@ -218,8 +217,8 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 		row.removesRow = !row.isShown && row.writesPresence && highest.Priority != commit.Pending ||
 			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
-		if deletion := &p.operation.Writes[0]; (row.isRepointed || row.wasDetached) && row.writesDeletion() {
-			deletion.IsComputed, deletion.ReplacesDeleted = row.isRepointed, row.wasDetached
+		if row.isRepointed && row.writesDeletion() {
+			p.operation.Writes[0].IsComputed = true
 		}
 		for index := 0; index < len(p.operation.Writes) && row.detachmentOrigins != nil; index++ {
 			if write := &p.operation.Writes[index]; write.Value.IsNull() && write.Origin.IsZero() {
