@@ -58,6 +58,7 @@ func (r *storeRepair) addBranchReplacements() {
 	for _, rewritten := range slices.Backward(r.nodeHistory.Rewritten) {
 		if replacement := r.translateDot(rewritten.Commit); !replacement.IsZero() {
 			r.replacements[rewritten.Original] = replacement
+			delete(r.salvaged, rewritten.Original) // it is there if the record of its epoch is unreadable
 		}
 	}
 	r.merged = maps.Clone(r.salvaged)

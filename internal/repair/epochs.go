@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -18,6 +19,8 @@ import (
 type epochEvidence struct {
 	// record is the latest readable one. It is zero if there is none.
 	record causal.EpochRecord
+	// recordSequenceNumber is the damage.Entry.SequenceNumber of record. It orders records that differ only in KeptCount.
+	recordSequenceNumber uint64
 	// lastSequence is the highest one that anything mentions.
 	lastSequence uint64
 	// isWrittenHere is true if the files prove it. Another node then holds the commits through confirmedSequence.
@@ -174,7 +177,11 @@ func (r *storeRepair) loadEpochs() error {
 	lastCommit, commitCount, isKnown, err := r.damaged.ReadLastCommit()
 	r.addLastCommit(lastCommit, commitCount)
 	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && !isKnown
-	return errors.Join(err, kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
+	return errors.Join(err, kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key []byte, entry damage.Entry) {
+		if entry.IsUnconfirmed {
+			return
+		}
+		value := entry.Value
 		if target.Kind == kv.FormatKey[0] && bytes.Equal(target.GetKey(key), kv.FormatKey) {
 			r.initialFormatVersion = store.DecodeInitialFormatVersion(value)
 		}
@@ -182,8 +189,10 @@ func (r *storeRepair) loadEpochs() error {
 		case kv.EpochSpace:
 			if record, err := store.DecodeEpochRecord(key, value); err == nil {
 				r.addCommit(record.Continues)
-				if evidence := r.addCommit(record.GetTip()); record.Last+record.Pruned > evidence.record.Last+evidence.record.Pruned {
-					evidence.record = record
+				evidence := r.addCommit(record.GetTip())
+				order := cmp.Compare(record.Last+record.Pruned, evidence.record.Last+evidence.record.Pruned)
+				if cmp.Or(order, cmp.Compare(entry.SequenceNumber, evidence.recordSequenceNumber)) > 0 {
+					evidence.record, evidence.recordSequenceNumber = record, entry.SequenceNumber
 				}
 			}
 		case kv.UnconfirmedSpace:

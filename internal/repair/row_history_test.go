@@ -35,11 +35,12 @@ func listHistoryValues(t *testing.T, node *storetest.Node, id int) (values []str
 }
 
 func TestRepairKeepsTheHistoryThatThePeerHasCollected(t *testing.T) {
-	t.Run("unreadable value", func(t *testing.T) { checkRepairedHistory(t, true) })
-	t.Run("no manifest", func(t *testing.T) { checkRepairedHistory(t, false) })
+	t.Run("unreadable value", func(t *testing.T) { checkRepairedHistory(t, true, 1) })
+	t.Run("two repairs", func(t *testing.T) { checkRepairedHistory(t, true, 2) })
+	t.Run("no manifest", func(t *testing.T) { checkRepairedHistory(t, false, 1) })
 }
 
-func checkRepairedHistory(t *testing.T, canOpen bool) {
+func checkRepairedHistory(t *testing.T, canOpen bool, repairCount int) {
 	server, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "laptop")
 	server.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY, dose TEXT); CREATE TABLE scans (id INT PRIMARY KEY, image BLOB)")
 	image := make([]byte, 40_000)
@@ -72,16 +73,19 @@ func checkRepairedHistory(t *testing.T, canOpen bool) {
 	}
 	disk := laptop.Disk
 	laptop.Restore(damagetest.CloneDisk(disk))
-	for _, path := range damagetest.ListFiles(t, disk, "store") {
-		if offset := bytes.Index(damagetest.ReadFile(t, disk, path), image[20_000:20_016]); offset >= 0 && strings.HasSuffix(path, ".sst") {
-			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, offset)
-		} else if !canOpen && strings.Contains(path, "MANIFEST") {
-			require.NoError(t, disk.Remove(path))
+	for range repairCount {
+		for _, path := range damagetest.ListFiles(t, disk, "store") {
+			if offset := bytes.Index(damagetest.ReadFile(t, disk, path), image[20_000:20_016]); offset >= 0 && strings.HasSuffix(path, ".sst") {
+				damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, offset)
+			} else if !canOpen && strings.Contains(path, "MANIFEST") {
+				require.NoError(t, disk.Remove(path))
+			}
 		}
+		report, err := repairDisk(t, disk, server)
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Problems)
+		require.NoError(t, disk.RemoveAll("damaged"))
 	}
-	report, err := repairDisk(t, disk, server)
-	require.NoError(t, err)
-	require.NotEmpty(t, report.Problems)
 	repaired := storetest.OpenNode(t, "repaired", disk)
 	laptop.CatchUp(server)
 	require.Equal(t, laptop.GetDigest(), repaired.GetDigest())
