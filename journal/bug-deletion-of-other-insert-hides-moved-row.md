@@ -9,7 +9,7 @@ deleted its own. Both rows are hidden, and conflicts hold the moved one.
 row returns after a concurrent key update.
 
 Only the deletion's author knows which insert it removed, and a deletion marker already takes up to its 16 bytes. Reading that insert from the operation instead would show
-other rows after `gc` than before. The same cause makes the second of two removals from one key hide another node's row of that generation.
+other rows after `gc` than before.
 
 **Test.** `test/knownbugs/testdata/deletion_of_other_insert_hides_moved_row.py`, expected to fail.
 

@@ -12,8 +12,7 @@ key now keeps the marks, and a merge records the move of the node's row instead 
 **Test.** `internal/sim/testdata/key_shifts`.
 
 **Cost.** It is part of semantics version 3. While such a conflict is open, each commit that moves, restores or reverts a row of the table scans that table once, and so
-does a listing of its conflicts. Speed was not measured. If one node removes two rows in turn from a key, the second can be
-[taken for another node's row](bug-deletion-of-other-insert-hides-moved-row.md) of the same generation. That happened in 2 of 2,400 random histories that were right before.
+does a listing of its conflicts. Speed was not measured. Its regressions have [their own entry](bug-unrelated-removal-hides-moved-row.md).
 
 A reviewer, a model, who did not write the change, confirmed the new results in `key_updates`, because two old ones showed a moved row that a concurrent `REPLACE` had
 removed, the new ones hold its values in a conflict, and the third differs only in a deletion's priority.

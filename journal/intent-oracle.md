@@ -138,6 +138,7 @@ A value is recognized by its digits, so the oracle does not see whether a retype
 | be1e750 | 1 | 1,000 | 40: 30 parents without their children, 8 references that nobody wrote, 1 undone deletion, 1 lost value of a retyped column |
 | d62cfd5, before the fixes below and with some errors of the oracle | 1 | 4,000 | 15 |
 | 1332cf3 | 20,001 | 5,000 | 5 |
+| c403751 | 60,000 | 3,000 | 3 |
 
 It found these bugs, which are fixed:
 
@@ -162,6 +163,14 @@ histories pass.
 
 A reviewer, a model, who did not write the change, confirmed that the reference expects no conflict between equal values of a `mesh:merge=max` column,
 because `IsComputed` marks a restored maximum there, and different values of different rows still conflict.
+
+These seeds still fail, and are not traced. `TestOpenWideHistoriesStillFail` replays the first of each kind, and 40259.
+
+| Seeds | Result |
+|---|---|
+| 52947, 30185, 33203, 36384, 37375, 46683, 53476, 62446 | A write, a decision or a child is neither in effect nor in a conflict. |
+| 60574, 36791, 45031, 50817, 52847, 53277, 60799 | After `gc`, a revert or resolution gives another result than with full history. |
+| 53714 | A row lacks a value, after a branch's exchange of keys, reverts and a bulk `delete`. It passed before 821c5b6. |
 
 Seeds 35667, 40259 and 47540 report an undone deletion in a dropped table. In the first two, which were traced, a `restore` had returned that row with its
 parent while the table was dropped, as the manual says. The oracle observes only live tables, so it seems to miss that return. It was left unchanged.

@@ -32,7 +32,7 @@ func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) er
 }
 
 // FindSuppressedKeys is merge.Row.FindSuppressedKeys for source, the row of table at key.
-func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (keys []string, untraced []uint32, _ error) {
+func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (keys []string, untraced []merge.SourceName, _ error) {
 	var moved merge.Row
 	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, s.ReadPresence(&moved, table, key) })
 }
@@ -45,7 +45,7 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	}
 	var row merge.Row
 	copySources := source.ListCopySources(table)
-	untracedSources := map[uint32]string{}
+	untracedSources := map[merge.SourceName]string{}
 	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
 	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
 		key := conflictKey[len(prefix):]

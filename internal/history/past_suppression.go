@@ -150,7 +150,7 @@ func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, er
 
 // listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress.
 func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
-	isUntraced := map[uint32]bool{}
+	isUntraced := map[merge.SourceName]bool{}
 	for _, key := range sourceKeys {
 		source, err := p.readPresence(table.ID, key)
 		if err != nil {
@@ -206,12 +206,12 @@ func (s *Span) listWrittenKeys(table commit.TableID) (keys []string) {
 }
 
 // findKeysBySource returns the keys of the rows of table with a result of merge.Row.ListCommonSources in isSelected.
-func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[uint32]bool) (keys []string, _ error) {
+func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[merge.SourceName]bool) (keys []string, _ error) {
 	err := p.readers.ScanRows(table, func(key []byte, row *merge.Row) (err error) {
 		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return p.isUndone(version.Dot) }) {
 			row, err = p.readPresence(table, key)
 		}
-		if err == nil && slices.ContainsFunc(row.ListCommonSources(), func(name uint32) bool { return isSelected[name] }) {
+		if err == nil && slices.ContainsFunc(row.ListCommonSources(), func(name merge.SourceName) bool { return isSelected[name] }) {
 			keys = append(keys, string(key))
 		}
 		return err

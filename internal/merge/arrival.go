@@ -12,6 +12,11 @@ import (
 // This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
 // marks: one holds a hash of the row's values, and the others the row's default identities under its last keys and its first.
 const (
+	// returnSubject marks a presence by which a revert gave a row another generation. It holds an earlier one of the row, plus one.
+	returnSubject = math.MaxUint32 - 6
+	// removalSubject marks a presence that follows the SQL deletion or replacement of a row that had moved. It holds that row's last
+	// mark of sourceSubject.
+	removalSubject = math.MaxUint32 - 5
 	// firstGenerationSubject holds the lowest generation under which the row has held its key; see earlier_removal.go.
 	firstGenerationSubject = math.MaxUint32 - 4
 	copySubject            = math.MaxUint32 - 3 // see CopyRole
@@ -23,7 +28,7 @@ const (
 	maxSourceCount   = 4
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < firstGenerationSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < returnSubject }
 
 // completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.
@@ -31,7 +36,7 @@ func (b *writeBuilder) completeArrival(after []value.Value) {
 	marks := b.Source.listSources().addSource(b.SourceKey, b.Source.GetGeneration())
 	marks = marks.setFirstGeneration(max(b.firstGeneration, marks.findFirstGeneration(b.Key, b.generation)))
 	marks = append(marks, commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
-	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(slices.Concat(b.departure, marks))
+	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(slices.Concat(b.departure, b.removal, marks))
 	b.moveLosingSpellings(after)
 	b.moveEqualArrivals(after, marks[len(marks)-1])
 	for _, version := range selectGeneration(b.Source.GetPresence(), b.Source.GetGeneration()) {
@@ -55,14 +60,15 @@ func (m ReferenceMarks) addSource(key []byte, generation uint32) ReferenceMarks 
 // under the given generation. They name the row's earlier generation, and the key from which it returns.
 func (e *Effect) markReturn(generation uint32) ReferenceMarks {
 	presence := &e.Superseded.Versions[0]
-	sources := presence.getMarks().SelectSubject(sourceSubject)
+	sources, returns := presence.getMarks().SelectSubject(sourceSubject), presence.getMarks().SelectSubject(returnSubject)
 	if generation != presence.Generation {
 		sources = sources.addSource(e.key, presence.Generation)
+		returns = append(ReferenceMarks{{Subject: returnSubject, Identity: presence.Generation + 1}}, returns[:min(len(returns), maxSourceCount-1)]...)
 	}
 	if destination := e.Written.Versions[0].GetOwnMove(); destination != nil {
 		sources = sources.addSource(destination, e.NewGeneration)
 	}
-	return presence.getMarks().SelectKeyUpdates().ReplaceSubject(sourceSubject, sources...)
+	return presence.getMarks().SelectKeyUpdates().ReplaceSubject(sourceSubject, sources...).ReplaceSubject(returnSubject, returns...)
 }
 
 // listSources returns the marks of the row's previous keys, latest first.
@@ -84,6 +90,24 @@ func (r *Row) markDeparture() ReferenceMarks {
 		return ReferenceMarks{{Subject: departureSubject, Identity: sources[len(sources)-1].Identity + r.GetGeneration()}}
 	}
 	return nil
+}
+
+// getFirstSource returns the identity under its first key of the row that has v as its presence, or zero if it has not moved.
+func (v *Version) getFirstSource() uint32 {
+	if sources := v.getMarks().SelectSubject(sourceSubject); len(sources) > 0 {
+		return sources[len(sources)-1].Identity
+	}
+	return 0
+}
+
+// markRemoval returns the marks of removalSubject for a SQL write that removes the row or follows its removal.
+func (r *Row) markRemoval() ReferenceMarks {
+	if arrivals := r.listArrivals(); len(arrivals) == 0 {
+		return nil
+	} else if first := arrivals[0].getFirstSource(); first != 0 {
+		return ReferenceMarks{{Subject: removalSubject, Identity: first}}
+	}
+	return r.Versions[0].getMarks().SelectSubject(removalSubject)
 }
 
 // getDepartureMarks returns the marks of departureSubject that the presence has for record.

@@ -53,6 +53,8 @@ func (e *Effect) withdrawMove(presence []Version) (remaining []Version) {
 		case version.Dot != e.Dot || e.Superseded.HasCompetingMoves():
 		case version.Priority == commit.Pending || len(e.Superseded.GetPresence()) == 0 && version.GetOwnMove() != nil:
 			continue
+		case version.GetOwnMove() == nil && (&Row{Versions: presence}).IsDeletionOfEarlierRow(&version):
+			continue
 		case version.GetOwnMove() != nil:
 			version.Value = e.Superseded.Versions[0].Value
 		}
@@ -274,6 +276,12 @@ func (e *Effect) getReverseMove(generation uint32) moveRecord {
 func (d *Draft) revertUpdate(target *Effect) {
 	isDeleted := d.row.IsDeleted()
 	if target.Superseded.IsDeleted() && !isDeleted {
+		if deletion := target.Superseded.Versions[0]; d.row.IsDeletionOfEarlierRow(&deletion) && d.row.outlastsWrites(&deletion) {
+			// The deleted row has left the key to the shown one, and the deletion suppresses it again.
+			d.supersedeExpected(func(commit.ColumnID) bool { return true })
+			d.rewrite(deletion, commit.Derived)
+			return
+		}
 		// The target undid one of several deletions, and the row has returned since. It can show the target's values.
 		d.writePresence(target.Superseded.Versions[0].Value, true, commit.Pending)
 		return

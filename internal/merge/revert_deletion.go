@@ -11,7 +11,7 @@ import (
 
 // revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
 func (d *Draft) revertReplacement(target *Effect) {
-	if !d.row.IsShown() || d.limits.KeepsShown || d.isEditedSince(d.generation) {
+	if !d.row.IsShown() && !d.isHiddenByMoveOfReplacedRow(target) || d.limits.KeepsShown || d.isEditedSince(d.generation) {
 		// The moved row returns under its previous key, so a conflict holds its removal from this one.
 		if target.MovedFrom != nil && (!d.row.IsShown() || d.adoptedGeneration == target.Written.GetGeneration()) {
 			d.proposePresence(Version{Value: d.addReverseMove(d.row.Versions[0].Value, true, target)})
@@ -26,6 +26,15 @@ func (d *Draft) revertReplacement(target *Effect) {
 	presence.Value = d.addReverseMove(presence.Value, false, target)
 	d.deleteExpected(presence.Value)
 	d.restoreRow(target, presence)
+}
+
+// isHiddenByMoveOfReplacedRow reports whether the row that target inserted is the latest with the key, and each deletion that hides it is a
+// concurrent primary key update of the row that target replaced.
+func (d *Draft) isHiddenByMoveOfReplacedRow(target *Effect) bool {
+	return target.MovedFrom == nil && len(d.relations) > 0 && d.relations[0] == relationExpected && target.Written.Versions[0].GetOwnMove() == nil &&
+		!slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
+			return version.isEffectiveDeletion() && (version.Generation != target.Superseded.GetGeneration() || version.GetMove() == nil)
+		})
 }
 
 // isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which

@@ -61,6 +61,9 @@ func (v *Version) removesMovedRow(move *Version) bool {
 	if destination == nil || !isLaterRow && (v.Generation != generation || !v.isEffectiveDeletion()) {
 		return false
 	}
+	if move.isEffectiveDeletion() && v.isReturnedRow() && slices.Contains(v.getMarks(), commit.Mark{Subject: returnSubject, Identity: generation + 1}) {
+		return false // v is of the moved row itself, which move hides under this key
+	}
 	// Its record is the one before the move, or follows that one with the move of a later row.
 	record := getMoveRecord(v.Value)
 	moveHeader, _ := getMoveRecord(move.Value).decode()
@@ -114,15 +117,30 @@ func (r *Row) ListDepartures(key []byte) (names []uint32) {
 			names = append(names, GetDefaultIdentity(key, generation))
 		}
 	}
-	return append(names, r.nameUnrecordedRemovals(key)...)
+	for _, name := range r.nameUnrecordedRemovals(key) {
+		names = append(names, name.identity)
+	}
+	return names
 }
 
-// nameUnrecordedRemovals returns the default identities for all results of Version.listUnrecordedRemovals in r, the row at key.
-func (r *Row) nameUnrecordedRemovals(key []byte) (names []uint32) {
+// SourceName selects the rows that have had a default identity under a previous key.
+type SourceName struct {
+	identity uint32
+	// firstIdentity, unless zero, is the one that they must have had under their first key.
+	firstIdentity uint32
+}
+
+// nameUnrecordedRemovals returns the names for all results of Version.listUnrecordedRemovals in r, the row at key. Concurrent writes give
+// one generation to several rows, so a row that a key update brought to key counts only if the removal has its mark.
+func (r *Row) nameUnrecordedRemovals(key []byte) (names []SourceName) {
 	for _, move := range r.GetPresence() {
 		for _, version := range r.GetPresence() {
 			for _, generation := range version.listUnrecordedRemovals(&move) {
-				names = append(names, GetDefaultIdentity(key, generation))
+				identity := GetDefaultIdentity(key, generation)
+				names = append(names, SourceName{identity, identity})
+				for _, mark := range version.getMarks().SelectSubject(removalSubject) {
+					names = append(names, SourceName{identity, mark.Identity})
+				}
 			}
 		}
 	}
@@ -157,7 +175,7 @@ func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
 // FindSuppressedKeys returns the keys of the rows that r, the row at key, suppresses and to which the records of moves lead. A key
 // records only its last move, so r also suppresses each row whose ListCommonSources has one of untraced. getRow needs to return only
 // presence versions, valid until its next call.
-func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, untraced []uint32, _ error) {
+func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, untraced []SourceName, _ error) {
 	if !r.HasCompetingMoves() {
 		return nil, nil, nil
 	}
@@ -176,21 +194,43 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 		if keys = append(keys, arrivals...); len(arrivals) == 0 &&
 			slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) && !version.isReturnedRow() }) {
 			generation, _ := move.getMovedGeneration()
-			untraced = append(untraced, GetDefaultIdentity(key, generation))
+			if isRemoved, err := move.isRemovedAtDestination(key, getRow); err != nil {
+				return nil, nil, err
+			} else if !isRemoved {
+				untraced = append(untraced, SourceName{identity: GetDefaultIdentity(key, generation)})
+			}
 		}
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), untraced, nil
 }
 
-// ListCommonSources returns the results of ListSources that each write of the presence has, or nil if the row is not shown.
-func (r *Row) ListCommonSources() []uint32 {
+// isRemovedAtDestination reports whether the row that v, a presence version, took away from key was removed under its new key.
+func (v *Version) isRemovedAtDestination(key []byte, getRow func(key []byte) (*Row, error)) (bool, error) {
+	generation, _ := v.getMovedGeneration()
+	sources, destination := v.listDepartedSources()
+	removal := commit.Mark{Subject: removalSubject, Identity: GetDefaultIdentity(key, generation)}
+	if len(sources) > 0 {
+		removal.Identity = sources[0].Identity
+	}
+	moved, err := getRow(destination)
+	return err == nil && len(moved.GetPresence()) == 1 && slices.Contains(moved.Versions[0].getMarks(), removal), err
+}
+
+// ListCommonSources returns the names for the results of ListSources that each write of the presence has, or nil if the row is not shown.
+func (r *Row) ListCommonSources() (names []SourceName) {
 	if !r.HasPreviousKey() {
 		return nil
 	}
-	return slices.DeleteFunc(r.ListSources(), func(name uint32) bool {
-		return !r.isArrivalOf(nil, ReferenceMarks{{Subject: sourceSubject, Identity: name}}, false)
-	})
+	for _, identity := range r.ListSources() {
+		if r.isArrivalOf(nil, ReferenceMarks{{Subject: sourceSubject, Identity: identity}}, false) {
+			names = append(names, SourceName{identity: identity})
+			for _, arrival := range r.listArrivals() {
+				names = append(names, SourceName{identity, arrival.getFirstSource()})
+			}
+		}
+	}
+	return names
 }
 
 // FindMovedKeys returns the keys of the row that last left key. getRow is as in FindSuppressedKeys.

@@ -60,6 +60,8 @@ type writeBuilder struct {
 	move       moveRecord
 	// departure holds the marks of move; see departureSubject.
 	departure ReferenceMarks
+	// removal holds the marks of removalSubject.
+	removal ReferenceMarks
 	// firstGeneration is above the generations of the deletions that the operation leaves in place.
 	firstGeneration uint32
 }
@@ -119,6 +121,9 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if replaced, b.firstGeneration = b.row.splitLastingRemovals(); len(b.row.Versions) > 0 {
 		b.move = b.row.chooseMoveRecord()
 		b.departure = b.row.getDepartureMarks(b.move)
+		if b.MovedTo == nil {
+			b.removal = b.row.markRemoval()
+		}
 	}
 	removedRowCount := b.row.countRemovedRows()
 	for _, version := range replaced.GetPresence() {
@@ -166,7 +171,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 // addPresence adds the presence of an insert or a deletion of the row with the given values.
 func (b *writeBuilder) addPresence(isDeleted bool, values []value.Value) {
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, isDeleted, encodeSpelling(b.table, values)), false)
-	marks := b.departure
+	marks := slices.Concat(b.departure, b.removal)
 	if !isDeleted && b.firstGeneration > 0 {
 		marks = marks.setFirstGeneration(b.firstGeneration)
 	}

@@ -14,6 +14,9 @@ func TestOpenWideHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, expectedMessage := range map[int]string{
 		40259: "is neither in effect nor in a conflict",
+		52947: "loses:",
+		53714: "has no tag",
+		60574: "gives another result than full history",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}

@@ -34,8 +34,11 @@ func findDeparture(version Version) (move, bool) {
 	return decoded, exists && !decoded.isCopied && (version.Writer.Kind != commit.KindRevert || !isPending(version) || !version.Origin.IsZero())
 }
 
-// removesDepartedRow reports whether version removed the row of departure in place.
-func removesDepartedRow(version Version, departure move) bool {
+// removesDepartedRow reports whether version removed the row of departure, the move of mover, in place.
+func removesDepartedRow(version, mover Version, departure move) bool {
+	if IsEffectiveDeletion(mover.Write) && isReturnedRow(version) && slices.Contains(listIdentities(version, returnSubject), departure.generation+1) {
+		return false
+	}
 	own, hasOwn := decodeMove(version)
 	precedesDeparture := crc32.ChecksumIEEE(getMove(version.Value))&(1<<31-1) == departure.previous && (!hasOwn || own != departure)
 	return (version.Generation > departure.generation && (!isPending(version) || !version.Origin.IsZero() && version.Writer.Kind != commit.KindWrite) ||
@@ -78,8 +81,8 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 			}
 		}
 	}
-	// suppressBySource needs no records of moves.
-	suppressBySource := func(source RowID, generation uint32) {
+	// suppressBySource needs no records of moves. firstSources, unless nil, lists the identities that the row can have had under its first key.
+	suppressBySource := func(source RowID, generation uint32, firstSources []uint32) {
 		for id, row := range rows {
 			if id.Table != source.Table || !row.IsShown() {
 				continue
@@ -87,6 +90,9 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 			arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
 			if len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
 				return !slices.Contains(listIdentities(arrival, sourceSubject), getDefaultIdentity(source.Key, generation))
+			}) && slices.ContainsFunc(arrivals, func(arrival Version) bool {
+				sources := listIdentities(arrival, sourceSubject)
+				return firstSources == nil || slices.Contains(firstSources, sources[len(sources)-1])
 			}) {
 				suppressed[id] = true
 			}
@@ -97,10 +103,10 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		for _, version := range presence {
 			for _, later := range presence {
 				for _, generation := range listEarlierRemovals(version, later) {
-					suppressBySource(id, generation)
+					suppressBySource(id, generation, append(listIdentities(version, removalSubject), getDefaultIdentity(id.Key, generation)))
 				}
 			}
-			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
+			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, version, departure) }) {
 				sources := []uint32{getDefaultIdentity(id.Key, departure.generation)}
 				for _, identity := range listIdentities(version, departureSubject) {
 					sources = append(sources, identity-departure.generation)
@@ -109,14 +115,22 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 				followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{})
 				if arrival, isFound := findUnmarkedArrival(rows, id.Table, version, 0); foundCount == 0 && isFound {
 					suppressed[arrival] = true
-				} else if foundCount == 0 &&
-					slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) && !isReturnedRow(other) }) {
-					suppressBySource(id, departure.generation)
+				} else if foundCount == 0 && !rows[RowID{id.Table, departure.destination}].hasOnlyRemovalOf(sources[min(1, len(sources)-1)]) &&
+					slices.ContainsFunc(presence, func(other Version) bool {
+						return removesDepartedRow(other, version, departure) && !isReturnedRow(other)
+					}) {
+					suppressBySource(id, departure.generation, nil)
 				}
 			}
 		}
 	}
 	return suppressed
+}
+
+// hasOnlyRemovalOf reports whether the presence is one version, which marks the removal of the row whose first identity is firstSource.
+func (r Row) hasOnlyRemovalOf(firstSource uint32) bool {
+	presence := r[commit.PresenceColumn]
+	return len(presence) == 1 && slices.Contains(listIdentities(presence[0], removalSubject), firstSource)
 }
 
 // findUnmarkedArrival follows the SQL move that version records, and further ones from keys that have had no other row, while those
@@ -126,7 +140,7 @@ func findUnmarkedArrival(rows map[RowID]Row, table commit.TableID, version Versi
 	arrival = RowID{table, departure.destination}
 	presence := rows[arrival][commit.PresenceColumn]
 	if !exists || version.Writer.Kind != commit.KindWrite || isPending(version) || moveCount > len(rows) ||
-		slices.ContainsFunc(version.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject >= firstGenerationSubject }) ||
+		slices.ContainsFunc(version.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject >= returnSubject }) ||
 		len(presence) != 1 || presence[0].Writer.Kind != commit.KindWrite {
 		return arrival, false
 	}
@@ -167,6 +181,9 @@ func listEarlierRemovals(version, later Version) (generations []uint32) {
 // The subjects of the marks that hold a row's first generation under its key, a departed row's first key, a hash of a moved row's
 // values, and its previous keys.
 const firstGenerationSubject, departureSubject, contentSubject, sourceSubject = 1<<32 - 5, 1<<32 - 3, 1<<32 - 2, 1<<32 - 1
+
+// The subjects of the marks that hold the earlier generations of a row that a revert returned, and the first key of a removed row.
+const returnSubject, removalSubject = 1<<32 - 7, 1<<32 - 6
 
 // hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
 func (r Row) hasEqualArrivals() bool {

@@ -1,0 +1,13 @@
+# An unrelated or reverted removal hid a moved row
+
+The rules tester, a model, found five forms on running nodes, which earlier fixes of key updates had caused. A row stayed hidden after the deletion of a new row at a key that it had
+passed through, after the revert of a `REPLACE` or of a deletion, and after a merge whose branch had reused its key. One open conflict also made each key update scan the table.
+
+**Cause.** Concurrent writes give one generation to several rows, and a revert gives a row a new one. A removal named only the key and the generation.
+
+**Fix.** The removal of a row that had moved records its first key, and a returned row its earlier generations. A merge shows the branch's row as if it had arrived after the node's key update.
+No scan runs if the moved row was removed under its new key.
+
+**Test.** The scenario `unrelated_removals`. A model that did not write the change read the reference's new rules: they read the same two marks, and exempt nothing else.
+
+**Cost.** Two kinds of mark, in version 3. Of 960 random histories on running nodes, one got worse: the revert of a `REPLACE` after a `restore` hides a row, in a conflict. Speed was not measured.
