@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -39,9 +38,6 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		if isReplacement {
 			pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
 		}
-	case isReplacement && d.hasMovedRemovedRow(change):
-		d.mergeRowAfterMove(change)
-		pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
 	case isReplacement, !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change, isReplacement)
 	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasPresenceConflict(d.table):
@@ -194,24 +190,6 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, commit.Derived)
 	d.writeBranchCells(change, false)
 	d.carryMovedValues(change)
-}
-
-// hasMovedRemovedRow reports whether the only presence is a primary key update of the row that the branch removed in place.
-func (d *Draft) hasMovedRemovedRow(change *BranchChange) bool {
-	move, replacement := &d.row.Versions[0], &change.After.Versions[0]
-	return len(d.row.GetPresence()) == 1 && d.row.IsDeleted() && move.GetMove() != nil && d.relations[0] != relationExpected &&
-		bytes.Equal(getMoveRecord(replacement.Value), getMoveRecord(change.Before.Versions[0].Value))
-}
-
-// mergeRowAfterMove shows the branch's row as if it had got the key after the node's primary key update, so that it does not
-// suppress the moved row.
-func (d *Draft) mergeRowAfterMove(change *BranchChange) {
-	move := d.row.Versions[0]
-	d.mergeNewRow(change, true)
-	d.supersede(func(version *Version) bool { return version.GetReference() == move.GetReference() })
-	arrival := &d.row.Versions[0]
-	arrival.Value = replaceMoveRecord(arrival.Value, getMoveRecord(move.Value))
-	arrival.Marks = commit.NewMarks(arrival.getMarks().ReplaceSubject(departureSubject, move.getMarks().SelectSubject(departureSubject)...))
 }
 
 // hasDeletedOnlyEarlierRow reports whether the key is deleted, and no version that the change does not expect can be of the branch's row.
