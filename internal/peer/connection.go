@@ -295,7 +295,11 @@ func (n *Network) removeConnectionLocked(c *connection) {
 	n.store.NotifyDeparture(c.member, n.contacts[c.member].confirmed)
 	concurrent.Signal(n.stateChanged)
 	delete(n.connections, c.link)
-	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
+	timeout := lingerTimeout
+	if c.link.GetError() == nil {
+		timeout = completionTimeout
+	}
+	_ = c.socket.SetDeadline(time.Now().Add(timeout)) // fails only on a closed socket
 	close(c.closed)
 	// Whoever dialled reports an outbound connection's end.
 	if err := c.link.GetError(); err != nil && !c.isOutbound && !n.isClosed {

@@ -48,6 +48,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// lingerTimeout is how long a closing connection waits for its last messages to be read.
 	lingerTimeout = time.Second
+	// completionTimeout replaces lingerTimeout for a completed sync, which the dialler reports as failed unless the last message arrives.
+	completionTimeout = 10 * time.Second
 	// dialGracePeriod is how long a connection attempt may take before a substitute is dialled too.
 	dialGracePeriod = 1500 * time.Millisecond
 	// The delay between attempts doubles from minRedialDelay to shortRedialDelay. It grows beyond that, to a
