@@ -1,9 +1,13 @@
-# Concurrent passwords open no conflict (open)
+# Concurrent passwords open no conflict
 
-An audit, by a model, listed it. Grants and drops merge towards less access, but of two new passwords the later stands unreported.
+An audit, by a model, listed it. Grants and drops merge towards less access, but of two new passwords the later stood unreported. So did the later of two accounts of one name.
 
 **Cause.** An account record has an order and no causal context, and conflicts are derived from rows and schema changes only.
 
-**Not tried.** It needs a new kind of conflict, which only an administrator could list and resolve, and which must not show a hash. Salts would also make two equal passwords conflict.
+**Fix.** A commit that creates an account or role, or sets a password, also has the schema change `set_credentials`. It names the account and the earlier such changes that its author had seen.
+Two that have not seen each other are a `schema` conflict. The signed record still decides which password stands. The conflict does not hold the other one, since it must not show a hash.
 
-**Test.** `concurrent_passwords_open_no_conflict.py`, expected to fail.
+**Test.** `TestConcurrentCredentialsOpenAConflict` and `TestCredentialsConflictCloses`.
+
+**Cost.** These statements wait for a running merge, start an epoch and rebuild the catalog, as DDL does; not measured. `DROP USER` and `REVOKE` wait for nothing new.
+Two equal passwords conflict too, because their salts differ. Changes that were made under format 1 or 2 open no conflict.

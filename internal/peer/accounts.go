@@ -144,8 +144,9 @@ func (n *Network) ListAccountSettings() (map[string][]byte, error) {
 	return settings, nil
 }
 
-// CommitAccountChange commits options.Settings as one signed record. It fails with ErrNotAdministrator.
-func (n *Network) CommitAccountChange(ctx context.Context, options store.CommitOptions) (store.CommitResult, error) {
+// CommitAccountChange commits transaction with options.Settings as one signed record. It fails with ErrNotAdministrator.
+func (n *Network) CommitAccountChange(ctx context.Context, transaction *store.Transaction, options store.CommitOptions) (store.CommitResult, error) {
+	defer transaction.Rollback()
 	members, err := n.getMembershipAsAdministrator()
 	if err != nil {
 		return store.CommitResult{}, err
@@ -157,10 +158,12 @@ func (n *Network) CommitAccountChange(ctx context.Context, options store.CommitO
 	for _, setting := range options.Settings {
 		change.Writes = append(change.Writes, accountWrite{Key: setting.Key, Value: setting.Value})
 	}
-	return n.commitAccountRecord(ctx, options, change)
+	return n.commitAccountRecord(ctx, transaction, options, change)
 }
 
-func (n *Network) commitAccountRecord(ctx context.Context, options store.CommitOptions, change accountChange) (store.CommitResult, error) {
+func (n *Network) commitAccountRecord(
+	ctx context.Context, transaction *store.Transaction, options store.CommitOptions, change accountChange,
+) (store.CommitResult, error) {
 	options.Kind, options.Settings = commit.KindAccount, []commit.Setting{signRecord(n.identity, categoryAccount, change)}
-	return n.store.Begin().Commit(ctx, options)
+	return transaction.Commit(ctx, options)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (n *testNode) changeAccount(key, value string) error {
-	_, err := n.network.CommitAccountChange(n.t.Context(), store.CommitOptions{Settings: []commit.Setting{{Key: key, Value: []byte(value)}}})
+	_, err := n.network.CommitAccountChange(n.t.Context(), n.Begin(), store.CommitOptions{Settings: []commit.Setting{{Key: key, Value: []byte(value)}}})
 	return err
 }
 

@@ -126,7 +126,7 @@ func (n *Network) signInheritedAccounts() error {
 	signed := foldAccountChanges(members.listAccountChanges())
 	if writes = slices.DeleteFunc(writes, func(write accountWrite) bool { return signed.compareWithLast(write) <= 0 }); len(writes) > 0 || needsFirstRecord {
 		options := store.CommitOptions{Author: n.identity.GetName(), Message: "Sign the existing accounts"}
-		if _, err := n.commitAccountRecord(n.lifetime, options, accountChange{Writes: writes}); err != nil {
+		if _, err := n.commitAccountRecord(n.lifetime, n.store.Begin(), options, accountChange{Writes: writes}); err != nil {
 			return err
 		}
 	}

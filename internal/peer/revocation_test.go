@@ -69,7 +69,7 @@ func TestRevocationKeepsARemovalOfFormat2(t *testing.T) {
 	founder := createFounder(t, "founder")
 	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
 	change := accountChange{Order: 1, Writes: []accountWrite{{Key: "dropped/bob", Value: []byte("1")}, {Key: "grant/eve", Value: []byte("1")}}}
-	_, err := server.network.commitAccountRecord(t.Context(), store.CommitOptions{}, change)
+	_, err := server.network.commitAccountRecord(t.Context(), server.Begin(), store.CommitOptions{}, change)
 	require.NoError(t, err)
 	server.syncWith(laptop)
 	founder.revoke("server")

@@ -13,7 +13,7 @@ import (
 func buildCatalog(s *state, previous *Catalog) *Catalog {
 	c := &Catalog{
 		Tables: make(map[commit.TableID]*Table, len(s.tables)), state: s,
-		builtTables: make(map[*tableState]*builtTable, len(s.tables)), allConflicts: slices.Concat(s.conflicts, s.listRepetitionConflicts()),
+		builtTables: make(map[*tableState]*builtTable, len(s.tables)), allConflicts: slices.Concat(s.conflicts, s.listRepetitionConflicts(), s.listCredentialConflicts()),
 	}
 	databases := make(map[ID]*Database, len(s.databases))
 	for id, database := range s.databases {

@@ -40,6 +40,7 @@ const (
 	KindEraseDropped     Kind = "erase_dropped"
 	KindUndoConfirmation Kind = "undo_confirmation"
 	KindReserveName      Kind = "reserve_name"
+	KindSetCredentials   Kind = "set_credentials"
 )
 
 // Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor
@@ -87,7 +88,7 @@ type Change struct {
 	// a drop of format 1 or 2.
 	SeenChanges []ID `json:",omitzero"`
 	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
-	// it lists the confirmations of the drop.
+	// it lists the confirmations of the drop, and for KindSetCredentials the changes that it replaces.
 	Dependents []ID `json:",omitempty"`
 	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.

@@ -63,6 +63,8 @@ func (c *Change) Describe() string {
 		return "ERASE DROPPED VALUES OF " + table
 	case KindUndoConfirmation:
 		return "UNDO " + (&Change{Kind: c.Expected.Kind, TableName: c.TableName}).Describe()
+	case KindSetCredentials:
+		return "SET CREDENTIALS OF " + c.Name
 	case KindReserveName:
 		return "RECORD FORMER NAME " + formatFlag(c.Table != 0, table+".") + quoteName(c.Name)
 	case KindDismissConflict:

@@ -76,6 +76,9 @@ func (p *planner) completeChange() error {
 			return newError(ErrUnknownObject, "schema conflict %s is not open", change.Object)
 		}
 		return nil
+	case KindSetCredentials:
+		change.Dependents = listChangeIDs(p.credentials[change.Name])
+		return nil
 	case KindCreateDatabase:
 		change.Database = findUnusedID(func(id ID) bool { _, ok := p.databases[id]; return ok }, "database", strings.ToLower(change.Name))
 		return nil

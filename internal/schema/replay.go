@@ -14,7 +14,7 @@ import (
 func NewCatalog() *Catalog {
 	catalog := buildCatalog(&state{
 		databases: map[ID]databaseState{}, tables: map[commit.TableID]*tableState{},
-		applied: map[ID]bool{}, dismissed: map[ID]bool{}, repetitions: map[ID]repetition{},
+		applied: map[ID]bool{}, dismissed: map[ID]bool{}, repetitions: map[ID]repetition{}, credentials: map[string][]appliedChange{},
 	}, nil)
 	catalog.replayed = catalog.state
 	return catalog
@@ -69,6 +69,7 @@ func newEditor(original *state) *editor {
 		databases: maps.Clone(original.databases), tables: maps.Clone(original.tables),
 		applied: maps.Clone(original.applied), dismissed: maps.Clone(original.dismissed),
 		conflicts: slices.Clone(original.conflicts), repetitions: maps.Clone(original.repetitions), reservations: original.reservations,
+		credentials: maps.Clone(original.credentials),
 	}}
 }
 
@@ -146,6 +147,9 @@ func (e *editor) dispatch(change *Change) error {
 	switch change.Kind {
 	case KindDismissConflict:
 		e.dismissed[change.Object] = true
+		return nil
+	case KindSetCredentials:
+		e.setCredentials(change)
 		return nil
 	case KindReserveName:
 		e.reserveName(change)

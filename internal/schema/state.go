@@ -20,7 +20,9 @@ type state struct {
 	// repetitions has each creation of an index, constraint or stored object, by Change.ID.
 	repetitions  map[ID]repetition
 	reservations []reservation
-	conflicts    []Conflict // those that arose during replay; buildCatalog derives the others
+	// credentials has, by account, the changes of KindSetCredentials that no other has seen.
+	credentials map[string][]appliedChange
+	conflicts   []Conflict // those that arose during replay; buildCatalog derives the others
 }
 
 type databaseState struct {

@@ -75,7 +75,7 @@ func (c *Change) validate() error {
 		return validateName(c.Name)
 	case KindAlterDatabase, KindDropDatabase, KindRestoreDatabase, KindAlterTable, KindDropTable, KindRestoreTable,
 		KindDropColumn, KindRestoreColumn, KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject,
-		KindDismissConflict, KindAcceptDrop, KindConfirmDrop, KindEraseDropped:
+		KindDismissConflict, KindSetCredentials, KindAcceptDrop, KindConfirmDrop, KindEraseDropped:
 		return nil
 	default:
 		return newError(ErrInvalidDefinition, "unknown or incomplete change of kind %q", c.Kind)

@@ -10,7 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"meshdb/internal/schema"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
 )
 
 // This file defines the replicated settings of accounts. The last write of each key wins, so the keys are such that no
@@ -153,6 +155,7 @@ type accountEdit struct {
 	// initialVersions precede the statement.
 	initialVersions grantVersions
 	nodeName        string
+	transaction     *store.Transaction
 }
 
 // writeSetting deletes key if value is nil. It records the write also if key has that value, so that it outranks an
@@ -216,7 +219,7 @@ func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 	editor.PutUser(user)
 	err := single.Persist(nil, editor)
 	e.writeSetting(e.getCredentialsKey(name), *output)
-	return err
+	return cmp.Or(err, e.transaction.ChangeSchema(schema.SetCredentials(name.String())))
 }
 
 func (e *accountEdit) dropAccount(name accountName) {

@@ -26,8 +26,8 @@ type AccountRegistry interface {
 	// GetAccountGeneration returns a number that increases whenever ListAccountSettings may have changed.
 	GetAccountGeneration() uint64
 	ListAccountSettings() (map[string][]byte, error)
-	// CommitAccountChange commits options.Settings.
-	CommitAccountChange(ctx context.Context, options store.CommitOptions) (store.CommitResult, error)
+	// CommitAccountChange commits transaction with options.Settings.
+	CommitAccountChange(ctx context.Context, transaction *store.Transaction, options store.CommitOptions) (store.CommitResult, error)
 }
 
 // accounts keeps go-mysql-server's grant tables equal to the registry's settings plus this node's root.
@@ -136,8 +136,10 @@ func (a *accounts) isResolvable(name accountName) bool {
 	return user != nil && user.Host == name.host
 }
 
-// change commits the settings that edit writes, unless it fails.
-func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit func(*accountEdit) error) (result store.CommitResult, err error) {
+// change commits transaction with the settings that edit writes, unless it fails.
+func (a *accounts) change(
+	ctx *sql.Context, transaction *store.Transaction, options store.CommitOptions, edit func(*accountEdit) error,
+) (result store.CommitResult, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := a.loadLocked(); err != nil {
@@ -146,6 +148,7 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 	settings := maps.Clone(*a.loadedSettings.Load())
 	edited := &accountEdit{
 		accountSettings: settings, writtenKeys: map[string]bool{}, parsedGrants: a.parsedGrants, initialVersions: settings.collectGrantVersions(), nodeName: a.nodeName,
+		transaction: transaction,
 	}
 	if err := edit(edited); err != nil || len(edited.writtenKeys) == 0 {
 		return result, err
@@ -153,7 +156,7 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 	for _, key := range slices.Sorted(maps.Keys(edited.writtenKeys)) {
 		options.Settings = append(options.Settings, commit.Setting{Key: key, Value: edited.accountSettings[key]})
 	}
-	result, err = a.registry.CommitAccountChange(ctx, options)
+	result, err = a.registry.CommitAccountChange(ctx, transaction, options)
 	return result, cmp.Or(err, a.loadLocked())
 }
 

@@ -125,3 +125,48 @@ func TestAccountCannotChangeAnotherPassword(t *testing.T) {
 	node.root.execute("CREATE USER ada, bob; GRANT ALL ON main.* TO ada; GRANT SELECT ON *.* TO ada")
 	node.openSession("ada", "main").requireError("ALTER USER bob IDENTIFIED BY 'taken'", 1142)
 }
+
+func TestConcurrentCredentialsOpenAConflict(t *testing.T) {
+	const rotate = "ALTER USER ada IDENTIFIED BY 'secret';"
+	for _, testCase := range []struct {
+		serverScript, laptopScript, conflictAccount string
+	}{
+		{rotate, rotate + rotate, "ada"},
+		{rotate, "DROP USER ada; CREATE USER ada", "ada"},
+		{"CREATE USER bo IDENTIFIED BY 'secret', cy", "CREATE USER bo", "bo"},
+		{"CREATE ROLE nurses", "CREATE ROLE nurses", "nurses"},
+		{rotate, "CREATE USER ada@localhost; GRANT SELECT ON main.* TO ada", ""},
+		{rotate, "CREATE USER IF NOT EXISTS ada", ""},
+		{rotate, "DROP USER ada", ""},
+	} {
+		server := newTestNode(t)
+		server.root.execute("CREATE USER ada")
+		laptop := server.newPeer()
+		server.root.execute(testCase.serverScript)
+		laptop.root.execute(testCase.laptopScript)
+		server.syncWith(laptop)
+		const query = "SELECT kind, detail->>'$.statement', LOCATE('secret', detail) FROM mesh_conflicts"
+		var expected []string
+		if testCase.conflictAccount != "" {
+			expected = []string{"schema SET CREDENTIALS OF '" + testCase.conflictAccount + "'@'%' 0"}
+		}
+		server.root.requireRows(query, expected...)
+		laptop.root.requireRows(query, expected...)
+	}
+}
+
+func TestCredentialsConflictCloses(t *testing.T) {
+	for _, resolution := range []string{"ALTER USER ada IDENTIFIED BY 'third'", "CALL mesh_resolve_all('keep')"} {
+		server := newTestNode(t)
+		server.root.execute("CREATE USER ada")
+		laptop := server.newPeer()
+		server.root.execute("ALTER USER ada IDENTIFIED BY 'first'")
+		laptop.root.execute("ALTER USER ada IDENTIFIED BY 'second'")
+		server.syncWith(laptop)
+		laptop.root.requireRows("SELECT COUNT(id) FROM mesh_conflicts", "1")
+		laptop.root.execute(resolution)
+		server.syncWith(laptop)
+		server.root.requireRows("SELECT COUNT(id) FROM mesh_conflicts", "0")
+		server.root.requireRows("ALTER USER ada IDENTIFIED BY 'fourth'; SELECT COUNT(id) FROM mesh_conflicts", "0")
+	}
+}

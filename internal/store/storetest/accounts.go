@@ -19,7 +19,7 @@ func (a UnsignedAccounts) ListAccountSettings() (map[string][]byte, error) {
 	return view.ListSettings("")
 }
 
-// CommitAccountChange commits options.Settings as they are.
-func (a UnsignedAccounts) CommitAccountChange(ctx context.Context, options store.CommitOptions) (store.CommitResult, error) {
-	return a.Store.Begin().Commit(ctx, options)
+// CommitAccountChange commits transaction with options.Settings as they are.
+func (UnsignedAccounts) CommitAccountChange(ctx context.Context, transaction *store.Transaction, options store.CommitOptions) (store.CommitResult, error) {
+	return transaction.Commit(ctx, options)
 }
