@@ -14,5 +14,5 @@ The first version needed equal keys and an unused copy; the SQL tester, a model,
 A reviewer, a model, who did not write the change, confirmed the refusal on running nodes, because it changes nothing, and reverting both commits and repeating the
 deletion leaves the right rows. The history tester's script fails only because it allows no refusal.
 
-**Open.** The reviewer found the rules tester's expectation right: nothing was copied, so that refusal is needless, and its message is wrong. The returned row was worse, and
-reverting the deletion too gives the expected tables, so the fix stays. `test/knownbugs/testdata/merge_revert_refused_for_unrelated_deletion.py` is expected to fail.
+The reviewer found the rules tester's expectation right: nothing was copied, so that refusal is needless, and its message is wrong. The returned row was worse, and
+reverting the deletion too gives the expected tables, so the fix stayed until [copy marks replaced the names](bug-merge-revert-refused-for-unrelated-deletion.md).

@@ -29,6 +29,14 @@ func (k keptObjects) addDropped(before, after *schema.Catalog) {
 	}
 }
 
+// hasParentOf reports whether a foreign key of table refers, by column, to a column in k.
+func (k keptObjects) hasParentOf(table *schema.Table, column commit.ColumnID) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
+		ordinal := slices.Index(key.ChildIndex.Positions[:key.ColumnCount], table.GetPosition(column))
+		return key.Parent != nil && ordinal >= 0 && k[keptObject{key.Parent.ID, key.Parent.Columns[key.ParentIndex.Positions[ordinal]].ID}]
+	})
+}
+
 // checkConstraints returns ErrRefused if after lacks a foreign key that a kept object has in before, the parent of that key, or a
 // UNIQUE index of a kept table. That of a kept column can go, because the revert resets the column in the older rows.
 func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {

@@ -51,9 +51,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 		}
 		mergesRows := target.Kind == commit.KindMerge && target.OperationCount > 0
 		if mergesRows {
-			for position, change := range changes {
-				changes[position] = keepKeyType(transaction.GetCatalog(), change)
-			}
+			keepKeyTypes(transaction.GetCatalog(), changes)
 		}
 		inverses, err := transaction.GetCatalog().Invert(changes)
 		if err != nil {
@@ -128,7 +126,7 @@ type dropCheck struct {
 }
 
 // scanRevertedRows calls visit with each row of table as the revert of its changes leaves it.
-func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(*merge.Row) error) error {
+func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(key []byte, row *merge.Row) error) error {
 	var changed []changeset.Row
 	for _, chunk := range c.chunks {
 		if chunk.Table == table.ID {
@@ -141,13 +139,13 @@ func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(*merge.Row) 
 	return c.view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 		index, isChanged := slices.BinarySearchFunc(changed, key, func(row changeset.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		if !isChanged {
-			return visit(row)
+			return visit(key, row)
 		}
 		draft.Reset(table, row, commit.KindRevert)
 		if err := editor.EditRow(&draft, &changed[index], row, rows); err != nil {
 			return err
 		}
-		return visit(draft.GetRow())
+		return visit(key, draft.GetRow())
 	})
 }
 
@@ -178,7 +176,7 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 			}
 			return !c.isTarget[version.Origin] && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
 		}
-		err := c.scanRevertedRows(table, func(row *merge.Row) error {
+		err := c.scanRevertedRows(table, func(_ []byte, row *merge.Row) error {
 			if !row.IsShown() {
 				return nil
 			}

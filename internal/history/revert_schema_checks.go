@@ -3,26 +3,46 @@ package history
 import (
 	"bytes"
 	"slices"
-	"strings"
 
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
 
-// This file finds the later edits that the inverse of a retype or of a copy migration would undo.
+// This file finds the later edits that the inverse of a retype would undo.
 
-// keepKeyType returns change without its widening of a primary key column, which no inverse can narrow again.
-func keepKeyType(catalog *schema.Catalog, change schema.Change) schema.Change {
-	if table := catalog.Tables[change.Table]; change.Kind == schema.KindModifyColumn && table != nil &&
-		slices.Contains(table.Primary.Positions, table.GetPosition(change.Column)) && !change.Expected.Column.Type.Contains(change.NewColumn.Type) {
-		change.Expected.Column = new(*change.Expected.Column)
-		change.Expected.Column.Type = change.NewColumn.Type
+// keepKeyTypes removes from changes, which are oldest first, the widening of each primary key column, which no inverse can narrow
+// again, and of the columns that refer to such a column.
+func keepKeyTypes(catalog *schema.Catalog, changes []schema.Change) {
+	// widened has the last type of each modified column, or nil if the changes have narrowed or converted one outside a primary key.
+	widened, kept := map[keptObject]*value.Type{}, keptObjects{}
+	for _, change := range changes {
+		if table := catalog.Tables[change.Table]; change.Kind == schema.KindModifyColumn && table != nil {
+			column, priorType := keptObject{change.Table, change.Column}, change.Expected.Column.Type
+			if slices.Contains(table.Primary.Positions, table.GetPosition(change.Column)) {
+				widened[column], kept[column] = change.NewColumn.Type, kept[column] || !priorType.Contains(change.NewColumn.Type)
+			} else if last, isListed := widened[column]; (last != nil || !isListed) && change.NewColumn.Type.Contains(priorType) {
+				widened[column] = change.NewColumn.Type
+			} else {
+				widened[column] = nil
+			}
+		}
 	}
-	return change
+	for isGrowing := true; isGrowing; {
+		isGrowing = false
+		for column, lastType := range widened {
+			if !kept[column] && lastType != nil && kept.hasParentOf(catalog.Tables[column.table], column.column) {
+				kept[column], isGrowing = true, true
+			}
+		}
+	}
+	for index := range changes {
+		change := &changes[index]
+		if column := (keptObject{change.Table, change.Column}); change.Kind == schema.KindModifyColumn && kept[column] {
+			change.Expected.Column, change.NewColumn = new(*change.Expected.Column), new(*change.NewColumn)
+			change.Expected.Column.Type, change.NewColumn.Type = widened[column], widened[column]
+		}
+	}
 }
 
 // adaptRetype returns inverse, unless that gives a column a type which a value of another commit does not fit. The revert of a merge
@@ -38,7 +58,7 @@ func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, me
 		return inverse, nil
 	}
 	needsCurrentType, mayKeepType, changesSilently := false, mergesRows && (!inverse.NewColumn.Default.IsSet() || column.Type.Contains(priorType)), false
-	err := c.scanRevertedRows(table, func(row *merge.Row) error {
+	err := c.scanRevertedRows(table, func(_ []byte, row *merge.Row) error {
 		shown := row.FindShown(table, column)
 		switch {
 		case !row.IsShown() || shown == nil:
@@ -67,53 +87,4 @@ func survivesRetype(stored value.Value, source, target *value.Type) bool {
 	converted, fitsTarget := target.Coerce(stored)
 	returned, _ := source.Coerce(converted)
 	return !fitsSource || fitsTarget && bytes.Equal(returned, shown)
-}
-
-// checkCopyDeletions returns ErrRefused if after restores a table that the targets had copied, and another commit has deleted one
-// of the copied rows. createdTables has the tables that the targets created.
-func (c dropCheck) checkCopyDeletions(after *schema.Catalog, createdTables []commit.TableID) error {
-	before := c.view.GetCatalog()
-	restored := slices.DeleteFunc(derive.ListTables(before), func(table *schema.Table) bool { return table.Drop == nil || after.Tables[table.ID].Drop != nil })
-	for _, chunk := range c.chunks {
-		copied := before.Tables[chunk.Table]
-		index := slices.IndexFunc(restored, func(source *schema.Table) bool { return hasMostColumnsOf(copied, source) })
-		if index < 0 || !slices.Contains(createdTables, copied.ID) {
-			continue
-		}
-		if isDeleted, err := c.hasLaterDeletion(chunk); err != nil {
-			return err
-		} else if isDeleted {
-			return NewError(ErrRefused, "the revert would restore table %s with a row that another commit has deleted from its copy %s; "+
-				"revert that commit too, and then delete the row again", restored[index].Name, copied.Name)
-		}
-	}
-	return nil
-}
-
-// hasMostColumnsOf compares names, whichever keys the tables have.
-func hasMostColumnsOf(table, source *schema.Table) bool {
-	sharedCount := 0
-	for _, column := range source.Columns {
-		if slices.ContainsFunc(table.Columns, func(other *schema.Column) bool { return strings.EqualFold(other.Name, column.Name) }) {
-			sharedCount++
-		}
-	}
-	return 2*sharedCount > len(source.Columns)
-}
-
-// hasLaterDeletion reports whether another commit has deleted a row of chunk. A key update does not count.
-func (c dropCheck) hasLaterDeletion(chunk changeset.Chunk) (bool, error) {
-	rows := c.view.NewRowReader(chunk.Table)
-	defer rows.Close()
-	for _, written := range chunk.Rows {
-		row, err := rows.GetRow(written.Key)
-		if err != nil {
-			return false, err
-		} else if row.IsDeleted() && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool {
-			return version.IsDeletion() && version.GetMove() == nil && !c.isTarget[version.Dot] && version.Kind != commit.KindRevert
-		}) {
-			return true, nil
-		}
-	}
-	return false, nil
 }

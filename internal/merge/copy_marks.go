@@ -25,6 +25,8 @@ const (
 	RoleRenamedCopy
 	// roleSourceGeneration accompanies RoleCopy. In place of a hash it has the generation of the original, which is not zero.
 	roleSourceGeneration
+	// RoleRekeyedCopy is on an insert that copied a row of the table under another primary key.
+	RoleRekeyedCopy
 	copyRoleBitCount = 3
 	copyRoleMask     = 1<<copyRoleBitCount - 1
 )
@@ -121,6 +123,11 @@ func (r *Row) HasCopyMark() bool {
 // HasCopyMarkOf is HasCopyMark for the table source.
 func (r *Row) HasCopyMarkOf(source commit.TableID) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleCopy, source) })
+}
+
+// HasRekeyedCopyMarkOf is HasCopyMarkOf for RoleRekeyedCopy.
+func (r *Row) HasRekeyedCopyMarkOf(source commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleRekeyedCopy, source) })
 }
 
 // MayFormStaleCopy reports whether IsStaleCopy can be true with r, a row of table, as the copy or as the original.

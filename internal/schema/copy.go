@@ -10,7 +10,12 @@ import (
 
 // IsCopyTarget reports whether a migration can copy source into table, which is then newer and encodes keys alike.
 func (c *Catalog) IsCopyTarget(table, source commit.TableID) bool {
-	return c.compareCreations(table, source) > 0 && c.Tables[table].hasKeyTypesOf(c.Tables[source])
+	return c.IsCreatedAfter(table, source) && c.Tables[table].hasKeyTypesOf(c.Tables[source])
+}
+
+// IsCreatedAfter reports whether the creation of table has a later clock than that of other.
+func (c *Catalog) IsCreatedAfter(table, other commit.TableID) bool {
+	return c.compareCreations(table, other) > 0
 }
 
 func (c *Catalog) compareCreations(left, right commit.TableID) int {
@@ -67,13 +72,15 @@ func (c *Catalog) ResemblesSource(table, source *Table) bool {
 		}) && table.hasKeyTypesOf(source)
 }
 
-// HasColumnMajority reports whether isSelected, which must select the primary key of t, selects all or more than half of its other columns.
+// HasColumnMajority reports whether isSelected selects all columns of t, or more than half of those outside its primary key.
 func (t *Table) HasColumnMajority(isSelected func(*Column) bool) bool {
-	selectedCount, keyCount := 0, len(t.Primary.Positions)
-	for _, column := range t.Columns {
+	selectedCount, selectedKeyCount := 0, 0
+	for position, column := range t.Columns {
 		if isSelected(column) {
-			selectedCount++
+			if selectedCount++; slices.Contains(t.Primary.Positions, position) {
+				selectedKeyCount++
+			}
 		}
 	}
-	return selectedCount == len(t.Columns) || 2*(selectedCount-keyCount) > len(t.Columns)-keyCount
+	return selectedCount == len(t.Columns) || 2*(selectedCount-selectedKeyCount) > len(t.Columns)-len(t.Primary.Positions)
 }

@@ -22,6 +22,11 @@ func (t *Transaction) MarkCopied(table commit.TableID, key []byte, source commit
 	t.pending.writes.Set(getCopiedSpace(table), key, kv.EncodeNumbers(uint64(source)))
 }
 
+// MarkRekeyedCopy is MarkCopied for a row whose original can have any key.
+func (t *Transaction) MarkRekeyedCopy(table commit.TableID, key []byte, source commit.TableID) {
+	t.pending.writes.Set(kv.Space{Kind: kindRekeyed, ID: uint64(table)}, key, kv.EncodeNumbers(uint64(source)))
+}
+
 // copyMarker marks the operations of one commit. Its caller must close it.
 type copyMarker struct {
 	*Transaction
@@ -78,6 +83,8 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 			marks, err = m.listDeletionMarks(operation)
 		} else if source := m.findCopySource(operation.Table, operation.Key); source != 0 {
 			marks, err = m.listInsertMarks(operation, source)
+		} else if source, _ := m.pending.writes.Get(kv.Space{Kind: kindRekeyed, ID: uint64(operation.Table)}, operation.Key); source != nil {
+			marks = []commit.Mark{merge.NewCopyMark(merge.RoleRekeyedCopy, commit.TableID(binary.BigEndian.Uint64(source)))}
 		}
 		if err != nil {
 			return false, err

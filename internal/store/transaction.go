@@ -69,6 +69,7 @@ const (
 	kindIndexFlag = 'm' // per index: present once the index's entries are in the write set
 	kindComputed  = 'n' // per table: row key -> the positions of MarkComputed, as varints
 	kindCopied    = 'o' // per table: row key -> the source of MarkCopied
+	kindRekeyed   = 'p' // per table: row key -> the source of MarkRekeyedCopy
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.

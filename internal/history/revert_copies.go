@@ -1,0 +1,130 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// This file finds the later deletions that the revert of a copy migration would undo.
+
+// checkCopyDeletions returns ErrRefused if the revert shows the original of a row that the targets copied into one of createdTables,
+// and that another commit has deleted there. after is the catalog with the inverse schema changes.
+func (c dropCheck) checkCopyDeletions(after *schema.Catalog, createdTables []commit.TableID) error {
+	before := c.view.GetCatalog()
+	for _, id := range createdTables {
+		deleted, err := c.listLaterDeletions(id)
+		if err != nil {
+			return err
+		} else if len(deleted) == 0 {
+			continue
+		}
+		for _, source := range derive.ListTables(before) {
+			if after.Tables[source.ID].Drop != nil || source.ID == id || source.Drop == nil && len(c.selectChunks(source.ID)) == 0 {
+				continue
+			}
+			if isRestored, err := c.restoresOriginal(source, before.Tables[id], deleted); err != nil {
+				return err
+			} else if isRestored {
+				return NewError(ErrRefused, "the revert would restore table %s with a row that another commit has deleted from its copy %s; "+
+					"revert that commit too, and then delete the row again", source.Name, before.Tables[id].Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (c dropCheck) selectChunks(table commit.TableID) []changeset.Chunk {
+	return slices.DeleteFunc(slices.Clone(c.chunks), func(chunk changeset.Chunk) bool { return chunk.Table != table })
+}
+
+// listLaterDeletions returns the keys of the targets' rows in table that another commit has deleted. A key update does not count.
+func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, error) {
+	keys, rows := map[string]bool{}, c.view.NewRowReader(table)
+	defer rows.Close()
+	for _, chunk := range c.selectChunks(table) {
+		for _, written := range chunk.Rows {
+			row, err := rows.GetRow(written.Key)
+			if err != nil {
+				return nil, err
+			} else if row.IsDeleted() && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool {
+				return version.IsDeletion() && version.GetMove() == nil && !c.isTarget[version.Dot] && version.Kind != commit.KindRevert
+			}) {
+				keys[string(written.Key)] = true
+			}
+		}
+	}
+	return keys, nil
+}
+
+// restoresOriginal reports whether the revert shows a row of source that has a copy in table at one of the keys in deleted. The writer's
+// marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values.
+func (c dropCheck) restoresOriginal(source, table *schema.Table, deleted map[string]bool) (bool, error) {
+	hasMark, originalKeys, unmarked := false, map[string]bool{}, copiedValues{}
+	var projection merge.Projection
+	var projectionErr error
+	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
+		hasMark = hasMark || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
+		switch {
+		case !deleted[string(key)] || len(written.GetPresence()) == 0 || projectionErr != nil:
+		case written.HasCopyMarkOf(source.ID):
+			originalKeys[string(key)] = true
+		default:
+			projectionErr = unmarked.addRow(&projection, source, table, key, written)
+		}
+	})
+	if err = cmp.Or(err, projectionErr); err != nil || hasMark && source.Drop != nil {
+		return hasMark, err
+	}
+	rows := c.view.NewRowReader(source.ID)
+	defer rows.Close()
+	err = c.scanRevertedRows(source, func(key []byte, row *merge.Row) error {
+		values, err := projection.GetValues(source, key, row)
+		if values == nil || !originalKeys[string(key)] && !unmarked.matchesRow(source, values) {
+			return err
+		}
+		if stored, err := rows.GetRow(key); err != nil || source.Drop == nil && stored.IsShown() {
+			return err
+		}
+		return errStopScan
+	})
+	if errors.Is(err, errStopScan) {
+		return true, nil
+	}
+	return false, err
+}
+
+// copiedValues holds the values of some rows, each under the column of the source table that has its column's name.
+type copiedValues map[copiedValue]bool
+
+type copiedValue struct {
+	column  commit.ColumnID
+	encoded string
+}
+
+func (v copiedValues) addRow(projection *merge.Projection, source, table *schema.Table, key []byte, row *merge.Row) error {
+	values, err := projection.GetValues(table, key, row)
+	for position, copied := range values {
+		if column := source.GetColumn(table.Columns[position].Name); column != nil {
+			if converted, fits := column.Type.Coerce(copied); fits {
+				v[copiedValue{column.ID, string(converted)}] = true
+			}
+		}
+	}
+	return err
+}
+
+// matchesRow reports whether v holds the majority of values, which are those of a row of source.
+func (v copiedValues) matchesRow(source *schema.Table, values []value.Value) bool {
+	return source.HasColumnMajority(func(column *schema.Column) bool {
+		return v[copiedValue{column.ID, string(values[source.GetPosition(column.ID)])}]
+	})
+}
