@@ -1,8 +1,10 @@
-# `repair` fails after the first of two retypes is lost (open)
+# `repair` failed after the first of two retypes was lost
 
 The operations tester, a model, found it. A laptop retypes a column, writes a value, and widens the column again.
-If the first `ALTER` is unreadable, the repaired store does not verify, so `repair` replaces nothing, with or without a peer.
+If the first `ALTER` was unreadable, the repaired store did not verify, so `repair` replaced nothing, with or without a peer.
 
-**Probable cause.** As in [the unreadable table](bug-repair-after-lost-retype-makes-table-unreadable.md), a rewritten value does not fit its column's type. No fix was attempted.
+**Cause.** The second `ALTER` expects the lost type, so it opens a conflict and leaves the column as it is. It also marks the column as holding other types,
+which made the rewritten value a conflict that nothing had stored.
 
-`repair_fails_after_lost_first_retype.py` in `test/knownbugs` shows it.
+**Fix.** That of [the unreadable table](bug-repair-after-lost-retype-makes-table-unreadable.md), which marks the column before the value is written.
+The case "second retype" of `TestValueOfALostTypeOpensAConflict` shows it.

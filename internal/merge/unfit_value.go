@@ -20,9 +20,10 @@ func isUnfit(column *schema.Column, stored value.Value) bool {
 }
 
 // IsUnfitKey reports whether column is in the primary key, and shown, its value in a row's projection, is outside the range of its type.
-// Concurrent changes to a signed and an unsigned BIGINT cause that.
+// Concurrent changes to a signed and an unsigned BIGINT cause that, and so does a repair that has lost a retype. Text of any length is shown.
 func IsUnfitKey(column *schema.Column, shown value.Value) bool {
-	return column.MayHoldOtherTypes && !column.IsStored && !column.Generated.IsSet() && !column.Type.IsString() && isUnfit(column, shown)
+	return column.MayHoldOtherTypes && !column.IsStored && !column.Generated.IsSet() &&
+		(!column.Type.IsString() || shown[0] == value.TagBytes) && isUnfit(column, shown)
 }
 
 // ListUnfitVersions returns the versions of column that the row could show if they fitted its type.

@@ -90,6 +90,9 @@ func (r *storeRepair) reportLostCommits(missing causal.Range) {
 
 // rewriteCommit takes in later the commits that are not yet rewritten, starting with salvaged.
 func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
+	if err := r.allowUnfitValues(salvaged); err != nil {
+		return err
+	}
 	header, hasOmittedChanges := &salvaged.header, false
 	transaction := r.target.Begin()
 	defer transaction.Rollback()

@@ -9,8 +9,8 @@ import (
 // Kind says what a Change does. The strings are part of the disk and wire formats.
 type Kind string
 
-// The kinds of change. Each has a constructor, except KindUndoConfirmation, which only Catalog.Invert makes, and
-// KindReserveName, which only Catalog.OmitUndoneChanges makes.
+// The kinds of change. Each has a constructor, except KindUndoConfirmation, which only Catalog.Invert makes,
+// KindReserveName, which only Catalog.OmitUndoneChanges makes, and KindAllowOtherTypes, which only Catalog.AllowOtherTypes makes.
 const (
 	KindCreateDatabase   Kind = "create_database"
 	KindAlterDatabase    Kind = "alter_database"
@@ -41,6 +41,7 @@ const (
 	KindUndoConfirmation Kind = "undo_confirmation"
 	KindReserveName      Kind = "reserve_name"
 	KindSetCredentials   Kind = "set_credentials"
+	KindAllowOtherTypes  Kind = "allow_other_types"
 )
 
 // Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor

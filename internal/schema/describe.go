@@ -67,6 +67,8 @@ func (c *Change) Describe() string {
 		return "SET CREDENTIALS OF " + c.Name
 	case KindReserveName:
 		return "RECORD FORMER NAME " + formatFlag(c.Table != 0, table+".") + quoteName(c.Name)
+	case KindAllowOtherTypes:
+		return "ALLOW VALUES OF OTHER TYPES IN " + table + "." + target
 	case KindDismissConflict:
 		return "DISMISS SCHEMA CONFLICT " + c.Object.String()
 	default:

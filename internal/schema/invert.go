@@ -66,7 +66,7 @@ func (s *state) invert(change *Change) ([]Change, error) {
 			return []Change{{Kind: KindAcceptDrop, Table: change.Table, Column: change.Column, SeenDropCount: change.SeenDropCount}}, nil
 		}
 		return nil, nil
-	case KindReserveName:
+	case KindReserveName, KindAllowOtherTypes:
 		return nil, nil
 	case KindConfirmDrop, KindEraseDropped:
 		inverse = Change{Kind: KindUndoConfirmation, Table: change.Table, Column: change.Column, Object: change.ID, Expected: Expected{Kind: change.Kind}}

@@ -154,6 +154,9 @@ func (e *editor) dispatch(change *Change) error {
 	case KindReserveName:
 		e.reserveName(change)
 		return nil
+	case KindAllowOtherTypes:
+		e.allowOtherTypes(change)
+		return nil
 	case KindCreateDatabase:
 		return e.createDatabase(change)
 	case KindCreateTable:
