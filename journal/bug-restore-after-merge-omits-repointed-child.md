@@ -8,9 +8,7 @@ returned with neither patient, and no conflict named it.
 **Fix.** The merge flags the deletion of such a child, and records the branch's transaction as its origin and its parent's. `restore` of that parent holds the child in a
 `delete` conflict. Returning it with its earlier parent was rejected, since somebody had taken it away from that one.
 
-**Still open.** The tombstone lacks the branch's edits, since an operation cannot supersede its own writes and a merge is one commit. So `restore` shows the
-node's last values: `restore_after_merge_shows_corrected_dose.py` is expected to fail. Two commits would break the single revert of a merge. A fix needs a
-kind of version that a deletion carries without opening a conflict.
+**Later.** A deletion now [has the branch's last values](bug-restore-after-merge-shows-corrected-dose.md), so such a child usually returns. The conflict remains for a reference that those omit.
 
 **Test.** `internal/sim/testdata/restores_after_branch_removals`.
 

@@ -1,11 +1,16 @@
-# `restore` returns a parent that a branch had deleted separately (open)
+# `restore` returned a parent that a branch had deleted separately
 
 The record and history testers, models, found it on running nodes. A branch deleted a doctor, which cleared a visit's reference, and later the visit's
-patient. After the merge, restoring the patient returns the doctor too.
+patient. After the merge, restoring the patient returned the doctor too.
 
-**Cause.** The visit's tombstone has [the node's values](bug-restore-after-merge-omits-repointed-child.md), which name the doctor.
+**Cause.** The visit's tombstone had the node's values, which name the doctor.
 
 **Failed attempt.** The merge flagged that deletion, and `restore` wrote `NULL` for a parent that the same merge had deleted for another transaction. The rules tester, a model, showed
-two silent losses: the flag also cleared the row's other references, and a later `restore` of the doctor left the visit without him. That was worse, so it is undone, with its two scenarios.
+two silent losses: the flag also cleared the row's other references, and a later `restore` of the doctor left the visit without him. That was worse, so it was undone.
 
-**Test.** `restore_returns_other_parent_deleted_on_branch.py`, expected to fail. The last scenario of `restores_after_branch_removals` fails with the flag.
+**Fix.** The `NULL` is one of the deletion's [last values](bug-restore-after-merge-shows-corrected-dose.md). The same record has the reference that it replaced, so the visit gets
+its doctor back when he returns, in either order. If the node's edit keeps the doctor, the merge omits the `NULL`.
+
+**Test.** `internal/sim/testdata/restores_of_last_values`. The last scenario of `restores_after_branch_removals` had recorded the doctor's return, and is corrected.
+
+**Cost.** That of last values.

@@ -26,7 +26,7 @@ func (r *Restoration) addReturnedReferences(table *schema.Table, childKey []byte
 		}
 		var detachment merge.Detachment
 		for pair := range slices.Chunk(r.tombstone.Deletions, 2) {
-			timeline.TraceDetachment(&detachment, timeline.ReadRemovedRow(pair[0]).GetRegister(table.Columns[position].ID))
+			timeline.TraceDetachment(&detachment, timeline.ReadLastRow(pair[0]).GetRegister(table.Columns[position].ID))
 		}
 		prior := replaceReference(key, values, &detachment.Prior)
 		if reference := EncodeReference(key, prior); reference != "" {

@@ -73,12 +73,21 @@ func (o *EncodedOperation) readPresence() (*merge.Version, error) {
 	return &merge.Version{Stamp: merge.GetStamp(o.Header), Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}, nil
 }
 
-// readWrites returns a row with the versions that the operation adds.
+// hasLastValues reports whether the operation is a refresh's deletion of a row that the branch had edited.
+func (o *EncodedOperation) hasLastValues() bool {
+	var operation commit.Operation
+	return o.Header.Kind == commit.KindMerge && o.Decode(&operation) == nil && merge.CountRowWrites(&operation) < len(operation.Writes)
+}
+
+// readWrites returns a row with the versions that the operation adds, and its last values.
 func (o *EncodedOperation) readWrites() (*merge.Row, error) {
 	var operation commit.Operation
 	written, err := new(merge.Row), o.Decode(&operation)
 	if err == nil {
 		written.Apply(&commit.Operation{Writes: operation.Writes}, merge.GetStamp(o.Header))
+		for _, last := range merge.ListLastValues(&operation, merge.GetStamp(o.Header)) {
+			written.AddVersion(last)
+		}
 	}
 	return written, err
 }

@@ -158,6 +158,11 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 			}
 		}
 	}
+	if !isKept && err == nil && p.set.Kind == commit.KindMerge && child.writesDeletion() && child.writesNullReference(key) && !slices.Contains(child.limits.KeptReferenceKeys, key) {
+		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
+			child.limits.KeptReferenceKeys = append(child.limits.KeptReferenceKeys, key)
+		}
+	}
 	return isKept, err
 }
 
@@ -216,33 +221,43 @@ func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plan
 			return err
 		}
 		for _, child := range children {
-			var detachedBy *schema.ForeignKey
-			if child.clearsReference(key) && !child.isReplaced {
-				detachedBy = key
-			} else if !child.writesDeletion() {
-				continue
+			if child.writesDeletion() {
+				deletion, err := p.findSeparateRemoval(parent, child, nil)
+				if err != nil {
+					return err
+				} else if !deletion.IsZero() {
+					isSeparate[deletion] = true
+				}
 			}
-			if isCascade, err := p.isRemovedWith(parent, child, detachedBy); err != nil {
-				return err
-			} else if isCascade {
-				continue
-			}
-			removals, err := p.listRemovals(child, detachedBy)
-			if len(removals) > 0 && detachedBy == nil {
-				isSeparate[removals[len(removals)-1]] = true
-			} else if len(removals) > 0 {
-				err = child.separateDetachment(key, removals[len(removals)-1], planners)
-			}
-			if err != nil {
-				return err
+			if child.clearsReference(key) && !child.isReplaced || child.writesDeletion() && child.writesNullReference(key) {
+				detachment, err := p.findSeparateRemoval(parent, child, key)
+				if err == nil && !detachment.IsZero() {
+					err = child.separateDetachment(key, detachment, planners)
+				}
+				if err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones have the node's references,
-// so only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
+// findSeparateRemoval returns the last result of listRemovals for child and key, or zero if there is none or isRemovedWith is true.
+func (p *Plan) findSeparateRemoval(parent, child *plannedRow, key *schema.ForeignKey) (causal.Dot, error) {
+	if isCascade, err := p.isRemovedWith(parent, child, key); err != nil || isCascade {
+		return causal.Dot{}, err
+	}
+	removals, err := p.listRemovals(child, key)
+	if len(removals) == 0 {
+		return causal.Dot{}, err
+	}
+	return removals[len(removals)-1], err
+}
+
+// markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones can have the node's references,
+// and then only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
+// A child that another transaction deleted, and whose tombstone can refer to parent, is added to isSeparate without a mark.
 func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
 	var operation commit.Operation
 	if last := parent.Operations[len(parent.Operations)-1]; last.Header.Kind == commit.KindMerge && parent.writesDeletion() {
@@ -275,8 +290,8 @@ func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *pla
 			removals, listErr := p.listRemovals(child, nil)
 			if err = errors.Join(err, listErr); err != nil {
 				return err
-			} else if isCascade {
-				child.isRepointed, isSeparate[removals[len(removals)-1]] = true, true
+			} else if isCascade || len(removals) > 0 && slices.Contains(child.limits.LastReferenceKeys, key) {
+				child.isRepointed, isSeparate[removals[len(removals)-1]] = child.isRepointed || isCascade, true
 			}
 		}
 	}

@@ -71,6 +71,8 @@ type plannedRow struct {
 	isMoved, isRemovalPending, isMovedRowKept bool
 	limits                                    merge.ChangeLimits
 	fingerprint                               uint64 // of the stored row
+	// omitsLastValues is the result of merge.Draft.OmitsLastValues.
+	omitsLastValues bool
 	// isRepointed sets IsComputed in the operation's deletion; see markRepointedChildren.
 	isRepointed bool
 	// detachmentOrigins holds, by its columns, the origin of a reference that the operation sets to NULL; see separateDeletions.
@@ -124,6 +126,9 @@ func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 		}
 	}()
 	if err := p.keepRelatedRows(ctx, planners); err != nil || p.set.Kind != commit.KindMerge {
+		return err
+	}
+	if err := p.allowLastReferences(planners); err != nil {
 		return err
 	}
 	if err := p.separateDeletions(planners); err != nil {
@@ -210,7 +215,7 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
 	row.isReplaced = row.wasShown && row.isShown && p.draft.GetRow().GetGeneration() != stored.GetGeneration() &&
 		p.draft.GetRow().Versions[0].GetOwnMove() == nil
-	row.isMovedRowKept, row.writesPresence = p.draft.IsMovedRowKept(), false
+	row.isMovedRowKept, row.omitsLastValues, row.writesPresence = p.draft.IsMovedRowKept(), p.draft.OmitsLastValues(), false
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
 		row.writesPresence = highest.Column == commit.PresenceColumn

@@ -75,7 +75,7 @@ func (p *rowPlanners) indexChildren(search childSearch) (map[string][]*plannedRo
 		for index := 0; index < len(chunk.rows) && chunk.table.ID == key.Child.ID; index++ {
 			row := &chunk.rows[index]
 			if !row.isReplaced && !row.writesDeletion() && !row.clearsReference(key) ||
-				search.includesEdits && len(row.Operations) == 1 && !row.Operations[0].isMove() {
+				search.includesEdits && len(row.Operations) == 1 && !row.Operations[0].isMove() && !row.Operations[0].hasLastValues() {
 				continue
 			}
 			references, err := p.listHeldValues(search, key.Child, row.Key, cascade.EncodeReference)
@@ -116,8 +116,11 @@ func (p *rowPlanners) listHeldValues(
 		}
 		operations = append(operations, moved...)
 	}
-	// The last operation is the removal, or has set the reference to NULL.
-	for _, encoded := range operations[:len(operations)-1] {
+	// The last operation is the removal, or has set the reference to NULL. Only the removal by a refresh has edits.
+	if !operations[len(operations)-1].hasLastValues() {
+		operations = operations[:len(operations)-1]
+	}
+	for _, encoded := range operations {
 		written, err := encoded.readWrites()
 		if err != nil {
 			return nil, err
@@ -162,6 +165,11 @@ func (r *plannedRow) clearsReference(key *schema.ForeignKey) bool {
 	} else if index := slices.Index(r.table.ForeignKeys, key); index >= 0 && r.references != nil {
 		return r.references[index] == ""
 	}
+	return r.writesNullReference(key)
+}
+
+// writesNullReference reports whether the planned operation has a NULL, which can be a last value, in a column of key.
+func (r *plannedRow) writesNullReference(key *schema.ForeignKey) bool {
 	for operation, err := range commit.ReadOperations(r.operation) {
 		return err == nil && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
 			return isReferenceColumn(key, write.Column) && write.Value.IsNull()

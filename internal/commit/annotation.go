@@ -24,7 +24,8 @@ type Annotation struct {
 	// IsPriorValue is true if a revert put the value back, or a retype converted it. It ranks below the other versions of its priority,
 	// such as that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
 	IsPriorValue bool
-	// ReplacesDeleted is true if a revert or merge wrote the value in place of one that a deletion had removed.
+	// ReplacesDeleted is true if a revert or merge wrote the value in place of one that a deletion had removed. Such a write
+	// is pending, unless that deletion is of the same operation; see Write.IsLastValue.
 	ReplacesDeleted bool
 }
 

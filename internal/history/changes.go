@@ -329,7 +329,7 @@ func (c *rowComparison) checkWrites(row *changeset.Row, timeline *merge.Timeline
 	writeCount, isInSpan := 0, make(map[causal.Dot]bool, len(row.Operations))
 	for index := range row.Operations {
 		if operation := &row.Operations[index]; operation.Decode(&c.operation) == nil {
-			writeCount, isInSpan[operation.Header.Dot] = writeCount+len(c.operation.Writes), true
+			writeCount, isInSpan[operation.Header.Dot] = writeCount+merge.CountRowWrites(&c.operation), true
 		}
 	}
 	if timeline.CountRewindableWrites(c.span.IsAfterStart, func(dot causal.Dot) bool { return isInSpan[dot] }) < writeCount {

@@ -80,6 +80,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeAcceptance(change)
 	d.mergeLosingKeyWrites(change)
 	d.mergeCopyMarks(change)
+	d.addLastValues(change)
 }
 
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.

@@ -46,6 +46,8 @@ type BranchChange struct {
 	DeliveredDrops []commit.ColumnID
 
 	target *Row // the stored row into which the change is merged
+	// removed is the row of Before as the branch removed it, or nil if the branch had not edited it. FollowMoves sets it.
+	removed *Row
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. A private commit stays the origin only of a

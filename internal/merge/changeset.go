@@ -29,6 +29,9 @@ type ChangeLimits struct {
 	KeptColumns []commit.ColumnID
 	// DeletionOrigin, unless zero, is the origin of the presence versions that a merge gives a deleted row.
 	DeletionOrigin causal.Dot
+	// LastReferenceKeys lists the foreign keys by which the last values of a merged deletion can refer to another parent, and
+	// KeptReferenceKeys those in which it has no last values, because the removal that cleared the reference is pending.
+	LastReferenceKeys, KeptReferenceKeys []*schema.ForeignKey
 }
 
 // SetLimits applies limits to the following steps.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -40,6 +41,10 @@ type Draft struct {
 	demotedEditors map[commit.Reference]causal.Dot
 	// sourceWrites has, for each drafted version, the ID of the version that it repeats. It is nil unless a column was added to a group.
 	sourceWrites map[commit.Reference]commit.VersionID
+	// lastValues holds those of a merged deletion. The row has no drafted version in their columns.
+	lastValues []commit.Write
+	// omitsLastValues is true if lastValues lacks an edit; see mayBreakReference.
+	omitsLastValues bool
 }
 
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
@@ -48,6 +53,7 @@ func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.row.Versions, d.revertedInsertions = append(d.row.Versions[:0], stored.Versions...), nil
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
 	d.generation, d.demotedEditors, d.tombstone = stored.GetGeneration(), nil, nil
+	d.lastValues, d.omitsLastValues = nil, false
 	if d.sourceWrites = nil; slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsAddedToGroup }) {
 		d.sourceWrites = map[commit.Reference]commit.VersionID{}
 	}
@@ -261,6 +267,10 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 		stored = stored[1:]
 	}
 	supersedeAll(operation, stored)
+	if len(d.lastValues) > 0 {
+		operation.Writes = append(operation.Writes, d.lastValues...)
+		slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
+	}
 	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
 		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
 		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted(), d.generation)

@@ -21,7 +21,7 @@ type History struct {
 type Supersession struct {
 	By Stamp
 	// Versions has an entry for every reference of the operation. If a concurrent operation removed a
-	// version first, the entry has only its column and ID, and that operation's record has the rest.
+	// version first, the entry has only its column and ID, and that operation's record has the rest. The operation's last values follow.
 	Versions []Version
 	// readEncoded is set if Versions has a deferred value, which only a Timeline can read; see DecodeDeferring.
 	readEncoded func() ([]byte, error)

@@ -89,7 +89,7 @@ func (t *Timeline) findMarkerChecksum(deletion *Version) causal.Clock {
 	} else if !isComplete {
 		return 0
 	}
-	return computeMarkerChecksum(removed.Versions)
+	return computeMarkerChecksum(append(removed.Versions, t.readLastValues(deletion.Dot)...))
 }
 
 // findRemovedByChecksum returns the versions that marker removed, or nil if the timeline lacks one. It starts from the

@@ -84,6 +84,7 @@ func (t *Timeline) findMove(generation uint32) (move *Version) {
 // none of the keys in between. timeline is that of the change's key, and readTimeline returns the branch's for another.
 func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []byte) (Timeline, error)) error {
 	generation := c.Before.GetGeneration()
+	c.findRemovedRow(timeline, generation)
 	// A later row can have left the key too, and its record does not apply to the node.
 	last := getMoveRecord(c.After.Versions[0].Value)
 	if !c.Before.IsShown() || last.getDestination(generation) == nil && (!last.isAboutRowAfter(generation) || timeline.findMove(generation) == nil) {
@@ -108,6 +109,7 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 			move = later
 		} else if move = nil; !next.row.IsShown() || next.row.GetGeneration() != moved && next.row.Versions[0].Origin.IsZero() {
 			record = getMoveRecord(c.Before.Versions[0].Value) // the branch deleted the row in the end
+			c.findRemovedRow(&next, moved)
 		}
 	}
 	c.After = &Row{Versions: slices.Clone(c.After.Versions)}

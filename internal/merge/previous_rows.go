@@ -64,6 +64,7 @@ func (t *Timeline) ListPreviousRows(table *schema.Table, key []byte) (rows []*Pr
 			isRecorded[removal.Dot] = isComplete
 		}
 		sortVersions(versions)
+		versions = t.replaceByLastValues(versions, removal.Dot)
 		removed := Row{Versions: versions}
 		generation := removed.GetGeneration()
 		if !removed.IsShown() || generation >= latest || !removal.IsDeletion() && removal.Generation <= generation {

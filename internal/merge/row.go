@@ -120,11 +120,14 @@ func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
 func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 	vacantCount := 0
 	if len(operation.Supersedes) > 0 {
-		vacantCount = r.supersede(operation.Supersedes, stamp)
+		vacantCount = r.supersede(operation.Supersedes, ListLastValues(operation, stamp), stamp)
 	}
 	ordinal := uint32(0)
 	for index := range operation.Writes {
 		write := &operation.Writes[index]
+		if write.IsLastValue() {
+			continue
+		}
 		if ordinal++; index == 0 || operation.Writes[index-1].Column != write.Column {
 			ordinal = 0
 		}
@@ -185,9 +188,9 @@ func (r *Row) removeVacantVersions() {
 	r.Versions = r.Versions[:keptCount]
 }
 
-// supersede records the referenced versions in the history, and leaves them vacant: with a nil Value.
-func (r *Row) supersede(references []commit.Reference, stamp Stamp) (vacantCount int) {
-	record := r.History.beginRecord(stamp, len(references))
+// supersede records the referenced versions and lastValues in the history, and leaves the former vacant: with a nil Value.
+func (r *Row) supersede(references []commit.Reference, lastValues []Version, stamp Stamp) (vacantCount int) {
+	record := r.History.beginRecord(stamp, len(references)+len(lastValues))
 	next := 0
 	for _, reference := range references {
 		// References usually follow the row's order, which makes a resolution of many versions linear.
@@ -203,6 +206,9 @@ func (r *Row) supersede(references []commit.Reference, stamp Stamp) (vacantCount
 		record.add(&r.Versions[index])
 		r.Versions[index].Value = nil
 		next, vacantCount = index+1, vacantCount+1
+	}
+	for index := range lastValues {
+		record.add(&lastValues[index])
 	}
 	return vacantCount
 }

@@ -99,7 +99,7 @@ func (t *Timeline) getSuperseded() map[commit.Reference]*Version {
 		t.superseded = map[commit.Reference]*Version{}
 		for _, record := range t.records {
 			for index := range record.Versions {
-				if version := &record.Versions[index]; version.Value != nil {
+				if version := &record.Versions[index]; version.Value != nil && !version.IsLastValue() {
 					t.superseded[version.GetReference()] = version
 				}
 			}
@@ -130,7 +130,9 @@ func (t *Timeline) appendWithoutLoading(versions []Version, record *Supersession
 	versions, isComplete = slices.Grow(versions, len(record.Versions)), true
 	for index := range record.Versions {
 		version := &record.Versions[index]
-		if version.Value == nil {
+		if version.IsLastValue() {
+			continue
+		} else if version.Value == nil {
 			version = t.getSuperseded()[version.GetReference()]
 		}
 		if version == nil {
@@ -261,7 +263,9 @@ func (t *Timeline) collectReferences(isSelected func(by causal.Dot) bool) map[co
 	for _, record := range t.records {
 		if isSelected(record.By.Dot) {
 			for index := range record.Versions {
-				references[record.Versions[index].GetReference()] = true
+				if version := &record.Versions[index]; !version.IsLastValue() {
+					references[version.GetReference()] = true
+				}
 			}
 		}
 	}

@@ -42,6 +42,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	tombstone := Tombstone{IsComplete: true, HasRetainedChildren: true, generation: t.row.GetGeneration()}
 	removed, discarded := t.collectRemoved(&tombstone)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
+	t.applyLastValues(&tombstone, &removed)
 
 	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(presence Version) bool {
 		return presence.IsDeletion() || t.hasOutlivedRow(table, &presence, &removed, &discarded)

@@ -72,7 +72,7 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 		}
 		row, written := derive.RowID{Table: operation.Table, Key: string(operation.Key)}, merge.Row{}
 		written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
-		r.addVersions(row, written.Versions)
+		r.addVersions(row, append(written.Versions, merge.ListLastValues(operation, stamp)...))
 		for _, reference := range operation.Supersedes {
 			r.addCommit(reference.ID.Dot)
 			salvaged.operations[row].supersedes[reference] = true
@@ -143,7 +143,9 @@ func (r *storeRepair) addHistory(row derive.RowID, records []merge.Supersession)
 		r.addVersions(row, record.Versions)
 		if operation := r.getOperation(record.By, row); operation != nil {
 			for index := range record.Versions {
-				operation.supersedes[record.Versions[index].GetReference()] = true
+				if version := &record.Versions[index]; !version.IsLastValue() {
+					operation.supersedes[version.GetReference()] = true
+				}
 			}
 		}
 	}

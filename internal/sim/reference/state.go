@@ -108,6 +108,9 @@ func collectVersions(commits []*commit.Commit) (map[RowID]Row, error) {
 
 func (r Row) addWrites(origin *commit.Header, writes []commit.Write) {
 	for _, write := range writes {
+		if write.IsLastValue() {
+			continue
+		}
 		id, register := commit.VersionID{Dot: origin.Dot}, r[write.Column]
 		if len(register) > 0 && register[len(register)-1].Writer == origin {
 			id.Ordinal = register[len(register)-1].ID.Ordinal + 1
