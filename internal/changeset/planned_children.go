@@ -125,7 +125,7 @@ func (p *rowPlanners) listHeldValues(
 		if err != nil {
 			return nil, err
 		}
-		edited, err := new(merge.Projection).GetHiddenValues(table, encoded.key, written)
+		edited, err := new(merge.Projection).GetWrittenValues(table, encoded.key, written)
 		for position := 0; position < len(edited); position++ {
 			register := written.GetRegister(table.Columns[position].ID)
 			if len(register) > 0 && register[0].Priority != commit.Pending || written.IsShown() && slices.Contains(table.Primary.Positions, position) {

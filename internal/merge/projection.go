@@ -31,6 +31,29 @@ func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]val
 
 // GetHiddenValues is GetValues without regard to presence. A column without versions has its Fill.
 func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
+	p.setStoredValues(table, row)
+	var presence value.Value
+	if len(row.Versions) > 0 && row.Versions[0].Column == commit.PresenceColumn {
+		presence = row.Versions[0].Value
+	}
+	if err := p.decodeKey(table, key, presence); err != nil {
+		return nil, err
+	}
+	table.ComputeGenerated(p.values)
+	return p.values, nil
+}
+
+// GetWrittenValues is GetHiddenValues for the versions that one operation adds. Without a presence version, which has the key's
+// spelling, only the stored columns are set.
+func (p *Projection) GetWrittenValues(table *schema.Table, key []byte, written *Row) ([]value.Value, error) {
+	if len(written.GetPresence()) > 0 {
+		return p.GetHiddenValues(table, key, written)
+	}
+	p.setStoredValues(table, written)
+	return p.values, nil
+}
+
+func (p *Projection) setStoredValues(table *schema.Table, row *Row) {
 	p.values = slices.Grow(p.values[:0], len(table.Columns))[:len(table.Columns)]
 	for position, column := range table.Columns {
 		p.values[position] = column.Fill
@@ -50,15 +73,6 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 			values[position] = coerce(table.Columns[position], shown.Value)
 		}
 	}
-	var presence value.Value
-	if len(versions) > 0 && versions[0].Column == commit.PresenceColumn {
-		presence = versions[0].Value
-	}
-	if err := p.decodeKey(table, key, presence); err != nil {
-		return nil, err
-	}
-	table.ComputeGenerated(p.values)
-	return p.values, nil
 }
 
 // decodeKey sets the primary key's values: from the key itself, or from the highest presence version.

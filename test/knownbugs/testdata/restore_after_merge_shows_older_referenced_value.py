@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# A branch corrects a code that a foreign key refers to, and later deletes the row. After the merge, `restore` shows the code from before the
-# correction, with no conflict. The control runs the statements on the node.
+# A branch corrects a code that a foreign key refers to, and later deletes the row. After the merge, `restore` shows the code from before
+# the correction, with no conflict. The control runs the statements on the node.
 import os
 
 from harness import create_cluster, report_result, sync_nodes
