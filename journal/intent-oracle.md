@@ -164,13 +164,19 @@ histories pass.
 A reviewer, a model, who did not write the change, confirmed that the reference expects no conflict between equal values of a `mesh:merge=max` column,
 because `IsComputed` marks a restored maximum there, and different values of different rows still conflict.
 
-These seeds still fail, and are not traced. `TestOpenWideHistoriesStillFail` replays the first of each kind, and 40259.
+Sixteen further seeds were traced. Five are fixed: [53714](bug-bulk-delete-shows-row-without-values.md), [46683](bug-discarded-move-closes-conflict-of-kept-row.md),
+[52947](bug-restore-discards-equal-reference-to-other-parent.md), and [33203 and 37375](bug-widening-closes-conflict-of-dropped-value.md).
+`TestOpenWideHistoriesStillFail` replays the others, and 40259.
 
-| Seeds | Result |
-|---|---|
-| 52947, 30185, 33203, 36384, 37375, 46683, 53476, 62446 | A write, a decision or a child is neither in effect nor in a conflict. |
-| 60574, 36791, 45031, 50817, 52847, 53277, 60799 | After `gc`, a revert or resolution gives another result than with full history. |
-| 53714 | A row lacks a value, after a branch's exchange of keys, reverts and a bulk `delete`. It passed before 821c5b6. |
+| Seeds | Wrong | Cause |
+|---|---|---|
+| 62446 | product | A deleted row [is shown under a key that two rows got](bug-shared-new-key-shows-deleted-row.md), without its child. |
+| 30185 | product | Two reverts of different commits put back one value. Undoing one removes both, so the edit that returns is in no conflict with the value that it had replaced. |
+| 36791, 50817, 60799 | product | `gc` removed a deleted row before a concurrent insert of its key arrived. `restore` shows the insert, without the `update` conflicts with the deleted values that full history opens. |
+| 45031, 52847, 60574 | product | A resolution repeated a deletion whose record `gc` removed, concurrently with the row's return. `restore` shows a later value, where full history shows the one before the first deletion. |
+| 53277 | product | After `gc`, `restore` opens a needless conflict between a revert's value and the value that it had replaced. |
+| 53476 | oracle | A `restore` returned the row while its table was dropped, as in the next paragraph. |
+| 36384 | oracle | One commit reverts a deletion and drops the table again. The oracle saw the row in a `delete` conflict before it, and does not see that the commit ended that conflict. |
 
 Seeds 35667, 40259 and 47540 report an undone deletion in a dropped table. In the first two, which were traced, a `restore` had returned that row with its
 parent while the table was dropped, as the manual says. The oracle observes only live tables, so it seems to miss that return. It was left unchanged.

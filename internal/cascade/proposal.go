@@ -26,16 +26,39 @@ func (r *Restoration) addProposal(key *schema.ForeignKey, kind searchKind, child
 	})
 }
 
+// isReferenceColumn reports whether the column at position of key.Child is a stored one of key, or of the group of one.
+func isReferenceColumn(key *schema.ForeignKey, position int) bool {
+	column := key.Child.Columns[position]
+	return column.IsStored && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(member int) bool {
+		return member == position || column.Group != "" && key.Child.Columns[member].Group == column.Group
+	})
+}
+
 // listReferenceVersions returns new versions with the values of child in the columns of key and of their groups.
 func listReferenceVersions(key *schema.ForeignKey, child []value.Value) (versions []merge.Version) {
 	for position, column := range key.Child.Columns {
-		if column.IsStored && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(member int) bool {
-			return member == position || column.Group != "" && key.Child.Columns[member].Group == column.Group
-		}) {
+		if isReferenceColumn(key, position) {
 			versions = append(versions, merge.Version{Column: column.ID, Value: child[position]})
 		}
 	}
 	return versions
+}
+
+// proposeSurvivingReference follows the reattachment of the restored row at childKey; see candidate.hasOtherParent. The row showed
+// the value of its surviving reference, so the reattachment has superseded that edit.
+func (r *Restoration) proposeSurvivingReference(key *schema.ForeignKey, childKey []byte) error {
+	stored, err := r.source.GetRow(key.Child.ID, childKey)
+	if err != nil {
+		return err
+	}
+	var edits []merge.Version
+	for _, version := range stored.Versions {
+		if position := key.Child.GetPosition(version.Column); position >= 0 && isReferenceColumn(key, position) {
+			version.Value = slices.Clone(version.Value)
+			edits = append(edits, version)
+		}
+	}
+	return r.visitor.ProposeValues(key.Child, childKey, edits)
 }
 
 func (r *Restoration) proposeRow(table *schema.Table, child *candidate) error {

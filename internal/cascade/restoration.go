@@ -423,6 +423,9 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 		}
 		if child.prior != nil {
 			r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, expected, child.prior) })
+			if child.hasOtherParent {
+				r.proposals = append(r.proposals, func() error { return r.proposeSurvivingReference(key, child.key) })
+			}
 		}
 	})
 	return cmp.Or(err, readErr)

@@ -227,8 +227,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
 	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
 		return r.resolveSuppressedRow(row)
-	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions()):
-		return r.deleteRow(open, row)
+	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.draft.GetRow().IsShown()):
+		return r.deleteRow(open, row) // the resolution of another conflict can have deleted the row already
 	case open.Kind == merge.ConflictForeignKey:
 		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
 	case open.Kind == merge.ConflictUpdate:

@@ -181,8 +181,9 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []b
 	}
 	values, err := row.getValues()
 	if r.request.Action != ActionRestore {
-		// A SQL deletion leaves undecided the further rows that this key suppresses, whose values the conflict has not listed.
-		if len(row.stored.ListSuppressingVersions()) > 0 {
+		// A SQL deletion leaves undecided the further rows that this key suppresses, and an earlier row that a resolution kept.
+		// The conflict has listed neither.
+		if len(row.stored.ListSuppressingVersions()) > 0 || row.stored.HasDisplacedAffirmation() {
 			row.draft.Write(values, nil)
 		} else {
 			row.deleteSuppressed()

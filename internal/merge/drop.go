@@ -35,7 +35,7 @@ func (r *Row) hasTableDropConflict(table *schema.Table) bool {
 // every version that it has seen, so it has decided no other.
 func (r *Row) hasUndecidedValue(drop *schema.Drop, column *schema.Column) bool {
 	register := r.GetRegister(column.ID)
-	return r.hidesValue(column, register) &&
+	return (r.hidesValue(column, register) || wasUnfitAtDrop(drop, column, register)) &&
 		slices.ContainsFunc(register, func(version Version) bool { return drop.Seen.Covers(version.Dot) && !drop.Accepted.Covers(version.Dot) })
 }
 

@@ -19,6 +19,19 @@ func isUnfit(column *schema.Column, stored value.Value) bool {
 	return !fits
 }
 
+// wasUnfitAtDrop reports whether an author of drop saw column under a type that the value to show of register does not fit.
+func wasUnfitAtDrop(drop *schema.Drop, column *schema.Column, register []Version) bool {
+	if !column.MergesByMax {
+		register = register[:min(1, len(register))]
+	}
+	return slices.ContainsFunc(drop.SeenTypes, func(seen schema.SeenType) bool {
+		return seen.Column == column.ID && slices.ContainsFunc(register, func(version Version) bool {
+			_, fits := seen.Type.Coerce(version.Value)
+			return !fits
+		})
+	})
+}
+
 // IsUnfitKey reports whether column is in the primary key, and shown, its value in a row's projection, is outside the range of its type.
 // Concurrent changes to a signed and an unsigned BIGINT cause that, and so does a repair that has lost a retype. Text of any length is shown.
 func IsUnfitKey(column *schema.Column, shown value.Value) bool {

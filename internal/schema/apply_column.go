@@ -171,7 +171,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 			return newError(ErrInvalidDefinition, "%s is the only column of %s: use DROP TABLE", column.Name, table.name.name)
 		}
 		e.reportUnseenChanges(table, change)
-		column.addDrop(change.getSeenWrites(table.id, e.dot), change.Dependents)
+		column.addDrop(change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
 		e.closeConflicts(ErrColumnExists, table.id, column.id)
 	case KindRestoreColumn:
 		if column.drop != nil {

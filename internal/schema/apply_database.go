@@ -67,7 +67,8 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 	for id, table := range e.tables {
 		if _, isKnown := change.Seen[id]; isKnown {
 			e.reportUnseenChanges(table, change)
-			e.editTable(id).addDrop(change.getSeenWrites(id, e.dot), change.Dependents)
+			edited := e.editTable(id)
+			edited.addDrop(change.getSeenWrites(id, e.dot), edited.collectSeenTypes(change), change.Dependents)
 		} else if table.name.database == change.Database && table.drop == nil {
 			e.editTable(id).dropWithDatabase()
 		} else {
@@ -79,6 +80,6 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 
 // dropWithDatabase drops a table that the author of its database's drop had not seen there.
 func (t *tableState) dropWithDatabase() {
-	t.addDrop(nil, nil)
+	t.addDrop(nil, nil, nil)
 	t.isUnknownToAuthors = true
 }

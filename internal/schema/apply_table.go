@@ -97,7 +97,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		table.options.mergeAttributes(&merge, change.Expected.Options, change.Options)
 	case KindDropTable:
 		e.reportUnseenChanges(table, change)
-		table.addDrop(change.getSeenWrites(table.id, e.dot), change.Dependents)
+		table.addDrop(change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
 		table.hasLegacyDrop = table.hasLegacyDrop || change.isLegacyDrop()
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:

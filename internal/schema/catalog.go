@@ -79,6 +79,15 @@ type Drop struct {
 	Seen causal.Coverage
 	// Accepted is the part of Seen that AcceptDrop and EraseDropped added.
 	Accepted causal.Coverage
+	// SeenTypes holds the types under which the authors saw the columns that may hold other types. A value that does not fit one
+	// was hidden from that author, even if a concurrent change has widened the column.
+	SeenTypes []SeenType
+}
+
+// SeenType is the type of Column on the node of an author of a drop.
+type SeenType struct {
+	Column commit.ColumnID
+	Type   *value.Type
 }
 
 // Column describes a column.

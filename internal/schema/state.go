@@ -108,12 +108,13 @@ func (c *Change) getSeenWrites(table commit.TableID, dot causal.Dot) causal.Cove
 
 // addDrop records a drop. Concurrent drops cover only what each of their authors had seen: a stale node that repeats
 // a copy migration has copied rows that were changed or deleted elsewhere.
-func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
-	drop := &Drop{Seen: causal.Coverage{}, Accepted: causal.Coverage{}}
+func (d *dropState) addDrop(seen causal.Coverage, seenTypes []SeenType, dependents []ID) {
+	drop := &Drop{Seen: causal.Coverage{}, Accepted: causal.Coverage{}, SeenTypes: seenTypes}
 	if d.drop == nil || d.isUnknownToAuthors {
 		maps.Copy(drop.Seen, seen)
 	} else {
 		drop.Seen, drop.Accepted = maps.Clone(d.drop.Accepted), d.drop.Accepted
+		drop.SeenTypes = slices.Concat(d.drop.SeenTypes, seenTypes)
 		for epoch, sequence := range seen {
 			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
 		}
@@ -135,7 +136,7 @@ func (d *dropState) acceptDrop(change *Change, dot causal.Dot) {
 	if d.drop == nil || change.SeenDropCount > 0 && change.SeenDropCount < d.dropCount {
 		return
 	}
-	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted)}
+	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted), SeenTypes: d.drop.SeenTypes}
 	if d.drop.Seen.Add(dot); change.SeenDropCount == 0 {
 		d.drop.Accepted.Add(dot)
 	}

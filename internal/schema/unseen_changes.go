@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/value"
 )
 
 // A change to a table or column conflicts with a concurrent drop of it. The drop names the changes that its author had
@@ -54,4 +55,41 @@ func (e *editor) reportUnseenChanges(table *tableState, drop *Change) {
 			e.addConflict(conflict)
 		}
 	}
+}
+
+// collectSeenTypes returns the Drop.SeenTypes of drop. A column whose type differs from the author's may hold other types afterwards.
+func (t *tableState) collectSeenTypes(drop *Change) (seenTypes []SeenType) {
+	for index := range t.columns {
+		column := &t.columns[index]
+		if drop.isLegacyDrop() || drop.Column != 0 && drop.Column != column.id {
+			continue
+		}
+		seenType := t.findSeenType(column, drop)
+		if column.mayHoldOtherTypes = column.mayHoldOtherTypes || !seenType.Contains(column.Type); column.mayHoldOtherTypes {
+			seenTypes = append(seenTypes, SeenType{column.id, seenType})
+		}
+	}
+	return seenTypes
+}
+
+// findSeenType returns the type that column has without the changes that the author of drop had not seen. A foreign key widens a
+// column for generated keys without such a change, so that column counts with its current type.
+func (t *tableState) findSeenType(column *columnState, drop *Change) *value.Type {
+	if column.holdsAutoIncrement || t.isKeyColumn(column.id) {
+		return column.Type
+	}
+	seenType, hasUnseenChange := column.created.Type, false
+	for _, applied := range t.changes {
+		switch {
+		case !applied.isLostWith(column.id):
+		case slices.Contains(drop.SeenChanges, applied.ID):
+			mergeAttributeFunc(new(attributeMerge), "type", &seenType, applied.Expected.Column.Type, applied.NewColumn.Type, (*value.Type).Equals)
+		default:
+			hasUnseenChange = true
+		}
+	}
+	if !hasUnseenChange {
+		return column.Type
+	}
+	return seenType
 }

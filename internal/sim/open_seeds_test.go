@@ -12,11 +12,20 @@ import (
 // TestOpenWideHistoriesStillFail replays the seeds of the README's known issues, each of which is expected to fail.
 func TestOpenWideHistoriesStillFail(t *testing.T) {
 	t.Parallel()
+	const otherResult = "gives another result than full history"
 	for seed, expectedMessage := range map[int]string{
+		30185: "did not return to a conflict",
+		36384: "the decision to keep samples row 1400 is neither in effect nor in a conflict",
+		36791: otherResult,
 		40259: "is neither in effect nor in a conflict",
-		52947: "loses:",
-		53714: "has no tag",
-		60574: "gives another result than full history",
+		45031: otherResult,
+		50817: otherResult,
+		52847: otherResult,
+		53277: otherResult,
+		53476: "the deletion or key update (to 0) of samples row 1400 is neither in effect nor in a conflict",
+		60574: otherResult,
+		60799: otherResult,
+		62446: "row 100 is shown without its child 900",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}

@@ -238,7 +238,7 @@ func (s *scenario) showDiff(n *node) error {
 	return err
 }
 
-// resolveConflict resolves the first conflict of the given kind and, if one is given, row key.
+// resolveConflict resolves the first conflict of the given kind and, if one is given, row key. With all, it resolves each of that kind.
 func (s *scenario) resolveConflict(n *node) error {
 	open := n.listConflicts()
 	index := slices.IndexFunc(open, func(candidate conflict.Conflict) bool {
@@ -246,6 +246,10 @@ func (s *scenario) resolveConflict(n *node) error {
 	})
 	require.NotEqual(s.t, -1, index, "%s: no such conflict", s.command.Pos)
 	request := conflict.Request{Action: conflict.Action(s.getArgument("action")), Version: s.commitIDs[s.getArgument("version")]}
+	if s.command.HasArg("all") {
+		_, err := conflict.ResolveAll(context.Background(), n.Store, conflict.Filter{Kind: open[index].Kind}, request)
+		return err
+	}
 	_, err := conflict.Resolve(context.Background(), n.Store, open[index].ID, request)
 	return err
 }

@@ -74,7 +74,16 @@ func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
 }
 
 func (r Row) isUndecided(drop *schema.Drop, column *schema.Column) bool {
-	return r.hidesValue(column) && r.hasUnacceptedValue(drop, column)
+	isHidden := r.hidesValue(column)
+	for _, seen := range drop.SeenTypes {
+		for index, version := range r[column.ID] {
+			if seen.Column == column.ID && (index == 0 || column.MergesByMax) {
+				_, fits := seen.Type.Coerce(version.Value)
+				isHidden = isHidden || !fits
+			}
+		}
+	}
+	return isHidden && r.hasUnacceptedValue(drop, column)
 }
 
 func (r Row) hasUnacceptedValue(drop *schema.Drop, column *schema.Column) bool {
