@@ -1,10 +1,14 @@
-# `restore` after `repair` omits an unreadable child (open)
+# `restore` after `repair` omitted an unreadable child
 
 The operations tester, a model, found it. A deletion cascades to a child, whose tombstone is unreadable on a laptop and collected on its peer.
-After `repair --peer`, `restore` returns the parent alone and closes the conflict. It is a regression of keeping the history that a peer has collected: earlier versions refuse the `restore`.
+After `repair --peer`, `restore` returned the parent alone and closed the conflict. It was a regression of keeping the history that a peer has collected.
 
-**Probable cause.** `checkChildrenKnown` refuses only if the deletion is pruned. `repair` keeps the deletion in the log, although one of its rows has only a marker.
+**Cause.** Collection keeps the records of a parent and its children together, so `restore` takes a child without a record for another parent's. `repair` kept the parent's alone.
 
-**Failed attempt.** Making `checkChildrenKnown` refuse for every commit through the epoch's `Pruned`, kept or not, did not change the script's result.
+**Failed attempt.** Refusing in `checkChildrenKnown` for every pruned commit changed nothing, since a parent with its record skips that check.
 
-`restore_after_repair_omits_unreadable_child.py` in `test/knownbugs` shows it.
+**Fix.** `repair` gives such a child, deleted or set to NULL, a history record without values. That already refuses a restore, stays as long as the parent's record, and travels by state sync.
+
+`TestRestoreIsRefusedWithoutTheHistoryOfAnUnreadableChild` shows it.
+
+**Cost.** One more scan of the child tables in a repair whose peer has collected history; not measured. The refusal covers each parent of that deletion, since the child can be any one's.

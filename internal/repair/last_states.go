@@ -68,7 +68,10 @@ func (r *storeRepair) restoreLastStates() error {
 	defer readers.Close()
 	for id, last := range states {
 		var stored merge.Row
-		if last.isMarker || last.encoded == nil || stored.Decode(last.encoded) != nil {
+		if last.isMarker {
+			continue
+		} else if last.encoded == nil || stored.Decode(last.encoded) != nil {
+			r.unreadableRows[id] = true
 			continue
 		}
 		records, _ := merge.DecodeHistory(nil, stored.History.Append(nil)) // scanRows has decoded them

@@ -96,6 +96,8 @@ type storeRepair struct {
 	merged map[causal.Dot]*salvagedCommit
 	// priorRows lists the rows that restorePriorRows has replaced. They have the versions of merged commits under their own IDs.
 	priorRows map[derive.RowID]bool
+	// unreadableRows lists rows of the target whose history restoreHistory could not read.
+	unreadableRows map[derive.RowID]bool
 	// replacements maps a commit that target lacks to the one that has its operations.
 	replacements map[causal.Dot]causal.Dot
 	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
@@ -110,7 +112,7 @@ func Prepare(ctx context.Context, options Options) (*Replacement, error) {
 	r := &storeRepair{
 		Options: options, ctx: ctx, damaged: damage.Directory{FileSystem: options.Store.FileSystem, Path: options.Store.Directory},
 		epochs: map[causal.Epoch]*epochEvidence{}, salvaged: map[causal.Dot]*salvagedCommit{}, replacements: map[causal.Dot]causal.Dot{},
-		report: NewReport(),
+		report: NewReport(), unreadableRows: map[derive.RowID]bool{},
 	}
 	r.Store.Directory = r.damaged.GetReplacement().Path
 	if err := r.buildReplacement(); err != nil || len(r.report.Problems) == 0 {
@@ -128,7 +130,10 @@ func (r *storeRepair) buildReplacement() error {
 	if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
-	steps := []func() error{r.loadEpochs, r.syncWithPeer, r.restoreCommits, r.restoreHistory, r.salvageRows, r.rewriteCommits, r.saveHistory, r.finishTarget}
+	steps := []func() error{
+		r.loadEpochs, r.syncWithPeer, r.restorePendingCommits, r.restoreCommits, r.restoreHistory,
+		r.salvageRows, r.rewriteCommits, r.restoreSupersededValues, r.saveHistory, r.finishTarget,
+	}
 	if r.hasNewBase = !isUsable; r.hasNewBase {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}

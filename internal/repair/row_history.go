@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/damage"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
@@ -27,7 +28,7 @@ type historyRestoration struct {
 }
 
 // restoreHistory does nothing unless the target has skipped commits.
-func (r *storeRepair) restoreHistory() (err error) {
+func (r *storeRepair) restoreHistory() error {
 	if r.Branch != nil || !r.hasNewBase ||
 		!slices.ContainsFunc(r.target.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 }) {
 		return nil
@@ -36,6 +37,13 @@ func (r *storeRepair) restoreHistory() (err error) {
 	if err := r.restoreKeptCommits(kept); err != nil {
 		return err
 	}
+	if err := r.restoreRowHistory(kept); err != nil {
+		return err
+	}
+	return r.markUnknownChildren(kept)
+}
+
+func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
 	options := r.Store
 	options.Directory, options.DisableBackgroundWork = r.damaged.GetReplacement().GetPath("readable"), true
 	defer func() { err = errors.Join(err, options.FileSystem.RemoveAll(options.Directory)) }()
@@ -78,6 +86,7 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 		joined, err := h.joinRow(sourceRows, targetRows, key, row)
 		if err != nil {
 			_, sourceRows = sourceRows.Close(), h.source.NewRowReader(table)
+			h.unreadableRows[derive.RowID{Table: table, Key: string(key)}] = true
 			return selectResourceError(err)
 		} else if joined != nil {
 			restored[string(key)], byteCount = joined, byteCount+len(key)+joined.History.GetSize()
@@ -97,11 +106,11 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 }
 
 // writeRows takes two steps, because a new part of an archive can have the key of a deleted one.
-func (h historyRestoration) writeRows(table commit.TableID, rows map[string]*merge.Row) error {
-	if err := h.replaceRows(table, rows); err != nil {
+func (r *storeRepair) writeRows(table commit.TableID, rows map[string]*merge.Row) error {
+	if err := r.replaceRows(table, rows); err != nil {
 		return err
 	}
-	return h.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) { row.History.SetInline(rows[key].History.Append(nil)) })
+	return r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) { row.History.SetInline(rows[key].History.Append(nil)) })
 }
 
 // joinRow is joinHistory for the row of sourceRows.
