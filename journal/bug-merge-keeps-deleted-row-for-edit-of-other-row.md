@@ -1,9 +1,12 @@
-# A merge keeps a deleted row for another row's key update (open)
+# A merge kept a deleted row for another row's key update
 
-The rules tester, a model, found it on running nodes. Format 2's release deletes the row, so a fix of key updates caused it. That fix stays, because it had hidden live rows.
+The rules tester, a model, found it on running nodes. A branch deleted Bob, gave Ann his key and deleted her, while the node changed Bob's key. The merge kept Ann and her visit.
+Format 2's release deletes them, so a fix of key updates had caused it.
 
-**Cause.** Probably, a pending removal at the reused key is taken for that of the row which moved there.
+**Cause.** A pending removal keeps the children that the same transaction removed. The merge counted every removal at Bob's key as his, so it kept Ann's visit, which kept Ann.
 
-**Fix.** None was tried.
+**Fix.** That search ignores the operations on the rows that transactions later put at the key. If the branch has also reverted or resolved something there, all operations still count.
 
-**Test.** `merge_keeps_deleted_row_for_edit_of_other_row.py`, expected to fail.
+**Test.** `internal/sim/testdata/merges_of_reused_keys`.
+
+**Cost.** Speed was not measured. No format changed.

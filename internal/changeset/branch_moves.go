@@ -54,6 +54,31 @@ func (p *Plan) findRemovalAfterMove(table commit.TableID, move EncodedOperation)
 	return operations[len(operations)-1], nil
 }
 
+// omitLaterRows returns r without the branch's operations on the rows that transactions put at its key after removing the first one.
+// A row that returns to the key is still found by listOperationsAfterMove.
+func (r *plannedRow) omitLaterRows() (*plannedRow, error) {
+	if slices.ContainsFunc(r.Operations, func(encoded EncodedOperation) bool { return encoded.Header.Kind != commit.KindWrite }) {
+		return r, nil // a revert or resolution can have restored the first row
+	}
+	// An update that changes the spelling of a key writes a live presence too.
+	isArrival := !slices.ContainsFunc(r.table.Primary.Positions, func(position int) bool { return !r.table.Columns[position].Type.HasReversibleKey() })
+	for index := range r.Operations {
+		presence, err := r.Operations[index].readPresence()
+		switch {
+		case err != nil:
+			return nil, err
+		case presence == nil:
+		case presence.IsDeletion():
+			isArrival = true
+		case isArrival:
+			first := *r
+			first.Row = &Row{Key: r.Key, Operations: r.Operations[:index+1]}
+			return &first, nil
+		}
+	}
+	return r, nil
+}
+
 // isMove reports whether the operation is a primary key update's on the old key.
 func (o *EncodedOperation) isMove() bool {
 	presence, _ := o.readPresence()

@@ -94,6 +94,11 @@ func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*
 	if err != nil {
 		return nil, err
 	}
+	if p.set.Kind == commit.KindMerge {
+		if parent, err = parent.omitLaterRows(); err != nil {
+			return nil, err
+		}
+	}
 	for _, parentKey := range parentKeys {
 		for _, key := range keys {
 			children, err := planners.findAllChildren(key, parentKey)

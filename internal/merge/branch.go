@@ -67,6 +67,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if isRemovedByForeignMerge && !d.row.hasDeleteConflict(d.table) {
 		d.writePresence(change.After.Versions[0].Value, true, commit.Pending)
 	}
+	if change.supersededReplacement != nil && d.row.IsDeleted() {
+		d.proposePresence(Version{Value: change.supersededReplacement})
+	}
 	if pendingReplacement != nil {
 		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)
 	}

@@ -48,6 +48,8 @@ type BranchChange struct {
 	target *Row // the stored row into which the change is merged
 	// removed is the row of Before as the branch removed it, or nil if the branch had not edited it. FollowMoves sets it.
 	removed *Row
+	// supersededReplacement is the result of findSupersededReplacement, which FollowMoves sets too.
+	supersededReplacement value.Value
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. A private commit stays the origin only of a
@@ -149,6 +151,21 @@ func (c *BranchChange) findPendingReplacement() value.Value {
 		}
 		if presence.Priority == commit.Pending && presence.Kind == commit.KindMerge && !presence.IsDeletion() && !presence.IsAffirmation() &&
 			c.State.IsUnmerged(presence.Dot) && c.After.IsShown() && slices.ContainsFunc(c.Table.Columns, isInConflict) {
+			return presence.Value
+		}
+	}
+	return nil
+}
+
+// findSupersededReplacement returns the pending presence value of a row that a refresh put beside a deletion, if a later row with
+// the key has superseded it and is gone too, and its values remain. Without a presence they would count as edits of the deleted row.
+func (c *BranchChange) findSupersededReplacement(timeline *Timeline) value.Value {
+	if !c.After.IsDeleted() || len(c.After.Versions) == len(c.After.GetPresence()) {
+		return nil
+	}
+	for _, presence := range (&Row{Versions: timeline.listVersions()}).GetPresence() {
+		if presence.isPendingReplacement() && c.State.IsUnmerged(presence.Dot) && c.After.findVersion(presence.GetReference()) < 0 &&
+			slices.ContainsFunc(c.After.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot }) {
 			return presence.Value
 		}
 	}

@@ -85,6 +85,7 @@ func (t *Timeline) findMove(generation uint32) (move *Version) {
 func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []byte) (Timeline, error)) error {
 	generation := c.Before.GetGeneration()
 	c.findRemovedRow(timeline, generation)
+	c.supersededReplacement = c.findSupersededReplacement(timeline)
 	// A later row can have left the key too, and its record does not apply to the node.
 	last := getMoveRecord(c.After.Versions[0].Value)
 	if !c.Before.IsShown() || last.getDestination(generation) == nil && (!last.isAboutRowAfter(generation) || timeline.findMove(generation) == nil) {
