@@ -16,26 +16,36 @@ import (
 
 // This file finds the later deletions that the revert of a copy migration would undo.
 
-// checkCopyDeletions returns ErrRefused if the revert shows the original of a row that the targets copied into one of createdTables,
-// and that another commit has deleted there. after is the catalog with the inverse schema changes.
+// checkCopyDeletions returns ErrRefused if the revert shows the original of a row that the targets copied, and whose copy another
+// commit has deleted. It covers the copies of a table that the targets dropped, and those in one of createdTables, but no other move
+// between live tables, such as to an archive. after is the catalog with the inverse schema changes.
 func (c dropCheck) checkCopyDeletions(after *schema.Catalog, createdTables []commit.TableID) error {
 	before := c.view.GetCatalog()
-	for _, id := range createdTables {
-		deleted, err := c.listLaterDeletions(id)
+	tables := derive.ListTables(before)
+	restored := slices.DeleteFunc(slices.Clone(tables), func(table *schema.Table) bool { return table.Drop == nil || after.Tables[table.ID].Drop != nil })
+	written := slices.DeleteFunc(tables, func(table *schema.Table) bool { return len(c.selectChunks(table.ID)) == 0 })
+	for _, table := range written {
+		sources := slices.Clone(restored)
+		if slices.Contains(createdTables, table.ID) {
+			sources = append(sources, slices.DeleteFunc(slices.Clone(written), func(source *schema.Table) bool {
+				return source.Drop != nil || after.Tables[source.ID].Drop != nil
+			})...)
+		}
+		if sources = slices.DeleteFunc(sources, func(source *schema.Table) bool { return source == table }); len(sources) == 0 {
+			continue
+		}
+		deleted, err := c.listLaterDeletions(table.ID)
 		if err != nil {
 			return err
 		} else if len(deleted) == 0 {
 			continue
 		}
-		for _, source := range derive.ListTables(before) {
-			if after.Tables[source.ID].Drop != nil || source.ID == id || source.Drop == nil && len(c.selectChunks(source.ID)) == 0 {
-				continue
-			}
-			if isRestored, err := c.restoresOriginal(source, before.Tables[id], deleted); err != nil {
+		for _, source := range sources {
+			if isRestored, err := c.restoresOriginal(source, table, deleted); err != nil {
 				return err
 			} else if isRestored {
 				return NewError(ErrRefused, "the revert would restore table %s with a row that another commit has deleted from its copy %s; "+
-					"revert that commit too, and then delete the row again", source.Name, before.Tables[id].Name)
+					"revert that commit too, and then delete the row again", source.Name, table.Name)
 			}
 		}
 	}
@@ -68,21 +78,22 @@ func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, er
 // restoresOriginal reports whether the revert shows a row of source that has a copy in table at one of the keys in deleted. The writer's
 // marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values.
 func (c dropCheck) restoresOriginal(source, table *schema.Table, deleted map[string]bool) (bool, error) {
-	hasMark, originalKeys, unmarked := false, map[string]bool{}, copiedValues{}
+	hasMark, hasDeletedInsert, originalKeys, unmarked := false, false, map[string]bool{}, copiedValues{}
 	var projection merge.Projection
 	var projectionErr error
 	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
 		hasMark = hasMark || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
-		switch {
-		case !deleted[string(key)] || len(written.GetPresence()) == 0 || projectionErr != nil:
-		case written.HasCopyMarkOf(source.ID):
+		if !deleted[string(key)] || !written.IsShown() || written.Versions[0].Priority == commit.Pending {
+			return
+		}
+		if hasDeletedInsert = true; written.HasCopyMarkOf(source.ID) {
 			originalKeys[string(key)] = true
-		default:
-			projectionErr = unmarked.addRow(&projection, source, table, key, written)
+		} else {
+			projectionErr = cmp.Or(projectionErr, unmarked.addRow(&projection, source, table, key, written))
 		}
 	})
-	if err = cmp.Or(err, projectionErr); err != nil || hasMark && source.Drop != nil {
-		return hasMark, err
+	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || hasMark && source.Drop != nil {
+		return hasDeletedInsert, err
 	}
 	rows := c.view.NewRowReader(source.ID)
 	defer rows.Close()
