@@ -11,8 +11,8 @@ The log shows that dependency only through retained headers. So a key reuse does
 retention, covers it and not the deletion; a state sync now writes one before it installs. Nor does it count if the key contains the reference to another parent.
 
 **Still open** for a reuse that the laptop missed together with the deletion: `test/knownbugs/testdata/late_restore_refused_after_missed_replace.py`. The laptop's
-own copy of that key cannot decide, since the row can have been given to the deleted parent meanwhile, and accepting would omit a child silently. A fix needs
-a digest of the removed children in the parent's deletion, which every deletion of a parent would have to compute and its marker to keep.
+own copy of that key cannot decide, since the row can have been given to the deleted parent meanwhile, and accepting would omit a child silently. A digest
+of the removed children in the parent's deletion decides it, but [made every such marker too large](bug-late-restore-refused-for-unverified-children.md).
 
 **Test.** `internal/sim/testdata/repeated_restores` and `late_restores`.
 

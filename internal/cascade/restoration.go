@@ -452,6 +452,7 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 		}
 		found, err := r.searchRows(search{key, kind})
 		if err == nil {
+			found.addMarkedChildren(key, reference)
 			err = r.checkRecordsComplete(key, parentKey, found)
 		}
 		if err == nil && !r.tombstone.HasRetainedChildren {

@@ -55,6 +55,9 @@ type searchResult struct {
 	repointed map[causal.Dot][]candidate
 	// unknownWriters holds the commits that deleted or detached a row whose reference is collected.
 	unknownWriters map[causal.Dot]bool
+	// byClearedSubject holds the detached rows whose reference is collected, under each result of merge.Version.ListClearedSubjects.
+	// Their prior has the shown values.
+	byClearedSubject map[uint32][]candidate
 	// incompleteRows holds, by writer, the keys of those rows that have its record, but not the reference in it.
 	incompleteRows map[causal.Dot][][]byte
 	// keyReuses holds the last pruned commit of each epoch that wrote the presence of a reused key, and whose record is collected.
@@ -110,7 +113,7 @@ func (r *Restoration) searchRows(scan search) (*searchResult, error) {
 	}
 	found := &searchResult{
 		byReference: map[string][]candidate{}, byWriter: map[causal.Dot][][]byte{}, repointed: map[causal.Dot][]candidate{}, unknownWriters: map[causal.Dot]bool{},
-		incompleteRows: map[causal.Dot][][]byte{}, keyReuses: map[string]map[causal.Epoch]merge.Stamp{},
+		incompleteRows: map[causal.Dot][][]byte{}, keyReuses: map[string]map[causal.Epoch]merge.Stamp{}, byClearedSubject: map[uint32][]candidate{},
 	}
 	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
 		return found, r.scanDetachedChildren(scan.key, found)
@@ -294,8 +297,13 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 			return err
 		}
 		prior, err := r.readPriorReference(key, childKey, &trace.Prior)
+		child := candidate{key: childKey, writers: trace.Writers, prior: prior, previousKeys: trace.previousKeys}
 		if reference := EncodeReference(key, prior); reference != "" {
-			found.addCandidate(reference, candidate{key: childKey, writers: trace.Writers, prior: prior, previousKeys: trace.previousKeys})
+			found.addCandidate(reference, child)
+		} else if prior != nil {
+			for _, subject := range trace.clearedSubjects {
+				found.byClearedSubject[subject] = append(found.byClearedSubject[subject], child)
+			}
 		}
 		return err
 	})
@@ -336,7 +344,9 @@ type detachmentTrace struct {
 	// sources holds the previous key of each moved row of the table.
 	sources      map[moveDestination][]byte
 	previousKeys [][]byte
-	found        *searchResult
+	// clearedSubjects has the merge.Version.ListClearedSubjects of the NULL versions whose records are collected.
+	clearedSubjects []uint32
+	found           *searchResult
 }
 
 // traceDetachment traces the NULL reference of the row at childKey or, unless move is zero, of the row that move took
@@ -365,6 +375,8 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			if err := r.traceDetachment(trace, source, writer); err != nil {
 				return err
 			}
+		} else if subjects := listClearedSubjects(trace.key, register, writer); subjects != nil {
+			trace.Writers, trace.clearedSubjects = append(trace.Writers, writer), append(trace.clearedSubjects, subjects...)
 		} else if !slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.GetOrigin() == writer }) {
 			trace.found.unknownWriters[writer] = true
 			// A transaction writes an unchanged NULL only with its group, so this one has cleared the reference.
@@ -375,6 +387,37 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 		}
 	}
 	return nil
+}
+
+func listClearedSubjects(key *schema.ForeignKey, register []merge.Version, writer causal.Dot) []uint32 {
+	if index := slices.IndexFunc(register, func(version merge.Version) bool { return version.Dot == writer }); index >= 0 {
+		return register[index].ListClearedSubjects(key)
+	}
+	return nil
+}
+
+// addMarkedChildren makes candidates of the rows in byClearedSubject that had reference.
+func (s *searchResult) addMarkedChildren(key *schema.ForeignKey, reference string) {
+	subject := merge.GetSubject(key, []byte(reference))
+	if len(s.byClearedSubject[subject]) == 0 {
+		return
+	}
+	var superseded merge.Row
+	remaining := []byte(reference)
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		length := value.GetKeyLength(remaining)
+		decoded, isReversible := value.DecodeKey(nil, remaining[:length])
+		if remaining = remaining[length:]; !isReversible {
+			return // no writer marks such a reference
+		}
+		superseded.AddVersion(merge.Version{Column: key.Child.Columns[position].ID, Value: decoded})
+	}
+	for _, child := range s.byClearedSubject[subject] {
+		if child.prior = replaceReference(key, child.prior, &superseded); child.prior != nil {
+			s.addCandidate(reference, child)
+		}
+	}
+	delete(s.byClearedSubject, subject)
 }
 
 // readPriorReference returns a copy of the values of the child at childKey, with the versions of superseded in the columns of key.

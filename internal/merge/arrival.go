@@ -12,6 +12,7 @@ import (
 // This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
 // marks: one holds a hash of the row's values, and the others the row's default identities under its last keys and its first.
 const (
+	detachmentSubject = math.MaxUint32 - 7 // see MarkDetachment
 	// returnSubject marks a presence by which a revert gave a row another generation. It holds an earlier one of the row, plus one.
 	returnSubject = math.MaxUint32 - 6
 	// removalSubject marks a presence that follows the SQL deletion or replacement of a row that had moved. It holds that row's last
@@ -28,7 +29,7 @@ const (
 	maxSourceCount   = 4
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < returnSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < detachmentSubject }
 
 // completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.

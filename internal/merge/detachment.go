@@ -5,6 +5,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // Detachment says how a reference became NULL.
@@ -56,6 +57,31 @@ func (t *Timeline) traceRevertedResolution(detachment *Detachment, version *Vers
 		prior[0].Kind == commit.KindResolution && !prior[0].Value.IsNull() {
 		detachment.Writers, detachment.Prior = append(detachment.Writers, version.Dot), superseded
 	}
+}
+
+// MarkDetachment records on write, a NULL, that it clears reference, the encoded value of key's columns. One mark is a hash of key, and
+// one of the reference, so that a node without the write's record can tell whose child the row was.
+func MarkDetachment(write *commit.Write, key *schema.ForeignKey, reference []byte) {
+	write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).addMarks(newDetachmentMark(key, nil), newDetachmentMark(key, reference)))
+}
+
+func newDetachmentMark(key *schema.ForeignKey, reference []byte) commit.Mark {
+	return commit.Mark{Subject: detachmentSubject, Identity: GetSubject(key, reference)}
+}
+
+// ListClearedSubjects returns identities among which is the GetSubject of the reference under key that v has cleared, or nil if v has no
+// marks of MarkDetachment for key.
+func (v *Version) ListClearedSubjects(key *schema.ForeignKey) (subjects []uint32) {
+	keyMark := newDetachmentMark(key, nil)
+	if v.Kind != commit.KindWrite || !v.Origin.IsZero() || key.MayHaveOtherMarks || !slices.Contains(v.getMarks(), keyMark) {
+		return nil
+	}
+	for _, mark := range v.getMarks() {
+		if mark.Subject == detachmentSubject && mark != keyMark {
+			subjects = append(subjects, mark.Identity)
+		}
+	}
+	return subjects
 }
 
 // ReadRemovedRow returns the retained versions that the commit by superseded.

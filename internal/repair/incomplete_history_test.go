@@ -120,16 +120,16 @@ func TestRewrittenCommitKeepsTheValuesThatThePeerHasCollected(t *testing.T) {
 
 func TestRestoreIsRefusedWithoutTheHistoryOfAnUnreadableChild(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		action             string
+		action, keyType    string
 		canOpen, isExpired bool
 	}{
-		"cascade": {"CASCADE", true, false}, "set null": {"SET NULL", true, false},
-		"no manifest": {"CASCADE", false, false}, "after collection": {"CASCADE", true, true},
+		"cascade": {"CASCADE", "INT", true, false}, "set null": {"SET NULL", "DECIMAL(1)", true, false}, "marked null": {"SET NULL", "INT", true, false},
+		"no manifest": {"CASCADE", "INT", false, false}, "after collection": {"CASCADE", "INT", true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server, laptop, late := storetest.NewNode(t, "server"), storetest.NewNode(t, "laptop"), storetest.NewNode(t, "late")
-			server.ChangeSchema(`CREATE TABLE patients (id INT PRIMARY KEY, dose INT, name TEXT);
-				CREATE TABLE scans (id INT PRIMARY KEY, patient INT, image BLOB, FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE ` + testCase.action + ")")
+			server.ChangeSchema(`CREATE TABLE patients (id ` + testCase.keyType + ` PRIMARY KEY, dose INT, name TEXT);
+				CREATE TABLE scans (id INT PRIMARY KEY, patient ` + testCase.keyType + `, image BLOB, FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE ` + testCase.action + ")")
 			image := generateImage(30_000)
 			historytest.Insert(server, "patients", 1, 10, "Ada")
 			historytest.Insert(server, "scans", 1, 1, image[:6000])
@@ -169,6 +169,12 @@ func TestRestoreIsRefusedWithoutTheHistoryOfAnUnreadableChild(t *testing.T) {
 			joined.PullSnapshot(repaired)
 			for _, node := range []*storetest.Node{repaired, joined} {
 				_, err = conflict.Resolve(t.Context(), node.Store, historytest.ListConflicts(t, node)[0].ID, conflict.Request{Action: conflict.ActionRestore})
+				if name == "marked null" { // the NULL names its parent, so the restore needs no history
+					require.NoError(t, err)
+					require.Equal(t, []string{"1|20|Ada"}, node.ListRows("patients"))
+					require.True(t, strings.HasPrefix(node.ListRows("scans")[2], "1|1|"))
+					continue
+				}
 				require.ErrorContains(t, err, "can also have changed rows of table scans")
 				require.Empty(t, node.ListRows("patients"))
 			}

@@ -129,6 +129,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 		if _, err := b.copies.markOperation(&b.operation); err != nil {
 			return err
 		}
+		b.markDetachments(before, after)
 		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 		b.local.commit.OperationCount++
 		for _, shown := range before {

@@ -64,7 +64,7 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 	for _, register := range child {
 		for _, version := range register {
 			for _, mark := range version.Marks.GetList() {
-				if other, hasOther := listMarkedParents(key, child, mark.Subject); hasOther && mark.Subject != 0 && mark.Subject < returnSubject {
+				if other, hasOther := listMarkedParents(key, child, mark.Subject); hasOther && mark.Subject != 0 && mark.Subject < detachmentSubject {
 					meant, isMarked = append(meant, other...), true
 				}
 			}

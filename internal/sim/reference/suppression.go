@@ -183,7 +183,7 @@ func listEarlierRemovals(version, later Version) (generations []uint32) {
 const firstGenerationSubject, departureSubject, contentSubject, sourceSubject = 1<<32 - 5, 1<<32 - 3, 1<<32 - 2, 1<<32 - 1
 
 // The subjects of the marks that hold the earlier generations of a row that a revert returned, and the first key of a removed row.
-const returnSubject, removalSubject = 1<<32 - 7, 1<<32 - 6
+const detachmentSubject, returnSubject, removalSubject = 1<<32 - 8, 1<<32 - 7, 1<<32 - 6
 
 // hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
 func (r Row) hasEqualArrivals() bool {
