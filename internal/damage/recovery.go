@@ -188,6 +188,9 @@ func (p *recoveryPlan) listUnflushedLogs() []fileID {
 
 func (p *recoveryPlan) checkLogs() error {
 	ids := p.listUnflushedLogs()
+	if len(ids) == 0 && len(p.watermark.synced) == 0 && p.isUnchangedCheckpoint() {
+		p.loss = &Finding{File: "*" + logSuffix, Problem: "the file is missing", Effect: EffectRolledBack}
+	}
 	for index, id := range ids {
 		if p.loss != nil {
 			p.addRewrite(id.getName(), nil, "")
@@ -204,6 +207,13 @@ func (p *recoveryPlan) checkLogs() error {
 		p.rewrites = slices.Insert(p.rewrites, 0, fileRewrite{name: watermarkFileName})
 	}
 	return nil
+}
+
+// isUnchangedCheckpoint reports whether the directory has the manifest of a checkpoint, which always includes the open log file. Any other
+// database has moved its format marker, and Pebble moves the manifest's marker with its first flush.
+func (p *recoveryPlan) isUnchangedCheckpoint() bool {
+	return strings.HasPrefix(p.findLastName(formatMarkerPrefix), formatMarkerPrefix+firstMarkerIteration) &&
+		strings.HasPrefix(p.findLastName(manifestMarkerPrefix), manifestMarkerPrefix+firstMarkerIteration) && p.findLastName(optionsPrefix) != ""
 }
 
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.

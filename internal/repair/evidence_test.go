@@ -556,3 +556,22 @@ func TestDropIsNotRepeatedForTheRenameOfALostCopysTarget(t *testing.T) {
 	require.Len(t, view.GetCatalog().Conflicts, 1)
 	require.Contains(t, view.GetCatalog().Conflicts[0].Statement, "new_dose")
 }
+
+func TestMissingLogOfABackupWithoutWatermarkIsReported(t *testing.T) {
+	for _, hasLog := range []bool{true, false} {
+		disk := newFixture(t).getBackupDisk(t)
+		for _, path := range damagetest.ListFiles(t, disk, "store") {
+			if strings.HasSuffix(path, "watermark") || !hasLog && strings.HasSuffix(path, ".log") {
+				require.NoError(t, disk.Remove(path))
+			}
+		}
+		opened, err := store.Open(getStoreOptions(disk))
+		require.NoError(t, err)
+		_, isRolledBack := opened.GetDamage().Find(damage.EffectRolledBack)
+		require.NoError(t, opened.Close())
+		require.Equal(t, !hasLog, isRolledBack)
+		report, err := repairDisk(t, disk, nil)
+		require.NoError(t, err)
+		require.Equal(t, !hasLog, report.MayOmitLostCommits)
+	}
+}
