@@ -10,4 +10,4 @@ If it changed most of them, it cannot be told from an unrelated table, and the r
 
 **Test.** The scenario `reverts_of_copies`.
 
-**Cost.** A new role of the copy mark: 8 bytes in each row that `INSERT ... SELECT` copies to a newer table under another key. Speed was not measured.
+**Cost.** A new role of the copy mark: 9 bytes in each row that `INSERT ... SELECT` copies to a newer table under another key. Speed was not measured.
