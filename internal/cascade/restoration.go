@@ -82,8 +82,7 @@ type Restoration struct {
 	row       merge.Row
 	tombstone merge.Tombstone
 	encoded   []byte
-	// earlierDeletions lists the deletions of the row in progress that removed an earlier row with its key.
-	earlierDeletions []causal.Dot
+	holder    merge.KeyHolder
 }
 
 type rowID struct {
@@ -120,10 +119,11 @@ func (r *Restoration) AddRow(table *schema.Table, key []byte) {
 }
 
 // AddMovedChildren adds the children that the deletion of the row at key removed or detached. They refer to moved, the values of
-// that row under another primary key.
-func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []value.Value) {
+// that row under another primary key, whose merge.Row.ListSources is sources.
+func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, sources []uint32, moved []value.Value) {
 	r.steps = append(r.steps, func() error {
-		last, isOwnTombstone, err := r.loadMovedRow(table, key)
+		defer r.clearHolder()
+		last, isOwnTombstone, err := r.loadMovedRow(table, key, sources)
 		if err != nil {
 			return err
 		}
@@ -151,7 +151,7 @@ func (r *Restoration) addChildrenOfSources(table *schema.Table, sources []uint32
 		departures, err := r.indexDepartures(table)
 		for _, source := range sources {
 			if key := departures[source]; key != nil {
-				r.AddMovedChildren(table, key, moved)
+				r.AddMovedChildren(table, key, sources, moved)
 			}
 		}
 		return err
@@ -175,7 +175,7 @@ func (r *Restoration) indexDepartures(table *schema.Table) (map[uint32][]byte, e
 
 // loadMovedRow sets tombstone to that of the row that left key and was removed there, and returns its last values if they are known. If
 // another row has held the key since, isOwnTombstone is false and the tombstone has only Deletions, whose children gc does not keep.
-func (r *Restoration) loadMovedRow(table *schema.Table, key []byte) (last []value.Value, isOwnTombstone bool, _ error) {
+func (r *Restoration) loadMovedRow(table *schema.Table, key []byte, sources []uint32) (last []value.Value, isOwnTombstone bool, _ error) {
 	stored, err := r.source.GetRow(table.ID, key)
 	if err != nil {
 		return nil, false, err
@@ -184,6 +184,7 @@ func (r *Restoration) loadMovedRow(table *schema.Table, key []byte) (last []valu
 	if err != nil {
 		return nil, false, err
 	}
+	r.holder = timeline.IdentifyMovedRow(key, sources)
 	if slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool { return version.Generation != r.row.GetGeneration() }) || !r.row.IsDeleted() ||
 		!slices.ContainsFunc(r.row.GetPresence(), isMove) {
 		r.tombstone = merge.Tombstone{Deletions: timeline.ListRemovalsOfMovedRows()}
@@ -324,9 +325,9 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	if err := r.addReturnedReferences(table, key, contents[0]); err != nil || len(foreignKeys) == 0 {
 		return err
 	}
-	r.earlierDeletions = r.tombstone.ListDeletionsOfEarlierRows(&r.row)
-	defer func() { r.earlierDeletions = nil }()
-	if sources := r.row.ListSources(); len(r.earlierDeletions) > 0 && len(sources) > 0 {
+	r.holder = r.tombstone.IdentifyRow(key, &r.row)
+	defer r.clearHolder()
+	if sources := r.row.ListSources(); len(r.holder.OtherDeletions) > 0 && len(sources) > 0 {
 		r.addChildrenOfSources(table, sources, contents[0])
 	}
 	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
@@ -345,6 +346,8 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	}
 	return err
 }
+
+func (r *Restoration) clearHolder() { r.holder = merge.KeyHolder{} }
 
 // visitParent adds the parent of a child with the given marks. Of several deleted rows that had reference, that is the one which
 // the child was written for, or else the last.
@@ -408,10 +411,16 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 		if kind == searchDeletedChildren && child.previousIndex == 0 && edited == nil && readErr == nil {
 			isDisplaced, readErr = r.hasDisplacedAncestor(key, parentKey, child)
 		}
+		hasOtherDeletion := child.hasWriterAmong(r.holder.OtherDeletions)
+		hasOtherMarks := kind == searchDeletedChildren && child.previousIndex == 0 && r.holder.Identities != nil && !key.MayHaveOtherMarks &&
+			!child.marks.AcceptsParent(key, []byte(reference), r.holder.Identities)
+		if hasOtherDeletion && hasOtherMarks {
+			return
+		}
 		// A commit gives a reference that it writes to the present parent, so it would not show that the child had another.
-		isOfEarlierRow := kind == searchDetachedChildren &&
-			slices.ContainsFunc(child.writers, func(writer causal.Dot) bool { return slices.Contains(r.earlierDeletions, writer) })
-		if child.previousIndex > 0 || changesKey || isOfEarlierRow || isDisplaced {
+		mayBeOfOtherRow := kind == searchDetachedChildren && hasOtherDeletion || edited != nil && hasOtherMarks ||
+			child.hasWriterAmong(r.holder.AmbiguousDeletions)
+		if child.previousIndex > 0 || changesKey || mayBeOfOtherRow || isDisplaced {
 			r.addProposal(key, kind, child)
 			return
 		} else if kind == searchDeletedChildren {

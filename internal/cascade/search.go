@@ -41,10 +41,16 @@ type candidate struct {
 	isSuppressed bool
 	// identity is that of a parent; see merge.ReferenceMarks.
 	identity uint32
+	// marks are those of a deleted child that is the latest row with its key.
+	marks merge.ReferenceMarks
 	// hasOtherParent is true for a deleted child whose surviving edit wrote its last reference again, for another row.
 	hasOtherParent bool
 	// isMoved is true for a parent that a primary key update took from key.
 	isMoved bool
+}
+
+func (c *candidate) hasWriterAmong(commits []causal.Dot) bool {
+	return slices.ContainsFunc(c.writers, func(writer causal.Dot) bool { return slices.Contains(commits, writer) })
 }
 
 type searchResult struct {
@@ -202,6 +208,9 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 			subject := merge.GetSubject(scan.key, []byte(reference))
 			edited := listMarks(row.Versions[len(row.GetPresence()):]).SelectSubject(subject)
 			deleted.hasOtherParent = len(edited) > 0 && !slices.ContainsFunc(listMarks(tombstone.Last.Versions), func(mark commit.Mark) bool { return slices.Contains(edited, mark) })
+		}
+		if scan.kind == searchDeletedChildren {
+			deleted.marks = append(listMarks(tombstone.Last.Versions), row.GetPresenceMarks()...)
 		}
 		found.addCandidate(reference, deleted)
 		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return version.IsDeletion() && version.IsComputed }) {

@@ -129,6 +129,12 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 		}
 		switch {
 		case r.selectedIDs[id] && !source.stored.IsSuppressed || !isRestore && len(suppressedKeys) > 1 || !source.draft.GetRow().HasCompetingMoves():
+		case isOnlyMoved(&source.stored) && len(suppressedKeys) > 1:
+			if source.draft.KeepDeletionOf(source.key, row.stored.ListSources()) {
+				if err := r.settleSuppressedRow(row.table, row.key, source.key); err != nil {
+					return err
+				}
+			}
 		case isOnlyMoved(&source.stored):
 			source.draft.KeepDeletion()
 		case isRestore && source.stored.IsShown() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
@@ -192,7 +198,7 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []b
 	}
 	row.draft.RestoreSuppressed()
 	if r.keptRows = append(r.keptRows, row); sourceKey != nil && err == nil {
-		r.restoration.AddMovedChildren(table, sourceKey, values)
+		r.restoration.AddMovedChildren(table, sourceKey, row.stored.ListSources(), values)
 	}
 	for _, key := range table.ForeignKeys {
 		r.restoration.AddParent(key, cascade.EncodeReference(key, values), row.key)

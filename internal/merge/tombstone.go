@@ -84,9 +84,9 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	return tombstone
 }
 
-// ListDeletionsOfEarlierRows returns the commits whose deletions in row, with their origins, removed an earlier row with the key
+// listDeletionsOfEarlierRows returns the commits whose deletions in row, with their origins, removed an earlier row with the key
 // than that of the tombstone.
-func (t *Tombstone) ListDeletionsOfEarlierRows(row *Row) (deletions []causal.Dot) {
+func (t *Tombstone) listDeletionsOfEarlierRows(row *Row) (deletions []causal.Dot) {
 	for _, version := range row.GetPresence() {
 		if version.isEffectiveDeletion() && version.Generation < t.generation {
 			deletions = append(deletions, version.Dot, version.GetOrigin())

@@ -121,7 +121,7 @@ func pinChildrenOfSuppressedRows(restoration *cascade.Restoration, readers *RowR
 			values[position] = slices.Clone(values[position])
 		}
 		for _, sourceKey := range sourceKeys {
-			restoration.AddMovedChildren(table, []byte(sourceKey), values)
+			restoration.AddMovedChildren(table, []byte(sourceKey), row.ListSources(), values)
 		}
 	}
 	return err
