@@ -39,7 +39,7 @@ func TestDataDirectoryHasItsContent(t *testing.T) {
 
 		// The generator wrote clinic.txt. These expectations do not depend on it.
 		require.Equal(t, "check [6]\ndelete [2]\nforeign_key [\"9d7e6f50-1b2c-4d3e-9f40-a1b2c3d4e5f6\"]\nschema [7]\nunique [4]\nunique [5]\nupdate [1]",
-			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts WHERE table_name NOT IN ('stock', 'beds') ORDER BY name"))
+			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts WHERE table_name NOT IN ('stock', 'beds', 'rooms') ORDER BY name"))
 		_, err := clinic.Engine.Authenticate("nurse", "test-password")
 		require.NoError(t, err)
 
@@ -64,6 +64,16 @@ func TestReferenceMarksOfFormat2IdentifyTheirParents(t *testing.T) {
 
 	clinic.execute("CALL mesh_revert('" + clinic.execute("SELECT id FROM mesh_commits WHERE message = 'Replace the wards'") + "')")
 	require.Equal(t, "foreign_key | [4]", clinic.execute(conflictsQuery), "only bed 4 still means a ward that the revert removed")
+}
+
+func TestSuppressedRowOfFormat3ReturnsWithItsChild(t *testing.T) {
+	t.Parallel()
+	clinic := openCopy(t, "testdata/version3", "clinic")
+	require.Equal(t, "2 | Surgery", clinic.execute("SELECT * FROM rooms"))
+
+	clinic.execute("CALL mesh_resolve('" + clinic.execute("SELECT id FROM mesh_conflicts WHERE table_name = 'rooms' AND row_key = JSON_ARRAY(3)") + "', 'restore')")
+	require.Equal(t, "2 | Surgery\n3 | X-ray", clinic.execute("SELECT * FROM rooms"))
+	require.Equal(t, "1 | 3", clinic.execute("SELECT * FROM devices"))
 }
 
 func TestDataDirectoriesAcceptWritesAndSync(t *testing.T) {

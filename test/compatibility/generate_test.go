@@ -88,6 +88,22 @@ const (
 		INSERT INTO beds VALUES (2, NULL, 'A'), (3, 'b84d9e20-c6f1-47a5-93d8-25e0a1f6c702', NULL), (4, NULL, 'A');`
 )
 
+// The second and third scripts run concurrently, and write what format 3 added: a deletion that hides a key update, a detached
+// child, and copy marks.
+const (
+	roomsScript = `
+		CREATE TABLE rooms (id INT PRIMARY KEY, name TEXT);
+		CREATE TABLE devices (id INT PRIMARY KEY, room_id INT, FOREIGN KEY (room_id) REFERENCES rooms (id) ON DELETE SET NULL);
+		INSERT INTO rooms VALUES (1, 'X-ray'), (2, 'Surgery');`
+	clinicRoomsScript = `
+		INSERT INTO devices VALUES (1, 1);
+		DELETE FROM rooms WHERE id = 1;
+		CREATE TABLE room_copies LIKE rooms;
+		INSERT INTO room_copies SELECT id + 10, name FROM rooms;`
+	laptopRoomsScript = `
+		UPDATE rooms SET id = 3 WHERE id = 1;`
+)
+
 const finalScript = `
 	ALTER TABLE patients ADD COLUMN language VARCHAR(8) DEFAULT 'en';
 	CREATE USER nurse IDENTIFIED BY 'test-password';
@@ -127,7 +143,7 @@ func generateDirectories(t *testing.T, fixtures string) {
 	clinic := startNode(t, filepath.Join(fixtures, "clinic"), func(options node.Options) (*node.Node, error) {
 		return node.Init(t.Context(), options, "clinic")
 	})
-	clinic.execute(initialScript + wardsScript)
+	clinic.execute(initialScript + wardsScript + roomsScript)
 	laptop, tablet := joinMember(clinic, fixtures, "laptop"), joinMember(clinic, fixtures, "tablet")
 	tablet.execute("UPDATE patients SET phone = '555 0109' WHERE id = 9; INSERT INTO patients (id, name) VALUES (10, 'Jo')")
 
@@ -137,8 +153,8 @@ func generateDirectories(t *testing.T, fixtures string) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, collected.TombstonesCollected)
 
-	clinic.execute(clinicOverlapScript + clinicStockScript + clinicWardsScript)
-	laptop.execute(laptopOverlapScript + laptopStockScript + laptopWardsScript)
+	clinic.execute(clinicOverlapScript + clinicStockScript + clinicRoomsScript + clinicWardsScript)
+	laptop.execute(laptopOverlapScript + laptopStockScript + laptopWardsScript + laptopRoomsScript)
 	laptop.syncWith(clinic)
 	clinic.execute("CALL mesh_resolve('" + clinic.execute("SELECT id FROM mesh_conflicts WHERE table_name = 'beds' AND row_key = JSON_ARRAY(4)") + "', 'keep')")
 	laptop.execute("INSERT INTO patients (id, name) VALUES (11, 'Kai')")
