@@ -2,8 +2,8 @@
 
 A model that read the manual against the code found it on running nodes. The replaced row is shown in place of its replacement, beside conflicts.
 
-**Cause.** Not traced. Both rows seem to get one generation, and then compete by clock.
+**Cause.** Both rows get one generation, and then compete by clock, as [under a key that two rows got](bug-shared-new-key-shows-deleted-row.md).
 
-**Fix.** None was tried.
+**Considered.** A higher generation for the returning row would hide the replacement too, also where it is shown now. This was not built.
 
 **Test.** `returning_key_update_shows_replaced_row.py`, expected to fail.

@@ -5,6 +5,6 @@ deleted row that other key. The deleted row's values are shown, in `update` conf
 
 **Cause.** Two rows that get one key become one, and a deletion under a previous key can only hide a whole row.
 
-**Fix.** None was tried. The deletion would have to rank the moved row's versions below the others.
+**Considered.** The key update could rank its values below a concurrent insert's. A later edit of the moved row would still outrank that insert, and so be shown on the other row. This was not built.
 
 **Test.** `shared_new_key_shows_deleted_row.py`, expected to fail.

@@ -14,7 +14,35 @@ import (
 const maxSearchedGenerations = 16
 
 // getFirstGeneration returns the lowest generation whose deletion hides the latest row with the key.
-func (r *Row) getFirstGeneration() (first uint32) {
+func (r *Row) getFirstGeneration() uint32 {
+	marked := r.getMarkedFirstGeneration()
+	first := marked
+	for _, version := range r.GetPresence() {
+		if !version.isEffectiveDeletion() || version.Generation < marked {
+			continue
+		} else if version.Generation == marked || !r.isDeletionOfOtherMovedRow(&version) {
+			return marked
+		}
+		first = max(first, version.Generation+1)
+	}
+	return first
+}
+
+// isDeletionOfOtherMovedRow reports whether deletion removed a row that held the key while the latest row was away from it, and that a
+// concurrent primary key update took away again. It suppresses that row under its new key.
+func (r *Row) isDeletionOfOtherMovedRow(deletion *Version) bool {
+	if deletion.Generation >= r.GetGeneration() || deletion.Marks.IsEmpty() {
+		return false
+	}
+	removals, arrivals := deletion.getMarks().SelectSubject(removalSubject), r.listArrivals()
+	return len(removals) == 1 && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
+		firstSource := arrival.getFirstSource()
+		return arrival.IsDeletion() || firstSource == 0 || firstSource == removals[0].Identity || !deletion.removesMovedRow(&arrival)
+	})
+}
+
+// getMarkedFirstGeneration returns the lowest generation under which the latest row with the key can have held it.
+func (r *Row) getMarkedFirstGeneration() (first uint32) {
 	for index, arrival := range r.listArrivals() {
 		marks := arrival.getMarks().SelectSubject(firstGenerationSubject)
 		if len(marks) == 0 || arrival.IsDeletion() {
@@ -47,6 +75,17 @@ func (m ReferenceMarks) findFirstGeneration(key []byte, generation uint32) uint3
 // hasDeletionFrom reports whether the presence has an effective deletion of the given generation or a later one.
 func (r *Row) hasDeletionFrom(generation uint32) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.isEffectiveDeletion() && version.Generation >= generation })
+}
+
+// hasDeletionOf reports whether the presence has an effective deletion that would hide the latest row of other.
+func (r *Row) hasDeletionOf(other *Row) bool {
+	combined := Row{Versions: slices.Clone(other.GetPresence())}
+	for _, version := range r.GetPresence() {
+		if version.isEffectiveDeletion() {
+			combined.AddVersion(version)
+		}
+	}
+	return r.hasDeletionFrom(combined.getFirstGeneration())
 }
 
 // IsDeletionOfEarlierRow reports whether presence is an effective deletion that does not hide the latest row with the key.

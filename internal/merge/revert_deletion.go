@@ -118,7 +118,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 		presence.Value = replaceMoveRecord(presence.Value, move)
 	}
 	presence.Value = changePresence(presence.Value, false, presence.Generation)
-	if isUndone && !d.row.hasDeletionFrom(target.Superseded.getFirstGeneration()) && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
+	if isUndone && !d.row.hasDeletionOf(&target.Superseded) && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
 		d.restoreRow(target, presence)
 		return
 	}

@@ -100,7 +100,8 @@ func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference
 		for _, deletion := range c.deletions[id] {
 			isUndoneBy := func(creation causal.Dot) bool {
 				deletesArrival := func(removal commit.Write) bool {
-					return reference.IsDeletion(removal) && !reference.IsOtherRow(c.presenceWrites[id][creation][0], removal.Generation)
+					arrival := c.presenceWrites[id][creation][0]
+					return reference.IsDeletion(removal) && !reference.IsOtherRow(arrival, removal.Generation) && !reference.IsOtherMovedRow(arrival, removal)
 				}
 				return coverage.Covers(creation) && (c.ancestors[creation].Covers(deletion) || !slices.ContainsFunc(c.presenceWrites[id][deletion], deletesArrival))
 			}

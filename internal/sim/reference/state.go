@@ -180,8 +180,20 @@ func (r Row) IsShown() bool {
 			return false
 		}
 		arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
-		return len(arrivals) == 0 || slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherRow(arrival.Write, version.Generation) })
+		return len(arrivals) == 0 || slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherRow(arrival.Write, version.Generation) }) &&
+			slices.ContainsFunc(arrivals, func(arrival Version) bool {
+				departure, hasDeparture := findDeparture(arrival)
+				return !IsOtherMovedRow(arrival.Write, version.Write) || !hasDeparture || !removesDepartedRow(version, arrival, departure)
+			})
 	})
+}
+
+// IsOtherMovedRow reports whether write, a presence version, and the earlier deletion are marked as those of rows with different first keys.
+func IsOtherMovedRow(write, deletion commit.Write) bool {
+	sources, removals := listIdentities(Version{Write: write}, sourceSubject), listIdentities(Version{Write: deletion}, removalSubject)
+	first := append(listIdentities(Version{Write: write}, firstGenerationSubject), 0)[0]
+	return !IsDeletion(write) && first < deletion.Generation && deletion.Generation < write.Generation &&
+		len(sources) > 0 && len(removals) == 1 && removals[0] != sources[len(sources)-1]
 }
 
 // IsOtherRow reports whether write, a presence version, is marked as that of a row which never had the given generation of its key.
