@@ -181,19 +181,20 @@ func (r Row) IsShown() bool {
 		}
 		arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
 		return len(arrivals) == 0 || slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherRow(arrival.Write, version.Generation) }) &&
-			slices.ContainsFunc(arrivals, func(arrival Version) bool {
-				departure, hasDeparture := findDeparture(arrival)
-				return !IsOtherMovedRow(arrival.Write, version.Write) || !hasDeparture || !removesDepartedRow(version, arrival, departure)
-			})
+			slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherMovedRow(arrival.Write, version.Write) })
 	})
 }
 
-// IsOtherMovedRow reports whether write, a presence version, and the earlier deletion are marked as those of rows with different first keys.
+// IsOtherMovedRow reports whether write and the earlier deletion, both effective presence versions, are marked as those of rows with
+// different first keys, and write records the primary key update of the deleted row.
 func IsOtherMovedRow(write, deletion commit.Write) bool {
-	sources, removals := listIdentities(Version{Write: write}, sourceSubject), listIdentities(Version{Write: deletion}, removalSubject)
-	first := append(listIdentities(Version{Write: write}, firstGenerationSubject), 0)[0]
+	arrival, removal := Version{Write: write, Writer: new(commit.Header)}, Version{Write: deletion, Writer: new(commit.Header)}
+	sources, removals := listIdentities(arrival, sourceSubject), listIdentities(removal, removalSubject)
+	first := append(listIdentities(arrival, firstGenerationSubject), 0)[0]
+	departure, hasDeparture := findDeparture(arrival)
 	return !IsDeletion(write) && first < deletion.Generation && deletion.Generation < write.Generation &&
-		len(sources) > 0 && len(removals) == 1 && removals[0] != sources[len(sources)-1]
+		len(sources) > 0 && len(removals) == 1 && removals[0] != sources[len(sources)-1] &&
+		hasDeparture && removesDepartedRow(removal, arrival, departure)
 }
 
 // IsOtherRow reports whether write, a presence version, is marked as that of a row which never had the given generation of its key.
