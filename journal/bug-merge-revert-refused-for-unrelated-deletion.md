@@ -1,13 +1,11 @@
-# A merge's revert was refused for a deletion in an unrelated table
+# A merge's revert is refused for the deletion of a row that is no copy (open)
 
-Found by the rules tester, a model. A merge dropped one table and created another with the same column names. A later deletion there refused its revert.
+Found by the rules tester, a model. A merge drops one table and creates another with the same column names. A later deletion there refuses its revert.
+The history tester, a model, found a second form: the merge copies the table into an existing one and inserts a further row, which is later deleted.
 
-**Cause.** [The check for deleted copies](bug-merge-revert-returns-row-deleted-from-copy.md) took any table with most of the old one's column names for its copy.
+**Cause.** [The check for deleted copies](bug-merge-revert-returns-row-deleted-from-copy.md) takes each row that the merge inserted into such a table for a copy.
 
-**Fix.** It reads the writer's copy marks. Those existed only for copies under equal keys, although a new key is the usual reason for a copy, so
-`INSERT ... SELECT` now marks the others too. An application's copy, or one of format 2, has no mark, and counts if it has most of an original's values.
-If it changed most of them, it cannot be told from an unrelated table, and the revert returns the original.
+**Failed attempt.** Deciding by copy marks and values alone passed the first script, but [returned deleted rows](bug-revert-of-staged-copy-returns-deleted-row.md), which is worse.
+Its marks remain, and identify copies with other column names. They cost 9 bytes in each row that `INSERT ... SELECT` copies under another key.
 
-**Test.** The scenario `reverts_of_copies`.
-
-**Cost.** A new role of the copy mark: 9 bytes in each row that `INSERT ... SELECT` copies to a newer table under another key. Speed was not measured.
+`merge_revert_refused_for_unrelated_deletion.py` and `revert_of_copy_refused_for_deletion_of_other_row.py` in `test/knownbugs` show it.

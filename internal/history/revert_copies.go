@@ -41,7 +41,7 @@ func (c dropCheck) checkCopyDeletions(after *schema.Catalog, createdTables []com
 			continue
 		}
 		for _, source := range sources {
-			if isRestored, err := c.restoresOriginal(source, table, deleted); err != nil {
+			if isRestored, err := c.restoresOriginal(source, table, slices.Contains(createdTables, table.ID), deleted); err != nil {
 				return err
 			} else if isRestored {
 				return NewError(ErrRefused, "the revert would restore table %s with a row that another commit has deleted from its copy %s; "+
@@ -66,7 +66,7 @@ func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, er
 			if err != nil {
 				return nil, err
 			} else if row.IsDeleted() && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool {
-				return version.IsDeletion() && version.GetMove() == nil && !c.isTarget[version.Dot] && version.Kind != commit.KindRevert
+				return version.IsDeletion() && version.GetMove() == nil && !c.isTarget[version.Dot]
 			}) {
 				keys[string(written.Key)] = true
 			}
@@ -76,13 +76,16 @@ func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, er
 }
 
 // restoresOriginal reports whether the revert shows a row of source that has a copy in table at one of the keys in deleted. The writer's
-// marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values.
-func (c dropCheck) restoresOriginal(source, table *schema.Table, deleted map[string]bool) (bool, error) {
-	hasMark, hasDeletedInsert, originalKeys, unmarked := false, false, map[string]bool{}, copiedValues{}
+// marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values. Those can have changed too, so a table
+// that the targets created (isCreated) counts as the copy of a dropped source if it has most of its column names.
+func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool, deleted map[string]bool) (bool, error) {
+	sharedColumns := slices.DeleteFunc(slices.Clone(source.Columns), func(column *schema.Column) bool { return table.GetColumn(column.Name) == nil })
+	isCopy := isCreated && 2*len(sharedColumns) > len(source.Columns)
+	hasDeletedInsert, originalKeys, unmarked := false, map[string]bool{}, copiedValues{}
 	var projection merge.Projection
 	var projectionErr error
 	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
-		hasMark = hasMark || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
+		isCopy = isCopy || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
 		if !deleted[string(key)] || !written.IsShown() || written.Versions[0].Priority == commit.Pending {
 			return
 		}
@@ -92,7 +95,7 @@ func (c dropCheck) restoresOriginal(source, table *schema.Table, deleted map[str
 			projectionErr = cmp.Or(projectionErr, unmarked.addRow(&projection, source, table, key, written))
 		}
 	})
-	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || hasMark && source.Drop != nil {
+	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || isCopy && source.Drop != nil {
 		return hasDeletedInsert, err
 	}
 	rows := c.view.NewRowReader(source.ID)

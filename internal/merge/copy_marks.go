@@ -25,7 +25,7 @@ const (
 	RoleRenamedCopy
 	// roleSourceGeneration accompanies RoleCopy. In place of a hash it has the generation of the original, which is not zero.
 	roleSourceGeneration
-	// RoleRekeyedCopy is on an insert that copied a row of the table under another primary key.
+	// RoleRekeyedCopy is on an insert that copied a row of the table under another primary key, or to an older table.
 	RoleRekeyedCopy
 	copyRoleBitCount = 3
 	copyRoleMask     = 1<<copyRoleBitCount - 1

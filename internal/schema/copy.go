@@ -10,12 +10,7 @@ import (
 
 // IsCopyTarget reports whether a migration can copy source into table, which is then newer and encodes keys alike.
 func (c *Catalog) IsCopyTarget(table, source commit.TableID) bool {
-	return c.IsCreatedAfter(table, source) && c.Tables[table].hasKeyTypesOf(c.Tables[source])
-}
-
-// IsCreatedAfter reports whether the creation of table has a later clock than that of other.
-func (c *Catalog) IsCreatedAfter(table, other commit.TableID) bool {
-	return c.compareCreations(table, other) > 0
+	return c.compareCreations(table, source) > 0 && c.Tables[table].hasKeyTypesOf(c.Tables[source])
 }
 
 func (c *Catalog) compareCreations(left, right commit.TableID) int {

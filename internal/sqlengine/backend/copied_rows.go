@@ -53,7 +53,7 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 				catalog.IsCopyTarget(targetID, sourceID) &&
 				(source.definition.HasColumnMajority(isCopiedColumn) || catalog.ResemblesSource(target.definition, source.definition))
 			if _, hasSource := transaction.Statement.copySources[targetID]; !keepsKeys &&
-				(hasSource || !catalog.IsCreatedAfter(targetID, sourceID) || !source.definition.HasColumnMajority(isCopiedOrNamedColumn)) {
+				(hasSource || targetID == sourceID || !source.definition.HasColumnMajority(isCopiedOrNamedColumn)) {
 				continue
 			} else if transaction.Statement.copySources == nil {
 				transaction.Statement.copySources = map[commit.TableID]copySource{}
