@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"meshdb/internal/atomicfile"
+	"meshdb/internal/server"
 	"meshdb/internal/terminal"
 )
 
@@ -40,6 +41,9 @@ func uploadFile(i *invocation, path string, send func(io.Reader) error) error {
 // downloadFile lets receive write a file that only its owner can read, and shows progress. The file appears, or
 // replaces an older one, only once it is complete and durable.
 func downloadFile(path string, receive func(io.Writer) error) error {
+	if server.IsReservedPath(path) {
+		return fmt.Errorf("%s is reserved for the files of a node; name a file outside its data directory", path)
+	}
 	// A rename would replace a device or a link instead of writing through it.
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)

@@ -126,3 +126,30 @@ func removeTemporaryFiles(directory string) error {
 	}
 	return err
 }
+
+// IsReservedPath reports whether path is, or is inside, an entry that a node or backup keeps in its data directory.
+// additionalNames are the entries of other packages.
+func IsReservedPath(path string, additionalNames ...string) bool {
+	reservedNames := append([]string{
+		peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, lockFileName, backupFileName, repairReportFileName,
+		storeDirectoryName, branchesDirectoryName, keptDirectoryName,
+	}, additionalNames...)
+	parent, name := filepath.Split(path)
+	if workingDirectory, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
+		// filepath.Abs would remove a ".." before the link that precedes it is resolved.
+		parent = workingDirectory + string(filepath.Separator) + parent
+	}
+	parent, err := filepath.EvalSymlinks(parent)
+	if err != nil {
+		return false // no file can be created there
+	}
+	for {
+		isReservedName := slices.ContainsFunc(reservedNames, func(reserved string) bool { return strings.EqualFold(reserved, name) })
+		if isReservedName && isPresent(parent, peer.IdentityFileName) && isPresent(parent, storeDirectoryName) {
+			return true
+		} else if parent == filepath.Dir(parent) {
+			return false
+		}
+		parent, name = filepath.Dir(parent), filepath.Base(parent)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+	"meshdb/internal/node"
 )
 
 // A serving node announces its address in runtimeFileName. The file alone proves nothing: a copy of the
@@ -82,4 +83,9 @@ func checkNotServed(directory string) error {
 		return err
 	}
 	return fmt.Errorf("a node is already serving %s, at %s; stop it first", directory, info.URL)
+}
+
+// IsReservedPath is node.IsReservedPath, including the files of a serving process.
+func IsReservedPath(path string) bool {
+	return node.IsReservedPath(path, runtimeFileName, servingLockName)
 }

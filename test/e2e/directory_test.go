@@ -151,3 +151,20 @@ func TestNodeThatLostItsStoreCopiesItAgain(t *testing.T) {
 	clinic.requireFailure("first copy is incomplete", "sql", "SELECT 1")
 	require.Equal(t, "3", clinic.start(laptop).runSQL("SELECT COUNT(*) FROM patients"))
 }
+
+func TestOutputFileNeverReplacesAFileOfANode(t *testing.T) {
+	nodes := newCluster(t)
+	clinic := nodes.initNode("clinic").start()
+	laptop := nodes.joinNode("laptop", clinic)
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(filepath.Join(clinic.Directory, "store"), link))
+	for _, command := range [][]string{{"bundle", "write", "laptop"}, {"export", "--query", "SELECT 1"}} {
+		for _, path := range []string{
+			filepath.Join(clinic.Directory, peer.IdentityFileName), filepath.Join(clinic.Directory, "runtime.json"),
+			filepath.Join(laptop.Directory, "token"), filepath.Join(laptop.Directory, "backup"), filepath.Join(link, "watermark"),
+		} {
+			clinic.requireFailure("is reserved for the files of a node", append(command, path)...)
+		}
+		clinic.runCommand(append(command, filepath.Join(clinic.Directory, "output"))...)
+	}
+}
