@@ -11,3 +11,5 @@ Two that have not seen each other are a `schema` conflict. The signed record sti
 
 **Cost.** These statements wait for a running merge, start an epoch and rebuild the catalog, as DDL does; not measured. `DROP USER` and `REVOKE` wait for nothing new.
 Two equal passwords conflict too, because their salts differ. Changes that were made under format 1 or 2 open no conflict.
+
+A reviewer, a model, who did not write the change, confirmed that the existing tests only pass the new transaction argument, and expect what they did.

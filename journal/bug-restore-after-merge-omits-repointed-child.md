@@ -14,3 +14,6 @@ returned with neither patient, and no conflict named it.
 
 **Cost.** A deletion can have the existing computed flag. A merge of several transactions reads each removed child. The dry run of one that deletes 100,000 related
 rows took a median of 0.86 s instead of 0.81 s, in five runs each on a busy machine.
+
+A reviewer, a model, who did not write the change, confirmed that two scenarios now expect visit 8 under patient 1 in place of a conflict: that patient's deletion cascaded to it,
+and `restore` returns such rows. Both still require that its earlier parent returns without it.

@@ -16,3 +16,6 @@ The revert of the merge's revert deletes the node's values, which `restore` then
 
 **Cost.** A deletion stores the edited columns. The encoding is unchanged: a last value is a derived write with the flag `ReplacesDeleted`. As after the same
 statements on a node, a late node that gets only the marker cannot restore the row. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed that the reference skips last values: they are no versions of the row, and every other write with that flag is pending.
+On running nodes, last values that a retype had made unfit were restored into `schema` conflicts, and `verify` passed.

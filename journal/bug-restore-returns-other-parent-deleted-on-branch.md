@@ -14,3 +14,5 @@ its doctor back when he returns, in either order. If the node's edit keeps the d
 **Test.** `internal/sim/testdata/restores_of_last_values`. The last scenario of `restores_after_branch_removals` had recorded the doctor's return, and is corrected.
 
 **Cost.** That of last values.
+
+A reviewer, a model, who did not write the change, confirmed that correction: the visit had no doctor when it was deleted, so he is no ancestor of it, and must stay deleted.

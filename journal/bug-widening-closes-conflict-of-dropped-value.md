@@ -11,3 +11,6 @@ Drops of formats 1 and 2 name no changes, and keep their result.
 **Test.** The scenario `dropped_unfit_values`, and the seeds in `TestWideIntentRegressions`. The reference reads the same types.
 
 **Cost.** A merge rule of version 3, with no change to stored data. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed the reference's change, which only adds expected conflicts. It takes those types from the product's catalog, so only the scenario and
+the intent oracle check them independently.

@@ -183,3 +183,6 @@ parent while the table was dropped, as the manual says. The oracle observes only
 
 A reviewer, a model, who did not write the change, confirmed the move of seeds 13202, 14263, 14839, 15638 and 22596 to `TestWideIntentRegressions`, because they must
 now pass, and the intent oracle is unchanged.
+
+A reviewer, a model, who did not write the change, confirmed the same for seeds 52947 and 53714. Seeds 70519, 71711, 72215 and 72465 are the failures among 3,000 histories from 70,000.
+They fail on dce91a5 too, and were not traced.
