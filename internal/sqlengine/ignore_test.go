@@ -18,6 +18,9 @@ func TestIgnoreStoresNearestValue(t *testing.T) {
 		{"DECIMAL(4,1)", "12345.6", "999.9"},
 		{"DECIMAL(4,1)", "-999.99", "-999.9"},
 		{"DECIMAL(2,2)", "'7'", "0.99"},
+		{"SET('a','b','c')", "'a,z,c'", "a,c"},
+		{"SET('a','b','c')", "9", "a"},
+		{"TIME", "'-900:00:00'", "-838:59:59"},
 	} {
 		session := newTestNode(t).root
 		session.execute("CREATE TABLE t (id INT PRIMARY KEY, v " + test.columnType + "); INSERT INTO t (id) VALUES (1), (2)")

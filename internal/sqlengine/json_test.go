@@ -162,3 +162,25 @@ func TestJSONFunctionsKeepDecimals(t *testing.T) {
 		session.requireRows("SELECT "+call+", stored_call FROM t", expected+" "+expected)
 	}
 }
+
+func TestJSONStringConvertsToDateAndTime(t *testing.T) {
+	t.Parallel()
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, d JSON, taken DATETIME); INSERT INTO t VALUES (1, '["2024-03-05 10:11:12"]', NULL)`)
+	session.requireRows("SELECT YEAR(d->'$[0]'), HOUR(d->'$[0]') FROM t WHERE DATE(d->'$[0]') = '2024-03-05'", "2024 10")
+	session.requireRows("UPDATE t SET taken = d->'$[0]'; SELECT CAST(taken AS CHAR) FROM t", "2024-03-05 10:11:12")
+	session.requireRows("SELECT id FROM t WHERE d->'$[0]' = taken") // MySQL compares their JSON types
+}
+
+func TestStrictWriteRefusesJSONNullAsNumber(t *testing.T) {
+	t.Parallel()
+	for _, columnType := range []string{"INT", "DOUBLE", "DECIMAL(4)"} {
+		session := newTestNode(t).root
+		session.execute("CREATE TABLE t (id INT PRIMARY KEY, d JSON, n " + columnType + "); INSERT INTO t VALUES (1, '[null, 3]', 7)")
+		session.requireError("UPDATE t SET n = d->'$[0]'", 1292)
+		session.requireError("INSERT INTO t (id, n) SELECT 2, d->'$[0]' FROM t", 1292)
+		session.requireRows("UPDATE t SET n = d->'$[1]'; SELECT n FROM t", "3")
+		session.requireRows("UPDATE IGNORE t SET n = d->'$[0]'; SELECT n FROM t", "0")
+		session.requireRows("UPDATE t SET n = JSON_VALUE(d, '$[0]'); SELECT id FROM t WHERE n IS NULL", "1")
+	}
+}

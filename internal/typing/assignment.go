@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
 
@@ -20,6 +21,10 @@ import (
 func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.Type) sql.Expression {
 	source := assigned.Type(ctx)
 	switch sourceClass, columnClass := getClass(source), getClass(columnType); {
+	case columnClass == classBinary && HasOtherEncoding(GetCollatedType(ctx, assigned)):
+		return encodeText(ctx, assigned)
+	case columnClass == classText && sourceClass == classBinary && HasOtherEncoding(columnType) && getCollation(columnType).CharacterSet().MaxLength() == 1:
+		return newCharacterSetConversion(assigned, getCollation(columnType).CharacterSet())
 	case columnClass == classText && source == types.Float32 && !IsLiteral(assigned):
 		return &assignedFloat{Conversion{assigned, types.LongText}}
 	case columnClass.isString() && (sourceClass.isTemporal() || sourceClass == classLabels && !source.Equals(columnType)),
@@ -32,6 +37,18 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
 	case sourceClass.isTemporal() && IsNumeric(columnType):
 		return CoerceToNumber(ctx, assigned)
+	case columnClass.isTemporal() && sourceClass == classJSON:
+		text := sql.Expression(&assignedJSONTime{Conversion{assigned, types.LongText}})
+		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
+	case sourceClass == classJSON && IsNumeric(columnType):
+		switch assigned.(type) {
+		case *assignedJSONNumber, *assignedInteger:
+		default:
+			if assigned = (&assignedJSONNumber{assigned}); types.IsInteger(columnType) {
+				return &assignedInteger{assigned}
+			}
+			return assigned
+		}
 	case columnClass == classTime && sourceClass == classDate:
 		return Coerce(ctx, assigned, newTimeType(getScale(source)))
 	case columnClass == classTime && sourceClass == classDecimal: // go-mysql-server rounds it to whole seconds
@@ -40,7 +57,7 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return &assignedDate{Conversion{assigned, types.DatetimeMaxPrecision}}
 	case columnClass == classLabels && sourceClass == classDouble: // go-mysql-server leaves a negative one to the processor
 		return Coerce(ctx, definitions["floor"].newCall(ctx, &namedCall{arguments: []sql.Expression{assigned}}), types.Int64)
-	case types.IsInteger(columnType) && (sourceClass == classText || sourceClass == classJSON), columnClass == classInteger && sourceClass == classDouble:
+	case types.IsInteger(columnType) && sourceClass == classText, columnClass == classInteger && sourceClass == classDouble:
 		if _, isConverted := assigned.(*assignedInteger); !isConverted {
 			return &assignedInteger{assigned}
 		}
@@ -66,6 +83,42 @@ func (a *assignedFloat) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	shortest, err := strconv.ParseFloat(strconv.FormatFloat(number.(float64), 'g', -1, 32), 64)
 	return FormatDouble(shortest), err
+}
+
+// assignedJSONTime is the text of a JSON value that a date or TIME column reads.
+type assignedJSONTime struct{ Conversion }
+
+func (a *assignedJSONTime) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &assignedJSONTime{Conversion{children[0], a.Target}}, nil
+}
+
+func (a *assignedJSONTime) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	assigned, err := a.Expression.Eval(ctx, row)
+	if assigned == nil || err != nil {
+		return nil, err
+	}
+	return formatTemporalText(ctx, assigned, types.JSON)
+}
+
+// assignedJSONNumber raises the warning that fails a strict write if its value is a JSON null, which a numeric column stores as 0.
+type assignedJSONNumber struct{ sql.Expression }
+
+func (a *assignedJSONNumber) Children() []sql.Expression { return []sql.Expression{a.Expression} }
+
+func (a *assignedJSONNumber) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &assignedJSONNumber{children[0]}, nil
+}
+
+func (a *assignedJSONNumber) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	assigned, err := a.Expression.Eval(ctx, row)
+	if document, isDocument := assigned.(sql.JSONWrapper); isDocument && err == nil {
+		var scalar any
+		if scalar, err = document.ToInterface(ctx); scalar == nil && err == nil {
+			ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect numeric value: JSON null; use JSON_VALUE to get NULL")
+			return types.JSONDocument{Val: 0.0}, nil
+		}
+	}
+	return assigned, err
 }
 
 var utcSuffixPattern = regexp.MustCompile(`(\d)Z$`)

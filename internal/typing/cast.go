@@ -26,8 +26,9 @@ func injectCharacterSetCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
 		return injectCast(syntax)
 	case name == "binary":
 		return injectCast(&sqlparser.ConvertExpr{Expr: syntax.Expr, Type: &sqlparser.ConvertType{Type: name, Length: syntax.Type.Length}})
-	default:
-		return &sqlparser.ConvertUsingExpr{Expr: injectCast(syntax), Type: name}
+	default: // the length counts the characters of the decoded operand
+		decoded := injectCharacterSetConversion(syntax.Expr, name)
+		return injectCharacterSetConversion(injectCast(&sqlparser.ConvertExpr{Expr: decoded, Type: syntax.Type}), name)
 	}
 }
 
@@ -119,8 +120,10 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	switch sourceClass := getClass(source); {
 	case c.length > maxBuiltValueLength && getClass(target) == classBinary: // it is padded to that length
 		return nil, ErrValueTooLong
-	case sourceClass == classOther, sourceClass == classText && getClass(target) == classBinary: // the latter applies the character set
+	case sourceClass == classOther:
 		return c.Convert.Eval(ctx, row)
+	case sourceClass == classText && getClass(target) == classBinary:
+		operand = encodeText(ctx, operand)
 	case target == types.Int64 && (hasUnsignedRange(source) || sourceClass.isString()): // the bits are kept
 		target = types.Uint64
 	case target == types.Uint64 && (isFractional(source) || sourceClass == classTime): // a negative one is 0
@@ -168,23 +171,4 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return converted, err
 	}
 	return converted, err
-}
-
-// alignCharacterSetConversion returns nil unless CONVERT ... USING makes text of something else. go-mysql-server
-// keeps the operand's type, so that LOWER ignores the result, and takes a number for the empty string.
-func alignCharacterSetConversion(ctx *sql.Context, conversion *expression.ConvertUsing) sql.Expression {
-	operand, target := conversion.Child, conversion.TargetCharSet
-	if types.IsTextOnly(operand.Type(ctx)) || target == sql.CharacterSet_binary {
-		return nil
-	}
-	return &Conversion{expression.NewConvertUsing(CoerceToText(ctx, operand), target), types.CreateLongText(target.DefaultCollation())}
-}
-
-// encodeText returns the bytes of operand in its character set, or operand itself if those are its UTF-8.
-func encodeText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	collated := GetCollatedType(ctx, operand)
-	if !types.IsTextOnly(collated) || strings.HasPrefix(getCollation(collated).CharacterSet().Name(), "utf8") {
-		return operand
-	}
-	return &cast{expression.NewConvert(Coerce(ctx, operand, collated), expression.ConvertToBinary), types.LongBlob, -1}
 }

@@ -116,7 +116,7 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	case *Conversion:
 		_, coercibility := deriveCollation(ctx, arguments...)
 		return declared, min(coercibility, literalCoercibility)
-	case *expression.ConvertUsing:
+	case *characterSetConversion:
 		return declared, columnCoercibility
 	case *plan.Subquery:
 		if SelectsLiteral(ctx, operand.Query, 0) {

@@ -203,6 +203,9 @@ func CoerceCompared(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expr
 
 func coerceComparedOperand(ctx *sql.Context, operand sql.Expression, common sql.Type) sql.Expression {
 	if getClass(common).isTemporal() && !getClass(operand.Type(ctx)).isTemporal() {
+		if types.IsJSON(operand.Type(ctx)) { // with its quotes: in MySQL, a JSON string is less than every date
+			operand = CoerceToText(ctx, operand)
+		}
 		return &comparedTime{Conversion{operand, common}}
 	}
 	return Coerce(ctx, operand, common)

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -123,6 +124,9 @@ func convertValue(ctx *sql.Context, original any, source, target sql.Type) (conv
 		return formatText(ctx, original, source)
 	case classBinary:
 		text, err := formatText(ctx, original, source)
+		if HasOtherEncoding(source) && utf8.ValidString(text) {
+			return encodeCharacters(text, getCollation(source).CharacterSet()), err
+		}
 		return []byte(text), err
 	case classInteger, classDecimal, classDouble:
 		return convertToNumber(ctx, original, source, target)

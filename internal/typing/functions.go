@@ -121,6 +121,8 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 				return CoerceToText(ctx, argument)
 			} else if argumentClass == classDouble {
 				return AddJSONParser(argument)
+			} else if argumentClass == classBinary && isJSONValueArgument(name, index) {
+				return &binaryJSONValue{Conversion{argument, types.LongText}}
 			}
 			return argument
 		})
@@ -223,6 +225,9 @@ func (d *definition) newCall(ctx *sql.Context, original sql.Expression) sql.Expr
 		call.resultType = original.Type(ctx)
 	}
 	for i, argument := range original.Children() {
+		if call.collation == sql.Collation_binary && getParameter(d.parameters, i) == 's' {
+			argument = encodeText(ctx, argument)
+		}
 		call.arguments = append(call.arguments, d.convertArgument(ctx, i, argument, call.resultType))
 	}
 	if acceptsPartialDate(call) {

@@ -150,7 +150,7 @@ func (s *dateShift) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	shifted := checkDateRange(ctx, delta.addTo(converted.(time.Time)))
 	if date, isDate := shifted.(time.Time); isDate && getClass(source) != classDate && s.hasWholeDays() {
-		text, err := formatText(ctx, original, source)
+		text, err := formatTemporalText(ctx, original, source)
 		if fields, _ := readDateFields(text, source); !fields.hasTime {
 			return date.Format(time.DateOnly), err
 		}

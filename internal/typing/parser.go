@@ -87,10 +87,7 @@ func correctNode(node any) any {
 	case *sqlparser.CharExpr:
 		return injectDecodedChar(node)
 	case *sqlparser.ConvertUsingExpr:
-		// go-mysql-server leaves a binary operand binary, and takes any other that is no string as empty.
-		if !strings.EqualFold(node.Type, "binary") {
-			node.Expr = injectCast(&sqlparser.ConvertExpr{Expr: node.Expr, Type: &sqlparser.ConvertType{Type: "char"}})
-		}
+		return injectCharacterSetConversion(node.Expr, node.Type)
 	case *sqlparser.ConvertExpr:
 		node.Expr = expandAverage(node.Expr)
 		return injectCharacterSetCast(node)

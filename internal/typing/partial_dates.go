@@ -35,7 +35,7 @@ func (f dateFields) checkWholeDate(ctx *sql.Context) error {
 
 // checkUnconvertedDate is checkWholeDate for a value whose conversion to a date or TIME was NULL.
 func checkUnconvertedDate(ctx *sql.Context, original any, source, target sql.Type) error {
-	text, err := formatText(ctx, original, source)
+	text, err := formatTemporalText(ctx, original, source)
 	if fields, isDate := readDateFields(text, source); isDate && (getClass(target) == classDate || hasDate(text, source)) {
 		return fields.checkWholeDate(ctx)
 	}

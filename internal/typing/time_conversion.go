@@ -136,6 +136,17 @@ func parseDuration(text string) (duration time.Duration, ok bool) {
 	return duration, ok
 }
 
+// formatTemporalText returns the text from which a date or TIME is read. That of a JSON string has no quotes.
+func formatTemporalText(ctx *sql.Context, original any, source sql.Type) (string, error) {
+	if document, isDocument := original.(sql.JSONWrapper); isDocument {
+		scalar, err := document.ToInterface(ctx)
+		if text, isString := scalar.(string); isString || err != nil {
+			return text, err
+		}
+	}
+	return formatText(ctx, original, source)
+}
+
 // convertToTemporal returns a time.Time or a types.Timespan, or NULL with a warning. It truncates a fraction.
 func convertToTemporal(ctx *sql.Context, original any, source, target sql.Type) (any, error) {
 	isDuration := getClass(target) == classTime
@@ -152,7 +163,7 @@ func convertToTemporal(ctx *sql.Context, original any, source, target sql.Type) 
 		now, err := getSessionTime(ctx)
 		return fitDate(now.Truncate(day).Add(original.AsTimeDuration()), target), err
 	}
-	text, err := formatText(ctx, original, source)
+	text, err := formatTemporalText(ctx, original, source)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +224,7 @@ func getTimePrecision(ctx *sql.Context, operand sql.Expression) int {
 			return min(len(match[1]), maxTimePrecision)
 		}
 		return 0
-	} else if getClass(source).isString() || getClass(source) == classDouble {
+	} else if getClass(source).isString() || getClass(source) == classDouble || getClass(source) == classJSON {
 		return maxTimePrecision
 	}
 	return min(getScale(source), maxTimePrecision)

@@ -152,7 +152,7 @@ func (c *correctedCall) readDateOrTime(ctx *sql.Context, arguments []any, index 
 	source, target := c.arguments[index].Type(ctx), sql.Type(types.Time)
 	if getClass(source) == classDate {
 		target = types.DatetimeMaxPrecision
-	} else if text, err := formatText(ctx, arguments[index], source); err == nil && hasDate(text, source) {
+	} else if text, err := formatTemporalText(ctx, arguments[index], source); err == nil && hasDate(text, source) {
 		target = types.DatetimeMaxPrecision
 	}
 	return convertValue(ctx, arguments[index], source, target)

@@ -205,6 +205,9 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 	if err := checkTimestampConversion(a.ctx, column.Type, definition.Type); err != nil {
 		return err
 	}
+	if err := a.checkBinaryRetype(column, definition.Type); err != nil {
+		return err
+	}
 	err = a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, defineOrder(node.Order(a.ctx))))
 	if errors.Is(err, schema.ErrPrimaryKeyChange) {
 		return a.replacePrimaryKey(func(table *schema.TableDefinition) {
@@ -243,6 +246,9 @@ func (a alteration) setCollation(collation sql.CollationID) error {
 		converted, err := text.WithNewCollation(collation)
 		if err == nil {
 			definition.Type, err = value.NewType(converted)
+		}
+		if err == nil {
+			err = a.checkBinaryRetype(column, definition.Type)
 		}
 		if err != nil {
 			return err

@@ -9,12 +9,13 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/typing"
+	"meshdb/internal/value"
 )
 
 const warningOutOfRange, warningTruncated, warningNoDefault = 1264, 1265, 1364
 
 // nearestValue gives an IGNORE statement the value of columnType that is nearest to one that does not fit. go-mysql-server
-// would wrap a negative integer around, store 0 for a DECIMAL, cut inside a character, and panic for a number as text.
+// would wrap a negative integer around, store the zero of a DECIMAL, TIME or SET, cut inside a character, and panic for a number as text.
 type nearestValue struct {
 	sql.Expression
 	columnType sql.Type
@@ -22,7 +23,8 @@ type nearestValue struct {
 
 // useNearestValue returns nil if assigned needs no change.
 func useNearestValue(assigned sql.Expression, columnType sql.Type) sql.Expression {
-	if _, isWrapped := assigned.(*nearestValue); isWrapped || !typing.IsNumeric(columnType) && !types.IsText(columnType) {
+	if _, isWrapped := assigned.(*nearestValue); isWrapped ||
+		!typing.IsNumeric(columnType) && !types.IsText(columnType) && !types.IsSet(columnType) && columnType.Type() != sqltypes.Time {
 		return nil
 	}
 	return &nearestValue{assigned, columnType}
@@ -49,6 +51,11 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return truncateText(ctx, assigned, n.columnType.(sql.StringType))
 	case types.ErrConvertToDecimalLimit.Is(err):
 		converted, err = getDecimalLimit(ctx, assigned, n.columnType.(sql.DecimalType))
+	case err != nil && types.IsSet(n.columnType):
+		ctx.Warn(warningTruncated, "unknown members were omitted from a value of the type %s", n.columnType)
+		return keepKnownMembers(ctx, assigned, n.columnType.(sql.SetType)), nil
+	case inRange == sql.Overflow && n.columnType.Type() == sqltypes.Time:
+		err = nil
 	case err == nil && inRange != sql.InRange:
 		if inRange == sql.Underflow && types.IsUnsigned(n.columnType) {
 			converted = n.columnType.Zero()
@@ -58,6 +65,20 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	ctx.Warn(warningOutOfRange, "a value is out of range for the type %s", n.columnType)
 	return converted, err
+}
+
+// keepKnownMembers returns the bit field of the members of columnType that assigned lists, or has as the bits of an integer.
+func keepKnownMembers(ctx *sql.Context, assigned any, columnType sql.SetType) (bitField uint64) {
+	if bits, isInteger := typing.GetInteger(assigned); isInteger {
+		return uint64(bits) & (uint64(1)<<columnType.NumberOfElements() - 1)
+	}
+	text, _ := value.GetStringBytes(assigned)
+	for member := range strings.SplitSeq(string(text), ",") {
+		if bit, _, err := columnType.Convert(ctx, member); err == nil {
+			bitField |= bit.(uint64)
+		}
+	}
+	return bitField
 }
 
 func truncateText(ctx *sql.Context, assigned any, columnType sql.StringType) (string, error) {
