@@ -34,6 +34,8 @@ func getLookupType(columnType sql.Type) sql.Type {
 	switch {
 	case types.IsDecimal(columnType):
 		return types.InternalDecimalType
+	case types.IsFloat(columnType):
+		return types.Float64
 	case types.IsTime(columnType):
 		return types.DatetimeMaxPrecision
 	case types.IsTextOnly(columnType):

@@ -118,10 +118,10 @@ func (c keyComponent) appendValue(key []byte, encoded value.Value) []byte {
 	return c.columnType.AppendPrefixKey(slices.Clip(key), encoded, c.prefixLength)
 }
 
-// isRounded reports whether encoding sqlValue dropped fractional digits or a time of day.
+// isRounded reports whether encoding sqlValue dropped digits or a time of day.
 func (c keyComponent) isRounded(ctx *sql.Context, encoded value.Value, sqlValue any) bool {
 	sqlType := c.columnType.GetSQLType()
-	if sqlValue == nil || !types.IsDecimal(sqlType) && !types.IsTime(sqlType) && sqlType.Type() != sqltypes.Time {
+	if sqlValue == nil || !types.IsDecimal(sqlType) && sqlType.Type() != sqltypes.Float32 && !types.IsTime(sqlType) && sqlType.Type() != sqltypes.Time {
 		return false
 	}
 	decoded, _ := c.columnType.Decode(encoded)
