@@ -89,6 +89,9 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 		position := node.Schema(ctx).IndexOfColName(column.Name())
 		if index < 0 {
 			target := &updateTarget{node: node, start: column.Index() - position, isFirstTable: planner.IsFirstTable(source, node)}
+			if name := e.session.transaction.Statement.RightTableName; name != "" {
+				target.isFirstTable = strings.EqualFold(node.Name(), name)
+			}
 			if target.TriggerTable, target.hasTriggers, err = e.session.enableTriggers(ctx, node, source.UpdateExprs); err != nil {
 				return err
 			} else if !target.IsStored() {
@@ -234,9 +237,28 @@ func (e *updateExecution) summarize(ctx *sql.Context, previousID int64) types.Ok
 
 // executeUpdate corrects the columns of the result, which the plan has as those of the old and the new row.
 func (s *Session) executeUpdate(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Update) (resultSet, error) {
+	s.transaction.Statement.RightTableName = findRightTableName(tree.TableExprs[0], false)
 	result, err := s.collectResult(ctx, statement)
 	if len(tree.Returning) == 0 {
 		result.columns = types.OkResultSchema
 	}
 	return result, err
+}
+
+// findRightTableName returns backend.Statement.RightTableName for source. isRightInput is true below the right side of a RIGHT JOIN.
+func findRightTableName(source sqlparser.TableExpr, isRightInput bool) string {
+	switch source := source.(type) {
+	case *sqlparser.ParenTableExpr:
+		return findRightTableName(source.Exprs[0], isRightInput)
+	case *sqlparser.JoinTableExpr:
+		if source.Join == sqlparser.RightJoinStr || source.Join == sqlparser.NaturalRightJoinStr {
+			return findRightTableName(source.RightExpr, true)
+		}
+		return findRightTableName(source.LeftExpr, isRightInput)
+	case *sqlparser.AliasedTableExpr:
+		if table, _ := source.Expr.(sqlparser.TableName); isRightInput {
+			return cmp.Or(source.As.String(), table.Name.String())
+		}
+	}
+	return ""
 }

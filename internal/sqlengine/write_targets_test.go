@@ -104,6 +104,24 @@ func TestJoinedUpdateReadsTheOldValuesOfLaterTables(t *testing.T) {
 	session.requireRows("SELECT s.n, d.n, reserve, spare FROM stock AS s JOIN deliveries AS d USING (id) ORDER BY id", "10 0 100 7", "20 0 200 7")
 }
 
+func TestRightJoinUpdateStartsWithItsRightTable(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE invoices (id INT PRIMARY KEY, paid INT); CREATE TABLE credits (id INT PRIMARY KEY, amount INT);
+		CREATE TABLE payers (id INT PRIMARY KEY); INSERT INTO invoices VALUES (1, 5); INSERT INTO credits VALUES (1, 70); INSERT INTO payers VALUES (1)`)
+	for _, source := range []string{
+		"invoices i LEFT JOIN credits c ON c.id = i.id", "credits c RIGHT JOIN invoices i ON c.id = i.id",
+		"credits c RIGHT JOIN invoices i USING (id)", "credits c NATURAL RIGHT JOIN invoices i",
+		"credits c JOIN payers p ON p.id = c.id RIGHT JOIN invoices i ON c.id = i.id",
+		"credits c JOIN (SELECT a.id FROM payers a, payers b) p ON p.id = c.id RIGHT JOIN invoices i ON c.id = i.id",
+		"payers p RIGHT JOIN (credits c RIGHT JOIN invoices i ON c.id = i.id) ON p.id = i.id",
+	} {
+		for assignments, expected := range map[string]string{"c.amount = 0, i.paid = c.amount": "70 0", "i.paid = 9, c.amount = i.paid": "9 9"} {
+			session.requireRows("BEGIN; UPDATE "+source+" SET "+assignments+"; SELECT paid, amount FROM invoices, credits", expected)
+			session.execute("ROLLBACK")
+		}
+	}
+}
+
 func TestJoinedUpdateReadsTheNewValuesOfTheFirstTable(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute(deliveryTables + "; UPDATE deliveries AS d, stock AS s SET d.n = d.n + 1, s.n = d.n WHERE d.id = 1 AND s.id = 2")

@@ -46,6 +46,8 @@ type Statement struct {
 	IsQuery bool
 	// IsWrite is true for a statement that is meant to change rows or the schema, and IsUpdate for an UPDATE.
 	IsWrite, IsUpdate bool
+	// RightTableName is the alias or name of the table that a RIGHT JOIN makes the first of an UPDATE, or empty.
+	RightTableName string
 	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so
 	// that tables must appear as they were declared.
 	NeedsDeclarations bool
