@@ -68,6 +68,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			removeRule(batch, "replaceSubqueries") // it drops the IDs of columns, which are then confused by name
 			wrapRule(batch, "pushdownSubqueryAliasFilters", protectLateralJoins)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
+			replaceRule(batch, "replaceCrossJoins", convertCrossJoins)
 			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
@@ -76,7 +77,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
 			insertRuleBefore(batch, "pushFilters", shortenConjunctions)
 			wrapRule(batch, "pushFilters", protectLateralJoins)
-			wrapRule(batch, "optimizeJoins", orderLargeJoins)
+			wrapRule(batch, "optimizeJoins", keepJoinConditions)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)

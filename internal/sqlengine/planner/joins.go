@@ -46,13 +46,6 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	if join.Op.IsSemi() && hideRepeatingConditions(ctx, conditions) || join.Op.IsAnti() && hideTransitiveEqualities(ctx, join, conditions) {
 		result = join.WithFilter(expression.JoinAnd(conditions...))
 	}
-	// Reordering drops a condition of an inner join if it moves the outer join that the condition refers to
-	// above it. A filter repeats such conditions, above all the joins that can be reordered.
-	if parent, isJoined := position.Parent.(*plan.JoinNode); !isJoined || position.ChildNum == 1 && !isInnerJoin(parent) {
-		if conditions, _ := findDroppableConditions(ctx, join); len(conditions) > 0 {
-			result = plan.NewFilter(ctx, &typing.OpaqueCondition{Expression: expression.JoinAnd(conditions...)}, result)
-		}
-	}
 	return result, transform.TreeIdentity(result == position.Node), nil
 }
 
@@ -70,38 +63,6 @@ func collateSubqueryEqualities(ctx *sql.Context, join *plan.JoinNode) *plan.Join
 		}
 	}
 	return join
-}
-
-// findDroppableConditions returns the conditions of inner joins that refer to optionalTables, those that
-// an outer join below node can leave NULL.
-func findDroppableConditions(ctx *sql.Context, node sql.Node) (conditions []sql.Expression, optionalTables []sql.TableId) {
-	switch node := node.(type) {
-	case *plan.Filter:
-		return findDroppableConditions(ctx, node.Child)
-	case *plan.JoinNode:
-		conditions, optionalTables = findDroppableConditions(ctx, node.Left())
-		if node.Op.IsLeftOuter() {
-			return conditions, append(optionalTables, listTables(node.Right())...)
-		} else if !isInnerJoin(node) {
-			return conditions, optionalTables
-		}
-		rightConditions, rightTables := findDroppableConditions(ctx, node.Right())
-		conditions, optionalTables = append(conditions, rightConditions...), append(optionalTables, rightTables...)
-		for _, condition := range expression.SplitConjunction(ctx, node.Filter) {
-			if refersToAny(ctx, condition, optionalTables) {
-				conditions = append(conditions, condition)
-			}
-		}
-	}
-	return conditions, optionalTables
-}
-
-func refersToAny(ctx *sql.Context, condition sql.Expression, tables []sql.TableId) bool {
-	return len(tables) > 0 && transform.InspectExpr(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
-		field, isField := inspected.(*expression.GetField)
-		_, isSubquery := inspected.(*plan.Subquery)
-		return isSubquery || isField && slices.Contains(tables, field.TableId())
-	})
 }
 
 // hideRepeatingConditions hides the conditions of a semi join that two distinct right rows can satisfy. The

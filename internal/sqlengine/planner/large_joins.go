@@ -20,13 +20,13 @@ const (
 	unsearchedTableCount = 16
 )
 
-// orderLargeJoins orders each large join greedily. orderJoins has no option to keep an order, so the join is padded with
-// tables without columns to the size from which it does.
-func orderLargeJoins(orderJoins analyzer.RuleFunc) analyzer.RuleFunc {
+// orderLargeJoins orders each join of more than maxTableCount tables greedily. orderJoins has no option to keep an order, so
+// the join is padded with tables without columns to the size from which it does.
+func orderLargeJoins(orderJoins analyzer.RuleFunc, maxTableCount int) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		padded, paddedIdentity, err := padLargeJoins(ctx, root)
+		padded, paddedIdentity, err := padLargeJoins(ctx, root, maxTableCount)
 		if err != nil {
 			return nil, paddedIdentity, err
 		}
@@ -39,14 +39,16 @@ func orderLargeJoins(orderJoins analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-func padLargeJoins(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func padLargeJoins(ctx *sql.Context, node sql.Node, maxTableCount int) (sql.Node, transform.TreeIdentity, error) {
 	if sql.IsOpaque(node) {
 		return node, transform.SameTree, nil
 	} else if !isJoin(node) {
-		return rewriteChildren(ctx, node, func(child sql.Node) (sql.Node, transform.TreeIdentity, error) { return padLargeJoins(ctx, child) })
+		return rewriteChildren(ctx, node, func(child sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			return padLargeJoins(ctx, child, maxTableCount)
+		})
 	}
 	tables := listJoinedTables(node)
-	if len(tables) <= maxSearchedTableCount {
+	if len(tables) <= maxTableCount {
 		return node, transform.SameTree, nil
 	} else if err := syntax.CheckJoinedTableCount(len(tables)); err != nil {
 		return nil, transform.SameTree, err
