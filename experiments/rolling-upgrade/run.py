@@ -110,7 +110,7 @@ def upgrade_node(node, new_binary, is_crash):
     node.binary = new_binary
     if is_crash:
         node.launch_process()
-        wait_until(f"{node.name} migrates", lambda: "migrating" in node.log_path.read_text())
+        wait_until(f"{node.name} migrates", lambda: any(step in node.log_path.read_text() for step in ("migrating", "rebuilding")))
         node.stop_process(is_crash)
     node.start_process()
     require_equal(f"conflicts that the upgrade of {node.name} closed", set(), conflict_ids - list_conflict_ids(node))
