@@ -25,7 +25,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 16398, 18713}
+var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.

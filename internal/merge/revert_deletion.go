@@ -130,7 +130,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 
 // revertAddedDeletion undoes a deletion that was written beside another, and so has no row to bring back.
 func (d *Draft) revertAddedDeletion(target *Effect) {
-	d.supersedeExpected(isColumn)
+	d.withdrawValues(target)
 	d.rewritePriorCells(target, d.row.IsDeleted())
 	// An effective deletion of target stays if the row has no other presence; see AddOmittedTombstone.
 	hasOther := slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot != target.Dot })
@@ -232,7 +232,7 @@ func (d *Draft) reopenDropConflicts(target *Effect) {
 // row stays deleted, and the edits that target discarded return.
 func (d *Draft) revertRepeatedDeletion(target *Effect) {
 	isRepeated := d.isDeletedOnlyBy(target)
-	d.supersedeExpected(isColumn)
+	d.withdrawValues(target)
 	// Target can have reopened a delete conflict.
 	d.supersede(func(version *Version) bool {
 		return version.Dot == target.Dot && !isColumn(version.Column) && !version.IsDeletion()
@@ -250,4 +250,12 @@ func (d *Draft) revertRepeatedDeletion(target *Effect) {
 	}
 	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
 	d.rewriteConflictingPresence(target)
+}
+
+// withdrawValues supersedes the values that target wrote to a deleted row. If the row has returned since, a cell keeps them unless it has another value to show.
+func (d *Draft) withdrawValues(target *Effect) {
+	d.supersedeExpected(func(id commit.ColumnID) bool {
+		return isColumn(id) && (!d.previous.IsShown() || len(target.Superseded.GetRegister(id)) > 0 ||
+			slices.ContainsFunc(d.previous.GetRegister(id), func(version Version) bool { return version.Dot != target.Dot }))
+	})
 }
