@@ -1,10 +1,14 @@
-# A late `restore` omits a child whose `NULL` was written again (open)
+# A late `restore` omitted a child whose `NULL` was written again
 
-The history tester, a model, found it on running nodes. After `gc`, the child's reference stays `NULL`, with no conflict.
+The history tester, a model, found it on running nodes. After `gc`, the child's reference stayed `NULL`, with no conflict.
 
-**Cause,** from reading the code. A key update or a write of the column's group writes the `NULL` again without the marks of the cleared reference.
-The marks of a sibling lift the refusal that the sibling used to cause.
+**Cause.** A key update or a write of the column's group writes the `NULL` again. Once the records are collected, nothing connected that version with the deletion.
+A sibling used to cause a refusal, which hid the bug unless every child was rewritten.
 
-**Not fixed.** There was no time for an attempt.
+**Fix.** A repeated `NULL` reference names the commit that first wrote it, and keeps the marks of the reference that it cleared. With those marks the restore
+reattaches the child. Without them it is refused, as for a `NULL` that was not repeated.
 
-**Test.** Expected to fail: `late_restore_omits_renumbered_set_null_child.py`, `late_restore_omits_set_null_child_after_group_write.py`.
+**Test.** The scenario `late_restores_of_repeated_nulls`. The tester's two scripts passed on running nodes.
+
+**Cost.** A new mark of version 3: 33 bytes in each such `NULL`, or 49 with the cleared reference, until the cell gets a value. Speed was not measured.
+A `NULL` that format 1 or 2 repeated has no marks.

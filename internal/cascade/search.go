@@ -386,7 +386,7 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			}
 		} else if subjects := listClearedSubjects(trace.key, register, writer); subjects != nil {
 			trace.Writers, trace.clearedSubjects = append(trace.Writers, writer), append(trace.clearedSubjects, subjects...)
-		} else if !slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.GetOrigin() == writer }) {
+		} else if !row.HasPresenceFrom(writer) {
 			trace.found.unknownWriters[writer] = true
 			// A transaction writes an unchanged NULL only with its group, so this one has cleared the reference.
 			if column.Group == "" && slices.ContainsFunc(register, func(version merge.Version) bool { return version.Dot == writer && version.Kind == commit.KindWrite }) {
@@ -395,11 +395,28 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			trace.found.addIncompleteRow(timeline, childKey, writer, table, []int{trace.position})
 		}
 	}
+	trace.addFirstWriters(register)
 	return nil
 }
 
+// addFirstWriters adds the commits whose NULL the versions of register repeat, unless the retained records have led to them.
+func (t *detachmentTrace) addFirstWriters(register []merge.Version) {
+	for _, version := range register {
+		writer := version.GetFirstNullWriter()
+		if writer.IsZero() || version.Priority == commit.Pending || version.Generation != register[0].Generation || slices.Contains(t.Writers, writer) {
+			continue
+		}
+		if subjects := version.ListClearedSubjects(t.key); subjects != nil {
+			t.Writers, t.clearedSubjects = append(t.Writers, writer), append(t.clearedSubjects, subjects...)
+		} else {
+			t.found.unknownWriters[writer] = true
+		}
+	}
+}
+
 func listClearedSubjects(key *schema.ForeignKey, register []merge.Version, writer causal.Dot) []uint32 {
-	if index := slices.IndexFunc(register, func(version merge.Version) bool { return version.Dot == writer }); index >= 0 {
+	if index := slices.IndexFunc(register, func(version merge.Version) bool { return version.Dot == writer }); index >= 0 &&
+		register[index].GetFirstNullWriter().IsZero() {
 		return register[index].ListClearedSubjects(key)
 	}
 	return nil

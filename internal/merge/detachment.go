@@ -69,11 +69,14 @@ func newDetachmentMark(key *schema.ForeignKey, reference []byte) commit.Mark {
 	return commit.Mark{Subject: detachmentSubject, Identity: GetSubject(key, reference)}
 }
 
+// isOwnWrite reports whether a SQL transaction wrote v under its own origin.
+func (v *Version) isOwnWrite() bool { return v.Kind == commit.KindWrite && v.Origin.IsZero() }
+
 // ListClearedSubjects returns identities among which is the GetSubject of the reference under key that v has cleared, or nil if v has no
 // marks of MarkDetachment for key.
 func (v *Version) ListClearedSubjects(key *schema.ForeignKey) (subjects []uint32) {
 	keyMark := newDetachmentMark(key, nil)
-	if v.Kind != commit.KindWrite || !v.Origin.IsZero() || key.MayHaveOtherMarks || !slices.Contains(v.getMarks(), keyMark) {
+	if !v.isOwnWrite() || key.MayHaveOtherMarks || !slices.Contains(v.getMarks(), keyMark) {
 		return nil
 	}
 	for _, mark := range v.getMarks() {

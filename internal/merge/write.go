@@ -179,13 +179,18 @@ func (b *writeBuilder) addPresence(isDeleted bool, values []value.Value) {
 }
 
 // inheritAnnotation applies to the last write if it repeats a value of source, under a new key or with its group. A computed
-// value stays computed.
+// value stays computed, and a NULL reference names its first writer.
 func (b *writeBuilder) inheritAnnotation(source *Row, column *schema.Column) {
 	write := &b.operation.Writes[len(b.operation.Writes)-1]
-	if source == nil || write.IsComputed {
+	if source == nil {
 		return
 	}
-	if shown := source.FindShown(b.table, column); shown != nil && shown.IsComputed && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) {
+	shown := source.FindShown(b.table, column)
+	if shown == nil {
+		return
+	}
+	b.markRepeatedNull(write, source, column, shown)
+	if !write.IsComputed && shown.IsComputed && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) {
 		write.IsComputed, write.Origin = true, shown.GetOrigin()
 	}
 }
