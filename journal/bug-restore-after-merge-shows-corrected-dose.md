@@ -9,7 +9,7 @@ before the correction, with no conflict.
 prefers them, and a revert or diff ignores them. A marker's checksum covers them, so older values on a late node do not pass for them.
 
 **Still open.** A restore relates deleted rows by their references, so these edits are omitted: of a value that a foreign key refers to, of a reference to
-a `UNIQUE` value, and of a reference to a key whose row the merge omits. So are the edits of a row that the branch replaced, or that the node has deleted too.
+a `UNIQUE` value, and of a reference to a key whose row the merge omits. So are the edits of a row that the branch replaced, or that the node has deleted or given another key.
 The revert of the merge's revert deletes the node's values, which `restore` then shows. `restore_after_merge_shows_older_referenced_value.py` is expected to fail.
 
 **Test.** `internal/sim/testdata/restores_of_last_values`.

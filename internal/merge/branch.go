@@ -83,7 +83,6 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeAcceptance(change)
 	d.mergeLosingKeyWrites(change)
 	d.mergeCopyMarks(change)
-	d.addLastValues(change)
 }
 
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.
@@ -110,6 +109,7 @@ func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
 func (d *Draft) mergeDeletion(change *BranchChange) {
 	if presence := change.After.Versions[0].Value; d.row.IsShown() {
 		d.deleteUnlessEdited(presence)
+		d.addLastValues(change)
 	} else {
 		d.supersedeExpected(change.changesCell)
 		d.addDeletion(presence)

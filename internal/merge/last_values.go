@@ -10,6 +10,7 @@ import (
 
 // A branch can edit a row and then delete it. The merge is one operation, so its deletion has those edits as last values; see
 // commit.Write.IsLastValue. They are in the deletion's record and never in the row. A restore shows them, and a revert does not.
+// An edit is a pending version instead if the deletion is pending, or if the operation has another write of the edit's group.
 
 // IsLastValue is commit.Write.IsLastValue for a version in a record.
 func (v *Version) IsLastValue() bool { return v.ReplacesDeleted && v.Priority == commit.Derived }
@@ -110,29 +111,46 @@ func (c *BranchChange) findLastEdit(column *schema.Column) *Version {
 	return last
 }
 
-// addLastValues gives the step's deletion of a shown row the branch's edits of that row.
+// listLastEdits returns the results of findLastEdit for the group of column.
+func (c *BranchChange) listLastEdits(column *schema.Column) (edits []*Version) {
+	for _, member := range c.Table.Columns {
+		if !isInGroupOf(member, column) {
+			continue
+		}
+		if edit := c.findLastEdit(member); edit != nil {
+			edits = append(edits, edit)
+		}
+	}
+	return edits
+}
+
+// addLastValues gives the step's deletion of a shown row the branch's edits of that row. It precedes the step's other writes of columns.
 func (d *Draft) addLastValues(change *BranchChange) {
-	if change.removed == nil || !change.removed.IsShown() || !d.previous.IsShown() || !d.row.IsDeleted() || d.row.Versions[0].GetMove() != nil ||
-		slices.ContainsFunc(d.row.Versions, func(version Version) bool {
-			return isColumn(version.Column) && d.table.GetPosition(version.Column) >= 0
-		}) {
+	if change.removed == nil || !change.removed.IsShown() || change.After.Versions[0].GetMove() != nil {
 		return
 	}
+	generation := d.generation
+	if d.IsRemovalPending() && d.relations[0] == relationEdit { // the node can have passed the key to another row
+		generation = change.Before.GetGeneration()
+	}
+	mayBreakReference := func(edit *Version) bool {
+		return d.mayBreakReference(d.table, edit) || d.mayBreakReference(change.Table, edit)
+	}
 	for _, column := range change.Table.Columns {
-		last, isEdited, isOmitted := change.removed.FindShown(change.Table, column), false, false
+		last := change.removed.FindShown(change.Table, column)
 		if last == nil || !column.IsStored || d.table.GetPosition(column.ID) < 0 {
 			continue
 		}
-		for _, member := range change.Table.Columns {
-			if !isInGroupOf(member, column) {
-				continue
-			}
-			if edit := change.findLastEdit(member); edit != nil {
-				isEdited, isOmitted = true, isOmitted || d.mayBreakReference(d.table, edit) || d.mayBreakReference(change.Table, edit)
-			}
-		}
-		if d.omitsLastValues = d.omitsLastValues || isOmitted; isEdited && !isOmitted {
-			annotation := commit.Annotation{Marks: last.Marks, Generation: d.generation, IsComputed: last.IsComputed && !column.MergesByMax, ReplacesDeleted: true}
+		isWrittenMember := func(member *schema.Column) bool { return isInGroupOf(member, column) && change.isCellChanged(member) }
+		annotation := commit.Annotation{Marks: last.Marks, Generation: generation, IsComputed: last.IsComputed && !column.MergesByMax}
+		switch edits := change.listLastEdits(column); {
+		case len(edits) == 0:
+		case slices.ContainsFunc(edits, mayBreakReference):
+			d.omitsLastValues = true
+		case !d.row.IsDeleted() || slices.ContainsFunc(change.Table.Columns, isWrittenMember):
+			d.rewrite(Version{Column: column.ID, Stamp: last.Stamp, Value: last.Value, Annotation: annotation}, commit.Pending)
+		default:
+			annotation.ReplacesDeleted = true
 			d.lastValues = append(d.lastValues, commit.Write{Column: column.ID, Priority: commit.Derived, Value: last.Value, Annotation: annotation})
 		}
 	}
@@ -147,13 +165,19 @@ func (d *Draft) mayBreakReference(table *schema.Table, edit *Version) bool {
 	dependsOnEdit := func(position int) bool {
 		return table.Columns[position].ID == edit.Column || table.Columns[position].Generated.IsSet()
 	}
+	changesReference := func(key *schema.ForeignKey) bool {
+		return !edit.Value.IsNull() && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], dependsOnEdit) &&
+			!slices.ContainsFunc(d.limits.LastReferenceKeys, func(allowed *schema.ForeignKey) bool { return allowed.ID == key.ID })
+	}
+	if !d.row.IsDeleted() { // no restore reads the edit, but it can be a primary key that a parent had only on the branch
+		return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
+			return key.RefersToUniqueKey() && !key.RefersToUniqueIndex() && changesReference(key)
+		})
+	}
 	isKept := slices.ContainsFunc(d.limits.KeptReferenceKeys, func(key *schema.ForeignKey) bool {
 		return slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return column.ID == edit.Column })
 	})
 	return isKept || slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool {
 		return slices.ContainsFunc(key.ParentIndex.Positions[:key.ColumnCount], dependsOnEdit)
-	}) || !edit.Value.IsNull() && slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
-		return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], dependsOnEdit) &&
-			!slices.ContainsFunc(d.limits.LastReferenceKeys, func(allowed *schema.ForeignKey) bool { return allowed.ID == key.ID })
-	})
+	}) || slices.ContainsFunc(table.ForeignKeys, changesReference)
 }
