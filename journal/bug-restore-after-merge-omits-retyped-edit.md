@@ -1,7 +1,11 @@
-# `restore` after a merge omits a retyped edit (open)
+# `restore` after a merge omitted a retyped edit
 
-The history tester, a model, found it on running nodes. After an edit, two retypes and a deletion on a branch, `restore` shows the old value.
+The history tester, a model, found it on running nodes. After an edit, two retypes and a deletion on a branch, `restore` showed the old value.
 
-**Cause,** from reading the code. `findLastEdit` ignores a retype's conversion even if it converted an unmerged edit.
+**Cause.** `findLastEdit` ignored a retype's conversion even if it converted an unmerged edit, or repeated one in another column of its group.
 
-No fix was completed. `restore_after_merge_omits_retyped_edit.py` in `test/knownbugs` shows it.
+**Fix.** It ignores only the conversion of a default, or of a value that the row had at the last merge. The conversion's origin tells which.
+
+**Test.** `internal/sim/testdata/restores_of_retyped_edits`.
+
+**Cost.** That of [last values](bug-restore-after-merge-shows-corrected-dose.md).

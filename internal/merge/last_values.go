@@ -102,13 +102,20 @@ func (c *BranchChange) findRemovedRow(timeline *Timeline, generation uint32) {
 // findLastEdit returns the version that column showed before the branch removed the row, if an unmerged commit changed its value.
 func (c *BranchChange) findLastEdit(column *schema.Column) *Version {
 	last := c.removed.FindShown(c.Table, column)
-	if last == nil || !c.State.IsUnmerged(last.Dot) || last.IsPriorValue && last.Kind != commit.KindRevert { // the conversion of a retype is no edit
+	if last == nil || !c.State.IsUnmerged(last.Dot) || c.convertsMergedValue(last) {
 		return nil
 	}
 	if before := getOnlyValue(c.Before, column); before != nil && HaveSameValue(column, before, last.Value) {
 		return nil
 	}
 	return last
+}
+
+// convertsMergedValue reports whether a retype wrote version for a Fill, or for a value of c.Before.
+func (c *BranchChange) convertsMergedValue(version *Version) bool {
+	isConverted := func(before Version) bool { return before.GetOrigin() == version.Origin }
+	return version.IsPriorValue && version.Kind != commit.KindRevert &&
+		(version.Origin.IsZero() || slices.ContainsFunc(c.Before.GetRegister(version.Column), isConverted))
 }
 
 // listLastEdits returns the results of findLastEdit for the group of column.
