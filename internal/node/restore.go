@@ -40,7 +40,7 @@ func (n *Node) checkRestore() error {
 	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
-		err = peer.RecordLostCommits(n.Store, backupReason)
+		err = peer.RecordUnnamedLoss(n.Store, backupReason)
 	}
 	if err != nil {
 		return err

@@ -187,13 +187,16 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
 		isAfterLoss := loss != nil && (isLatest && !writtenAt.Before(loss.RecordedAt) || n.isAnswerSince(header, loss.RecordedAt) ||
 			lackedNamedCommits && n.holdsAll(loss.Commits))
+		if err == nil && isAfterLoss {
+			n.addSyncedMemberLocked(report.Writer)
+		}
 		n.reduceLossLocked(err == nil && isAfterLoss)
 	})
 	concurrent.Signal(n.stateChanged)
 	if isLatest && !isOutdated {
 		n.withdrawConfirmations()
 	}
-	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent {
+	if err = cmp.Or(err, timeErr, acceptedErr, n.saveLossAfterSync()); err != nil || !isCurrent {
 		return report, err
 	}
 	confirmed := graph.Expand(header.Vector)

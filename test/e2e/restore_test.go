@@ -73,6 +73,68 @@ func TestRestoredServerCatchesUpBeforeItAnswers(t *testing.T) {
 	group.requireConflicts()
 }
 
+// restoreWithoutNotes backs up n, gives each of holders one more note than the previous one, and leaves n stopped on the backup.
+func (n testNode) restoreWithoutNotes(holders ...testNode) {
+	n.t.Helper()
+	backup := filepath.Join(n.t.TempDir(), "backup")
+	n.runCommand("backup", backup)
+	for _, holder := range holders {
+		n.addNote(holder.Name)
+		holder.syncWith(n)
+	}
+	n.replaceDirectory(backup)
+}
+
+// launchWithLoss serves n, which has lost commits, without a peer.
+func (n testNode) launchWithLoss() {
+	n.t.Helper()
+	require.NoError(n.t, os.Truncate(n.LogPath, 0))
+	require.NoError(n.t, n.Launch(cluster.ServeOptions{}))
+	n.waitForLogText("has lost commits")
+}
+
+func TestRestoredServerWaitsForEachLaptop(t *testing.T) {
+	t.Parallel()
+	for name, endWait := range map[string]func(clinic, laptop, tablet testNode){
+		"sync":        func(clinic, _, tablet testNode) { clinic.syncWith(tablet) },
+		"accept-loss": func(clinic, _, _ testNode) { clinic.runCommand("accept-loss") },
+		"revocation": func(clinic, laptop, _ testNode) {
+			laptop.runCommand("members", "revoke", "tablet")
+			clinic.syncWith(laptop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := startDisconnectedNodes(t, noteSchema, "laptop", "clinic", "stale", "tablet")
+			laptop, clinic, stale, tablet := group[0], group[1], group[2], group[3]
+			clinic.restoreWithoutNotes(laptop, tablet)
+			clinic.launchWithLoss()
+			clinic.syncWith(stale)
+			clinic.requireFailure("has lost commits", "sql", "SELECT 1")
+			require.NoError(t, clinic.Kill())
+			clinic.launchWithLoss()
+			clinic.syncWith(laptop)
+			clinic.requireFailure("can hold them (tablet)", "sql", "SELECT 1")
+			endWait(clinic, laptop, tablet)
+			expected := "laptop"
+			if name == "sync" {
+				expected = "laptop; tablet"
+			}
+			require.Equal(t, expected, clinic.runSQL("SELECT body FROM notes ORDER BY body"))
+		})
+	}
+}
+
+func TestRestoredServerNeedsNoLaptopAfterAnotherServer(t *testing.T) {
+	group := startDisconnectedNodes(t, noteSchema, "clinic", "district", "laptop")
+	clinic, district := group[0], group[1]
+	clinic.restoreWithoutNotes(district)
+	district.stop()
+	require.NoError(t, district.Start(district.ctx, cluster.ServeOptions{Advertise: true}))
+	clinic.launchWithLoss()
+	clinic.syncWith(district)
+	require.Equal(t, "district", clinic.runSQL("SELECT body FROM notes"))
+}
+
 func TestOpenConnectionFailsOnceTheNodeLearnsOfLostCommits(t *testing.T) {
 	group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop")
 	clinic, laptop := group[0], group[1]
