@@ -1,10 +1,13 @@
-# A backup that a bundle caught up before its first `serve` refuses SQL
+# A backup that a bundle caught up before its first `serve` refused SQL
 
-Open. The operator tester, a model, noted it as a lead, and it repeated on running nodes.
-Another bundle, written after the start, ends the refusal.
+The operator tester, a model, noted it as a lead, and it repeated on running nodes.
+Only another bundle, written after the start, ended the refusal.
 
-**Cause.** `checkRestore` removes the backup's mark only after a sync over a link.
+**Cause.** `checkRestore` removed the backup's mark only after a sync over a link. The mark had no time by which to tell a bundle from before the restore from a later one.
 
-**No fix was tried.** It must tell a bundle from before the restore from a later one, and the mark has no time of the restore.
+**Fix.** The mark records when the backup first wrote a bundle, and each member that it has caught up with, by a link or a later bundle. `serve` carries those members
+into the loss, so [one rule](bug-stale-peer-ends-lost-commits.md) ends the wait before and after the start. One sync with a stale laptop no longer removes the mark.
 
-[`bundle_before_serve_leaves_backup_waiting.py`](../test/knownbugs/testdata/bundle_before_serve_leaves_backup_waiting.py) shows it.
+`TestBackupCatchesUpBeforeItIsServed` shows it.
+
+**Cost.** The mark has optional content. A command that is killed records nothing, and its exchange must be repeated.

@@ -59,6 +59,8 @@ type Node struct {
 	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
 	unreadable     *damage.Finding
 	repairFindings []damage.Finding
+	// restoreProgress is set while a command has a backup open; see checkRestore.
+	restoreProgress *peer.RestoreProgress
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.
@@ -130,6 +132,7 @@ func (n *Node) startServices() (err error) {
 		Peers:             n.options.Peers,
 		AdvertisedAddress: n.options.AdvertisedAddress,
 		Version:           GetVersion(),
+		Restore:           n.restoreProgress,
 	})
 	if err != nil {
 		return err

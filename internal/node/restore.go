@@ -2,16 +2,18 @@ package node
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/peer"
 )
 
-// backupFileName marks a directory that Backup wrote, and that has been neither served nor synced.
+// backupFileName marks a directory that Backup wrote, and that has not been served. It is empty, or holds a peer.RestoreProgress.
 const backupFileName = "backup"
 
 const backupReason = "it started from a backup"
@@ -23,29 +25,39 @@ func markAsBackup(directory string) error {
 // checkRestore records that a backup which is served has lost commits. A command can still read the backup as it is.
 func (n *Node) checkRestore() error {
 	path := filepath.Join(n.options.Directory, backupFileName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	var progress peer.RestoreProgress
+	if json.Unmarshal(encoded, &progress) != nil {
+		progress = peer.RestoreProgress{} // a new mark is empty, and a damaged one only lengthens the wait
+	}
 	if n.options.SyncListener == nil {
-		n.closers = append(n.closers, func() error {
-			if n.Network == nil || !n.Network.HasSynced() {
-				return nil
-			}
-			return n.removeBackupMark()
-		})
+		n.restoreProgress = new(progress)
+		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(progress) })
 		return nil
 	}
 	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
-		err = peer.RecordUnnamedLoss(n.Store, backupReason)
+		err = peer.RecordUnnamedLoss(n.Store, backupReason, progress)
 	}
 	if err != nil {
 		return err
 	}
 	return n.removeBackupMark()
+}
+
+// saveRestoreProgress writes n.restoreProgress to the mark if it differs from loaded. The network is closed.
+func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
+	if reflect.DeepEqual(*n.restoreProgress, loaded) || !isPresent(n.options.Directory, backupFileName) {
+		return nil
+	}
+	encoded, _ := json.Marshal(n.restoreProgress) // cannot fail
+	return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), encoded)
 }
 
 func (n *Node) removeBackupMark() error {

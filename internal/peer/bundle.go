@@ -52,6 +52,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 		return BundleReport{}, err
 	}
 	n.publishInheritedAccounts()
+	n.recordRestoreStart()
 	graph := n.store.GetGraph()
 	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
 	header.PendingHistory = n.store.GetGaps().ListRanges()
@@ -185,9 +186,12 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		}
 		// A bundle from before the loss says nothing of what its writer has received from this node since.
 		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
-		isAfterLoss := loss != nil && (isLatest && !writtenAt.Before(loss.RecordedAt) || n.isAnswerSince(header, loss.RecordedAt) ||
-			lackedNamedCommits && n.holdsAll(loss.Commits))
-		if err == nil && isAfterLoss {
+		isWrittenSince := func(instant time.Time) bool {
+			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
+		}
+		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
+		isAfterRestore := n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt)
+		if err == nil && (isAfterLoss || isAfterRestore) {
 			n.addSyncedMemberLocked(report.Writer)
 		}
 		n.reduceLossLocked(err == nil && isAfterLoss)

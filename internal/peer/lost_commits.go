@@ -35,7 +35,7 @@ type Loss struct {
 
 // RecordLostCommits durably records a Loss in a store whose Network has not started. commits are those that it is known to lack.
 func RecordLostCommits(target *store.Store, reason string, commits ...causal.Dot) error {
-	return recordLoss(target, reason, func(loss *Loss) { loss.Commits = append(loss.Commits, commits...) })
+	return recordLoss(target, reason, func(loss *Loss) { loss.NeedsSync, loss.Commits = true, append(loss.Commits, commits...) })
 }
 
 // recordLoss starts or renews the Loss of target, and stores it as update leaves it.
@@ -44,7 +44,7 @@ func recordLoss(target *store.Store, reason string, update func(*Loss)) error {
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
-	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
+	loss.Reason, loss.RecordedAt = cmp.Or(loss.Reason, reason), target.GetOptions().Now().Round(0)
 	update(&loss)
 	return saveLocal(target, lossKey, loss)
 }

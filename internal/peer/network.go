@@ -49,6 +49,8 @@ type Options struct {
 	Version string
 	// IsTemporary tells the peers that Store can be discarded, so that they count it as no copy of a commit.
 	IsTemporary bool
+	// Restore is set if Store is a backup that has not been served. The network updates it until Close.
+	Restore *RestoreProgress
 }
 
 // Network syncs one store with other members. It is safe for concurrent use.
@@ -102,6 +104,8 @@ type Network struct {
 	isReachabilityUnsaved bool
 	lastConnectionID      uint64
 	relayFault            string // see sendRelayStatusLocked
+	// restore is Options.Restore.
+	restore *RestoreProgress
 	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
 	acceptedCommits []causal.Dot
 	// storedFirstCopy is the value of firstCopyKey. It does not change after Start.
@@ -125,7 +129,7 @@ func Start(options Options) (*Network, error) {
 	n := &Network{
 		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
-		version: options.Version, isTemporary: options.IsTemporary, stateChanged: make(chan struct{}, 1),
+		version: options.Version, isTemporary: options.IsTemporary, restore: options.Restore, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},

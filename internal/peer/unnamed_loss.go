@@ -12,15 +12,37 @@ import (
 // This file decides when a Loss ends whose commits have no known IDs. Any member can be their only holder, so the node must catch up
 // with each. It has no links to the laptops of other servers, so catching up with another server replaces that.
 
-// RecordUnnamedLoss is RecordLostCommits for a store that can also lack commits whose IDs it does not know.
-func RecordUnnamedLoss(target *store.Store, reason string) error {
-	return recordLoss(target, reason, func(loss *Loss) { loss.HasUnnamedCommits, loss.SyncedMembers = true, nil })
+// RestoreProgress is how far commands have caught up a backup that has not been served. It has no Loss yet, so that they can read it.
+type RestoreProgress struct {
+	// StartedAt is when the backup first wrote a bundle, or zero. It was restored by then.
+	StartedAt     time.Time `json:"started_at,omitzero"`
+	SyncedMembers []string  `json:"synced_members,omitempty"`
 }
 
-// addSyncedMemberLocked records that this node shows all that member did at some time after the Loss.
+// RecordUnnamedLoss is RecordLostCommits for a store that can also lack commits whose IDs it does not know.
+func RecordUnnamedLoss(target *store.Store, reason string, progress RestoreProgress) error {
+	return recordLoss(target, reason, func(loss *Loss) {
+		loss.HasUnnamedCommits, loss.SyncedMembers = true, progress.SyncedMembers
+		loss.NeedsSync = loss.NeedsSync || len(progress.SyncedMembers) == 0
+	})
+}
+
+// recordRestoreStart sets RestoreProgress.StartedAt, unless it is set.
+func (n *Network) recordRestoreStart() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.restore != nil && n.restore.StartedAt.IsZero() {
+		n.restore.StartedAt = n.getWallTime().Round(0)
+	}
+}
+
+// addSyncedMemberLocked records that this node shows all that member did at some time after the Loss or the restore.
 func (n *Network) addSyncedMemberLocked(member string) {
 	if member == n.identity.GetName() {
 		return
+	}
+	if n.restore != nil && !slices.Contains(n.restore.SyncedMembers, member) {
+		n.restore.SyncedMembers = append(n.restore.SyncedMembers, member)
 	}
 	if loss := n.loss.Load(); loss != nil && loss.HasUnnamedCommits && !slices.Contains(loss.SyncedMembers, member) {
 		updated := *loss

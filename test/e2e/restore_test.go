@@ -135,6 +135,43 @@ func TestRestoredServerNeedsNoLaptopAfterAnotherServer(t *testing.T) {
 	require.Equal(t, "district", clinic.runSQL("SELECT body FROM notes"))
 }
 
+func TestBackupCatchesUpBeforeItIsServed(t *testing.T) {
+	t.Parallel()
+	sendBundle := func(writer, recipient testNode) {
+		path := filepath.Join(writer.t.TempDir(), "bundle")
+		writer.runCommand("bundle", "write", recipient.Name, path)
+		recipient.runCommand("bundle", "apply", path)
+	}
+	for name, catchUp := range map[string]func(clinic, member testNode){
+		"link": func(clinic, member testNode) { clinic.syncWith(member) },
+		"bundles": func(clinic, member testNode) {
+			sendBundle(clinic, member)
+			sendBundle(member, clinic)
+		},
+	} {
+		for extent, isComplete := range map[string]bool{"complete": true, "partial": false} {
+			t.Run(name+" "+extent, func(t *testing.T) {
+				group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop", "tablet")
+				clinic, laptop, tablet := group[0], group[1], group[2]
+				oldBundle := filepath.Join(t.TempDir(), "bundle")
+				tablet.runCommand("bundle", "write", "clinic", oldBundle)
+				clinic.restoreWithoutNotes(laptop, tablet)
+				catchUp(clinic, laptop)
+				if isComplete {
+					catchUp(clinic, tablet)
+					clinic.start()
+				} else {
+					clinic.runCommand("bundle", "apply", oldBundle)
+					clinic.launchWithLoss()
+					clinic.requireFailure("can hold them (tablet)", "sql", "SELECT 1")
+					catchUp(clinic, tablet)
+				}
+				require.Equal(t, "laptop; tablet", clinic.runSQL("SELECT body FROM notes ORDER BY body"))
+			})
+		}
+	}
+}
+
 func TestOpenConnectionFailsOnceTheNodeLearnsOfLostCommits(t *testing.T) {
 	group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop")
 	clinic, laptop := group[0], group[1]
