@@ -20,6 +20,9 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 	if err := n.checkIdentity(); err != nil {
 		return err
 	}
+	if IsReservedPath(destination) {
+		return history.NewError(history.ErrInvalidInput, "%s is reserved for the files of a node; name another directory", destination)
+	}
 	removeIfEmpty, err := createEmptyDirectory(destination)
 	if err != nil {
 		return history.NewError(history.ErrInvalidInput, "%v", err)

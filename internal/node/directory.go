@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"meshdb/internal/atomicfile"
+	"meshdb/internal/damage"
 	"meshdb/internal/peer"
 )
 
@@ -132,18 +133,20 @@ func removeTemporaryFiles(directory string) error {
 func IsReservedPath(path string, additionalNames ...string) bool {
 	reservedNames := append([]string{
 		peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, lockFileName, backupFileName, repairReportFileName,
-		storeDirectoryName, branchesDirectoryName, keptDirectoryName,
+		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
 	}, additionalNames...)
 	parent, name := filepath.Split(path)
 	if workingDirectory, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
 		// filepath.Abs would remove a ".." before the link that precedes it is resolved.
 		parent = workingDirectory + string(filepath.Separator) + parent
 	}
-	parent, err := filepath.EvalSymlinks(parent)
-	if err != nil {
+	resolved, err := filepath.EvalSymlinks(parent)
+	if missing := strings.TrimRight(filepath.FromSlash(parent), string(filepath.Separator)); errors.Is(err, fs.ErrNotExist) && missing != path {
+		return IsReservedPath(missing, additionalNames...) // Backup creates the missing directories
+	} else if err != nil {
 		return false // no file can be created there
 	}
-	for {
+	for parent = resolved; ; {
 		isReservedName := slices.ContainsFunc(reservedNames, func(reserved string) bool { return strings.EqualFold(reserved, name) })
 		if isReservedName && isPresent(parent, peer.IdentityFileName) && isPresent(parent, storeDirectoryName) {
 			return true

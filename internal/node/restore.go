@@ -22,13 +22,22 @@ func markAsBackup(directory string) error {
 	return atomicfile.Write(filepath.Join(directory, backupFileName), nil)
 }
 
+// hasBackupMark reports whether directory may have the mark. A subdirectory named backupFileName belongs to the operator.
+func hasBackupMark(directory string) bool {
+	info, err := os.Stat(filepath.Join(directory, backupFileName))
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return !info.IsDir()
+}
+
 // checkRestore records that a backup which is served has lost commits. A command can still read the backup as it is.
 func (n *Node) checkRestore() error {
-	path := filepath.Join(n.options.Directory, backupFileName)
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if !hasBackupMark(n.options.Directory) {
 		return nil
-	} else if err != nil {
+	}
+	encoded, err := os.ReadFile(filepath.Join(n.options.Directory, backupFileName))
+	if err != nil {
 		return err
 	}
 	var progress peer.RestoreProgress
@@ -53,7 +62,7 @@ func (n *Node) checkRestore() error {
 
 // saveRestoreProgress writes n.restoreProgress to the mark if it differs from loaded. The network is closed.
 func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
-	if reflect.DeepEqual(*n.restoreProgress, loaded) || !isPresent(n.options.Directory, backupFileName) {
+	if reflect.DeepEqual(*n.restoreProgress, loaded) || !hasBackupMark(n.options.Directory) {
 		return nil
 	}
 	encoded, _ := json.Marshal(n.restoreProgress) // cannot fail
@@ -62,13 +71,13 @@ func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
 
 func (n *Node) removeBackupMark() error {
 	path := filepath.Join(n.options.Directory, backupFileName)
-	return errors.Join(os.RemoveAll(path), atomicfile.SyncParent(path))
+	return errors.Join(os.Remove(path), atomicfile.SyncParent(path))
 }
 
 // AcceptLoss is peer.Network.AcceptLoss. On a backup that has not been served, it accepts the loss that serving would record.
 func (n *Node) AcceptLoss() (*peer.Loss, error) {
 	loss, err := n.Network.AcceptLoss()
-	if err != nil || !isPresent(n.options.Directory, backupFileName) {
+	if err != nil || !hasBackupMark(n.options.Directory) {
 		return loss, err
 	}
 	return cmp.Or(loss, &peer.Loss{Reason: backupReason, NeedsSync: true}), n.removeBackupMark()

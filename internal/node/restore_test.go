@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -51,4 +52,36 @@ func TestFailedBackupCanBeRepeated(t *testing.T) {
 		require.ErrorContains(t, original.Backup(t.Context(), destination), "already holds")
 		require.NoError(t, CheckDirectory(destination))
 	}
+}
+
+func TestSubdirectoryNamedBackupIsNoMark(t *testing.T) {
+	options := Options{Directory: filepath.Join(t.TempDir(), "clinic")}
+	original, err := Init(t.Context(), options, "clinic")
+	require.NoError(t, err)
+	subdirectory := filepath.Join(options.Directory, backupFileName, "monday")
+	require.NoError(t, os.MkdirAll(subdirectory, 0o700))
+	loss, err := original.AcceptLoss()
+	require.NoError(t, original.Close())
+	require.NoError(t, err)
+	require.Nil(t, loss)
+
+	options.SyncListener, err = net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	served, err := Open(options)
+	require.NoError(t, err)
+	defer served.Close()
+	require.NoError(t, served.WaitUntilReady(t.Context()))
+	require.DirExists(t, subdirectory)
+}
+
+func TestBackupRefusesAReservedDestination(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "clinic")
+	original, err := Init(t.Context(), Options{Directory: directory}, "clinic")
+	require.NoError(t, err)
+	defer original.Close()
+	for _, path := range []string{"backup", "backup/2027/monday", "store/staging/monday", "store.repair/monday", "branches/store-monday", repairReportFileName} {
+		require.ErrorContains(t, original.Backup(t.Context(), filepath.Join(directory, path)), "is reserved", path)
+		require.NoDirExists(t, filepath.Join(directory, path))
+	}
+	require.NoError(t, original.Backup(t.Context(), filepath.Join(directory, "backups", "store")))
 }
