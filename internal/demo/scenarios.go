@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"meshdb/internal/cluster"
 	"meshdb/internal/history"
 )
 
@@ -22,6 +23,8 @@ func (r *runner) runReturningLaptop() {
 	r.checkQuery("the laptop is cut off and still has Patient 17", r.fieldLaptop, "SELECT label FROM patients WHERE id = 17", "Patient 17")
 
 	r.printHeading("2. The laptop returns")
+	// The laptop syncs only once, so north must already hold the edit of south.
+	r.runStep(func() error { return cluster.WaitUntilConverged(r.ctx, r.north, r.south) })
 	r.showCommand(r.fieldLaptop, "sync", "--peer", r.north.SyncAddress)
 	r.checkConvergence()
 	r.showCommand(r.south, "conflicts")
