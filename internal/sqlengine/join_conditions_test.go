@@ -80,3 +80,28 @@ func TestWhereOfCrossJoinFiltersTheResult(t *testing.T) {
 		assert.Equal(t, []string{expected}, session.execute("SELECT COUNT(*) FROM "+clauses), clauses)
 	}
 }
+
+func TestCommaJoinOfWorkingTableUsesIndex(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(sameClinicTables)
+	for _, clauses := range []string{
+		"x, patients p WHERE p.id = x.n",
+		"patients p, x y WHERE y.n = p.id",
+		"patients p, X, patients q WHERE p.id = N AND q.id = X.n",
+	} {
+		query := "WITH RECURSIVE x (n) AS (SELECT 1 UNION ALL SELECT p.id + 1 FROM " + clauses + " AND n < 3) SELECT n FROM x"
+		session.requireRows(query, "1", "2", "3")
+		plan := strings.Join(session.execute("EXPLAIN PLAN "+query), "\n")
+		assert.Contains(t, plan, "IndexedTableAccess", clauses)
+		assert.NotContains(t, plan, "Cross", clauses)
+	}
+}
+
+func TestConditionOnWorkingTableStaysAboveOtherJoins(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(sameClinicTables)
+	for _, table := range []string{"x", "x y"} {
+		session.requireRows("WITH RECURSIVE x (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM doctors d, visits v, "+table+
+			" WHERE (v.doctor = d.id OR n = 1) AND n < 3) SELECT n, COUNT(*) FROM x GROUP BY n ORDER BY n", "1 1", "2 8", "3 32")
+	}
+}

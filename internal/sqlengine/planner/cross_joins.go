@@ -25,7 +25,7 @@ func convertCrossJoins(
 		if err != nil {
 			return nil, transform.SameTree, err
 		}
-		mover := conjunctMover{expression.SplitConjunction(ctx, filter.Expression), listTables(reduced)}
+		mover := conjunctMover{expression.SplitConjunction(ctx, filter.Expression), reduced}
 		converted, identity, err := mover.convertJoins(ctx, reduced)
 		if err != nil || identity == transform.SameTree {
 			return filter, transform.SameTree, err
@@ -41,10 +41,10 @@ func isCrossJoin(node sql.Node) bool {
 	return ok && join.Op == plan.JoinTypeCross
 }
 
-// conjunctMover holds the conjuncts that remain in a filter, and the tables below that filter.
+// conjunctMover holds the conjuncts that remain in a filter, and the input of that filter.
 type conjunctMover struct {
 	conjuncts []sql.Expression
-	tables    []sql.TableId
+	input     sql.Node
 }
 
 // convertJoins visits only the nodes whose rows reach the filter unchanged.
@@ -66,9 +66,8 @@ func (m *conjunctMover) convertJoins(ctx *sql.Context, node sql.Node) (sql.Node,
 	}
 	join = converted.(*plan.JoinNode)
 	var moved []sql.Expression
-	leftTables, rightTables := listTables(join.Left()), listTables(join.Right())
 	m.conjuncts = slices.DeleteFunc(m.conjuncts, func(conjunct sql.Expression) bool {
-		isMoved := comparesTables(ctx, conjunct, leftTables, rightTables) && m.readsOnly(ctx, conjunct, slices.Concat(leftTables, rightTables))
+		isMoved := comparesTables(ctx, conjunct, join.Left(), join.Right()) && m.readsOnly(ctx, conjunct, join)
 		if isMoved {
 			moved = append(moved, conjunct)
 		}
@@ -80,22 +79,30 @@ func (m *conjunctMover) convertJoins(ctx *sql.Context, node sql.Node) (sql.Node,
 	return plan.NewInnerJoin(ctx, join.Left(), join.Right(), expression.JoinAnd(moved...)).WithComment(join.Comment()), transform.NewTree, nil
 }
 
-// readsOnly reports whether each column of conjunct belongs to joinedTables or to an enclosing query.
-func (m *conjunctMover) readsOnly(ctx *sql.Context, conjunct sql.Expression, joinedTables []sql.TableId) bool {
+// readsOnly reports whether each column of conjunct belongs to join or to an enclosing query.
+func (m *conjunctMover) readsOnly(ctx *sql.Context, conjunct sql.Expression, join sql.Node) bool {
 	return !slices.ContainsFunc(binder.ListColumns(ctx, conjunct), func(column *expression.GetField) bool {
-		return column.TableId() == 0 || slices.Contains(m.tables, column.TableId()) && !slices.Contains(joinedTables, column.TableId())
+		return !isColumnOf(ctx, column, join) && (column.TableId() == 0 || isColumnOf(ctx, column, m.input))
 	})
 }
 
-// comparesTables reports whether condition contains a comparison of a column of leftTables with one of rightTables.
-func comparesTables(ctx *sql.Context, condition sql.Expression, leftTables, rightTables []sql.TableId) bool {
-	isColumnOf := func(operand sql.Expression, tables []sql.TableId) bool {
-		field, isField := operand.(*expression.GetField)
-		return isField && slices.Contains(tables, field.TableId())
-	}
-	return transform.InspectExpr(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
+// comparesTables reports whether condition contains a comparison of a column of left with one of right.
+func comparesTables(ctx *sql.Context, condition sql.Expression, left, right sql.Node) bool {
+	return transform.InspectExpr(ctx, condition, func(ctx *sql.Context, inspected sql.Expression) bool {
 		comparison, isComparison := inspected.(expression.Comparer)
-		return isComparison && (isColumnOf(comparison.Left(), leftTables) && isColumnOf(comparison.Right(), rightTables) ||
-			isColumnOf(comparison.Left(), rightTables) && isColumnOf(comparison.Right(), leftTables))
+		return isComparison && (isColumnOf(ctx, comparison.Left(), left) && isColumnOf(ctx, comparison.Right(), right) ||
+			isColumnOf(ctx, comparison.Left(), right) && isColumnOf(ctx, comparison.Right(), left))
+	})
+}
+
+// isColumnOf reports whether operand is a column of a table in input. The columns of a recursive query's working table have
+// a table ID that the table lacks, so they are matched by name.
+func isColumnOf(ctx *sql.Context, operand sql.Expression, input sql.Node) bool {
+	field, isField := operand.(*expression.GetField)
+	return isField && slices.ContainsFunc(listJoinedTables(input), func(table plan.TableIdNode) bool {
+		if getWorkingTable(table) != nil {
+			return table.Schema(ctx).Contains(field.Name(), field.Table())
+		}
+		return field.TableId() != 0 && field.TableId() == table.Id()
 	})
 }

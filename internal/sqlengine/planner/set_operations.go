@@ -75,11 +75,7 @@ func (a aligner) recordRecursiveTypes(ctx *sql.Context, query sql.Node) {
 	tables := map[string]sql.Schema{}
 	var fields []*expression.GetField
 	transform.InspectWithOpaque(ctx, query, func(ctx *sql.Context, node sql.Node) bool {
-		source := node
-		if alias, isAlias := node.(*plan.TableAlias); isAlias {
-			source = alias.Child
-		}
-		if working, isWorking := source.(*plan.RecursiveTable); isWorking {
+		if working := getWorkingTable(node); working != nil {
 			tables[strings.ToLower(node.(sql.Nameable).Name())] = working.Schema(ctx)
 		} else if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
 			fields = append(fields, binder.ListColumns(ctx, expression.Tuple(holder.Expressions()))...)

@@ -65,6 +65,15 @@ func getScannedTable(node sql.Node) *plan.ResolvedTable {
 	return table
 }
 
+// getWorkingTable returns nil unless node is the working table of a recursive query, or its alias.
+func getWorkingTable(node sql.Node) *plan.RecursiveTable {
+	if alias, isAlias := node.(*plan.TableAlias); isAlias {
+		node = alias.Child
+	}
+	table, _ := node.(*plan.RecursiveTable)
+	return table
+}
+
 // isColumn reports whether operand is the same column as field.
 func isColumn(operand sql.Expression, field *expression.GetField) bool {
 	other, isField := operand.(*expression.GetField)
