@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/typing"
@@ -24,7 +25,8 @@ func protectPattern(ctx *sql.Context, match *expression.Like) sql.Expression {
 	escaped := expression.NewLike(match.LeftChild, literal, expression.NewLiteral(typing.DefaultEscape, types.LongText))
 	if column, isColumn := match.LeftChild.(*expression.GetField); isColumn && typing.IsCollated(operandType) {
 		return expression.JoinAnd(append(listPrefixBounds(ctx, column, pattern), escaped)...)
-	} else if strings.Contains(pattern, typing.DefaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
+	} else if strings.Contains(pattern, typing.DefaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) ||
+		transform.InspectExpr(ctx, match.LeftChild, isRandomCall) { // a range would evaluate it twice
 		return escaped
 	}
 	return nil

@@ -173,7 +173,9 @@ func splitEquality(condition sql.Expression) (*expression.GetField, *expression.
 func alignFilter(ctx *sql.Context, condition sql.Expression) sql.Expression {
 	conjuncts, isChanged := appendTerms[*expression.And](nil, condition), false
 	for index, conjunct := range conjuncts {
-		if disjunction, isOr := conjunct.(*expression.Or); isOr {
+		if hidden := hideRandomCondition(ctx, conjunct); hidden != nil {
+			conjuncts[index], isChanged = hidden, true
+		} else if disjunction, isOr := conjunct.(*expression.Or); isOr {
 			_, isList := disjunction.LeftChild.(*expression.InTuple)
 			if _, literal := splitEquality(disjunction.RightChild); isList && literal != nil && literal.Value() == nil {
 				conjuncts[index], isChanged = disjunction.LeftChild, true

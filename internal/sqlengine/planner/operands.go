@@ -213,6 +213,9 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	if deferred, isDeferred := original.(*deferredRange); isDeferred {
 		aligned, _, err := a.alignExpression(ctx, deferred.Expression)
 		return aligned, transform.NewTree, err
+	} else if call, isDeferredCall := original.(*deferredRandomCall); isDeferredCall {
+		aligned, _, err := a.alignExpression(ctx, call.Expression)
+		return aligned, transform.NewTree, err
 	} else if marked := a.markLiteralColumns(ctx, original); marked != nil {
 		aligned, _, err := a.alignExpression(ctx, marked)
 		return unmarkComparedColumns(ctx, aligned), transform.NewTree, err
@@ -236,7 +239,10 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *plan.ExistsSubquery:
 		aligned = cacheExistenceTest(ctx, original)
 	case *plan.InSubquery:
-		aligned = alignSubqueryTest(ctx, original, a.findSubqueryScales(ctx, original))
+		if cached := cacheRandomSample(ctx, original); cached != nil {
+			original, aligned = cached, cached
+		}
+		aligned = cmp.Or(alignSubqueryTest(ctx, original, a.findSubqueryScales(ctx, original)), aligned)
 	default:
 		if scaled := typing.ApplyFloatScales(ctx, original, typing.FloatColumns{GetScale: a.getFloatScales(ctx), IsStored: a.isStoredColumn}); scaled != nil {
 			aligned, _, err := typing.Align(ctx, scaled)
@@ -253,15 +259,8 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 // hasRandomValue reports whether query, outside its derived tables, has RAND() without a seed or UUID().
 func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
 	isRandom := func(_ *sql.Context, inspected sql.Expression) bool {
-		switch inspected := inspected.(type) {
-		case *function.Rand:
-			return inspected.Child == nil
-		case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes:
-			return true
-		case *plan.Subquery:
-			return hasRandomValue(ctx, inspected.Query)
-		}
-		return false
+		subquery, isSubquery := inspected.(*plan.Subquery)
+		return isRandomCall(ctx, inspected) || isSubquery && hasRandomValue(ctx, subquery.Query)
 	}
 	transform.InspectWithOpaque(ctx, query, func(ctx *sql.Context, node sql.Node) bool {
 		if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {

@@ -73,6 +73,9 @@ func (p filterProtector) protectFilters(ctx *sql.Context, root sql.Node) (sql.No
 }
 
 func (p filterProtector) protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if _, isDeferred := candidate.(*deferredRandomCall); !isDeferred && isRandomCall(ctx, candidate) {
+		return &deferredRandomCall{candidate}, transform.NewTree, nil
+	}
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
 		return rewriteSubquery(ctx, candidate, p.protectFilters)
