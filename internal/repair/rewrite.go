@@ -105,7 +105,10 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 			return err
 		}
 		changeCount := len(changes)
-		changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return r.protectSources(change, later) })
+		changes = slices.DeleteFunc(changes, func(change schema.Change) bool {
+			// Without the signed record, which only the log entry has, the change would close a conflict and set no password.
+			return change.Kind == schema.KindSetCredentials && !salvaged.hasHeader || r.protectSources(change, later)
+		})
 		hasOmittedChanges = len(changes) < changeCount
 		r.translateDrops(changes)
 		if len(changes) > 0 {
