@@ -128,6 +128,9 @@ func (n *Network) ListAccountSettings() (map[string][]byte, error) {
 		return nil, err
 	}
 	changes := members.listAccountChanges()
+	for index, change := range changes {
+		changes[index] = change.addImpliedWrites()
+	}
 	if len(changes) == 0 || n.canSignInheritedAccounts() {
 		inherited, err := n.loadInheritedAccounts()
 		if err != nil {
