@@ -9,7 +9,7 @@ Two that have not seen each other are a `schema` conflict. The signed record sti
 
 **Test.** `TestConcurrentCredentialsOpenAConflict` and `TestCredentialsConflictCloses`.
 
-**Cost.** These statements wait for a running merge, start an epoch and rebuild the catalog, as DDL does; not measured. `DROP USER` and `REVOKE` wait for nothing new.
+**Cost.** These statements wait for a running merge, start an epoch and rebuild the catalog, as DDL does; not measured.
 Two equal passwords conflict too, because their salts differ. Changes that were made under format 1 or 2 open no conflict.
 
 A reviewer, a model, who did not write the change, confirmed that the existing tests only pass the new transaction argument, and expect what they did.

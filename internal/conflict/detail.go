@@ -36,6 +36,8 @@ type detail struct {
 	Deletions  []origin `json:"deletions,omitempty"`
 	// Change is the commit of a schema change.
 	Change *origin `json:"change,omitempty"`
+	// Changes lists the commits that concurrently set an account's credentials.
+	Changes []origin `json:"changes,omitempty"`
 
 	// hasOtherParent is true in a foreign_key conflict if a row with the parent's key is shown. Deletions then holds
 	// the commits that gave it that key.
@@ -83,9 +85,9 @@ func (d *detail) listCommits() (dots []causal.Dot) {
 		add(d.Versions[index].Commit)
 		add(d.Versions[index].RewrittenBy)
 	}
-	for _, presence := range slices.Concat(d.Insertions, d.Deletions) {
-		add(presence.Commit)
-		add(presence.RewrittenBy)
+	for _, writer := range slices.Concat(d.Insertions, d.Deletions, d.Changes) {
+		add(writer.Commit)
+		add(writer.RewrittenBy)
 	}
 	if d.Change != nil {
 		add(d.Change.Commit)

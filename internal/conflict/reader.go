@@ -217,6 +217,9 @@ func (r *reader) loadDetail(open *openConflict) error {
 		if !change.Commit.IsZero() {
 			open.detail.Change = &origin{Commit: change.Commit, Node: r.view.GetNodeName(change.Commit)}
 		}
+		for _, dot := range change.ConcurrentCommits {
+			open.detail.Changes = append(open.detail.Changes, origin{Commit: dot, Node: r.view.GetNodeName(dot)})
+		}
 		return nil
 	}
 	row, err := r.rows.GetRow(open.Table.ID, open.RowKey)

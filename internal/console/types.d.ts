@@ -124,6 +124,7 @@ interface Conflict extends RowName {
     insertions?: Origin[];
     deletions?: Origin[];
     change?: Origin;
+    changes?: Origin[];
   };
 }
 

@@ -186,6 +186,8 @@ type Conflict struct {
 	Table     commit.TableID // zero if the change names no table
 	Statement string         // the change, as SQL or a description
 	Reason    string
+	// ConcurrentCommits replaces Commit in a conflict over an account's credentials. The catalog does not know which one stands.
+	ConcurrentCommits []causal.Dot
 
 	cause  error
 	column commit.ColumnID

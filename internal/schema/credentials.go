@@ -1,14 +1,18 @@
 package schema
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
+
+	"meshdb/internal/causal"
 )
 
 // Accounts are signed settings, of which the later stands. A commit that creates an account or changes its password also has
 // a Change, which lists the earlier ones that its author had seen, so that concurrent ones are a Conflict.
+
+var errConcurrentCredentials = errors.New("concurrent commits each created the account or set its password, and only one stands")
 
 // SetCredentials records that its commit creates account or changes its password. It holds nothing of the password. Object is
 // random, so that the changes of two nodes do not count as one.
@@ -34,12 +38,11 @@ func (s *state) listCredentialConflicts() (conflicts []Conflict) {
 		if len(changes) < 2 {
 			continue
 		}
-		var commits []string
+		conflict := newConflict(hashID("credentials", listChangeIDs(changes)), causal.Dot{}, 0, changes[0].Describe(), errConcurrentCredentials)
 		for _, change := range changes {
-			commits = append(commits, change.dot.String())
+			conflict.ConcurrentCommits = append(conflict.ConcurrentCommits, change.dot)
 		}
-		conflicts = append(conflicts, newConflict(hashID("credentials", listChangeIDs(changes)), changes[0].dot, 0, changes[0].Describe(),
-			newError(ErrConcurrentChange, "commits %s each created the account or set its password, and only one stands", strings.Join(commits, ", "))))
+		conflicts = append(conflicts, conflict)
 	}
 	return conflicts
 }

@@ -244,11 +244,10 @@ func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 	}
 }
 
+// addGrant also writes a grant that is held, so that it outlasts the revocation of the administrator that wrote it first.
 func (e *accountEdit) addGrant(added grant) {
-	if keys := e.listGrantKeys(added); !e.hasKeys(keys) {
-		for _, key := range keys {
-			e.writeSetting(key, []byte{1})
-		}
+	for _, key := range e.listGrantKeys(added) {
+		e.writeSetting(key, []byte{1})
 	}
 }
 

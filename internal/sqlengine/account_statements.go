@@ -48,12 +48,8 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 	ctx.ClearWarnings()
 	s.transaction.Statement = backend.Statement{IsReadOnly: true, NeedsDeclarations: true}
 	options := store.CommitOptions{Kind: commit.KindAccount, Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}
-	transaction, err := beginAccountChange(ctx, s.engine.options.Store, tree)
-	if err != nil {
-		return resultSet{}, err
-	}
-	defer transaction.Rollback()
-	committed, err := s.engine.accounts.change(ctx, transaction, options, func(edit *accountEdit) error {
+	begin := func() (*store.Transaction, error) { return beginAccountChange(ctx, s.engine.options.Store, tree) }
+	committed, err := s.engine.accounts.change(ctx, begin, options, func(edit *accountEdit) error {
 		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(tree, statement.text, nil)
 		if err != nil {
 			return err
@@ -70,7 +66,6 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 }
 
 // beginAccountChange starts a serial transaction for a statement that writes credentials, which is a change of the catalog.
-// Other statements, and so those that take access away, wait for no merge.
 func beginAccountChange(ctx *sql.Context, target *store.Store, tree sqlparser.Statement) (*store.Transaction, error) {
 	switch tree.(type) {
 	case *sqlparser.CreateUser, *sqlparser.CreateRole, *sqlparser.DDL:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"golang.org/x/sync/semaphore"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/store"
@@ -40,7 +41,9 @@ type accounts struct {
 	// afterLoad is called, with mutex held, after each change of the grant tables.
 	afterLoad func()
 
-	// mutex is held while the grant tables are loaded or the settings are changed.
+	// changeLock is held throughout an account statement. The lock order is changeLock, the store's locks, mutex.
+	changeLock *semaphore.Weighted
+	// mutex is held while the grant tables are loaded or a statement's settings are computed.
 	mutex          sync.Mutex
 	parsedGrants   grantCache
 	loadedSettings atomic.Pointer[accountSettings]
@@ -56,7 +59,7 @@ func newAccounts(options Options, grants *mysql_db.MySQLDb, afterLoad func()) *a
 	grants.SetPersister(&mysql_db.NoopPersister{})
 	return &accounts{
 		registry: options.Accounts, grants: grants, rootPassword: options.RootPassword, nodeName: options.Store.GetOptions().Node,
-		afterLoad: afterLoad, parsedGrants: grantCache{},
+		afterLoad: afterLoad, parsedGrants: grantCache{}, changeLock: semaphore.NewWeighted(1),
 	}
 }
 
@@ -136,28 +139,43 @@ func (a *accounts) isResolvable(name accountName) bool {
 	return user != nil && user.Host == name.host
 }
 
-// change commits transaction with the settings that edit writes, unless it fails.
+// change commits the transaction that begin starts with the settings that edit writes, unless it fails.
 func (a *accounts) change(
-	ctx *sql.Context, transaction *store.Transaction, options store.CommitOptions, edit func(*accountEdit) error,
+	ctx *sql.Context, begin func() (*store.Transaction, error), options store.CommitOptions, edit func(*accountEdit) error,
 ) (result store.CommitResult, err error) {
+	if err := a.changeLock.Acquire(ctx, 1); err != nil {
+		return result, err
+	}
+	defer a.changeLock.Release(1)
+	transaction, err := begin()
+	if err != nil {
+		return result, err
+	}
+	defer transaction.Rollback()
+	if options.Settings, err = a.computeSettings(transaction, edit); err != nil || len(options.Settings) == 0 {
+		return result, err
+	}
+	result, err = a.registry.CommitAccountChange(ctx, transaction, options)
+	return result, cmp.Or(err, a.refresh())
+}
+
+// computeSettings returns the settings that edit writes.
+func (a *accounts) computeSettings(transaction *store.Transaction, edit func(*accountEdit) error) (written []commit.Setting, _ error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := a.loadLocked(); err != nil {
-		return result, err
+		return nil, err
 	}
 	settings := maps.Clone(*a.loadedSettings.Load())
 	edited := &accountEdit{
 		accountSettings: settings, writtenKeys: map[string]bool{}, parsedGrants: a.parsedGrants, initialVersions: settings.collectGrantVersions(), nodeName: a.nodeName,
 		transaction: transaction,
 	}
-	if err := edit(edited); err != nil || len(edited.writtenKeys) == 0 {
-		return result, err
-	}
+	err := edit(edited)
 	for _, key := range slices.Sorted(maps.Keys(edited.writtenKeys)) {
-		options.Settings = append(options.Settings, commit.Setting{Key: key, Value: edited.accountSettings[key]})
+		written = append(written, commit.Setting{Key: key, Value: edited.accountSettings[key]})
 	}
-	result, err = a.registry.CommitAccountChange(ctx, transaction, options)
-	return result, cmp.Or(err, a.loadLocked())
+	return written, err
 }
 
 func (*accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {

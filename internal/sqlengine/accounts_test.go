@@ -1,10 +1,13 @@
 package sqlengine
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/store"
 )
 
 func TestAccountsReplicateWithoutRootPassword(t *testing.T) {
@@ -145,10 +148,10 @@ func TestConcurrentCredentialsOpenAConflict(t *testing.T) {
 		server.root.execute(testCase.serverScript)
 		laptop.root.execute(testCase.laptopScript)
 		server.syncWith(laptop)
-		const query = "SELECT kind, detail->>'$.statement', LOCATE('secret', detail) FROM mesh_conflicts"
+		const query = "SELECT kind, detail->>'$.statement', LOCATE('secret', detail), JSON_LENGTH(detail, '$.changes'), detail->'$.change' FROM mesh_conflicts"
 		var expected []string
 		if testCase.conflictAccount != "" {
-			expected = []string{"schema SET CREDENTIALS OF '" + testCase.conflictAccount + "'@'%' 0"}
+			expected = []string{"schema SET CREDENTIALS OF '" + testCase.conflictAccount + "'@'%' 0 2 NULL"}
 		}
 		server.root.requireRows(query, expected...)
 		laptop.root.requireRows(query, expected...)
@@ -169,4 +172,35 @@ func TestCredentialsConflictCloses(t *testing.T) {
 		server.root.requireRows("SELECT COUNT(id) FROM mesh_conflicts", "0")
 		server.root.requireRows("ALTER USER ada IDENTIFIED BY 'fourth'; SELECT COUNT(id) FROM mesh_conflicts", "0")
 	}
+}
+
+// observedRegistry calls beforeCommit at the start of each commit.
+type observedRegistry struct {
+	AccountRegistry
+	beforeCommit func()
+}
+
+func (r observedRegistry) CommitAccountChange(ctx context.Context, transaction *store.Transaction, options store.CommitOptions) (store.CommitResult, error) {
+	r.beforeCommit()
+	return r.AccountRegistry.CommitAccountChange(ctx, transaction, options)
+}
+
+// A large commit waits for the store's merge lock, whose holder can need the mutex.
+func TestAccountStatementCommitsWithoutTheMutex(t *testing.T) {
+	node := newTestNode(t)
+	var commitCount int
+	node.accounts.registry = observedRegistry{node.accounts.registry, func() {
+		commitCount++
+		require.False(t, node.accounts.changeLock.TryAcquire(1))
+		require.True(t, node.accounts.mutex.TryLock())
+		node.accounts.mutex.Unlock()
+	}}
+	node.root.execute("CREATE USER ada; GRANT ALL ON *.* TO ada; REVOKE ALL ON *.* FROM ada")
+	require.Equal(t, 3, commitCount)
+}
+
+func TestRepeatedGrantIsCommitted(t *testing.T) {
+	node := newTestNode(t)
+	const grant = "GRANT SELECT ON main.* TO ada; SELECT mesh_last_commit()"
+	require.NotEqual(t, node.root.execute("CREATE USER ada;"+grant), node.root.execute(grant))
 }

@@ -324,7 +324,14 @@ function describeCheck(conflict) {
 
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeSchema(conflict) {
-  const { change, reason, statement, columns = [], values = [] } = conflict.detail;
+  const { change, changes, reason, statement, columns = [], values = [] } = conflict.detail;
+  if (changes) {
+    return {
+      explanation: `Changes of an account overlapped: ${reason}. Set the password again, or dismiss this.`,
+      sides: changes.map((origin) => ({ label: 'Account change', origin, content: createElement('code', '', statement) })),
+      resolutions: [{ action: 'keep', label: 'Dismiss', effect: 'The account will stay as it is now.' }],
+    };
+  }
   if (conflict.row_key.length === 0) {
     return {
       explanation: `A schema change could not be applied as it was written: ${reason}.`,
