@@ -27,12 +27,14 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if len(d.relations) == 0 || d.relations[0] != relationEdit {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
-	isReplacement := change.isReplacement() || d.isReplacedAfterPendingDeletion(change)
+	isRowKept := d.isReplacedAfterPendingDeletion(change) // only a resolution decides that deletion
+	isReplacement := change.isReplacement() || isRowKept
 	pendingReplacement := change.findPendingReplacement()
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
-	case isReplacement && (!d.row.IsShown() && !d.hasDeletedOnlyEarlierRow(change) || d.limits.KeepsShown || d.row.IsShown() && d.isEditedSince(d.generation)),
+	case isRowKept,
+		isReplacement && (!d.row.IsShown() && !d.hasDeletedOnlyEarlierRow(change) || d.limits.KeepsShown || d.row.IsShown() && d.isEditedSince(d.generation)),
 		!wasShown && isShown && d.isDeletedSince() && !d.hasDeletedOnlyEarlierRow(change):
 		d.mergeOutrankedRow(change)
 		if isReplacement {
