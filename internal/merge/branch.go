@@ -27,13 +27,15 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if len(d.relations) == 0 || d.relations[0] != relationEdit {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
-	isRowKept := d.isReplacedAfterPendingDeletion(change) // only a resolution decides that deletion
-	isReplacement := change.isReplacement() || isRowKept
+	// Only a resolution decides a removal that an earlier merge left pending.
+	isKeyReused := d.isReplacedAfterPendingDeletion(change)
+	isRowKept, isReplacement := isKeyReused || d.showsReplacedRow(change), isKeyReused || change.isReplacement()
+	d.limits.KeepsShown = d.limits.KeepsShown || isRowKept
 	pendingReplacement := change.findPendingReplacement()
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
-	case isRowKept,
+	case isRowKept && isShown,
 		isReplacement && (!d.row.IsShown() && !d.hasDeletedOnlyEarlierRow(change) || d.limits.KeepsShown || d.row.IsShown() && d.isEditedSince(d.generation)),
 		!wasShown && isShown && d.isDeletedSince() && !d.hasDeletedOnlyEarlierRow(change):
 		d.mergeOutrankedRow(change)
@@ -54,6 +56,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		if !wasShown && isShown && change.isAnotherRow() && d.row.IsShown() {
 			d.completeBranchInsert(change, false)
 		}
+	}
+	if isRowKept && !isReplacement {
+		d.markValuesOfOtherRow(change.Before.GetIdentity(change.Key))
 	}
 	d.mergeEndOfSuppression(change)
 	for _, conflicting := range change.listConflictingPresence() {
@@ -106,6 +111,15 @@ func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 // that the node still shows because the merge of that deletion was pending.
 func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
 	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && slices.Contains(d.relations, relationExpected)
+}
+
+// showsReplacedRow reports whether the node shows a row that the branch had replaced before its last merge, and has not restored.
+func (d *Draft) showsReplacedRow(change *BranchChange) bool {
+	if !d.row.IsShown() || d.generation >= change.Before.GetGeneration() {
+		return false
+	}
+	identity := d.row.GetIdentity(change.Key)
+	return identity != change.Before.GetIdentity(change.Key) && identity != change.After.GetIdentity(change.Key)
 }
 
 func (d *Draft) mergeDeletion(change *BranchChange) {
