@@ -185,4 +185,13 @@ A reviewer, a model, who did not write the change, confirmed the move of seeds 1
 now pass, and the intent oracle is unchanged.
 
 A reviewer, a model, who did not write the change, confirmed the same for seeds 52947 and 53714. Seeds 70519, 71711, 72215 and 72465 are the failures among 3,000 histories from 70,000.
-They fail on dce91a5 too, and were not traced.
+They fail on dce91a5 too. [72465 is fixed](bug-second-merge-replaces-kept-row.md), and `TestOpenWideHistoriesStillFail` replays the others.
+
+| Seed | Wrong | Cause, from reading the trace |
+|---|---|---|
+| 70519 | product | `gc` pruned an edit before a concurrent deletion arrived, so `restore` opens a needless conflict with the value that the edit had replaced. The README lists it. |
+| 71711 | oracle | `choose` gives a deleted row's tag to the key's next row. The oracle then expects a late deletion of the first row to affect the second. |
+| 72215 | oracle | A `restore` returned the row with its parent while its table was dropped, as in 53476. |
+
+Of 1,200 histories of `TestIntentHistories` from 70,000, two fail, also on d66b3e67. Seed 70371 is of the kind of 30185. In 70885, `restore` after `gc` opens an
+`update` conflict that full history does not.

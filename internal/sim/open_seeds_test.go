@@ -26,6 +26,9 @@ func TestOpenWideHistoriesStillFail(t *testing.T) {
 		60574: otherResult,
 		60799: otherResult,
 		62446: "row 100 is shown without its child 900",
+		70519: otherResult,
+		71711: "the deletion or key update (to 0) of visits row 900 is neither in effect nor in a conflict",
+		72215: "the deletion or key update (to 0) of samples row 1300 is neither in effect nor in a conflict",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}
