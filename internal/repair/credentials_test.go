@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,17 +19,22 @@ func TestPasswordWithoutItsRecordClosesNoConflict(t *testing.T) {
 		transaction, err := node.BeginSerial(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, transaction.ChangeSchema(schema.SetCredentials("ada")))
-		_, err = transaction.Commit(t.Context(), store.CommitOptions{Kind: commit.KindAccount, Message: record})
+		_, err = transaction.Commit(t.Context(), store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{{Key: "record", Value: []byte(record)}}})
 		require.NoError(t, err)
 	}
 	setCredentials(f.server, "first")
 	setCredentials(f.laptop, "second")
 	storetest.Sync(f.server, f.laptop)
-	const record = "q7Zx2LwK9vB4nT6y"
+	record := string(generateImage(100_000)) // fills a block of its own
 	setCredentials(f.laptop, record)
 	f.laptop.Restart()
 	disk := damagetest.CloneDisk(f.laptop.Disk)
-	damagetest.DamageText(t, disk, "store", damagetest.MimicFlip, record)
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		// The first copy is that of the log. The setting shares its block with the schema records.
+		if offset := strings.Index(string(damagetest.ReadFile(t, disk, path)), record[50_000:50_016]); offset >= 0 {
+			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, offset)
+		}
+	}
 
 	report, err := repairDisk(t, disk, f.server)
 	require.NoError(t, err)
