@@ -1,4 +1,4 @@
-# Adding a `JSON NOT NULL` column to a table with rows fails with error 1048
+# Adding a `JSON NOT NULL` column to a table with rows fails with error 1048 (open)
 
 Found from a lead of the clients tester, a model, by comparing `ALTER TABLE t ADD COLUMN j JSON NOT NULL` with MySQL.
 

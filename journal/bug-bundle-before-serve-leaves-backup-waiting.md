@@ -5,9 +5,8 @@ Only another bundle, written after the start, ended the refusal.
 
 **Cause.** `checkRestore` removed the backup's mark only after a sync over a link. The mark had no time by which to tell a bundle from before the restore from a later one.
 
-**Fix.** The mark records when the backup first wrote a bundle, and each member that it has caught up with, by a link or a later bundle. `serve` carries those members
-into the loss, so [one rule](bug-stale-peer-ends-lost-commits.md) ends the wait before and after the start. One sync with a stale laptop no longer removes the mark.
+**Fix.** The mark records when the backup first wrote a bundle. A bundle that was written later removes it, as a sync does.
 
-`TestBackupCatchesUpBeforeItIsServed` shows it. The first script exchanged bundles with one of two laptops, which that rule does not accept; it passes with an exchange with each.
+`TestBackupCatchesUpByBundleBeforeItIsServed` shows it.
 
 **Cost.** The mark has optional content. A command that is killed records nothing, and its exchange must be repeated.

@@ -1,4 +1,4 @@
-# `DEFAULT` for a `NOT NULL` `ENUM` without a default fails with error 1048
+# `DEFAULT` for a `NOT NULL` `ENUM` without a default fails with error 1048 (open)
 
 Found from a lead of the clients tester, a model, by comparing `UPDATE t SET a = DEFAULT` with MySQL.
 

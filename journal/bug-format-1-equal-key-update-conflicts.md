@@ -1,4 +1,4 @@
-# Equal key updates under formats 1 and 3 open a conflict
+# Equal key updates under formats 1 and 3 open a conflict (open)
 
 Open. The operator tester, a model, noted it as a lead, and it repeated on running nodes.
 The row is shown under its new key, beside a `delete` conflict for the old one.

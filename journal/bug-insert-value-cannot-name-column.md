@@ -1,4 +1,4 @@
-# An inserted value that names an earlier column fails with error 1054
+# An inserted value that names an earlier column fails with error 1054 (open)
 
 Found from a lead of the clients tester, a model, by comparing `INSERT INTO t VALUES (7, 3, a * 2)` with MySQL.
 

@@ -1,15 +1,12 @@
-# A stale laptop ended a restored server's wait for lost commits
+# A stale laptop ends a restored server's wait for lost commits (open)
 
 The operator tester, a model, noted it as a lead, and it repeated on running nodes.
-The server answered without its last row, until it synced with a peer that held it.
+The server answers without its last row, until it syncs with a peer that holds it. No edit is lost.
 
-**Cause.** A backup cannot name later commits, and `reduceLossLocked` ended the wait after it had caught up with any peer.
+**Cause.** A backup cannot name later commits, and `reduceLossLocked` ends the wait after it has caught up with any peer. Only an answer from every member would prove that it has them all.
 
-**Fix.** The loss durably lists the members that the node has caught up with. It ends once they include another server, or every member
-that is not revoked. A laptop that returns some lost commits is not enough, because another can hold later ones.
-[A stale server](bug-stale-server-ends-lost-commits.md) still ends the wait.
+**Failed attempt.** The backup waited for a member with `--advertise`, or for every member. That passed the script, and was undone. Where no other member advertises, a node that had all its
+commits back refused SQL while one laptop was away, and `TestRestoredBackupMergesOnlyItsUnmergedBranchWork` needed `accept-loss`. A stale server still ended the wait.
+For `repair`, the rule failed `TestRepairKeepsTheAccountsOfFormat1`.
 
-`TestRestoredServerWaitsForEachLaptop` shows it, and `TestRestoredServerNeedsNoLaptopAfterAnotherServer` covers the other rule.
-
-**Cost.** Without another server, a restored node refuses SQL while one member is away, until `accept-loss` or that member's revocation.
-The stored loss has two more optional fields.
+[`stale_peer_ends_lost_commits.py`](../test/knownbugs/testdata/stale_peer_ends_lost_commits.py) shows it.

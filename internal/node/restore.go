@@ -2,18 +2,18 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
+	"time"
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/peer"
 )
 
-// backupFileName marks a directory that Backup wrote, and that has not been served. It is empty, or holds a peer.RestoreProgress.
+// backupFileName marks a directory that Backup wrote, and that has been neither served nor synced. It is empty, or holds
+// peer.RestoreProgress.StartedAt.
 const backupFileName = "backup"
 
 const backupReason = "it started from a backup"
@@ -40,19 +40,16 @@ func (n *Node) checkRestore() error {
 	if err != nil {
 		return err
 	}
-	var progress peer.RestoreProgress
-	if json.Unmarshal(encoded, &progress) != nil {
-		progress = peer.RestoreProgress{} // a new mark is empty, and a damaged one only lengthens the wait
-	}
 	if n.options.SyncListener == nil {
-		n.restoreProgress = new(progress)
-		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(progress) })
+		startedAt, _ := time.Parse(time.RFC3339Nano, string(encoded)) // zero for an empty or damaged mark
+		n.restoreProgress = &peer.RestoreProgress{StartedAt: startedAt}
+		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(startedAt) })
 		return nil
 	}
 	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
-		err = peer.RecordUnnamedLoss(n.Store, backupReason, progress)
+		err = peer.RecordLostCommits(n.Store, backupReason)
 	}
 	if err != nil {
 		return err
@@ -60,13 +57,16 @@ func (n *Node) checkRestore() error {
 	return n.removeBackupMark()
 }
 
-// saveRestoreProgress writes n.restoreProgress to the mark if it differs from loaded. The network is closed.
-func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
-	if reflect.DeepEqual(*n.restoreProgress, loaded) || !hasBackupMark(n.options.Directory) {
-		return nil
+// saveRestoreProgress removes the mark of a backup that has caught up, or replaces loadedStart in it. The network is closed.
+func (n *Node) saveRestoreProgress(loadedStart time.Time) error {
+	switch progress := n.restoreProgress; {
+	case n.Network == nil || !hasBackupMark(n.options.Directory):
+	case n.Network.HasSynced() || progress.HasCaughtUp:
+		return n.removeBackupMark()
+	case !progress.StartedAt.Equal(loadedStart):
+		return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), []byte(progress.StartedAt.Format(time.RFC3339Nano)))
 	}
-	encoded, _ := json.Marshal(n.restoreProgress) // cannot fail
-	return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), encoded)
+	return nil
 }
 
 func (n *Node) removeBackupMark() error {

@@ -190,9 +190,8 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
 		}
 		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
-		isAfterRestore := n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt)
-		if err == nil && (isAfterLoss || isAfterRestore) {
-			n.addSyncedMemberLocked(report.Writer)
+		if err == nil && n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt) {
+			n.restore.HasCaughtUp = true
 		}
 		n.reduceLossLocked(err == nil && isAfterLoss)
 	})
@@ -200,7 +199,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	if isLatest && !isOutdated {
 		n.withdrawConfirmations()
 	}
-	if err = cmp.Or(err, timeErr, acceptedErr, n.saveLossAfterSync()); err != nil || !isCurrent {
+	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent {
 		return report, err
 	}
 	confirmed := graph.Expand(header.Vector)

@@ -28,31 +28,23 @@ type Loss struct {
 	NeedsSync bool         `json:"needs_sync"`
 	// RecordedAt is when the node last learned of a loss.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
-	// HasUnnamedCommits makes the Loss also wait for each member that is not in SyncedMembers; see unnamed_loss.go.
-	HasUnnamedCommits bool     `json:"has_unnamed_commits,omitempty"`
-	SyncedMembers     []string `json:"synced_members,omitempty"`
 }
 
 // RecordLostCommits durably records a Loss in a store whose Network has not started. commits are those that it is known to lack.
 func RecordLostCommits(target *store.Store, reason string, commits ...causal.Dot) error {
-	return recordLoss(target, reason, func(loss *Loss) { loss.NeedsSync, loss.Commits = true, append(loss.Commits, commits...) })
-}
-
-// recordLoss starts or renews the Loss of target, and stores it as update leaves it.
-func recordLoss(target *store.Store, reason string, update func(*Loss)) error {
 	var loss Loss
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
-	loss.Reason, loss.RecordedAt = cmp.Or(loss.Reason, reason), target.GetOptions().Now().Round(0)
-	update(&loss)
+	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
+	loss.Commits = append(loss.Commits, commits...)
 	return saveLocal(target, lossKey, loss)
 }
 
 // WithdrawLostCommits undoes RecordLostCommits with reason, unless the Loss has another cause too.
 func WithdrawLostCommits(target *store.Store, reason string) error {
 	var loss Loss
-	if err := loadLocal(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 || loss.HasUnnamedCommits {
+	if err := loadLocal(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 {
 		return err
 	}
 	return target.SetLocal(lossKey, nil, true)
@@ -94,7 +86,6 @@ func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
 	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true, RecordedAt: n.getWallTime().Round(0)}
 	if previous := n.loss.Load(); previous != nil {
 		added.Reason, added.Commits = previous.Reason, slices.Concat(previous.Commits, commits)
-		added.HasUnnamedCommits, added.SyncedMembers = previous.HasUnnamedCommits, previous.SyncedMembers
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
 	} else {
@@ -116,9 +107,6 @@ func (n *Network) updateLossLocked() {
 			c.isLossRecorded = true
 			n.addLossLocked(c.member+lostToPeerReason, link.ListLost())
 		}
-		if link.HasCaughtUp() && !c.isPeerTemporary {
-			n.addSyncedMemberLocked(c.member)
-		}
 		hasCaughtUp = hasCaughtUp || link.HasCaughtUp()
 	}
 	n.reduceLossLocked(hasCaughtUp)
@@ -135,13 +123,11 @@ func (n *Network) reduceLossLocked(hasCaughtUp bool) {
 			return
 		}
 	}
-	if n.holdsAll(loss.Commits) && !n.hasPossibleHolderLocked(loss) {
+	if n.holdsAll(loss.Commits) {
 		n.logger.Info("this node has its lost commits back")
 		n.loss.Store(nil)
 	} else if loss.NeedsSync {
-		reduced := *loss
-		reduced.NeedsSync = false
-		n.loss.Store(&reduced)
+		n.loss.Store(&Loss{Reason: loss.Reason, Commits: loss.Commits, RecordedAt: loss.RecordedAt})
 	}
 }
 

@@ -82,7 +82,7 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 		select {
 		case <-rowsShown:
 			result, _ := describe()
-			return result.Traffic, n.saveLossAfterSync()
+			return result.Traffic, n.saveLoss()
 		case <-ticker.C:
 			progress, _ := describe()
 			reportProgress(progress)
@@ -96,7 +96,7 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 				}
 				return result.Traffic, err
 			}
-			return result.Traffic, n.saveLossAfterSync()
+			return result.Traffic, n.saveLoss()
 		}
 	}
 }

@@ -115,6 +115,13 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	return status
 }
 
+// HasSynced reports whether a sync has completed since Start.
+func (n *Network) HasSynced() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.completeAsOf > 0
+}
+
 // updateSyncStatusLocked must be called before an ended link leaves n.connections.
 func (n *Network) updateSyncStatusLocked() {
 	var working, failed []replication.Progress

@@ -47,9 +47,6 @@ func TestRestoredBackupMergesOnlyItsUnmergedBranchWork(t *testing.T) {
 	member, restored := openCopy(t, transferFixtures, "staged-segments"), openCopy(t, transferFixtures, "backup")
 	member.syncWith(openCopy(t, transferFixtures, "clinic"))
 	restored.syncWith(member)
-	// The fixtures have no server, so the backup also waits for the members that this test does not start.
-	_, err := restored.AcceptLoss()
-	require.NoError(t, err)
 	restored.execute("CALL mesh_merge('trial')")
 	require.Equal(t, "3 | staged-segments\n100 | edited after the merge\n101 | before the refresh\n102 | after the refresh\n103 | after the backup",
 		restored.execute(notesQuery))

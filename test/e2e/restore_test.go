@@ -73,102 +73,33 @@ func TestRestoredServerCatchesUpBeforeItAnswers(t *testing.T) {
 	group.requireConflicts()
 }
 
-// restoreWithoutNotes backs up n, gives each of holders one more note than the previous one, and leaves n stopped on the backup.
-func (n testNode) restoreWithoutNotes(holders ...testNode) {
-	n.t.Helper()
-	backup := filepath.Join(n.t.TempDir(), "backup")
-	n.runCommand("backup", backup)
-	for _, holder := range holders {
-		n.addNote(holder.Name)
-		holder.syncWith(n)
-	}
-	n.replaceDirectory(backup)
-}
-
-// launchWithLoss serves n, which has lost commits, without a peer.
-func (n testNode) launchWithLoss() {
-	n.t.Helper()
-	require.NoError(n.t, os.Truncate(n.LogPath, 0))
-	require.NoError(n.t, n.Launch(cluster.ServeOptions{}))
-	n.waitForLogText("has lost commits")
-}
-
-func TestRestoredServerWaitsForEachLaptop(t *testing.T) {
+func TestBackupCatchesUpByBundleBeforeItIsServed(t *testing.T) {
 	t.Parallel()
-	for name, endWait := range map[string]func(clinic, laptop, tablet testNode){
-		"sync":        func(clinic, _, tablet testNode) { clinic.syncWith(tablet) },
-		"accept-loss": func(clinic, _, _ testNode) { clinic.runCommand("accept-loss") },
-		"revocation": func(clinic, laptop, _ testNode) {
-			laptop.runCommand("members", "revoke", "tablet")
-			clinic.syncWith(laptop)
-		},
-	} {
+	for name, isAnswered := range map[string]bool{"answer": true, "bundle from before the restore": false} {
 		t.Run(name, func(t *testing.T) {
-			group := startDisconnectedNodes(t, noteSchema, "laptop", "clinic", "stale", "tablet")
-			laptop, clinic, stale, tablet := group[0], group[1], group[2], group[3]
-			clinic.restoreWithoutNotes(laptop, tablet)
-			clinic.launchWithLoss()
-			clinic.syncWith(stale)
-			clinic.requireFailure("has lost commits", "sql", "SELECT 1")
-			require.NoError(t, clinic.Kill())
-			clinic.launchWithLoss()
-			clinic.syncWith(laptop)
-			clinic.requireFailure("can hold them (tablet)", "sql", "SELECT 1")
-			endWait(clinic, laptop, tablet)
-			expected := "laptop"
-			if name == "sync" {
-				expected = "laptop; tablet"
+			group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop", "tablet")
+			clinic, laptop := group[0], group[1]
+			backup, request, reply := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "request"), filepath.Join(t.TempDir(), "reply")
+			clinic.runCommand("backup", backup)
+			laptop.runCommand("bundle", "write", "clinic", reply)
+			clinic.addNote("lost")
+			laptop.syncWith(clinic)
+			clinic.replaceDirectory(backup)
+			clinic.runCommand("bundle", "write", "laptop", request)
+			if isAnswered {
+				laptop.runCommand("bundle", "apply", request)
+				laptop.runCommand("bundle", "write", "clinic", reply)
 			}
-			require.Equal(t, expected, clinic.runSQL("SELECT body FROM notes ORDER BY body"))
+			clinic.runCommand("bundle", "apply", reply)
+			if isAnswered {
+				clinic.start()
+				require.Equal(t, "lost", clinic.runSQL("SELECT body FROM notes"))
+				return
+			}
+			require.NoError(t, clinic.Launch(cluster.ServeOptions{}))
+			clinic.waitForLogText("has lost commits")
+			clinic.requireFailure("has lost commits", "sql", "SELECT 1")
 		})
-	}
-}
-
-func TestRestoredServerNeedsNoLaptopAfterAnotherServer(t *testing.T) {
-	group := startDisconnectedNodes(t, noteSchema, "clinic", "district", "laptop")
-	clinic, district := group[0], group[1]
-	clinic.restoreWithoutNotes(district)
-	district.stop()
-	require.NoError(t, district.Start(district.ctx, cluster.ServeOptions{Advertise: true}))
-	clinic.launchWithLoss()
-	clinic.syncWith(district)
-	require.Equal(t, "district", clinic.runSQL("SELECT body FROM notes"))
-}
-
-func TestBackupCatchesUpBeforeItIsServed(t *testing.T) {
-	t.Parallel()
-	sendBundle := func(writer, recipient testNode) {
-		path := filepath.Join(writer.t.TempDir(), "bundle")
-		writer.runCommand("bundle", "write", recipient.Name, path)
-		recipient.runCommand("bundle", "apply", path)
-	}
-	for name, catchUp := range map[string]func(clinic, member testNode){
-		"link": func(clinic, member testNode) { clinic.syncWith(member) },
-		"bundles": func(clinic, member testNode) {
-			sendBundle(clinic, member)
-			sendBundle(member, clinic)
-		},
-	} {
-		for extent, isComplete := range map[string]bool{"complete": true, "partial": false} {
-			t.Run(name+" "+extent, func(t *testing.T) {
-				group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop", "tablet")
-				clinic, laptop, tablet := group[0], group[1], group[2]
-				oldBundle := filepath.Join(t.TempDir(), "bundle")
-				tablet.runCommand("bundle", "write", "clinic", oldBundle)
-				clinic.restoreWithoutNotes(laptop, tablet)
-				catchUp(clinic, laptop)
-				if isComplete {
-					catchUp(clinic, tablet)
-					clinic.start()
-				} else {
-					clinic.runCommand("bundle", "apply", oldBundle)
-					clinic.launchWithLoss()
-					clinic.requireFailure("can hold them (tablet)", "sql", "SELECT 1")
-					catchUp(clinic, tablet)
-				}
-				require.Equal(t, "laptop; tablet", clinic.runSQL("SELECT body FROM notes ORDER BY body"))
-			})
-		}
 	}
 }
 
