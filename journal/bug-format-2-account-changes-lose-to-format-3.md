@@ -6,6 +6,9 @@ The accounts tester, a model, found it on running nodes. During a rolling upgrad
 
 **Fix.** A record of format 2 is read with the generation and the versions that its statement implies.
 
+**Failed attempt.** The first rule took the grants that `DROP USER` deletes for revoked, which voided those of a later account. A tester of the fix, a model, found that.
+
 **Test.** `TestFormat2AccountChangesImplyVersionsAndGenerations`. The tester's two scripts passed on running nodes.
 
-**Cost.** One more setting in memory for each grant that format 2 revoked. Nothing stored changes.
+**Cost.** One more setting in memory for each grant that format 2 revoked. Nothing stored changes. A `GRANT` that an earlier, unreleased build of format 3 made after
+such a `REVOKE` lacks the version, and must be repeated.

@@ -9,4 +9,4 @@ A record above 256 KiB took them in the other order.
 
 **Test.** `TestAccountStatementCommitsWithoutTheMutex`. The tester's script passed on running nodes.
 
-**Cost.** `REVOKE` and `DROP USER` wait behind an `ALTER USER` that waits for a merge; not measured.
+**Cost.** `REVOKE` and `DROP USER` wait behind an `ALTER USER` that waits for a merge or for DDL. A tester of the fix, a model, measured 14 s beside a long DDL statement, against 0.00 s before.

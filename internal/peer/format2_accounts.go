@@ -9,7 +9,9 @@ import (
 // addImpliedWrites returns c with the settings that format 3 writes for its statement, if format 2 has signed it. A REVOKE
 // gets a grant version, which lasts until the next GRANT of that format, and a created account gets the empty generation.
 func (c *accountChange) addImpliedWrites() *accountChange {
-	if c.KeepsRemovals || c.Order == 0 {
+	// DROP USER deletes grants too, but revokes none of a later account with that name.
+	isDrop := func(write accountWrite) bool { return strings.HasPrefix(write.Key, "dropped/") && len(write.Value) > 0 }
+	if c.KeepsRemovals || c.Order == 0 || slices.ContainsFunc(c.Writes, isDrop) {
 		return c
 	}
 	completed := *c

@@ -22,4 +22,8 @@ func TestFormat2AccountChangesImplyVersionsAndGenerations(t *testing.T) {
 	founder.requireAccounts(map[string]string{"grant/{}": "1", "grant-version/grant/{}/format-2": "4"})
 	commitChange(6, false, "grant/{}", "1")
 	founder.requireAccounts(map[string]string{"grant/{}": "1"})
+
+	drop := accountChange{Order: 7, Writes: []accountWrite{{Key: "dropped/ada", Value: []byte("1")}, {Key: "grant/{}"}}}
+	founder.commitUnchecked(signRecord(founder.network.identity, categoryAccount, drop))
+	founder.requireAccounts(map[string]string{"dropped/ada": "1"})
 }
