@@ -1,7 +1,11 @@
-# `restore` after a merge undoes a cleared reference (open)
+# `restore` after a merge undid a cleared reference
 
-The history tester, a model, found it on running nodes. After a refresh and a merge, `restore` overwrites a NULL that the branch had assigned. be1e750 does not.
+The history tester, a model, found it on running nodes. A branch clears a reference, edits the parent, is refreshed, and deletes the parent. After the merge, `restore` overwrote the NULL. be1e750 did not.
 
-**Cause,** from reading the code. `isRemovedWith` counts any operation of a refresh on the parent as its removal.
+**Cause.** `isRemovedWith` counted any operation of a refresh on the parent as its removal, so the NULL in the same commit looked like a cascade.
 
-No fix was completed. `restore_after_merge_undoes_cleared_reference.py` in `test/knownbugs` shows it.
+**Fix.** It counts only an operation that writes a presence which can delete or replace the row.
+
+**Test.** The scenario `restores_after_refreshes`.
+
+**Cost.** None.

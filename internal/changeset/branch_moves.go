@@ -85,6 +85,14 @@ func (o *EncodedOperation) isMove() bool {
 	return presence != nil && presence.GetOwnMove() != nil
 }
 
+// mayRemoveRow reports whether the operation writes a presence, at any priority, that can delete or replace a row.
+func (o *EncodedOperation) mayRemoveRow() bool {
+	written, _ := o.readWrites()
+	return slices.ContainsFunc(written.GetPresence(), func(presence merge.Version) bool {
+		return presence.IsDeletion() || !presence.IsAffirmation() && (presence.Generation > 0 || presence.Priority == commit.Pending)
+	})
+}
+
 // readPresence returns the effective presence version that the operation writes, or nil.
 func (o *EncodedOperation) readPresence() (*merge.Version, error) {
 	var operation commit.Operation

@@ -76,7 +76,8 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 	childDots, err := p.listRemovals(child, key)
 	for _, encoded := range parent.Operations {
 		// A refresh gives no origin to a reference that a removal has cleared, and a primary key update can have cleared one.
-		if key != nil && (encoded.Header.Kind == commit.KindMerge || p.set.Kind == commit.KindMerge && encoded.isMove()) {
+		isMergedRemoval := encoded.Header.Kind == commit.KindMerge && (p.set.Kind != commit.KindMerge || encoded.mayRemoveRow())
+		if key != nil && (isMergedRemoval || p.set.Kind == commit.KindMerge && encoded.isMove()) {
 			parentDots = append(parentDots, encoded.Header.Dot)
 		}
 	}
