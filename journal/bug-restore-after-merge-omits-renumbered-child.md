@@ -1,7 +1,11 @@
-# `restore` after a merge omits a renumbered child (open)
+# `restore` after a merge omitted a renumbered child
 
-The history tester, a model, found it on running nodes. A branch updates a child's key, is refreshed, and deletes the parent. After the merge, `restore` returns the child under neither key. be1e750 passes the script.
+The history tester, a model, found it on running nodes. A branch updates a child's key, is refreshed, and deletes the parent. After the merge, `restore` returned the child under neither key. be1e750 returned it.
 
-**Cause,** from reading the code. `listRemovals` seems not to follow a move that a refresh wrote.
+**Cause.** `listOperationsAfterMove` did not follow a key update that a refresh had written. The refresh then counted as a separate deletion of the child.
 
-No fix was completed. `restore_after_merge_omits_renumbered_child.py` in `test/knownbugs` shows it.
+**Fix.** It follows that key update like a transaction's, to the commit that removed the row.
+
+**Test.** The scenario `restores_after_refreshes`.
+
+**Cost.** None.

@@ -15,8 +15,7 @@ import (
 func (p *Plan) listOperationsAfterMove(table commit.TableID, move EncodedOperation) (operations []EncodedOperation, _ error) {
 	for {
 		presence, err := move.readPresence()
-		// A refresh has followed the moves already.
-		if presence == nil || presence.GetOwnMove() == nil || presence.Kind == commit.KindMerge {
+		if presence == nil || presence.GetOwnMove() == nil {
 			return operations, err
 		}
 		destination := p.findRow(table, presence.GetOwnMove())
