@@ -41,6 +41,15 @@ func (r *Restoration) addReturnedReferences(table *schema.Table, childKey []byte
 	return nil
 }
 
+// ReadPriorValues returns child, the values of the shown row of timeline, with the reference by key that its NULL has cleared, if that is retained.
+func ReadPriorValues(key *schema.ForeignKey, child []value.Value, timeline *merge.Timeline) []value.Value {
+	var detachment merge.Detachment
+	if position := findNullPosition(key, child); position >= 0 {
+		timeline.TraceDetachment(&detachment, timeline.GetRow().GetRegister(key.Child.Columns[position].ID))
+	}
+	return replaceReference(key, child, &detachment.Prior)
+}
+
 // hasParentReturned reports whether a row with the value reference, which all of deletions removed, is shown or restored.
 func (r *Restoration) hasParentReturned(key *schema.ForeignKey, reference string, deletions []causal.Dot) (bool, error) {
 	parentKeys := [][]byte{[]byte(reference)}

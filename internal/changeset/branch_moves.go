@@ -5,6 +5,8 @@ import (
 
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
 )
 
 // A branch can give a row other keys before it removes it. Its merge writes only the first key, where the last operation on that
@@ -84,6 +86,12 @@ func (o *EncodedOperation) isMove() bool {
 	return presence != nil && presence.GetOwnMove() != nil
 }
 
+// isArrival reports whether the operation writes an effective live presence, as an insertion and a primary key update on the new key do.
+func (o *EncodedOperation) isArrival() bool {
+	presence, _ := o.readPresence()
+	return presence != nil && !presence.IsDeletion()
+}
+
 // mayRemoveRow reports whether the operation writes a presence, at any priority, that can delete or replace a row.
 func (o *EncodedOperation) mayRemoveRow() bool {
 	written, _ := o.readWrites()
@@ -108,18 +116,37 @@ func (o *EncodedOperation) readPresence() (*merge.Version, error) {
 // hasLastValues reports whether the operation is a refresh's deletion of a row that the branch had edited.
 func (o *EncodedOperation) hasLastValues() bool {
 	var operation commit.Operation
-	return o.Header.Kind == commit.KindMerge && o.Decode(&operation) == nil && merge.CountRowWrites(&operation) < len(operation.Writes)
+	return o.Header.Kind == commit.KindMerge && o.Decode(&operation) == nil &&
+		slices.ContainsFunc(merge.ListLastValues(&operation, merge.Stamp{}), func(last merge.Version) bool { return !last.IsClearedReference() })
 }
 
-// readWrites returns a row with the versions that the operation adds, and its last values.
+// readWrites returns a row with the versions that the operation adds, and the last values of its deletion.
 func (o *EncodedOperation) readWrites() (*merge.Row, error) {
 	var operation commit.Operation
 	written, err := new(merge.Row), o.Decode(&operation)
 	if err == nil {
 		written.Apply(&commit.Operation{Writes: operation.Writes}, merge.GetStamp(o.Header))
 		for _, last := range merge.ListLastValues(&operation, merge.GetStamp(o.Header)) {
-			written.AddVersion(last)
+			if !last.IsClearedReference() {
+				written.AddVersion(last)
+			}
 		}
 	}
 	return written, err
+}
+
+// applyWrites sets the columns of values, a row of table, to the operation's effective writes.
+func (o *EncodedOperation) applyWrites(table *schema.Table, values []value.Value) error {
+	written, err := o.readWrites()
+	if err != nil {
+		return err
+	}
+	edited, err := new(merge.Projection).GetWrittenValues(table, o.key, written)
+	for position := range edited {
+		register := written.GetRegister(table.Columns[position].ID)
+		if len(register) > 0 && register[0].Priority != commit.Pending || written.IsShown() && slices.Contains(table.Primary.Positions, position) {
+			values[position] = edited[position]
+		}
+	}
+	return err
 }

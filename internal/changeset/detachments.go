@@ -7,26 +7,17 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
-	"meshdb/internal/wire"
 )
 
 // separatePendingDetachments is separateDeletions for a reference that the node has changed too, as its deletion of the parent does. The
 // branch's NULL gets its transaction as the origin, unless that has removed a row of the parent table.
 func (p *Plan) separatePendingDetachments(planners *rowPlanners) error {
 	removals := map[*schema.Table]map[causal.Dot]bool{}
-	var operation commit.Operation
 	for _, chunk := range p.chunks {
 		for _, key := range chunk.table.ForeignKeys {
 			for index := range chunk.rows {
 				row := &chunk.rows[index]
-				if key.Parent == nil || !row.clearsReference(key) || len(row.operation) == 0 {
-					continue
-				}
-				if err := operation.Read(new(wire.NewReader(row.operation))); err != nil {
-					return err
-				} else if !slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
-					return write.Column == key.Columns[0].ID && write.Priority == commit.Pending && write.Value.IsNull()
-				}) {
+				if key.Parent == nil || !row.clearsReference(key) || !row.writesPendingNull(key) {
 					continue
 				}
 				writers, err := p.listRemovals(row, key)
@@ -43,6 +34,16 @@ func (p *Plan) separatePendingDetachments(planners *rowPlanners) error {
 		}
 	}
 	return nil
+}
+
+// writesPendingNull reports whether the planned operation has a pending NULL in the first column of key.
+func (r *plannedRow) writesPendingNull(key *schema.ForeignKey) bool {
+	for operation, err := range commit.ReadOperations(r.operation) {
+		return err == nil && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
+			return write.Column == key.Columns[0].ID && write.Priority == commit.Pending && write.Value.IsNull()
+		})
+	}
+	return false
 }
 
 // collectRemovals returns the commits that can have removed a row of table: all that write a presence there.

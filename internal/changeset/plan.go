@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -134,7 +135,10 @@ func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 	if err := p.separateDeletions(planners); err != nil {
 		return err
 	}
-	return p.separatePendingDetachments(planners)
+	if err := p.separatePendingDetachments(planners); err != nil {
+		return err
+	}
+	return p.recordClearedReferences(planners)
 }
 
 // rowPlanners plans single rows of any table.
@@ -178,6 +182,19 @@ func (p *Plan) findRow(table commit.TableID, key []byte) *plannedRow {
 		return &rows[position]
 	}
 	return nil
+}
+
+// iterateRows yields the planned rows of table.
+func (p *Plan) iterateRows(table commit.TableID) iter.Seq[*plannedRow] {
+	return func(yield func(*plannedRow) bool) {
+		for _, chunk := range p.chunks {
+			for index := 0; index < len(chunk.rows) && chunk.table.ID == table; index++ {
+				if !yield(&chunk.rows[index]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // rowPlanner plans rows of one table.

@@ -7,7 +7,6 @@ import (
 	"meshdb/internal/cascade"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -121,20 +120,10 @@ func (p *rowPlanners) listHeldValues(
 		operations = operations[:len(operations)-1]
 	}
 	for _, encoded := range operations {
-		written, err := encoded.readWrites()
-		if err != nil {
+		if err := encoded.applyWrites(table, values); err != nil {
 			return nil, err
 		}
-		edited, err := new(merge.Projection).GetWrittenValues(table, encoded.key, written)
-		for position := 0; position < len(edited); position++ {
-			register := written.GetRegister(table.Columns[position].ID)
-			if len(register) > 0 && register[0].Priority != commit.Pending || written.IsShown() && slices.Contains(table.Primary.Positions, position) {
-				values[position] = edited[position]
-			}
-		}
-		if addValues(); err != nil {
-			return nil, err
-		}
+		addValues()
 	}
 	return held, nil
 }

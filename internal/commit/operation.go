@@ -53,7 +53,8 @@ type Write struct {
 	Annotation
 }
 
-// IsLastValue reports whether w is a value that a row had on a branch before the deletion which the operation merges. It is no version of the row.
+// IsLastValue reports whether w is a value that a row had on a branch before the deletion or the NULL which the operation merges.
+// It is no version of the row.
 func (w *Write) IsLastValue() bool { return w.ReplacesDeleted && w.Priority == Derived }
 
 // Operation is one commit's change to one row. It has at least one write, and Writes is sorted by column.

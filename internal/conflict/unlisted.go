@@ -64,7 +64,9 @@ func isFirstOverlap(row *merge.Row, records []merge.Supersession, writers []caus
 		}
 		replacedColumns := map[commit.ColumnID]bool{}
 		for _, version := range record.Versions {
-			if replacedColumns[version.Column] { // they competed
+			if version.IsClearedReference() {
+				continue
+			} else if replacedColumns[version.Column] { // they competed
 				return false
 			}
 			replacedColumns[version.Column] = true

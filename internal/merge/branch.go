@@ -20,7 +20,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		whole.State, whole.Before, whole.IsRefresh = &BranchState{Base: change.State.Base, MergeCommits: change.State.MergeCommits}, new(Row), false
 		change = &whole
 	}
-	change.target = d.stored
+	change.target, change.clearedReferences = d.stored, d.limits.ClearedReferences
 	d.beginChange(change.relate)
 	defer d.alignGroupWrites()
 	// An earlier merge can have given the row another generation than it has on the branch.
@@ -90,12 +90,13 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeAcceptance(change)
 	d.mergeLosingKeyWrites(change)
 	d.mergeCopyMarks(change)
+	d.addClearedReferences()
 }
 
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.
 func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 	column := FindColumn(d.table, id)
-	if column == nil || !change.changesCell(id) {
+	if change.clearedReferences = nil; column == nil || !change.changesCell(id) {
 		return
 	}
 	change.target = d.stored

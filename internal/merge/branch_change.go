@@ -46,6 +46,8 @@ type BranchChange struct {
 	DeliveredDrops []commit.ColumnID
 
 	target *Row // the stored row into which the change is merged
+	// clearedReferences is ChangeLimits.ClearedReferences of that row.
+	clearedReferences map[commit.ColumnID]value.Value
 	// removed is the row of Before as the branch removed it, or nil if the branch had not edited it. FollowMoves sets it.
 	removed *Row
 	// supersededReplacement is the result of findSupersededReplacement, which FollowMoves sets too.
@@ -184,8 +186,11 @@ func getOnlyValue(row *Row, column *schema.Column) value.Value {
 	return register[0].Value
 }
 
-// hasSameValues is false for an equal reference that the branch wrote for another parent.
+// hasSameValues is false for an equal reference that the branch wrote for another parent, and for a column of clearedReferences.
 func (c *BranchChange) hasSameValues(column *schema.Column) bool {
+	if c.clearedReferences[column.ID] != nil {
+		return false
+	}
 	if before, after := getOnlyValue(c.Before, column), getOnlyValue(c.After, column); before != nil && after != nil && c.After.IsShown() {
 		return HaveSameValue(column, before, after) && slices.Equal(c.Before.getColumnMarks(column.ID), c.After.getColumnMarks(column.ID))
 	}

@@ -32,6 +32,9 @@ type ChangeLimits struct {
 	// LastReferenceKeys lists the foreign keys by which the last values of a merged deletion can refer to another parent, and
 	// KeptReferenceKeys those in which it has no last values, because the removal that cleared the reference is pending.
 	LastReferenceKeys, KeptReferenceKeys []*schema.ForeignKey
+	// ClearedReferences holds, by column, the references that a branch cleared by deleting their parents, and that the node's row lacks.
+	// A merge writes these columns even if they were NULL before.
+	ClearedReferences map[commit.ColumnID]value.Value
 }
 
 // SetLimits applies limits to the following steps.

@@ -41,7 +41,7 @@ type Draft struct {
 	demotedEditors map[commit.Reference]causal.Dot
 	// sourceWrites has, for each drafted version, the ID of the version that it repeats. It is nil unless a column was added to a group.
 	sourceWrites map[commit.Reference]commit.VersionID
-	// lastValues holds those of a merged deletion. The row has no drafted version in their columns.
+	// lastValues holds those of a merged deletion, in columns without a drafted version, and those of addClearedReferences.
 	lastValues []commit.Write
 	// omitsLastValues is true if lastValues lacks an edit; see mayBreakReference.
 	omitsLastValues bool

@@ -29,18 +29,19 @@ func CountRowWrites(operation *commit.Operation) (writeCount int) {
 func ListLastValues(operation *commit.Operation, stamp Stamp) (versions []Version) {
 	for index := range operation.Writes {
 		if write := &operation.Writes[index]; write.IsLastValue() {
+			first := slices.IndexFunc(operation.Writes, func(other commit.Write) bool { return other.Column == write.Column })
 			versions = append(versions, Version{})
-			versions[len(versions)-1].setWrite(stamp, 0, write)
+			versions[len(versions)-1].setWrite(stamp, uint32(index-first), write)
 		}
 	}
 	return versions
 }
 
-// readLastValues returns the last values in the record of the commit by, as ordinary versions.
+// readLastValues returns the last values in the record of the deletion by, as ordinary versions.
 func (t *Timeline) readLastValues(by causal.Dot) (versions []Version) {
 	if record := t.findRecord(by); record != nil && record.By.Kind == commit.KindMerge {
 		for _, version := range record.Versions {
-			if version.IsLastValue() {
+			if version.IsLastValue() && !version.IsClearedReference() {
 				version.ReplacesDeleted = false
 				versions = append(versions, version)
 			}

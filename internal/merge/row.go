@@ -119,7 +119,7 @@ func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
 // the operations that its author had seen. The superseded versions move to the row's history.
 func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 	vacantCount := 0
-	if len(operation.Supersedes) > 0 {
+	if len(operation.Supersedes) > 0 || stamp.Kind == commit.KindMerge && CountRowWrites(operation) < len(operation.Writes) {
 		vacantCount = r.supersede(operation.Supersedes, ListLastValues(operation, stamp), stamp)
 	}
 	ordinal := uint32(0)

@@ -217,10 +217,12 @@ func (t *Timeline) inferRemoval(deletion *Version) (removed Row, isComplete bool
 	return removed, false
 }
 
-// readSuperseded returns the versions that a commit removed, and whether it has all of them.
+// readSuperseded returns the versions that a commit removed, and whether it has all of them. For a reference that a merge has
+// cleared, that is the one which the row had on the branch.
 func (t *Timeline) readSuperseded(by causal.Dot) (superseded Row, isComplete bool) {
 	if record := t.findRecord(by); record != nil {
 		superseded.Versions, isComplete = t.appendCompleted(nil, record)
+		superseded.Versions = t.replaceByClearedReferences(superseded.Versions, record)
 		sortVersions(superseded.Versions)
 	}
 	return superseded, isComplete

@@ -1,0 +1,113 @@
+package changeset
+
+import (
+	"slices"
+
+	"meshdb/internal/cascade"
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// A restore gives a detached child to the parent whose reference the NULL has superseded. This file handles the children that had
+// another parent on the branch than in the view.
+
+// parentRemoval is a branch's commit and a referenced value of a row that it removed.
+type parentRemoval struct {
+	dot       causal.Dot
+	reference string
+}
+
+// removedParents indexes the rows of a foreign key's parent table that a branch has removed, by their referenced values in the view.
+type removedParents struct {
+	// heldValues lists the values that the row has had, starting with the view's.
+	heldValues map[string][]string
+	// isUnchanged holds the removals of the rows that have had no other value.
+	isUnchanged map[parentRemoval]bool
+}
+
+// recordClearedReferences applies recordClearedReference to the rows that can have been children of a row that the branch removed.
+func (p *Plan) recordClearedReferences(planners *rowPlanners) error {
+	for index, chunk := range p.chunks {
+		if index > 0 && p.chunks[index-1].table == chunk.table {
+			continue
+		}
+		for _, key := range planners.listReferences(chunk.table) {
+			if err := p.recordClearedReferencesOf(key, planners); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) recordClearedReferencesOf(key *schema.ForeignKey, planners *rowPlanners) error {
+	var parents *removedParents
+	tracer := referenceTracer{planners: planners, key: key}
+	for child := range p.iterateRows(key.Child.ID) {
+		cleared, err := tracer.findClearedReference(child)
+		if err == nil && cleared != nil && parents == nil {
+			parents, err = p.indexRemovedParents(key, planners)
+		}
+		if err == nil && cleared != nil && len(parents.heldValues) > 0 {
+			err = p.recordClearedReference(child, cleared, parents, &tracer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Plan) indexRemovedParents(key *schema.ForeignKey, planners *rowPlanners) (*removedParents, error) {
+	parents := &removedParents{heldValues: map[string][]string{}, isUnchanged: map[parentRemoval]bool{}}
+	for parent := range p.iterateRows(key.Parent.ID) {
+		if !parent.isReplaced && (parent.isShown || !parent.writesPresence) {
+			continue
+		}
+		held, err := planners.listHeldValues(childSearch{key, true}, key.Parent, parent.Key, cascade.EncodeReferenced)
+		if err != nil {
+			return nil, err
+		}
+		removals, err := p.listRemovals(parent, nil)
+		if err != nil {
+			return nil, err
+		} else if len(held) > 0 && len(removals) > 0 {
+			parents.heldValues[held[0]] = held
+			// Any later removal can be that of another row with the key. A refresh's cleared references have no origin.
+			parents.isUnchanged[parentRemoval{removals[0], held[0]}] = len(held) == 1
+			if first := parent.Operations[0]; first.Header.Kind == commit.KindMerge && first.mayRemoveRow() {
+				parents.isUnchanged[parentRemoval{first.Header.Dot, held[0]}] = len(held) == 1
+			}
+		}
+	}
+	return parents, nil
+}
+
+// recordClearedReference sets merge.ChangeLimits.ClearedReferences of child if a restore can find the parent that cleared refers to.
+// Otherwise it gives the NULL an origin, so that the restore of the view's parent leaves it.
+func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReference, parents *removedParents, tracer *referenceTracer) error {
+	key, planners := tracer.key, tracer.planners
+	reference := cascade.EncodeReference(key, cleared.values)
+	former, err := tracer.readFormerReference(child)
+	if err != nil || reference != "" && (reference == former || slices.Contains(parents.heldValues[former], reference)) {
+		return err
+	}
+	isPending := child.writesPendingNull(key)
+	if !child.isShown || isPending || !parents.isUnchanged[parentRemoval{cleared.writer, reference}] {
+		if isPending || parents.heldValues[former] != nil {
+			return child.separateDetachment(key, cleared.writer, planners)
+		}
+		return nil
+	}
+	if child.limits.ClearedReferences == nil {
+		child.limits.ClearedReferences = map[commit.ColumnID]value.Value{}
+	}
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		id := key.Child.Columns[position].ID
+		child.limits.ClearedReferences[id] = cleared.values[position]
+		delete(child.detachmentOrigins, id)
+	}
+	return planners.planRow(child)
+}

@@ -1,0 +1,34 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+)
+
+// A branch can give a child another parent, and then clear the reference by deleting that parent. The merge's NULL supersedes the
+// node's reference, so it is followed by the branch's as a last value; see commit.Write.IsLastValue.
+
+// IsClearedReference reports whether v, of a record, is a last value that follows a write of its column.
+func (v *Version) IsClearedReference() bool { return v.IsLastValue() && v.Ordinal > 0 }
+
+// addClearedReferences adds ChangeLimits.ClearedReferences to the columns that show a version of the step.
+func (d *Draft) addClearedReferences() {
+	for id, cleared := range d.limits.ClearedReferences {
+		if register := d.row.GetRegister(id); d.row.IsShown() && len(register) > 0 && register[0].isDrafted() && register[0].Priority != commit.Pending {
+			annotation := commit.Annotation{Generation: d.generation, ReplacesDeleted: true}
+			d.lastValues = append(d.lastValues, commit.Write{Column: id, Priority: commit.Derived, Value: cleared, Annotation: annotation})
+		}
+	}
+}
+
+// replaceByClearedReferences returns superseded, the versions of record, with its cleared references in place of their registers.
+func (t *Timeline) replaceByClearedReferences(superseded []Version, record *Supersession) []Version {
+	for _, cleared := range record.Versions {
+		if cleared.IsClearedReference() {
+			loaded, _ := t.loadValues([]Version{cleared})
+			superseded = append(slices.DeleteFunc(superseded, func(version Version) bool { return version.Column == cleared.Column }), loaded...)
+		}
+	}
+	return superseded
+}
