@@ -5,7 +5,6 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
 
@@ -22,7 +21,7 @@ func (p *Plan) separatePendingDetachments(planners *rowPlanners) error {
 				}
 				writers, err := p.listRemovals(row, key)
 				if err == nil && removals[key.Parent] == nil {
-					removals[key.Parent], err = p.collectRemovals(key.Parent)
+					removals[key.Parent] = p.collectRemovals(key.Parent)
 				}
 				if err == nil && len(writers) > 0 && !removals[key.Parent][writers[len(writers)-1]] {
 					err = row.separateDetachment(key, writers[len(writers)-1], planners)
@@ -46,11 +45,13 @@ func (r *plannedRow) writesPendingNull(key *schema.ForeignKey) bool {
 	return false
 }
 
-// collectRemovals returns the commits that can have removed a row of table: all that write a presence there.
-func (p *Plan) collectRemovals(table *schema.Table) (map[causal.Dot]bool, error) {
+// collectRemovals returns the commits that can have removed a row of table.
+func (p *Plan) collectRemovals(table *schema.Table) map[causal.Dot]bool {
 	isRemoval := map[causal.Dot]bool{}
-	chunks := slices.DeleteFunc(slices.Clone(p.set.Chunks), func(chunk Chunk) bool { return chunk.Table != table.ID })
-	return isRemoval, VisitWrites(chunks, func(_ commit.TableID, _ []byte, dot causal.Dot, written *merge.Row) {
-		isRemoval[dot] = isRemoval[dot] || len(written.GetPresence()) > 0
-	})
+	for row := range p.iterateRows(table.ID) {
+		for _, encoded := range row.Operations {
+			isRemoval[encoded.Header.Dot] = isRemoval[encoded.Header.Dot] || encoded.mayRemoveRow()
+		}
+	}
+	return isRemoval
 }
