@@ -1,8 +1,12 @@
-# `restore` after a merge leaves a moved child detached (open)
+# `restore` after a merge left a moved child detached
 
 A fixer, a model, found it in the simulator, and repeated it on running nodes. A branch changes the key of a `SET NULL` child and deletes its parent. After the merge, `restore`
-returns the parent, and the reference stays NULL, with no conflict. After the same statements on the node, it returns.
+returned the parent, and the reference stayed NULL, with no conflict.
 
-**Cause,** not traced. The merge writes only net changes, so probably no record has the reference that the NULL under the new key replaced.
+**Cause.** The merge wrote only net changes, so no record had the reference that the NULL under the new key replaced.
 
-No fix was tried. `restore_after_merge_leaves_moved_child_detached.py` in `test/knownbugs` shows it.
+**Fix.** The merge [records the cleared reference](bug-restore-after-merge-gives-child-to-former-parent.md), also under a new key.
+
+**Test.** The scenario `merged_cleared_references`.
+
+**Cost.** A history record under the new key.
