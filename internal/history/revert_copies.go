@@ -77,16 +77,20 @@ func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, er
 
 // restoresOriginal reports whether the revert shows a row of source that has a copy in table at one of the keys in deleted. The writer's
 // marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values. Those can have changed too, so a table
-// that the targets created (isCreated) counts as the copy of a dropped source if it has most of its column names.
+// that the targets created (isCreated) counts as the copy of a dropped source if it has most of its column names. In an existing
+// table with those names, the deleted row must also have an original's key, or the inserts must outnumber half of the originals.
 func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool, deleted map[string]bool) (bool, error) {
 	sharedColumns := slices.DeleteFunc(slices.Clone(source.Columns), func(column *schema.Column) bool { return table.GetColumn(column.Name) == nil })
 	isCopy := isCreated && 2*len(sharedColumns) > len(source.Columns)
 	hasDeletedInsert, originalKeys, unmarked := false, map[string]bool{}, copiedValues{}
 	var projection merge.Projection
 	var projectionErr error
+	insertCount, originalCount := 0, 0
 	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
 		isCopy = isCopy || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
-		if !deleted[string(key)] || !written.IsShown() || written.Versions[0].Priority == commit.Pending {
+		if !written.IsShown() || written.Versions[0].Priority == commit.Pending {
+			return
+		} else if insertCount++; !deleted[string(key)] {
 			return
 		}
 		if hasDeletedInsert = true; written.HasCopyMarkOf(source.ID) {
@@ -98,12 +102,17 @@ func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool,
 	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || isCopy && source.Drop != nil {
 		return hasDeletedInsert, err
 	}
+	mayBeConverted := source.Drop != nil && source.HasColumnMajority(func(column *schema.Column) bool { return slices.Contains(sharedColumns, column) })
 	rows := c.view.NewRowReader(source.ID)
 	defer rows.Close()
 	err = c.scanRevertedRows(source, func(key []byte, row *merge.Row) error {
 		values, err := projection.GetValues(source, key, row)
-		if values == nil || !originalKeys[string(key)] && !unmarked.matchesRow(source, values) {
+		if values == nil {
 			return err
+		}
+		originalCount++
+		if matchesKey := originalKeys[string(key)] || mayBeConverted && deleted[string(key)]; !matchesKey && !unmarked.matchesRow(source, values) {
+			return nil
 		}
 		if stored, err := rows.GetRow(key); err != nil || source.Drop == nil && stored.IsShown() {
 			return err
@@ -113,7 +122,7 @@ func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool,
 	if errors.Is(err, errStopScan) {
 		return true, nil
 	}
-	return false, err
+	return mayBeConverted && originalCount > 0 && 2*insertCount > originalCount, err
 }
 
 // copiedValues holds the values of some rows, each under the column of the source table that has its column's name.
