@@ -8,4 +8,9 @@ The history tester, a model, found a second form: the merge copies the table int
 **Failed attempt.** Deciding by copy marks and values alone passed the first script, but [returned deleted rows](bug-revert-of-staged-copy-returns-deleted-row.md), which is worse.
 Its marks remain, and identify copies with other column names. They cost 9 bytes in each row that `INSERT ... SELECT` copies under another key.
 
-`merge_revert_refused_for_unrelated_deletion.py` and `revert_of_copy_refused_for_deletion_of_other_row.py` in `test/knownbugs` show it.
+**Fix of the second form.** A deleted row with no mark and no original's values does not count if each original still has a marked copy under its key. After a partial,
+renumbered or unmarked copy the refusal stays, because the row can be the converted copy of another original. The scenario `reverts_of_copies` tests both.
+
+**Cost.** A scan of the dropped table with one lookup per row, where the revert was refused before; not measured.
+
+`merge_revert_refused_for_unrelated_deletion.py` in `test/knownbugs` shows the first form.

@@ -79,50 +79,60 @@ func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, er
 // marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values. Those can have changed too, so a table
 // that the targets created (isCreated) counts as the copy of a dropped source if it has most of its column names. In an existing
 // table with those names, the deleted row must also have an original's key, or the inserts must outnumber half of the originals.
+// Neither names nor the marks of other rows count if each original still has a marked copy under its key.
 func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool, deleted map[string]bool) (bool, error) {
 	sharedColumns := slices.DeleteFunc(slices.Clone(source.Columns), func(column *schema.Column) bool { return table.GetColumn(column.Name) == nil })
 	isCopy := isCreated && 2*len(sharedColumns) > len(source.Columns)
-	hasDeletedInsert, originalKeys, unmarked := false, map[string]bool{}, copiedValues{}
+	hasDeletedInsert, hasDeletedMarkedCopy, originalKeys, unmarked := false, false, map[string]bool{}, copiedValues{}
 	var projection merge.Projection
 	var projectionErr error
-	insertCount, originalCount := 0, 0
+	insertCount, originalCount, survivingCopyCount := 0, 0, 0
+	hasSourceMark := func(row *merge.Row) bool { return row.HasCopyMarkOf(source.ID) || row.HasRekeyedCopyMarkOf(source.ID) }
 	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
-		isCopy = isCopy || written.HasCopyMarkOf(source.ID) || written.HasRekeyedCopyMarkOf(source.ID)
+		isCopy = isCopy || hasSourceMark(written)
 		if !written.IsShown() || written.Versions[0].Priority == commit.Pending {
 			return
 		} else if insertCount++; !deleted[string(key)] {
 			return
 		}
+		hasDeletedMarkedCopy = hasDeletedMarkedCopy || hasSourceMark(written)
 		if hasDeletedInsert = true; written.HasCopyMarkOf(source.ID) {
 			originalKeys[string(key)] = true
 		} else {
 			projectionErr = cmp.Or(projectionErr, unmarked.addRow(&projection, source, table, key, written))
 		}
 	})
-	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || isCopy && source.Drop != nil {
+	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || hasDeletedMarkedCopy && source.Drop != nil {
 		return hasDeletedInsert, err
 	}
 	mayBeConverted := source.Drop != nil && source.HasColumnMajority(func(column *schema.Column) bool { return slices.Contains(sharedColumns, column) })
-	rows := c.view.NewRowReader(source.ID)
+	rows := c.view.NewRowReaders()
 	defer rows.Close()
 	err = c.scanRevertedRows(source, func(key []byte, row *merge.Row) error {
 		values, err := projection.GetValues(source, key, row)
 		if values == nil {
 			return err
 		}
-		originalCount++
-		if matchesKey := originalKeys[string(key)] || mayBeConverted && deleted[string(key)]; !matchesKey && !unmarked.matchesRow(source, values) {
-			return nil
-		}
-		if stored, err := rows.GetRow(key); err != nil || source.Drop == nil && stored.IsShown() {
+		stored, err := rows.GetRow(source.ID, key)
+		if err != nil || source.Drop == nil && stored.IsShown() {
 			return err
 		}
-		return errStopScan
+		if originalKeys[string(key)] || mayBeConverted && deleted[string(key)] || unmarked.matchesRow(source, values) {
+			return errStopScan
+		}
+		originalCount++
+		isReplaced := stored.GetGeneration() != row.GetGeneration() || stored.IsShown() && c.isTarget[stored.Versions[0].Dot]
+		copied, err := rows.GetRow(table.ID, key)
+		if err == nil && !isReplaced && copied.IsVisible() && hasSourceMark(copied) {
+			survivingCopyCount++
+		}
+		return err
 	})
 	if errors.Is(err, errStopScan) {
 		return true, nil
 	}
-	return mayBeConverted && originalCount > 0 && 2*insertCount > originalCount, err
+	isCopy = isCopy || mayBeConverted && 2*insertCount > originalCount
+	return isCopy && source.Drop != nil && survivingCopyCount < originalCount, err
 }
 
 // copiedValues holds the values of some rows, each under the column of the source table that has its column's name.
