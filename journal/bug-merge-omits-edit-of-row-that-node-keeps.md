@@ -14,3 +14,6 @@ make `restore` return a second row, so that was not tried.
 **Test.** `internal/sim/testdata/edits_of_kept_rows`. One scenario of `kept_former_children` now lists the reference that its branch wrote.
 
 **Cost.** One more conflict for each such edit.
+
+A reviewer, a model, who did not write the change, confirmed the new expectation in `kept_former_children`. The shown rows and the three `delete` conflicts are unchanged, and the
+branch did write `patient = 1` to visit 8, which the old expectation omitted. On running nodes, `choose` shows that value, and `keep`, `delete` and the merge's revert each leave no conflict.
