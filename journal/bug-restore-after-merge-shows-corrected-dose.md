@@ -12,9 +12,9 @@ prefers them, and a revert or diff ignores them. A marker's checksum covers them
 a `UNIQUE` value, and of a reference to a key whose row the merge omits. So are the edits of a row that the branch replaced, or that the node has deleted or given another key.
 The revert of the merge's revert deletes the node's values, which `restore` then shows. `restore_after_merge_shows_older_referenced_value.py` is expected to fail.
 
-**A failed attempt** gave a referenced `UNIQUE` value to the tombstones of a parent and all of its children, if each child had followed the edit, or else to none. The script passed, but
+**A failed attempt** gave a referenced `UNIQUE` value to the tombstones of a parent and all of its children, if each child had followed the edit, or else to none. The script's steps passed in the simulator, but
 `restore` then omitted children that it had returned before: one whose primary key holds the reference, one that the branch had replaced, and one that
-[another node's deletion had removed under the older value](bug-restore-omits-child-of-older-referenced-value.md). No merge can know of the last, so that bug must be fixed first.
+[another node's deletion had removed under the older value](bug-restore-omits-child-of-older-referenced-value.md). The last is fixed; the attempt was not repeated.
 
 **Test.** `internal/sim/testdata/restores_of_last_values`.
 

@@ -342,6 +342,10 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 		}
 		if reference := EncodeReferenced(foreignKey, last); err == nil && !slices.Contains(references, reference) {
 			err = r.visitChildren(foreignKey, key, reference, computeEditedReference(foreignKey, contents[0]))
+			references = append(references, reference)
+		}
+		if err == nil {
+			err = r.visitOlderReferences(foreignKey, key, references, contents[0])
 		}
 	}
 	return err
