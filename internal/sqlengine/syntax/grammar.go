@@ -88,6 +88,7 @@ var refusals = []struct {
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
 	{regexp.MustCompile(`(?i)\bdefault\s*\(\s*[\w']+\s*\)\s*[-+*/]`), "DEFAULT in an expression", "write its value"},
+	{regexp.MustCompile(`(?is)\bselect\b.*\bfor\s+share\b`), "FOR SHARE", "use LOCK IN SHARE MODE"},
 	{regexp.MustCompile(`(?i)\bpassword\s+expire\b`), "a limit on an account's passwords", "omit it"},
 	{regexp.MustCompile(`(?i)\bgroup\s+by\s[^;]*\b(asc|desc)\b`), "ASC or DESC in GROUP BY", "use ORDER BY"},
 	{
