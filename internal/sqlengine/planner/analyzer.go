@@ -53,6 +53,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat(newRules(binder.BuildBlocks, allowRenameUnderCheck), batch.Rules)
 			removeRule(batch, "applyDefaultSelectLimit") // the session applies sql_select_limit
 			removeRule(batch, "validateGroupBy")
+			removeRule(batch, "validateOffsetAndLimit") // it panics on NULL; see normalizeLimitValues
 			wrapRule(batch, "resolveCreateSelect", widenCreatedColumns)
 			wrapRule(batch, "replaceCountStar", protectCounts)
 			wrapRule(batch, "simplifyFilters", protectConditions)

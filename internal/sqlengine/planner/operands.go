@@ -52,6 +52,9 @@ const firstDerivedID = 1 << 12
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if err := normalizeLimitValues(node); err != nil {
+			return nil, transform.SameTree, err
+		}
 		if table, isTable := node.(plan.TableIdNode); isTable {
 			a.recordFloatScales(ctx, table)
 		}
