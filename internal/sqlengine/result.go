@@ -28,6 +28,8 @@ const valueOverheadBytes = 32
 // sendResult runs a statement and calls send at least once, with batches of rows or with the number of
 // rows affected. send can keep a batch.
 func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send func(*sqltypes.Result) error) error {
+	affectedRowCount := int64(-1) // ROW_COUNT() after an error or a result set
+	defer func() { ctx.GetLastQueryInfo().RowCount.Store(affectedRowCount) }()
 	ctx.ClearWarningCount() // SET keeps the last warnings for SHOW WARNINGS, but must not report them as its own
 	if err := checkClientText(ctx, statement.text); err != nil {
 		return err
@@ -44,6 +46,9 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	}
 	if err != nil {
 		return err
+	}
+	if len(last.Fields) == 0 {
+		affectedRowCount = int64(last.RowsAffected)
 	}
 	s.releaseUnusedSnapshots()
 	return send(last)

@@ -100,6 +100,7 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	default:
 		return false, nil
 	}
+	ctx.GetLastQueryInfo().RowCount.Store(0) // for the next statement of a procedure
 	ctx.ClearWarnings()
 	return true, err
 }
