@@ -19,7 +19,7 @@ import (
 // INSERT ... SELECT generate, and repeats an earlier statement's.
 func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
-	previousID := lastInsertID.Load()
+	s.hasAssignedInsertID = false
 	result, err := s.startInsert(ctx, statement)
 	if err != nil {
 		return result, err
@@ -33,8 +33,8 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 	if ids.FirstGenerated != 0 {
 		reportedID = ids.FirstGenerated
 		lastInsertID.Store(int64(reportedID))
-	} else if assigned := lastInsertID.Load(); assigned != previousID { // by LAST_INSERT_ID(expression)
-		reportedID = uint64(assigned)
+	} else if s.hasAssignedInsertID {
+		reportedID = uint64(lastInsertID.Load())
 	}
 	if len(rows) == 1 && types.IsOkResult(rows[0]) {
 		summary := rows[0][0].(types.OkResult)

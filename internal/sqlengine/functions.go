@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
@@ -18,6 +19,8 @@ func (extendedProvider) Function(ctx *sql.Context, _, name string) (sql.Function
 	case "database", "schema":
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return expression.NewLiteral(nil, types.LongText) }),
 			ctx.GetCurrentDatabase() == sql.InformationSchemaDatabaseName && getSession(ctx).state.hasSubstituteDatabase
+	case "last_insert_id":
+		return sql.FunctionN{Name: name, Fn: newLastInsertID}, true
 	case "load_file":
 		return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 			return nil, backend.NewUnsupportedError("LOAD_FILE", "send the content as a parameter")
@@ -53,4 +56,28 @@ func (f sessionFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 		return session.transaction.PreviewToken, nil
 	}
 	return nil, nil
+}
+
+func newLastInsertID(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+	if len(arguments) == 1 {
+		arguments = []sql.Expression{&assignedInsertID{arguments[0]}}
+	}
+	return function.NewLastInsertId(ctx, arguments...)
+}
+
+// assignedInsertID is the argument of LAST_INSERT_ID. It sets Session.hasAssignedInsertID unless it is NULL.
+type assignedInsertID struct{ sql.Expression }
+
+func (a *assignedInsertID) Children() []sql.Expression { return []sql.Expression{a.Expression} }
+
+func (*assignedInsertID) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &assignedInsertID{children[0]}, nil
+}
+
+func (a *assignedInsertID) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	id, err := a.Expression.Eval(ctx, row)
+	if id != nil {
+		getSession(ctx).hasAssignedInsertID = true
+	}
+	return id, err
 }

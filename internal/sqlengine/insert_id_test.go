@@ -46,3 +46,23 @@ func TestTriggerStatementUsesValuesOfEachRow(t *testing.T) {
 		assert.Equal(t, []string{"1,2,3,4,5"}, root.execute("SELECT GROUP_CONCAT(visit ORDER BY id) FROM totals"), condition)
 	}
 }
+
+func (s testSession) assertInsertID(statement string, expected uint64) {
+	s.t.Helper()
+	result, err := s.Execute(s.t.Context(), statement, RowHandler{})
+	require.NoError(s.t, err)
+	assert.Equal(s.t, expected, result.LastInsertID, statement)
+}
+
+func TestRepeatedAssignedInsertIDIsReported(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 4), (2, 4), (3, 4), (4, 4); CREATE TABLE audit (n INT)")
+	root.assertInsertID("UPDATE t SET n = LAST_INSERT_ID(n + 1) WHERE id = 1", 5)
+	root.assertInsertID("UPDATE t SET n = LAST_INSERT_ID(n + 1) WHERE id = 2", 5)
+	root.assertInsertID("UPDATE t SET n = LAST_INSERT_ID() WHERE id = 2", 0)
+	root.assertInsertID("INSERT INTO t VALUES (3, 1) ON DUPLICATE KEY UPDATE n = LAST_INSERT_ID(n + 1)", 5)
+	root.assertInsertID("INSERT INTO t VALUES (5, 1)", 0)
+	root.execute("CREATE TRIGGER log AFTER UPDATE ON t FOR EACH ROW INSERT INTO audit VALUES (IF(NEW.n = 0, LAST_INSERT_ID(9), 0))")
+	root.assertInsertID("UPDATE t SET n = LAST_INSERT_ID(n + 1) WHERE id = 4", 5)
+	root.assertInsertID("UPDATE t SET n = 0", 0)
+}

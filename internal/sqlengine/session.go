@@ -39,6 +39,8 @@ type Session struct {
 	// hasLostTransaction is true after a commit has failed and discarded its changes for another reason than a lost race, until
 	// the next statement that is not COMMIT.
 	hasLostTransaction bool
+	// hasAssignedInsertID is true once the running INSERT or UPDATE has evaluated LAST_INSERT_ID(expression).
+	hasAssignedInsertID bool
 	// unlockWrittenTables is set from LOCK TABLES ... WRITE until UNLOCK TABLES or BEGIN.
 	unlockWrittenTables func()
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.

@@ -116,6 +116,7 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 		s.state.triggerDefiner, s.state.isInTrigger = definer, wasInTrigger
 	}(s.state.triggerDefiner, s.state.isInTrigger)
 	defer lastInsertID.Store(lastInsertID.Load())
+	defer func(wasAssigned bool) { s.hasAssignedInsertID = wasAssigned }(s.hasAssignedInsertID)
 	for _, trigger := range triggers {
 		if declared := trigger.Definition.TriggerSpec; err != nil || declared.Time != time || declared.Event != event {
 			continue

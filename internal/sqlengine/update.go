@@ -68,9 +68,9 @@ func (s *Session) runUpdate(ctx *sql.Context, update *plan.Update) (_ sql.RowIte
 		rows = newBufferedRows(rows)
 	}
 	returned := operator.RetainRows(&updatedRows{rows, execution})
-	previousID := ctx.GetLastQueryInfo().LastInsertId.Load()
+	s.hasAssignedInsertID = false
 	returnedRows, err := sql.RowIterToRows(ctx, returned)
-	if summary := execution.summarize(ctx, previousID); len(update.Returning) == 0 {
+	if summary := execution.summarize(ctx); len(update.Returning) == 0 {
 		returnedRows = []sql.Row{{summary}}
 	}
 	return sql.RowsToRowIter(returnedRows...), err
@@ -221,14 +221,14 @@ func (e *updateExecution) completeRow(ctx *sql.Context, target *updateTarget, ol
 	return target.IsChanged(oldRow, newRow)
 }
 
-// summarize also sets ROW_COUNT() and FOUND_ROWS(). previousID is LAST_INSERT_ID() before the statement.
-func (e *updateExecution) summarize(ctx *sql.Context, previousID int64) types.OkResult {
+// summarize also sets ROW_COUNT() and FOUND_ROWS().
+func (e *updateExecution) summarize(ctx *sql.Context) types.OkResult {
 	summary, info := types.OkResult{RowsAffected: uint64(e.counts.Updated), Info: e.counts}, ctx.GetLastQueryInfo()
 	if ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0 {
 		summary.RowsAffected = uint64(e.counts.Matched)
 	}
-	if assignedID := info.LastInsertId.Load(); assignedID != previousID { // by LAST_INSERT_ID(expression)
-		summary.InsertID = uint64(assignedID)
+	if e.session.hasAssignedInsertID {
+		summary.InsertID = uint64(info.LastInsertId.Load())
 	}
 	info.RowCount.Store(int64(summary.RowsAffected))
 	info.FoundRows.Store(int64(e.counts.Matched))
