@@ -28,17 +28,19 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 	if err != nil {
 		return result, err
 	}
-	ids := s.transaction.Statement.InsertIDs
-	reportedID := ids.LastWritten
+	ids, counts := s.transaction.Statement.InsertIDs, s.transaction.Statement.RowCounts
+	var reportedID uint64
 	if ids.FirstGenerated != 0 {
 		reportedID = ids.FirstGenerated
 		lastInsertID.Store(int64(reportedID))
 	} else if s.hasAssignedInsertID {
 		reportedID = uint64(lastInsertID.Load())
+	} else if counts.Inserted+counts.Changed > 0 {
+		reportedID = ids.LastWritten
 	}
 	if len(rows) == 1 && types.IsOkResult(rows[0]) {
 		summary := rows[0][0].(types.OkResult)
-		summary.InsertID, summary.RowsAffected = reportedID, countAffectedRows(ctx, s.transaction.Statement.RowCounts)
+		summary.InsertID, summary.RowsAffected = reportedID, countAffectedRows(ctx, counts)
 		rows[0][0] = summary
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil

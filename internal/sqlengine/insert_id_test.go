@@ -66,3 +66,16 @@ func TestRepeatedAssignedInsertIDIsReported(t *testing.T) {
 	root.assertInsertID("UPDATE t SET n = LAST_INSERT_ID(n + 1) WHERE id = 4", 5)
 	root.assertInsertID("UPDATE t SET n = 0", 0)
 }
+
+func TestUnchangedUpsertReportsNoInsertID(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, visit INT UNIQUE, n INT)")
+	root.assertInsertID("INSERT INTO t VALUES (7, 1, 0)", 7)
+	root.assertInsertID("REPLACE INTO t VALUES (7, 1, 0)", 7)
+	const upsert = "INSERT INTO t (visit) VALUES (1) ON DUPLICATE KEY UPDATE "
+	root.assertInsertID(upsert+"visit = visit", 0)
+	root.assertInsertID(upsert+"n = 1", 7)
+	for range 2 {
+		root.assertInsertID(upsert+"id = LAST_INSERT_ID(id)", 7)
+	}
+}
