@@ -179,8 +179,8 @@ func (s *Session) returnToSavepoint(name string, rollsBack bool) error {
 		return sql.ErrSavepointDoesNotExist.New(name)
 	}
 	if rollsBack {
-		s.transaction.RollbackTo(s.explicit.savepoints[index].state)
-		index++
+		s.explicit.savepoints = s.explicit.savepoints[:index+1]
+		return s.transaction.RollbackWritesTo(s.explicit.savepoints[index].state)
 	}
 	s.explicit.savepoints = s.explicit.savepoints[:index]
 	return nil

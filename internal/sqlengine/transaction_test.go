@@ -100,6 +100,20 @@ func TestSavepoints(t *testing.T) {
 	session.requireRows("ROLLBACK TO zero; INSERT INTO t VALUES (4, 0, 4); RELEASE SAVEPOINT zero; COMMIT; SELECT id FROM t", "1", "2", "3", "4")
 }
 
+func TestRollbackToSavepointKeepsRowLocks(t *testing.T) {
+	for _, first := range []string{"SELECT 1", "INSERT INTO t VALUES (4, 0, 4)", "SELECT n FROM t WHERE id = 1 FOR UPDATE"} {
+		session, other := newSessionPair(t, accountsTable)
+		script := "BEGIN; " + first + `; SAVEPOINT s; SELECT n FROM t WHERE id = 2 FOR UPDATE; DELETE FROM t WHERE id = 3;
+			ROLLBACK TO s; ROLLBACK TO s; INSERT INTO t VALUES (5, 0, 5)`
+		session.execute(script)
+		other.execute("UPDATE t SET n = 0 WHERE id = 2")
+		session.requireError("COMMIT", 1213)
+		session.execute(script)
+		other.execute("UPDATE t SET n = 0 WHERE id = 3")
+		session.requireRows("COMMIT; SELECT id FROM t WHERE id IN (3, 5)", "3", "5")
+	}
+}
+
 func TestFailedStatementLeavesTransactionOpen(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable)
 	session.execute("BEGIN; INSERT INTO t VALUES (4, 0, 4)")

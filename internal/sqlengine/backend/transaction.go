@@ -308,6 +308,15 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	}
 }
 
+// RollbackWritesTo is RollbackTo, except that it keeps the row locks: the client can still use what it read under them.
+func (t *Transaction) RollbackWritesTo(savepoint Savepoint) error {
+	discarded := t.CreateSavepoint()
+	if t.RollbackTo(savepoint); discarded.written == nil {
+		return nil
+	}
+	return discarded.written.RestoreLocks(discarded.state)
+}
+
 // Rollback ends the transaction and releases its snapshots and locks.
 func (t *Transaction) Rollback() {
 	t.CloseCursors()
