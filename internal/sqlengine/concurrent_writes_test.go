@@ -58,6 +58,7 @@ DELIMITER //
 		"SELECT n INTO @n FROM u; REPLACE INTO u VALUES (1, @n - 1)":                                      conflicted,
 		"SELECT n - 1 INTO @n FROM t; PREPARE s FROM 'UPDATE t SET n = ?'; EXECUTE s USING @n":            conflicted,
 		"SELECT n INTO @n FROM u; INSERT INTO u VALUES (1, @n - 1) ON DUPLICATE KEY UPDATE n = VALUES(n)": conflicted,
+		"SELECT next_n FROM counters; UPDATE counters SET n = 1":                                          conflicted,
 		"UPDATE counters SET n = next_n":                                                                  conflicted,
 		"SELECT next_n INTO @n FROM counters; UPDATE counters SET n = @n":                                 conflicted,
 		"CALL take_one()":                  conflicted,

@@ -235,7 +235,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 
 // isComputedFrom reports whether column, which can be nil, is input or is generated from it.
 func isComputedFrom(table *schema.Table, column, input *schema.Column) bool {
-	return column != nil && (column == input || slices.ContainsFunc(table.Columns, func(operand *schema.Column) bool {
+	return column != nil && (column == input || column.Generated.IsSet() && slices.ContainsFunc(table.Columns, func(operand *schema.Column) bool {
 		return slices.Contains(column.Generated.Columns, operand.ID) && isComputedFrom(table, operand, input)
 	}))
 }

@@ -38,7 +38,9 @@ func isQuantity(table *schema.Table, position int) bool {
 func (r *readNumbers) addColumns(scanned *table) (reads *tableReads) {
 	definition := scanned.definition
 	for _, position := range scanned.quantityPositions {
-		if !slices.Contains(scanned.readPositions, position) {
+		if !slices.ContainsFunc(scanned.readPositions, func(readPosition int) bool {
+			return isComputedFrom(definition, definition.Columns[readPosition], definition.Columns[position])
+		}) {
 			continue
 		}
 		if reads = r.byTable[definition.ID]; reads == nil {
