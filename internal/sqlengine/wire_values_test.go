@@ -28,6 +28,18 @@ func TestParametersKeepTheirTypes(t *testing.T) {
 	node.root.requireRows("SELECT id, HEX(data) FROM t", "2 A5FF")
 }
 
+func TestParameterHasOneTypeInEveryExecution(t *testing.T) {
+	const datetimeType = 12
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, start_time TIME)")
+	client := connectPacketClient(t, node)
+	for range 8 {
+		node.root.execute("REPLACE INTO t VALUES (1, '08:00:00'), (2, '12:00:00')")
+		client.executeWithParameter("DELETE FROM t WHERE start_time >= ?", datetimeType, []byte{1970 & 255, 1970 >> 8, 1, 1, 10, 0, 0})
+		node.root.requireRows("SELECT id FROM t", "1")
+	}
+}
+
 func TestPreparedWriteReportsWarningsAndChangedRows(t *testing.T) {
 	const stringType = 253
 	node := newTestNode(t)

@@ -24,19 +24,26 @@ type Template struct {
 	Tree  sqlparser.Statement
 	text  string
 	roles []role
+	// parsedRoles is the initial value of roles, which planning can change to roleFixed.
+	parsedRoles []role
 }
 
 func newTemplate(text string, tree sqlparser.Statement, argumentCount int) *Template {
-	return &Template{tree, text, findRoles(tree, argumentCount)}
+	roles := findRoles(tree, argumentCount)
+	return &Template{tree, text, roles, slices.Clone(roles)}
 }
 
 func (t *Template) hasFixedArgument() bool { return slices.Contains(t.roles, roleFixed) }
 
 // IsAssigned reports whether the placeholder at index is a column's whole new value. t can be nil.
-func (t *Template) IsAssigned(index int) bool { return t != nil && t.roles[index] == roleAssigned }
+func (t *Template) IsAssigned(index int) bool {
+	return t != nil && t.parsedRoles[index] == roleAssigned
+}
 
 // IsCompared reports whether the placeholder at index is compared with a column. t can be nil.
-func (t *Template) IsCompared(index int) bool { return t != nil && t.roles[index] == roleCompared }
+func (t *Template) IsCompared(index int) bool {
+	return t != nil && t.parsedRoles[index] == roleCompared
+}
 
 // GetArgumentName returns the name that the parser gives the placeholder at index.
 func GetArgumentName(index int) string { return "v" + strconv.Itoa(index+1) }
