@@ -15,8 +15,9 @@ import (
 type prepareReader struct {
 	connection *mysql.Conn
 	source     *bufio.Reader
-	// hasCursor tells whether the last COM_STMT_EXECUTE asked for a cursor.
-	hasCursor bool
+	// hasCursor tells whether the last COM_STMT_EXECUTE asked for a cursor, and executedID is its statement.
+	hasCursor  bool
+	executedID uint32
 	// wideStatement is set while request holds its execution.
 	wideStatement *mysql.PrepareData
 	// forwardedByteCount is the rest of the current packet, if that is passed on as it is.
@@ -97,9 +98,16 @@ func (r *prepareReader) startPacket() error {
 		r.longData.startRequest(head[:min(length, requestHeadBytes)])
 		isPrepare, r.wideStatement = head[0] == mysql.ComPrepare && r.isLastPacket, findWideStatement(r.connection, head)
 		if head[0] == mysql.ComStmtClose && length >= requestHeadBytes {
-			r.releaseStatement(binary.LittleEndian.Uint32(head[1:]))
+			id := binary.LittleEndian.Uint32(head[1:])
+			// The library would discard the cursor of another statement. The request has no response.
+			if r.releaseStatement(id); r.hasCursor && id != r.executedID && length == requestHeadBytes {
+				delete(r.connection.PrepareData, id)
+				_, err = r.source.Discard(packetHeaderBytes + length)
+				return err
+			}
 		}
 		if head[0] == mysql.ComStmtExecute && length > requestHeadBytes {
+			r.executedID = binary.LittleEndian.Uint32(head[1:])
 			r.hasCursor = head[requestHeadBytes] != mysql.NoCursor && head[requestHeadBytes] != mysql.ParameterCountAvailable
 		}
 	}
