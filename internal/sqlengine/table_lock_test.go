@@ -24,6 +24,18 @@ func TestReadLockReadsOneSnapshot(t *testing.T) {
 	reader.requireRows("UNLOCK TABLES; SELECT * FROM t", "1")
 }
 
+func TestReadLockOutlastsCommitAndRollback(t *testing.T) {
+	for _, ending := range []string{"COMMIT", "ROLLBACK"} {
+		for _, release := range []string{"UNLOCK TABLES", "BEGIN"} {
+			reader, writer := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY)")
+			reader.execute("LOCK TABLES t READ; " + ending)
+			writer.execute("INSERT INTO t VALUES (1)")
+			reader.requireRows("SELECT * FROM t")
+			reader.requireRows(release+"; INSERT INTO t VALUES (2); SELECT * FROM t", "1", "2")
+		}
+	}
+}
+
 func TestClientsUnderWriteLockAllocateDistinctNumbers(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE invoices (number INT)")

@@ -122,8 +122,12 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	return nil
 }
 
-// endTransaction runs COMMIT or ROLLBACK.
+// endTransaction runs COMMIT or ROLLBACK. Neither releases table locks, so the snapshot of READ locks remains.
 func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, chains bool) error {
+	if s.explicit.isReadLock && !chains {
+		s.explicit.savepoints = nil
+		return nil
+	}
 	accessMode := s.explicit.accessMode
 	if _, isRollback := tree.(*sqlparser.Rollback); isRollback {
 		s.rollback()
