@@ -90,7 +90,14 @@ func (p *numberParser) checkFloat(number string) error {
 		return nil
 	}
 	nearest, _ := strconv.ParseFloat(number, 64) // the text of the result then fits no type
-	_, err := coerceText(p.columnType, strconv.FormatFloat(nearest, 'g', -1, 64))
+	bitCount := 64
+	if scale := p.columnType.GetFloatScale(); scale != value.UnfixedScale && p.columnType.GetSQLType().Type() == sqltypes.Float32 {
+		// An export writes scale fractional digits, which can be more than identify the FLOAT.
+		if exported, _ := strconv.ParseFloat(strconv.FormatFloat(nearest, 'f', scale, 32), 64); exported == nearest {
+			bitCount = 32
+		}
+	}
+	_, err := coerceText(p.columnType, strconv.FormatFloat(nearest, 'g', -1, bitCount))
 	return err
 }
 

@@ -33,3 +33,15 @@ func TestRefusesWhatItWouldChangeOrSkip(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, lines, 2)
 }
+
+func TestReadsExportedTextOfScaledFloat(t *testing.T) {
+	table := newTable(t, "n FLOAT")
+	table.Columns[0].Type = value.MustParseType("float(10,2)")
+	lines, err := readAll(table, "n\n1234567.88\n-262144.03\n0.10\n", ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, lines, 4)
+	for _, number := range []string{"1234567.89", "1000000000.00"} {
+		_, err = readAll(table, "n\n"+number+"\n", ReadOptions{})
+		require.ErrorContains(t, err, "exactly", number)
+	}
+}
