@@ -13,3 +13,13 @@ func TestReadOnlyTransactionStaysReadOnly(t *testing.T) {
 		session.requireRows("COMMIT; DELETE FROM t; SELECT COUNT(*) FROM t", "0")
 	}
 }
+
+func TestWritableTransactionStaysWritable(t *testing.T) {
+	for _, begin := range []string{"BEGIN", "SET autocommit = 0; SELECT * FROM t"} {
+		for _, ending := range []string{"COMMIT", "ROLLBACK", "BEGIN"} {
+			session := newTestNode(t).root
+			session.execute("CREATE TABLE t (id INT PRIMARY KEY);" + begin + "; SET SESSION TRANSACTION READ ONLY; INSERT INTO t VALUES (1);" + ending)
+			session.requireError("INSERT INTO t VALUES (2)", 1792)
+		}
+	}
+}

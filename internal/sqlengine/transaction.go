@@ -107,7 +107,7 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 
 func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	accessMode, takesSnapshot := strings.CutPrefix(begin.TransactionCharacteristic, syntax.ConsistentSnapshot)
-	if accessMode == "" && !s.explicit.isBegun {
+	if accessMode == "" && !s.hasOpenTransaction() {
 		accessMode = s.explicit.accessMode
 	}
 	if err := s.commitImplicitly(ctx); err != nil {
@@ -173,6 +173,8 @@ func (s *Session) hasOpenTransaction() bool { return s.explicit.isBegun || s.tra
 func (s *Session) keepAccessMode(ctx *sql.Context) {
 	if s.hasOpenTransaction() && s.isReadOnly(ctx) {
 		s.explicit.accessMode = sqlparser.TxReadOnly
+	} else if s.hasOpenTransaction() && s.isInTransaction(ctx) {
+		s.explicit.accessMode = sqlparser.TxReadWrite
 	}
 }
 
