@@ -155,8 +155,7 @@ func (d directory) findMissingStore(described manifest) (_ damage.Finding, isMis
 		path := "../" + d.fileSystem.PathBase(d.getManifestPath(described.Name))
 		return damage.Finding{File: path, Problem: "the manifest is unreadable", Effect: damage.EffectUnreadable}, true
 	}
-	_, err := d.fileSystem.Stat(d.getStorePath(described))
-	return damage.Finding{File: ".", Problem: "the directory is missing", Effect: damage.EffectUnreadable}, errors.Is(err, fs.ErrNotExist)
+	return damage.Finding{File: ".", Problem: damage.ProblemMissingDatabase, Effect: damage.EffectUnreadable}, d.getStoreDirectory(described).LacksDatabase()
 }
 
 func (d directory) restoreManifests() error {

@@ -85,12 +85,25 @@ func isDataFile(name string) bool {
 	return strings.HasSuffix(name, logSuffix) || IsTable(name)
 }
 
+// hasDatabaseFile ignores manifests: a crash while Pebble creates a database can leave its first one, which holds nothing.
+func hasDatabaseFile(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return isDataFile(name) || strings.HasPrefix(name, formatMarkerPrefix) })
+}
+
+// ProblemMissingDatabase is the Finding.Problem of a directory that had a database, and for which LacksDatabase was true.
+const ProblemMissingDatabase = "the store's files were lost"
+
+// LacksDatabase reports whether opening the directory, which need not exist, would create an empty database.
+func (d Directory) LacksDatabase() bool {
+	names, err := d.listFiles()
+	return err == nil && !hasDatabaseFile(names)
+}
+
 // planRecovery only reads.
 func planRecovery(directory Directory) (*recoveryPlan, error) {
 	names, listErr := directory.listFiles()
 	stored, readErr := directory.readWatermark()
-	// A crash while Pebble creates a database can leave its first manifest, which holds nothing.
-	isNew := !slices.ContainsFunc(names, func(name string) bool { return isDataFile(name) || strings.HasPrefix(name, formatMarkerPrefix) })
+	isNew := !hasDatabaseFile(names)
 	plan := &recoveryPlan{directory: directory, names: names, watermark: stored, isNew: isNew}
 	if err := errors.Join(listErr, readErr); err != nil || isNew {
 		return plan, err

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path"
+	"path/filepath"
 	"reflect"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
+	"meshdb/internal/branch"
 	"meshdb/internal/damage"
 	"meshdb/internal/kv"
 	"meshdb/internal/peer"
@@ -105,6 +109,24 @@ func (n *Node) checkOwnCommits() error {
 		}
 	}
 	return n.CheckStoreOpen()
+}
+
+// recordMissingStore precedes the creation of a store in place of a lost one. A sync refills it, but only a repair
+// salvages the unsent commits on which its branches are based, so a node with branches reports damage until then.
+func (n *Node) recordMissingStore() error {
+	directory := damage.Directory{FileSystem: atomicfile.OperatingSystem, Path: filepath.Join(n.options.Directory, storeDirectoryName)}
+	if !directory.LacksDatabase() {
+		return nil
+	}
+	branchStores, err := branch.ListStores(directory.FileSystem, filepath.Join(n.options.Directory, branchesDirectoryName))
+	if err != nil || len(branchStores) == 0 {
+		return err
+	}
+	registry, err := damage.OpenRegistry(directory, n.options.Logger)
+	if err := errors.Join(err, os.MkdirAll(directory.Path, 0o700), atomicfile.SyncParent(directory.Path)); err != nil {
+		return err
+	}
+	return registry.Record(damage.Finding{File: ".", Problem: damage.ProblemMissingDatabase, Effect: damage.EffectUnverified})
 }
 
 // openSubstituteStore gives a node whose store is unreadable an empty one in memory, and no peers, so that it can

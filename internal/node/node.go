@@ -96,7 +96,7 @@ func (n *Node) openParts() (err error) {
 	if n.Token, err = readOrCreateToken(directory); err != nil {
 		return err
 	}
-	if err := markFormat1Backup(directory); err != nil {
+	if err := errors.Join(markFormat1Backup(directory), n.recordMissingStore()); err != nil {
 		return err
 	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.

@@ -202,7 +202,7 @@ func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
 	r.addLastCommit(finding.LastCommit, finding.CommitCount)
 	// Without a watermark, nothing names the commits at the end of a damaged log.
-	if finding.Effect == damage.EffectRolledBack && finding.LastCommit.IsZero() && finding.CommitCount == 0 {
+	if finding.Effect == damage.EffectRolledBack && finding.LastCommit.IsZero() && finding.CommitCount == 0 || finding.Problem == damage.ProblemMissingDatabase {
 		r.report.MayOmitLostCommits = true
 	}
 }

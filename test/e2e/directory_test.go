@@ -152,6 +152,39 @@ func TestNodeThatLostItsStoreCopiesItAgain(t *testing.T) {
 	require.Equal(t, "3", clinic.start(laptop).runSQL("SELECT COUNT(*) FROM patients"))
 }
 
+func TestLostStoreIsReportedUntilRepairHasReadTheBranches(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, noteSchema)
+	laptop.addNote("unsent")
+	laptop.runCommand("branch", "create", "study")
+	laptop.runSQL("INSERT INTO notes (body) VALUES ('branch')", "--branch", "study")
+	laptop.stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(laptop.Directory, "store")))
+	laptop.requireFailure("meshdb repair", "verify")
+	laptop.syncWith(clinic)
+	laptop.addNote("later")
+	laptop.requireFailure("meshdb repair", "verify")
+	require.Contains(t, laptop.runCommand("repair", "--peer", clinic.SyncAddress), "other unsent commits may be lost")
+	laptop.runCommand("verify")
+	laptop.runCommand("merge", "study")
+	laptop.syncWith(clinic)
+	require.Equal(t, "branch; later; unsent", clinic.runSQL("SELECT body FROM notes ORDER BY body"))
+}
+
+func TestEmptiedBranchStoreIsReported(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic")
+	clinic.runSQL(noteSchema)
+	clinic.runCommand("branch", "create", "study")
+	clinic.runSQL("INSERT INTO notes (body) VALUES ('branch')", "--branch", "study")
+	stores, err := filepath.Glob(filepath.Join(clinic.Directory, "branches", "store-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(stores[0]))
+	require.NoError(t, os.Mkdir(stores[0], 0o700))
+	clinic.requireFailure("meshdb repair", "verify")
+	clinic.requireFailure("meshdb repair", "merge", "study")
+	require.Contains(t, clinic.runCommand("repair"), "other unsent commits may be lost")
+	clinic.runCommand("verify")
+}
+
 func TestOutputFileNeverReplacesAFileOfANode(t *testing.T) {
 	nodes := newCluster(t)
 	clinic := nodes.initNode("clinic").start()
