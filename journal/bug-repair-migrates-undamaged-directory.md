@@ -1,10 +1,13 @@
-# `repair` migrates an undamaged directory without saying so
+# `repair` migrated an undamaged directory without saying so
 
-Open. The operator tester, a model, noted it as a lead, and it repeated on running nodes.
+The operator tester, a model, noted it as a lead, and it repeated on running nodes.
 It printed only "Found no damage", and the older release then refused the directory.
 
-**Cause.** `repairBranches` opens the store in place, and the command discards the log.
+**Cause.** Every command migrates the directory that it opens, and logs that. `repair` discards the log.
 
-**No fix was tried.** The report needs to name each migrated store.
+**Fix.** The report names the earlier format of the node, and of each replaced branch. The migration itself stays, as the manual describes it:
+the check of the branches and `--peer` need the open node.
 
-[`repair_migrates_undamaged_directory.py`](../test/knownbugs/testdata/repair_migrates_undamaged_directory.py) shows it.
+`TestRepairReportsItsMigration` shows it.
+
+**Cost.** One optional field in the report.

@@ -57,8 +57,16 @@ func printNodeRepair(i *invocation, report node.RepairReport) {
 	} else if len(report.Branches) == 0 {
 		i.printLine("Found no damage.")
 	}
+	printMigration(i, "the node", report.Report)
 	for _, name := range slices.Sorted(maps.Keys(report.Branches)) {
 		printStoreRepair(i, "branch "+name, "Lost", report.Branches[name])
+		printMigration(i, "branch "+name, report.Branches[name])
+	}
+}
+
+func printMigration(i *invocation, subject string, report repair.Report) {
+	if report.MigratedFromFormat != 0 {
+		i.printLine("Migrated %s from format %d, so earlier releases no longer open it.", subject, report.MigratedFromFormat)
 	}
 }
 

@@ -71,6 +71,9 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 		return r.explainMissingCommits(err, "nothing was changed")
 	}
 	if err = r.explainMissingCommits(r.repairBranches(), "the branch was not changed"); err != nil && !r.report.hasProblems() {
+		if version := r.report.MigratedFromFormat; version != 0 {
+			return fmt.Errorf("after migrating the node from format %d: %w", version, err)
+		}
 		return err
 	}
 	if showErr := showReport(r.report); showErr != nil {
@@ -144,6 +147,7 @@ func (r *nodeRepair) repairBranches() error {
 	if err != nil {
 		return err
 	}
+	r.report.MigratedFromFormat = max(r.report.MigratedFromFormat, repaired.GetMigratedFormatVersion())
 	err = r.useBranches(repaired, func(manager *branch.Manager) error {
 		err := manager.Repair(r.ctx, r.branches)
 		// A node that needed no repair has not synced yet.

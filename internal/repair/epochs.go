@@ -184,6 +184,7 @@ func (r *storeRepair) loadEpochs() error {
 		value := entry.Value
 		if target.Kind == kv.FormatKey[0] && bytes.Equal(target.GetKey(key), kv.FormatKey) {
 			r.initialFormatVersion = store.DecodeInitialFormatVersion(value)
+			r.formatVersion = max(r.formatVersion, store.DecodeFormatVersion(value))
 		}
 		switch target {
 		case kv.EpochSpace:

@@ -84,6 +84,7 @@ type storeRepair struct {
 	// nodeHistory is that of a branch's node; see historyKey.
 	nodeHistory          Report
 	initialFormatVersion uint64
+	formatVersion        uint64 // of the damaged store, or zero if that is unreadable
 	// lastCommits holds each commit that the watermark or a finding names as the last of this disk's node.
 	lastCommits []causal.Dot
 	// commitCount is how many commits the damaged store has held, at least.
@@ -119,6 +120,9 @@ func Prepare(ctx context.Context, options Options) (*Replacement, error) {
 		return nil, errors.Join(err, r.discardTarget())
 	}
 	r.report.KeptDirectory = options.KeptDirectory
+	if r.formatVersion < kv.FormatVersion {
+		r.report.MigratedFromFormat = r.formatVersion
+	}
 	return &Replacement{r.report, r.target, r.hasNewBase, r.getOriginalCoverage(), r.initialFormatVersion, r.damaged}, nil
 }
 

@@ -28,6 +28,8 @@ type Report struct {
 	HeldElsewhere []CommitRange `json:"commits_held_elsewhere"`
 	// UnnamedReceivedCommitCount counts further such commits, whose IDs are unreadable.
 	UnnamedReceivedCommitCount uint64 `json:"unnamed_received_commit_count"`
+	// MigratedFromFormat is the store's format version before the repair, or zero if that was the current one or is unreadable.
+	MigratedFromFormat uint64 `json:"migrated_from_format,omitempty"`
 }
 
 // RewrittenCommit is a commit of this node that has a new ID.
@@ -69,6 +71,7 @@ func (r *Report) AddEarlier(earlier Report) {
 	}
 	r.Problems, r.Lost, r.Rewritten = appendMissing(earlier.Problems, r.Problems), appendMissing(earlier.Lost, r.Lost), appendMissing(earlier.Rewritten, r.Rewritten)
 	r.MayOmitLostCommits = r.MayOmitLostCommits || earlier.MayOmitLostCommits
+	r.MigratedFromFormat = max(r.MigratedFromFormat, earlier.MigratedFromFormat)
 }
 
 // IsIncomplete reports whether other nodes hold commits that the store has lost.

@@ -83,7 +83,7 @@ func (s *Store) loadFormat() (semanticsVersion uint64, _ error) {
 func (s *Store) migrateFormat() error {
 	// The version changes first, so that an older build refuses a store whose migration was interrupted.
 	if s.format.version < kv.FormatVersion {
-		s.format.version = kv.FormatVersion
+		s.migratedFormatVersion, s.format.version = s.format.version, kv.FormatVersion
 		if err := s.commitDurably(s.format.write); err != nil {
 			return err
 		}
@@ -130,3 +130,12 @@ func DecodeInitialFormatVersion(encoded []byte) uint64 {
 
 // GetInitialFormatVersion returns the format version in which the store was created.
 func (s *Store) GetInitialFormatVersion() uint64 { return s.format.initialVersion }
+
+// DecodeFormatVersion returns the current version in a value of kv.FormatKey.
+func DecodeFormatVersion(encoded []byte) uint64 {
+	version, _ := binary.Uvarint(encoded)
+	return version
+}
+
+// GetMigratedFormatVersion returns the format version from which Open migrated the store, or zero if it did not.
+func (s *Store) GetMigratedFormatVersion() uint64 { return s.migratedFormatVersion }

@@ -33,6 +33,8 @@ type Store struct {
 	database *kv.DB
 	graph    *causal.Graph
 	format   formatRecord
+	// migratedFormatVersion is the result of GetMigratedFormatVersion.
+	migratedFormatVersion uint64
 
 	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.

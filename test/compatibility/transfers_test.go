@@ -71,3 +71,22 @@ func TestServedBackupOfEachFormatWaitsForItsLostCommits(t *testing.T) {
 		require.ErrorContains(t, startNode(t, directory, node.Open).CheckReady(), "it started from a backup")
 	}
 }
+
+func TestRepairReportsItsMigration(t *testing.T) {
+	t.Parallel()
+	for _, isDamaged := range []bool{false, true} {
+		directory := copyDirectory(t, firstFixtures, "clinic")
+		if isDamaged {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "store", "damage.json"), []byte("malformed"), 0o600))
+		}
+		for _, expectedVersion := range []uint64{1, 0} {
+			var report node.RepairReport
+			require.NoError(t, node.Repair(t.Context(), node.Options{Directory: directory}, node.RepairOptions{}, func(shown node.RepairReport) error {
+				report = shown
+				return nil
+			}))
+			require.Equal(t, expectedVersion, report.MigratedFromFormat)
+			require.Equal(t, isDamaged && expectedVersion == 1, len(report.Problems) > 0)
+		}
+	}
+}

@@ -20,7 +20,6 @@ var requirementsByScript = map[string]requirements{
 	"merge_hides_format_1_insert":             {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
 	"format_1_equal_key_update_conflicts":     {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
 	"upgrade_shows_reverted_value":            {variable: "MESHDB_FORMAT_2", purpose: "the path of a binary of commit be1e750"},
-	"repair_migrates_undamaged_directory":     {variable: "MESHDB_FORMAT_2", purpose: "the path of a binary of commit be1e750"},
 }
 
 func (r requirements) skipUnlessMet(t *testing.T) {
