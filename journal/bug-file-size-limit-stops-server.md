@@ -1,10 +1,14 @@
-# A file size limit on the write-ahead log ends `serve`
+# A file size limit on the write-ahead log ended `serve`
 
-Open. The operator tester, a model, noted it as a lead, and it repeated on running nodes.
+The operator tester, a model, noted it as a lead, and it repeated on running nodes.
 The process panicked. Afterwards the directory verified, and held its acknowledged row.
 
-**Cause.** Pebble cannot continue after a failed write of its log, and `disk.Guard` retries only on a full disk, not on EFBIG.
+**Cause.** Pebble cannot continue after a failed write of its log, and `disk.Guard` knew only of a full disk, not of EFBIG.
 
-**No fix was tried.** Retrying would block every writer until the limit is raised, whereas a restart begins a new log file.
+**Fix.** The guard refuses a batch above a quarter of the limit, starts a new log file before the limit, and sizes memtables, tables and manifests by the limit at the start.
+EFBIG otherwise counts as a full disk. Only retrying would have blocked every writer once one log file was full.
 
-[`file_size_limit_stops_server.py`](../test/knownbugs/testdata/file_size_limit_stops_server.py) shows it.
+`TestFileSizeLimitRefusesOnlyOversizedCommits` shows it.
+
+**Cost.** One `getrlimit` for each batch. Under a limit of less than about 70 MiB, log entries can stay uncombined, which is logged.
+A limit that is lowered below the active log's size makes commits wait until it is raised.

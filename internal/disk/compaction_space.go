@@ -46,5 +46,8 @@ func (g *Guard) CheckBatch(writer Writer, batch *pebble.Batch) error {
 		addedBytes := 2*int(g.unflushedBytes.Load()) + 3*batch.Len()
 		required = max(required, g.getRequiredBytes(writerCompaction, addedBytes+g.estimateL0Compaction()))
 	}
-	return g.checkAvailable(usage, required)
+	if err := g.checkAvailable(usage, required); err != nil {
+		return err
+	}
+	return g.reserveLogSpace(batch.Len())
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,9 +12,9 @@ import (
 // was written, and a retry succeeds once there is room.
 var ErrFull = errors.New("not enough free disk space")
 
-// MarkFull wraps the operating system's error for a full disk in ErrFull.
+// MarkFull wraps the operating system's error for a full disk, or for a file at its size limit, in ErrFull.
 func MarkFull(err error) error {
-	if err != nil && !errors.Is(err, ErrFull) && vfs.IsNoSpaceError(err) {
+	if err != nil && !errors.Is(err, ErrFull) && (vfs.IsNoSpaceError(err) || errors.Is(err, syscall.EFBIG)) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err

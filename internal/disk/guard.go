@@ -100,7 +100,8 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 		return nil, err
 	}
 	g.reserveBytes = min(usage.TotalBytes/8, maxReserveBytes)
-	unitBytes := max(g.reserveBytes/4, minMemTableBytes)
+	unitBytes := max(min(g.reserveBytes/4, uint64(getTargetFileBytes())), minMemTableBytes)
+	pebbleOptions.MaxManifestFileSize = min(pebbleOptions.MaxManifestFileSize, getTargetFileBytes())
 	pebbleOptions.FS, pebbleOptions.MemTableSize = g, min(pebbleOptions.MemTableSize, unitBytes)
 	pebbleOptions.LBaseMaxBytes = min(pebbleOptions.LBaseMaxBytes, int64(max(usage.TotalBytes/baseLevelDivisor, unitBytes)))
 	if g.reserveBytes < maxReserveBytes {

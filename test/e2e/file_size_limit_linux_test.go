@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestFileSizeLimitRefusesOnlyOversizedCommits(t *testing.T) {
+	const limitBytes, rowCount = 1 << 20, 100
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL("CREATE TABLE scans (id INT AUTO_INCREMENT PRIMARY KEY, content LONGBLOB)")
+	require.NoError(t, unix.Prlimit(clinic.GetProcessID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
+	connection := clinic.openSQL("main")
+	insertScan := func(byteCount int) error {
+		content := make([]byte, byteCount)
+		_, _ = rand.Read(content) // cannot fail
+		_, err := connection.ExecContext(clinic.ctx, fmt.Sprintf("INSERT INTO scans (content) VALUES (X'%x')", content))
+		return err
+	}
+	require.ErrorContains(t, insertScan(limitBytes), "Error 1021")
+	for range rowCount {
+		require.NoError(t, insertScan(3*limitBytes/rowCount))
+	}
+	clinic.killAndStart()
+	require.Equal(t, fmt.Sprint(rowCount), clinic.runSQL("SELECT COUNT(*) FROM scans"))
+	clinic.runCommand("verify")
+}
