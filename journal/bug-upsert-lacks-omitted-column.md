@@ -6,7 +6,7 @@ A review reported it, and a model confirmed it against MariaDB: `INSERT ... SELE
 
 **Fix.** A name that the builder may not find is hidden from it. The binder resolves it to a column of the table, or else of the query's `FROM`, which it appends to the select list. After `SELECT DISTINCT` that is refused with error 1235.
 
-**Still open.** Inside a subquery of an assignment, such a name fails as before. Whether it belongs to the subquery's own tables is known only to the builder, which has no way to fall back. `test/knownbugs/testdata/upsert_subquery_lacks_omitted_column.py` shows it.
+Names inside a subquery have [a separate fix](bug-upsert-subquery-takes-select-alias.md).
 
 **Test.** `TestUpsertReadsColumnsThatItsSelectOmits`, and `TestUpsertNeedsSelectForOmittedColumnOfItsTable` for the privileges.
 

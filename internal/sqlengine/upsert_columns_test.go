@@ -72,3 +72,29 @@ func TestUpsertPrefersAColumnToAnAliasOfItsSelect(t *testing.T) {
 	}
 	session.requireError(insert+"id, spare AS n FROM deliveries"+update+"n + 1", mysql.ERNonUniq)
 }
+
+func TestUpsertSubqueryReadsColumnsOfItsStatement(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(deliveryTables)
+	for _, test := range []struct{ selected, subquery, expected string }{
+		{"n AS spare", "SELECT spare + 1", "101"},
+		{"n AS spare", "SELECT spare FROM returns", "3"},
+		{"n AS reserve", "SELECT reserve + 1", "8"},
+		{"0", "SELECT d.spare + spare FROM returns WHERE id = d.id", "103"},
+	} {
+		session.requireRows("INSERT INTO stock (id, n) SELECT id, "+test.selected+" FROM deliveries d ON DUPLICATE KEY UPDATE n = ("+
+			test.subquery+"); SELECT n FROM stock WHERE id = 1", test.expected)
+	}
+}
+
+func TestUpsertSubqueryNeedsSelectForColumnOfItsTable(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(deliveryTables + `; CREATE USER clerk IDENTIFIED BY 'secret';
+		GRANT SELECT ON main.returns TO clerk; GRANT INSERT, UPDATE ON main.stock TO clerk`)
+	clerk := node.openSession("clerk", "main")
+	const upsert = "INSERT INTO stock (id, n) SELECT id, spare FROM returns ON DUPLICATE KEY UPDATE n = "
+	clerk.execute(upsert + "(SELECT MAX(id) FROM returns)")
+	for _, assigned := range []string{"n + 1", "(SELECT reserve)", "(SELECT n)", "(SELECT stock.n)", "(SELECT id FROM returns WHERE spare < reserve)"} {
+		clerk.requireError(upsert+assigned, 1142)
+	}
+}

@@ -23,46 +23,77 @@ import (
 type DeferredColumn struct {
 	placeholder
 	Name *sqlparser.ColName
-	// isGrouped is true if the SELECT aggregates rows, which in MySQL hides the columns of its tables.
+	// isGrouped is true if the SELECT aggregates rows or is a set operation, which in MySQL hides the columns of its tables.
 	isGrouped bool
+	// boundType is nil unless the builder has found the column.
+	boundType sql.Type
 }
 
-// Type is text, which every operator accepts.
-func (*DeferredColumn) Type(*sql.Context) sql.Type { return types.LongText }
+// Type defaults to text, which every operator accepts.
+func (d *DeferredColumn) Type(*sql.Context) sql.Type {
+	if d.boundType != nil {
+		return d.boundType
+	}
+	return types.LongText
+}
 
 func (d *DeferredColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 	return d, nil
 }
 
-func (d *DeferredColumn) WithResolvedChildren(context.Context, []any) (any, error) { return d, nil }
+func (d *DeferredColumn) WithResolvedChildren(ctx context.Context, children []any) (any, error) {
+	bound := *d
+	if len(children) > 0 {
+		bound.boundType = children[0].(sql.Expression).Type(ctx.(*sql.Context))
+	}
+	return &bound, nil
+}
 
-// deferUpsertColumns replaces each name in the assignments of statement, outside their subqueries, that the builder may not find.
+// deferUpsertColumns defers each name in the assignments of statement that the builder may resolve wrongly.
 func deferUpsertColumns(statement sqlparser.Statement) {
 	insert, isInsert := statement.(*sqlparser.Insert)
-	if !isInsert {
+	if !isInsert || len(insert.OnDup) == 0 {
 		return
 	}
-	query, isSelect := insert.Rows.(*sqlparser.Select)
-	if !isSelect {
+	source, isQuery := insert.Rows.(sqlparser.SelectStatement)
+	if !isQuery {
 		return
 	}
-	isGrouped := isGroupedQuery(query)
+	query, isSelect := source.(*sqlparser.Select)
+	isGrouped := !isSelect || isGroupedQuery(query)
+	deferName := func(name *sqlparser.ColName) *DeferredColumn {
+		if isSelect && isBuilderColumn(insert, query, name, isGrouped) || !isSelect && !isWrittenColumn(insert, name) {
+			return nil
+		}
+		return &DeferredColumn{placeholder: placeholder{text: sqlparser.String(name)}, Name: name, isGrouped: isGrouped}
+	}
 	for _, assignment := range insert.OnDup {
-		var names []*sqlparser.ColName
+		deferredByName := map[*sqlparser.ColName]*DeferredColumn{}
 		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-			if name, isName := node.(*sqlparser.ColName); isName && name != nil && !isBuilderColumn(insert, query, name, isGrouped) {
-				names = append(names, name)
+			if name, isName := node.(*sqlparser.ColName); isName && name != nil {
+				deferredByName[name] = deferName(name)
+			} else if subquery, isSubquery := node.(*sqlparser.Subquery); isSubquery {
+				addOuterScopes(subquery, deferName)
+				return false, nil
 			}
-			_, isSubquery := node.(*sqlparser.Subquery)
-			return !isSubquery, nil
+			return true, nil
 		}, assignment.Expr)
 		typing.RewriteSyntax(assignment, func(node any) any {
-			if name, isName := node.(*sqlparser.ColName); isName && slices.Contains(names, name) {
-				return typing.InjectSyntax(&DeferredColumn{placeholder{text: sqlparser.String(name)}, name, isGrouped})
+			name, _ := node.(*sqlparser.ColName)
+			if deferred := deferredByName[name]; deferred == nil {
+				return node
+			} else if !isWrittenColumn(insert, name) {
+				return typing.InjectSyntax(deferred)
 			}
-			return node
+			return typing.InjectSyntax(deferredByName[name], &sqlparser.ColName{Qualifier: insert.Table, Name: name.Name})
 		})
 	}
+}
+
+// isWrittenColumn reports whether name is unqualified, and insert lists or assigns a column of that name.
+func isWrittenColumn(insert *sqlparser.Insert, name *sqlparser.ColName) bool {
+	return name.Qualifier.IsEmpty() && (slices.ContainsFunc(insert.Columns, name.Name.Equal) ||
+		slices.ContainsFunc(insert.OnDup, func(assignment *sqlparser.AssignmentExpr) bool { return assignment.Name.Name.Equal(name.Name) }))
 }
 
 func isGroupedQuery(query *sqlparser.Select) (isGrouped bool) {
@@ -76,11 +107,11 @@ func isGroupedQuery(query *sqlparser.Select) (isGrouped bool) {
 			return false, nil
 		}
 		return true, nil
-	}, query.SelectExprs)
+	}, query.SelectExprs, query.Having, query.OrderBy)
 	return isGrouped || len(query.GroupBy) > 0
 }
 
-// isBuilderColumn reports whether the builder resolves name correctly: a variable, a column that insert writes, or one that query can select.
+// isBuilderColumn reports whether the builder resolves name correctly: a variable, a qualified column of the target, or one that query can select.
 func isBuilderColumn(insert *sqlparser.Insert, query *sqlparser.Select, name *sqlparser.ColName, isGrouped bool) bool {
 	table := name.Qualifier.Name.String()
 	hasTable := func(other sqlparser.TableName) bool {
@@ -93,9 +124,6 @@ func isBuilderColumn(insert *sqlparser.Insert, query *sqlparser.Select, name *sq
 		return isAliased && aliased.As.Equal(name.Name)
 	})) {
 		return false
-	} else if table == "" && (slices.ContainsFunc(insert.Columns, name.Name.Equal) ||
-		slices.ContainsFunc(insert.OnDup, func(assignment *sqlparser.AssignmentExpr) bool { return assignment.Name.Name.Equal(name.Name) })) {
-		return true
 	}
 	return slices.ContainsFunc(query.SelectExprs, func(selected sqlparser.SelectExpr) bool {
 		switch selected := selected.(type) {
@@ -116,25 +144,35 @@ func (b *statementBuilder) resolveUpsertColumns(insert *plan.InsertInto) *plan.I
 		return insert
 	}
 	source := insert.Source
-	resolved, _, err := transform.OneNodeExpressions(b.ctx, insert, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		deferred, isDeferred := part.(*DeferredColumn)
-		if !isDeferred {
-			return part, transform.SameTree, nil
-		}
-		field, err := findNamedColumn(listInputColumns(ctx, source), deferred.Name)
+	resolveName := func(deferred *DeferredColumn) (sql.Expression, error) {
+		field, err := findNamedColumn(listInputColumns(b.ctx, source), deferred.Name)
 		alias := findSelectedAlias(source, deferred.Name)
-		if own, ownErr := findNamedColumn(listInputColumns(ctx, insert.Destination), deferred.Name); ownErr == nil {
+		if own, ownErr := findNamedColumn(listInputColumns(b.ctx, insert.Destination), deferred.Name); ownErr == nil {
 			if alias != nil && !deferred.isGrouped && !sql.ErrColumnNotFound.Is(err) {
-				return nil, transform.SameTree, sql.ErrAmbiguousColumnOrAliasName.New(deferred.text)
+				return nil, sql.ErrAmbiguousColumnOrAliasName.New(deferred.text)
 			}
-			return own, transform.NewTree, nil
+			return own, nil
 		} else if alias != nil && (deferred.isGrouped || sql.ErrColumnNotFound.Is(err) || err == nil && isAliasOf(alias, field)) {
-			return expression.NewGetField(int(alias.Id()), alias.Type(ctx), alias.Name(), true), transform.NewTree, nil
+			return expression.NewGetField(int(alias.Id()), alias.Type(b.ctx), alias.Name(), true), nil
 		} else if err != nil {
-			return nil, transform.SameTree, err
+			return nil, err
 		}
-		source, err = appendSelected(ctx, source, field)
-		return field, transform.NewTree, err
+		extended, err := appendSelected(b.ctx, source, field)
+		if err == nil {
+			source = extended
+		}
+		return field, err
+	}
+	resolved, _, err := transform.OneNodeExpressions(b.ctx, insert, func(_ *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		switch part := part.(type) {
+		case *DeferredColumn:
+			column, err := resolveName(part)
+			return column, transform.NewTree, err
+		case *plan.Subquery:
+			subquery := b.removeOuterScopes(part, resolveName)
+			return subquery, transform.TreeIdentity(subquery == part), nil
+		}
+		return part, transform.SameTree, nil
 	})
 	if b.recordError(err) || resolved == sql.Node(insert) {
 		return insert

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
@@ -64,28 +65,37 @@ func correctUpsert(
 func bindSourceColumns(ctx *sql.Context, insert *plan.InsertInto, projection *plan.Project) (sql.Node, []sql.Expression, error) {
 	columns, sources, sourceRow, readsSource := insert.Destination.Schema(ctx), projection.Child.Schema(ctx), new(sql.Row), false
 	assignments := slices.Clone(insert.OnDupExprs.ExplicitUpdateExprs())
+	var bindColumn transform.ExprFunc
+	bindColumn = func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if subquery, isSubquery := part.(*plan.Subquery); isSubquery {
+			return rewriteSubquery(ctx, subquery, func(ctx *sql.Context, query sql.Node) (sql.Node, transform.TreeIdentity, error) {
+				if _, isIsolated := query.(*operator.IsolatedQuery); !isIsolated {
+					return query, transform.SameTree, nil
+				}
+				return transform.OneNodeExpressions(ctx, query, bindColumn) // its references to the outer row
+			})
+		}
+		field, isField := part.(*expression.GetField)
+		if !isField {
+			return part, transform.SameTree, nil
+		} else if strings.EqualFold(field.Table(), columns[0].Source) && strings.EqualFold(field.Database(), columns[0].DatabaseSource) {
+			return field.WithIndex(columns.IndexOfColName(field.Name())), transform.NewTree, nil
+		}
+		position := slices.IndexFunc(sources, func(source *sql.Column) bool {
+			return strings.EqualFold(source.Name, field.Name()) && strings.EqualFold(source.Source, field.Table())
+		})
+		if position < 0 { // the query gives it an alias
+			position = sources.IndexOfColName(field.Name())
+		}
+		if position < 0 {
+			return part, transform.SameTree, nil
+		}
+		readsSource = true
+		return &recordedColumn{field, sourceRow, len(sources) - position}, transform.NewTree, nil
+	}
 	for index, assignment := range assignments {
 		var err error
-		assignments[index], _, err = transform.Expr(ctx, assignment, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			field, isField := part.(*expression.GetField)
-			if !isField {
-				return part, transform.SameTree, nil
-			} else if strings.EqualFold(field.Table(), columns[0].Source) && strings.EqualFold(field.Database(), columns[0].DatabaseSource) {
-				return field.WithIndex(columns.IndexOfColName(field.Name())), transform.NewTree, nil
-			}
-			position := slices.IndexFunc(sources, func(source *sql.Column) bool {
-				return strings.EqualFold(source.Name, field.Name()) && strings.EqualFold(source.Source, field.Table())
-			})
-			if position < 0 { // the query gives it an alias
-				position = sources.IndexOfColName(field.Name())
-			}
-			if position < 0 {
-				return part, transform.SameTree, nil
-			}
-			readsSource = true
-			return &recordedColumn{field, sourceRow, len(sources) - position}, transform.NewTree, nil
-		})
-		if err != nil {
+		if assignments[index], _, err = transform.Expr(ctx, assignment, bindColumn); err != nil {
 			return nil, nil, err
 		}
 	}
