@@ -127,11 +127,14 @@ func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key
 }
 
 // joinHistory returns a copy of row, the target's at key, with the history of stored too, which is records. It returns nil if that adds no
-// value, or if the target lacks a commit of stored.
+// value, or if stored cannot be rewound to the commits that the target holds.
 func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Row) (*merge.Row, error) {
 	targetRecords, err := targetRows.GetHistory(key, row)
-	if err != nil || stored.HasVersionOf(records, func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }) {
+	if err != nil {
 		return nil, err
+	}
+	if stored, records = h.rewindToTarget(stored, records); stored == nil {
+		return nil, nil
 	}
 	targetValueCount, joined := countValues(targetRecords), &merge.Row{Versions: slices.Clone(stored.Versions), IsSuppressed: row.IsSuppressed}
 	for _, record := range uniteRecords(records, targetRecords, h.sourceSet) {
@@ -151,6 +154,21 @@ func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Super
 	}
 	copied := new(merge.Row)
 	return copied, copied.Decode(joined.Append(nil))
+}
+
+// rewindToTarget returns stored and its records without the commits that the target lacks, which rewriteCommits applies
+// later. The row is nil if those commits created it, or if a value that they superseded is gone.
+func (h historyRestoration) rewindToTarget(stored *merge.Row, records []merge.Supersession) (*merge.Row, []merge.Supersession) {
+	isMissing := func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }
+	if !stored.HasVersionOf(records, isMissing) {
+		return stored, records
+	}
+	past, timeline := new(merge.Row), merge.NewTimeline(stored, records)
+	remaining := slices.DeleteFunc(slices.Clone(records), func(record merge.Supersession) bool { return isMissing(record.By.Dot) })
+	if timeline.Rewind(past, isMissing) != nil || len(past.Versions) == 0 || past.HasVersionOf(remaining, isMissing) {
+		return nil, nil
+	}
+	return past, remaining
 }
 
 // uniteRecords returns the source's records, and those of the target that the source had collected or never received.

@@ -155,3 +155,28 @@ func TestSecondRollbackRefusesSQLToo(t *testing.T) {
 	serveAndSync()
 	laptop.requireFailure("a storage file is damaged", "sql", "SELECT COUNT(*) FROM notes")
 }
+
+func TestRepairKeepsTheValuesOfADeletedRowThatItEditsAgain(t *testing.T) {
+	group := startDisconnectedNodes(t, patientSchema+";"+noteSchema, "clinic", "district", "laptop")
+	clinic, district, laptop := group[0], group[1], group[2]
+	clinic.runSQL("DELETE FROM patients WHERE id = 3")
+	district.syncWith(clinic)
+	require.EqualValues(t, 1, clinic.collectAll().TombstonesCollected)
+	laptop.stop()
+	laptop.addNote("lost")
+	tables, err := filepath.Glob(filepath.Join(laptop.Directory, "store", "*.sst"))
+	require.NoError(t, err)
+	laptop.runSQL("UPDATE patients SET phone = 'first' WHERE id = 3; UPDATE patients SET phone = 'second' WHERE id = 3")
+	const query = "SELECT * FROM patients WHERE id = 3"
+	expected, notePath := laptop.runSQL(query), tables[len(tables)-1]
+	content, err := os.ReadFile(notePath)
+	require.NoError(t, err)
+	copy(content[16:], "DAMAGED!")
+	require.NoError(t, os.WriteFile(notePath, content, 0o600))
+
+	require.Contains(t, laptop.runCommand("repair", "--peer", clinic.SyncAddress), "2 under new IDs")
+	laptop.runCommand("resolve", "--all", "restore")
+	laptop.syncWith(clinic)
+	require.Equal(t, expected, clinic.runSQL(query))
+	laptop.runCommand("verify")
+}
