@@ -40,11 +40,20 @@ func (t *Timeline) TraceDetachment(detachment *Detachment, register []Version) (
 	// The NULL of a merge or revert is pending if the node has cleared the reference too. That of a merge's cascade has no origin.
 	for _, version := range register {
 		if version.Priority == commit.Pending && (version.Kind == commit.KindMerge || version.Kind == commit.KindRevert) && version.Value.IsNull() &&
-			!version.Origin.IsZero() && !isVisited[version.Origin] && version.Generation == register[0].Generation && len(detachment.Writers) > 0 {
+			!version.Origin.IsZero() && !isVisited[version.Origin] && version.Generation == register[0].Generation && len(detachment.Writers) > 0 &&
+			!t.repeatsMergedCascade(&version) {
 			detachment.Writers = append(detachment.Writers, version.Origin)
 		}
 	}
 	return unrecorded
+}
+
+// repeatsMergedCascade reports whether the origin of version, a NULL, is a merge that wrote it as a pending version without an origin.
+func (t *Timeline) repeatsMergedCascade(version *Version) bool {
+	return slices.ContainsFunc(t.listVersions(), func(original Version) bool {
+		return original.Dot == version.Origin && original.Column == version.Column &&
+			original.Kind == commit.KindMerge && original.Priority == commit.Pending && original.Origin.IsZero() && original.Value.IsNull()
+	})
 }
 
 // traceRevertedResolution adds the commit of version, a NULL whose origin has no record, if that reverted a resolution which had set the reference.
