@@ -386,8 +386,8 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			}
 		} else if subjects := listClearedSubjects(trace.key, register, writer); subjects != nil {
 			trace.Writers, trace.clearedSubjects = append(trace.Writers, writer), append(trace.clearedSubjects, subjects...)
-		} else if !row.HasPresenceFrom(writer) {
-			trace.found.unknownWriters[writer] = true
+		} else if !row.HasPresenceFrom(writer) || isMergedDetachment(trace.key, register, writer) {
+			trace.addUnknownWriter(register, writer)
 			// A transaction writes an unchanged NULL only with its group, so this one has cleared the reference.
 			if column.Group == "" && slices.ContainsFunc(register, func(version merge.Version) bool { return version.Dot == writer && version.Kind == commit.KindWrite }) {
 				trace.Writers = append(trace.Writers, writer)
@@ -397,6 +397,23 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 	}
 	trace.addFirstWriters(register)
 	return nil
+}
+
+// isMergedDetachment reports whether writer is a merge whose NULL in register a deletion on the branch has written.
+func isMergedDetachment(key *schema.ForeignKey, register []merge.Version, writer causal.Dot) bool {
+	return slices.ContainsFunc(register, func(version merge.Version) bool {
+		return version.Dot == writer && version.Kind == commit.KindMerge && version.HasDetachmentMark(key)
+	})
+}
+
+// addUnknownWriter adds writer to searchResult.unknownWriters, with the reverts that have written its NULL in register again.
+func (t *detachmentTrace) addUnknownWriter(register []merge.Version, writer causal.Dot) {
+	t.found.unknownWriters[writer] = true
+	for _, version := range register {
+		if version.Kind == commit.KindRevert && version.Origin == writer && version.Priority != commit.Pending {
+			t.found.unknownWriters[version.Dot] = true
+		}
+	}
 }
 
 // addFirstWriters adds the commits whose NULL the versions of register repeat, unless the retained records have led to them.

@@ -78,6 +78,11 @@ func newDetachmentMark(key *schema.ForeignKey, reference []byte) commit.Mark {
 	return commit.Mark{Subject: detachmentSubject, Identity: GetSubject(key, reference)}
 }
 
+// HasDetachmentMark reports whether v, or the write that it repeats, has the marks of MarkDetachment for key.
+func (v *Version) HasDetachmentMark(key *schema.ForeignKey) bool {
+	return slices.Contains(v.getMarks(), newDetachmentMark(key, nil))
+}
+
 // isOwnWrite reports whether a SQL transaction wrote v under its own origin.
 func (v *Version) isOwnWrite() bool { return v.Kind == commit.KindWrite && v.Origin.IsZero() }
 
