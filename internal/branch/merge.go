@@ -111,7 +111,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		hasSeen = work.view.Store.GetGraph().Expand(oldestBase).Covers
 	}
 	set := changeset.ChangeSet{
-		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks, HasSeen: hasSeen,
+		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks, HasSeen: hasSeen, IsRefresh: isRefresh,
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),

@@ -28,21 +28,7 @@ type removedParents struct {
 }
 
 // recordClearedReferences applies recordClearedReference to the rows that can have been children of a row that the branch removed.
-func (p *Plan) recordClearedReferences(planners *rowPlanners) error {
-	for index, chunk := range p.chunks {
-		if index > 0 && p.chunks[index-1].table == chunk.table {
-			continue
-		}
-		for _, key := range planners.listReferences(chunk.table) {
-			if err := p.recordClearedReferencesOf(key, planners); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (p *Plan) recordClearedReferencesOf(key *schema.ForeignKey, planners *rowPlanners) error {
+func (p *Plan) recordClearedReferences(key *schema.ForeignKey, planners *rowPlanners) error {
 	var parents *removedParents
 	tracer := referenceTracer{planners: planners, key: key}
 	for child := range p.iterateRows(key.Child.ID) {

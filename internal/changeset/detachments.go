@@ -35,6 +35,34 @@ func (p *Plan) separatePendingDetachments(planners *rowPlanners) error {
 	return nil
 }
 
+// separateRefreshedDetachments gives an effective NULL its transaction as the origin, if only other transactions have removed rows of the
+// parent table. A refresh combines them in one commit, which separatePendingDetachments would take for a cascade in the next merge.
+func (p *Plan) separateRefreshedDetachments(key *schema.ForeignKey, planners *rowPlanners) error {
+	isRemoval, tracer := p.collectRemovals(key.Parent), referenceTracer{planners: planners, key: key}
+	if len(isRemoval) == 0 {
+		return nil
+	}
+	for child := range p.iterateRows(key.Child.ID) {
+		if !child.clearsReference(key) || child.removesRow || child.writesPendingNull(key) {
+			continue
+		}
+		writers, err := p.listRemovals(child, key)
+		if err != nil {
+			return err
+		} else if len(writers) == 0 || slices.ContainsFunc(writers, func(writer causal.Dot) bool { return isRemoval[writer] }) {
+			continue
+		}
+		former, err := tracer.readFormerReference(child)
+		if err == nil && former != "" { // or else a write of its group has repeated the view's NULL
+			err = child.separateDetachment(key, writers[len(writers)-1], planners)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writesPendingNull reports whether the planned operation has a pending NULL in the first column of key.
 func (r *plannedRow) writesPendingNull(key *schema.ForeignKey) bool {
 	for operation, err := range commit.ReadOperations(r.operation) {
@@ -50,7 +78,9 @@ func (p *Plan) collectRemovals(table *schema.Table) map[causal.Dot]bool {
 	isRemoval := map[causal.Dot]bool{}
 	for row := range p.iterateRows(table.ID) {
 		for _, encoded := range row.Operations {
-			isRemoval[encoded.Header.Dot] = isRemoval[encoded.Header.Dot] || encoded.mayRemoveRow()
+			if encoded.mayRemoveRow() {
+				isRemoval[encoded.Header.Dot] = true
+			}
 		}
 	}
 	return isRemoval

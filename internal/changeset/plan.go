@@ -31,6 +31,8 @@ type Editor interface {
 type ChangeSet struct {
 	Kind   commit.Kind
 	Chunks []Chunk
+	// IsRefresh is true for the merge that refreshes a branch.
+	IsRefresh bool
 	// Tables holds the definitions after the commit's schema changes.
 	Tables map[commit.TableID]*schema.Table
 	// NewEditor is called concurrently.
@@ -138,7 +140,27 @@ func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 	if err := p.separatePendingDetachments(planners); err != nil {
 		return err
 	}
-	return p.recordClearedReferences(planners)
+	if p.set.IsRefresh {
+		if err := p.visitReferences(planners, p.separateRefreshedDetachments); err != nil {
+			return err
+		}
+	}
+	return p.visitReferences(planners, p.recordClearedReferences)
+}
+
+// visitReferences calls visit for the results of listReferences for each planned table.
+func (p *Plan) visitReferences(planners *rowPlanners, visit func(*schema.ForeignKey, *rowPlanners) error) error {
+	for index, chunk := range p.chunks {
+		if index > 0 && p.chunks[index-1].table == chunk.table {
+			continue
+		}
+		for _, key := range planners.listReferences(chunk.table) {
+			if err := visit(key, planners); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // rowPlanners plans single rows of any table.
