@@ -6,6 +6,7 @@ import (
 	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -66,9 +67,30 @@ func (p *Plan) indexRemovedParents(key *schema.ForeignKey, planners *rowPlanners
 			if first := parent.Operations[0]; first.Header.Kind == commit.KindMerge && first.mayRemoveRow() {
 				parents.isUnchanged[parentRemoval{first.Header.Dot, held[0]}] = len(held) == 1
 			}
+			for _, deletion := range parent.listRepeatedDeletions() {
+				parents.isUnchanged[parentRemoval{deletion, held[0]}] = len(held) == 1
+			}
 		}
 	}
 	return parents, nil
+}
+
+// listRepeatedDeletions returns the branch's commits that deleted the first row at the key of r again, after reverts had restored it.
+func (r *plannedRow) listRepeatedDeletions() (deletions []causal.Dot) {
+	var first *merge.Version
+	for _, encoded := range r.Operations {
+		switch presence, _ := encoded.readPresence(); {
+		case presence == nil:
+		case presence.GetOwnMove() != nil, first != nil && presence.Generation != first.Generation,
+			!presence.IsDeletion() && (first == nil || presence.Kind != commit.KindRevert):
+			return deletions
+		case first == nil:
+			first = presence
+		case presence.IsDeletion():
+			deletions = append(deletions, presence.Dot)
+		}
+	}
+	return deletions
 }
 
 // recordClearedReference sets merge.ChangeLimits.ClearedReferences of child if a restore can find the parent that cleared refers to.
