@@ -6,7 +6,7 @@ dose of the node's, with no conflict. A deletion, replacement or key update on t
 
 **Cause.** A merge expects every version of the base that the branch has superseded, also those of a row that an earlier merge has left in place.
 
-**Fix.** If the node's row has a lower generation and another identity than the branch's, the change is pending (`showsReplacedRow`).
+**Fix.** If the node's row has a lower generation and another identity than the branch's, the change is pending (`hasReplacedRow`).
 
 **Test.** `internal/sim/testdata/merges_after_pending_replacements`.
 

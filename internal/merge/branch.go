@@ -28,8 +28,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
 	// Only a resolution decides a removal that an earlier merge left pending.
-	isKeyReused := d.isReplacedAfterPendingDeletion(change)
-	isRowKept, isReplacement := isKeyReused || d.showsReplacedRow(change), isKeyReused || change.isReplacement()
+	isKeyReused, hasOtherRow := d.isReplacedAfterPendingDeletion(change), d.hasReplacedRow(change) || d.hasUnseenReplacement(change)
+	isRowKept, isReplacement := isKeyReused || hasOtherRow && d.row.IsShown(), isKeyReused || change.isReplacement()
 	d.limits.KeepsShown = d.limits.KeepsShown || isRowKept
 	pendingReplacement := change.findPendingReplacement()
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
@@ -57,7 +57,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 			d.completeBranchInsert(change, false)
 		}
 	}
-	if isRowKept && !isReplacement {
+	if (isRowKept || hasOtherRow && d.row.IsDeleted()) && !isReplacement {
 		d.markValuesOfOtherRow(change.Before.GetIdentity(change.Key))
 	}
 	d.mergeEndOfSuppression(change)
@@ -114,13 +114,41 @@ func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
 	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && slices.Contains(d.relations, relationExpected)
 }
 
-// showsReplacedRow reports whether the node shows a row that the branch had replaced before its last merge, and has not restored.
-func (d *Draft) showsReplacedRow(change *BranchChange) bool {
-	if !d.row.IsShown() || d.generation >= change.Before.GetGeneration() {
+// hasReplacedRow reports whether the node's row, shown or deleted, is one that the branch had replaced before its last merge, and has not restored.
+func (d *Draft) hasReplacedRow(change *BranchChange) bool {
+	if d.generation >= change.Before.GetGeneration() {
 		return false
 	}
 	identity := d.row.GetIdentity(change.Key)
 	return identity != change.Before.GetIdentity(change.Key) && identity != change.After.GetIdentity(change.Key)
+}
+
+// hasUnseenReplacement reports whether the node's row, shown or deleted, has the generation of the branch's, but got the key only by
+// commits that the branch has not seen. Both sides count generations separately, and their rows can have equal identities.
+func (d *Draft) hasUnseenReplacement(change *BranchChange) bool {
+	if d.generation == 0 || d.generation != change.Before.GetGeneration() || d.relations[0] != relationEdit {
+		return false
+	}
+	timeline, hasInsertion := d.getTimeline(), false
+	for _, presence := range (&Row{Versions: timeline.listVersions()}).GetPresence() {
+		if presence.Generation != d.generation || presence.Priority == commit.Pending {
+			continue
+		} else if change.relate(&presence) != relationEdit {
+			return false
+		}
+		hasInsertion = hasInsertion || timeline.isInsertion(&presence)
+	}
+	return hasInsertion
+}
+
+// isInsertion reports whether a transaction or a merge is known to have given the key to a new row by presence, an effective version.
+func (t *Timeline) isInsertion(presence *Version) bool {
+	if presence.IsDeletion() || presence.isRespelling() {
+		return false
+	} else if record := t.findRecord(presence.Dot); record != nil && presence.Kind == commit.KindMerge {
+		return !slices.ContainsFunc(record.Versions, func(superseded Version) bool { return superseded.Generation >= presence.Generation })
+	}
+	return presence.Kind == commit.KindWrite
 }
 
 func (d *Draft) mergeDeletion(change *BranchChange) {
@@ -176,10 +204,10 @@ func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 	d.proposePresence(Version{Value: change.After.Versions[0].Value})
 }
 
-// markValuesOfOtherRow gives identity to the step's values in the columns that merge by maximum; see Version.isOfOtherRow.
+// markValuesOfOtherRow gives identity to the step's pending values; see Version.isOfOtherRow.
 func (d *Draft) markValuesOfOtherRow(identity uint32) {
 	for index, version := range d.row.Versions {
-		if column := FindColumn(d.table, version.Column); version.Dot == d.stamp.Dot && version.Priority == commit.Pending && column != nil && column.MergesByMax {
+		if version.Dot == d.stamp.Dot && version.Priority == commit.Pending && isColumn(version.Column) {
 			d.row.Versions[index].Marks = commit.NewMarks(version.getMarks().ReplaceSubject(ownSubject, commit.Mark{Identity: identity}))
 		}
 	}

@@ -28,9 +28,9 @@ func (d *Draft) writeDeletedCell(column *schema.Column, values []Version) {
 }
 
 // isEditOfDeletedRow reports whether a restore shows version, which survived the deletion. A pending value that came
-// with a presence version belongs to a whole row that competes with the deleted one.
+// with a presence version, or has another row's identity, belongs to a whole row that competes with the deleted one.
 func (r *Row) isEditOfDeletedRow(version *Version) bool {
-	return version.Priority != commit.Pending || (version.Kind == commit.KindMerge || version.Kind == commit.KindRevert) &&
+	return version.Priority != commit.Pending || (version.Kind == commit.KindMerge || version.Kind == commit.KindRevert) && !version.isOfOtherRow() &&
 		!slices.ContainsFunc(r.GetPresence(), func(presence Version) bool {
 			isRewritten := presence.Origin == version.Dot && presence.Priority == commit.Pending && !presence.IsDeletion() // by the revert of a restore
 			return (presence.Dot == version.Dot || isRewritten) && !presence.IsAffirmation()

@@ -168,7 +168,8 @@ func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
 // getColumnMarks returns the reference marks of the highest version of column.
 func (r *Row) getColumnMarks(column commit.ColumnID) ReferenceMarks {
 	if register := r.GetRegister(column); len(register) > 0 {
-		return register[0].getMarks().ReplaceSubject(sourceSubject).ReplaceSubject(rankSubject).ReplaceSubject(detachmentSubject).ReplaceSubject(firstWriterSubject)
+		return register[0].getMarks().ReplaceSubject(ownSubject).ReplaceSubject(sourceSubject).ReplaceSubject(rankSubject).
+			ReplaceSubject(detachmentSubject).ReplaceSubject(firstWriterSubject)
 	}
 	return nil
 }
