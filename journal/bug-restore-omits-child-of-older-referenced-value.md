@@ -8,6 +8,8 @@ value that each deletion removed.
 
 **Fix.** Children are also searched under the value that each deletion removed, among the rows that this deletion changed. They get the restored row's value.
 
+**Failed attempt.** The first rule skipped a child that both deletions had detached. The operator tester, a model, found that.
+
 **Test.** The scenario `restores_under_older_references`. The script passed on running nodes.
 
 **Cost.** One more read of the history of a restored row that has several deletions and a referenced `UNIQUE` value; not measured.

@@ -1,41 +1,24 @@
 package cascade
 
 import (
-	"maps"
 	"slices"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
-	"meshdb/internal/value"
 )
 
-// visitOlderReferences is visitChildren for each referenced value, other than those in visited, that one of the concurrent deletions of
-// the row in progress removed. The children get the reference to restored, that row's values.
-func (r *Restoration) visitOlderReferences(key *schema.ForeignKey, parentKey []byte, visited []string, restored []value.Value) error {
-	if RefersToPrimaryKey(key) || len(listDeleters(&r.row)) < 2 {
-		return nil
-	}
-	deletions, err := r.groupDeletionsByReference(key, parentKey)
-	if err != nil {
-		return err
-	}
-	defer func(whole merge.Tombstone) { r.tombstone = whole }(r.tombstone)
-	for _, reference := range slices.Sorted(maps.Keys(deletions)) {
-		if slices.Contains(visited, reference) {
-			continue
-		}
-		// The other deletions can have removed another row that had the value.
-		r.tombstone.Deletions, r.tombstone.OriginalDeletions = deletions[reference], nil
-		if err := r.visitChildren(key, parentKey, reference, computeEditedReference(key, restored)); err != nil {
-			return err
-		}
-	}
-	return nil
+// isRemovedUnderOtherValue reports whether child, which had reference, was written only by deletions that removed the row in progress
+// with another referenced value. It then belonged to another row.
+func (r *Restoration) isRemovedUnderOtherValue(reference string, child *candidate) bool {
+	deletions := r.deletionsByReference[reference]
+	return deletions != nil && !child.hasWriterAmong(deletions) && !child.hasWriterAmong(r.tombstone.OriginalDeletions)
 }
 
-// groupDeletionsByReference returns the tombstone's Deletions by the referenced value that each removed.
+// groupDeletionsByReference returns the tombstone's Deletions by the referenced value that each removed, or nil if that cannot differ.
 func (r *Restoration) groupDeletionsByReference(key *schema.ForeignKey, parentKey []byte) (map[string][]causal.Dot, error) {
+	if RefersToPrimaryKey(key) || len(listDeleters(&r.row)) < 2 {
+		return nil, nil
+	}
 	timeline, err := r.readTimeline(key.Parent, parentKey, &r.row)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package cascade
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -83,6 +84,8 @@ type Restoration struct {
 	tombstone merge.Tombstone
 	encoded   []byte
 	holder    merge.KeyHolder
+	// deletionsByReference is the result of groupDeletionsByReference for the foreign key in progress.
+	deletionsByReference map[string][]causal.Dot
 }
 
 type rowID struct {
@@ -333,6 +336,7 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
 	for index := 0; index < len(foreignKeys) && err == nil; index++ {
 		foreignKey := foreignKeys[index]
+		r.deletionsByReference, err = r.groupDeletionsByReference(foreignKey, key)
 		var references []string
 		for _, values := range contents {
 			references = append(references, EncodeReferenced(foreignKey, values))
@@ -340,18 +344,17 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 		for _, reference := range references {
 			err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
 		}
-		if reference := EncodeReferenced(foreignKey, last); err == nil && !slices.Contains(references, reference) {
-			err = r.visitChildren(foreignKey, key, reference, computeEditedReference(foreignKey, contents[0]))
-			references = append(references, reference)
-		}
-		if err == nil {
-			err = r.visitOlderReferences(foreignKey, key, references, contents[0])
+		for _, reference := range append([]string{EncodeReferenced(foreignKey, last)}, slices.Sorted(maps.Keys(r.deletionsByReference))...) {
+			if err == nil && !slices.Contains(references, reference) {
+				err = r.visitChildren(foreignKey, key, reference, computeEditedReference(foreignKey, contents[0]))
+				references = append(references, reference)
+			}
 		}
 	}
 	return err
 }
 
-func (r *Restoration) clearHolder() { r.holder = merge.KeyHolder{} }
+func (r *Restoration) clearHolder() { r.holder, r.deletionsByReference = merge.KeyHolder{}, nil }
 
 // visitParent adds the parent of a child with the given marks. Of several deleted rows that had reference, that is the one which
 // the child was written for, or else the last.
@@ -486,7 +489,7 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 			}
 		}
 		for _, child := range found.byReference[reference] {
-			if slices.ContainsFunc(child.writers, isSeparate) {
+			if slices.ContainsFunc(child.writers, isSeparate) || r.isRemovedUnderOtherValue(reference, &child) {
 				continue
 			}
 			visit(kind, child)
