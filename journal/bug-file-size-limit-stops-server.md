@@ -8,7 +8,9 @@ The process panicked. Afterwards the directory verified, and held its acknowledg
 **Fix.** The guard refuses a batch above a quarter of the limit, starts a new log file before the limit, and sizes memtables, tables and manifests by the limit at the start.
 EFBIG otherwise counts as a full disk. Only retrying would have blocked every writer once one log file was full.
 
-`TestFileSizeLimitRefusesOnlyOversizedCommits` shows it.
+The first fix also refused a backlog of small commits, which a tester of the fix, a model, found. A merge now ingests tables from a size that depends on the limit.
+
+`TestFileSizeLimitRefusesOnlyOversizedCommits` and `TestFileSizeLimitAdmitsABacklogOfSmallCommits` show it.
 
 **Cost.** One `getrlimit` for each batch. Under a limit of less than about 70 MiB, log entries can stay uncombined, which is logged.
 A limit that is lowered below the active log's size makes commits wait until it is raised.

@@ -11,6 +11,9 @@ const (
 
 func getTargetFileBytes() int64 { return getFileSizeLimit() / targetFileDivisor }
 
+// GetTargetBatchBytes returns a size of keys and values that fits in a batch under the file size limit, with its framing and log entries.
+func GetTargetBatchBytes() int64 { return getFileSizeLimit() / maxBatchDivisor / 4 }
+
 // reserveLogSpace returns ErrFull unless a batch of batchBytes fits under the file size limit. It starts a new file of the
 // write-ahead log if the active one has reached its target size.
 func (g *Guard) reserveLogSpace(batchBytes int) error {

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
+	"meshdb/internal/disk"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 )
@@ -177,7 +178,7 @@ func (j *MergeJob) Install() error {
 	tables := &kv.Ingestion{Database: s.database, Paths: j.SpilledPaths, IsUncompressed: j.isUncompressed}
 	defer tables.RemoveFiles()
 	// The tables of one ingestion must not overlap.
-	if entryCount, byteCount := j.Result.Writes.Measure(); !j.Result.OverridesSpill && (entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount) {
+	if entryCount, byteCount := j.Result.Writes.Measure(); !j.Result.OverridesSpill && (entryCount > s.options.MaxBatchEntryCount || int64(byteCount) > min(maxBatchByteCount, disk.GetTargetBatchBytes())) {
 		if err := tables.WriteLayer(j.Pool, j.Result.Writes); err != nil {
 			return err
 		}

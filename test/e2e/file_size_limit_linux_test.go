@@ -29,3 +29,18 @@ func TestFileSizeLimitRefusesOnlyOversizedCommits(t *testing.T) {
 	require.Equal(t, fmt.Sprint(rowCount), clinic.runSQL("SELECT COUNT(*) FROM scans"))
 	clinic.runCommand("verify")
 }
+
+func TestFileSizeLimitAdmitsABacklogOfSmallCommits(t *testing.T) {
+	const limitBytes, rowCount = 1 << 20, 300
+	group := startDisconnectedNodes(t, "CREATE TABLE scans (id INT PRIMARY KEY, content BLOB)", "clinic", "laptop")
+	clinic, laptop := group[0], group[1]
+	require.NoError(t, unix.Prlimit(clinic.GetProcessID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
+	connection, content := laptop.openSQL("main"), make([]byte, 1000)
+	for id := range rowCount {
+		_, _ = rand.Read(content) // cannot fail
+		_, err := connection.ExecContext(laptop.ctx, fmt.Sprintf("INSERT INTO scans VALUES (%d, X'%x')", id, content))
+		require.NoError(t, err)
+	}
+	laptop.syncWith(clinic)
+	require.Equal(t, fmt.Sprint(rowCount), clinic.runSQL("SELECT COUNT(*) FROM scans"))
+}
