@@ -1,0 +1,9 @@
+# `repair` fails if only the manifest of a store remains (open)
+
+The operator tester, a model, found it on running nodes. The error is "database already exists and is not pristine".
+
+**Cause.** `hasDatabaseFile` takes the directory for a new one, and Pebble refuses its manifest.
+
+There was no time for an attempt.
+
+**Test.** `repair_fails_with_only_manifest.py`, expected to fail.

@@ -1,0 +1,9 @@
+# A revert returns a row that was deleted from a renamed and converted copy (open)
+
+The operator tester, a model, found it on running nodes. The migration renamed the columns, and applied `TRIM` to one of two.
+
+**Cause.** A copy gets its mark only if most columns are unchanged, and every other rule of `restoresOriginal` needs equal column names.
+
+There was no time for an attempt.
+
+**Test.** `revert_returns_row_deleted_from_renamed_copy.py`, expected to fail.
