@@ -14,3 +14,4 @@ The first fix also refused a backlog of small commits, which a tester of the fix
 
 **Cost.** One `getrlimit` for each batch. Under a limit of less than about 70 MiB, log entries can stay uncombined, which is logged.
 A limit that is lowered below the active log's size makes commits wait until it is raised.
+Under a limit of 1 MiB, a backlog of 900 commits of 1 kB needs a larger table, and is refused until the limit is raised.
