@@ -6,6 +6,6 @@ The clients tester, a model, found it on running nodes. After `SAVEPOINT`, `SELE
 
 **Fix.** `RestoreLocks` copies them from the discarded write set.
 
-**Cost.** If rows were locked after the savepoint, `ROLLBACK TO` takes time in proportion to all locks of the transaction. It was not timed.
+**Cost.** A kept lock still binds the transaction to its branch, so a write to another fails with error 1235. See also `bug-savepoint-rollback-scans-all-locks.md`.
 
 **Test.** `TestRollbackToSavepointKeepsRowLocks`.

@@ -186,7 +186,7 @@ func (s *Session) returnToSavepoint(name string, rollsBack bool) error {
 	}
 	if rollsBack {
 		s.explicit.savepoints = s.explicit.savepoints[:index+1]
-		return s.transaction.RollbackWritesTo(s.explicit.savepoints[index].state)
+		return s.transaction.RollbackWritesTo(&s.explicit.savepoints[index].state)
 	}
 	s.explicit.savepoints = s.explicit.savepoints[:index]
 	return nil

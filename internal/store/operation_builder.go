@@ -85,7 +85,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	if err := b.limitMemory(); err != nil {
 		return err
 	}
-	if target.Kind == kindLock && encodedValues != nil {
+	if target.Kind == kindLock && len(encodedValues) > len(readLockMarker) {
 		b.expected.Add(key, encodedValues)
 		return nil
 	}

@@ -53,7 +53,7 @@ type Savepoint struct {
 	writes         *kv.SpillingMap
 	intents        intentMap
 	byteCount      int
-	lockCount      int
+	readLockCount  uint64
 	catalog        *schema.Catalog
 	changes        []schema.Change
 	operations     []byte
@@ -71,6 +71,7 @@ const (
 	kindComputed  = 'n' // per table: row key -> the positions of MarkComputed, as varints
 	kindCopied    = 'o' // per table: row key -> the source of MarkCopied
 	kindRekeyed   = 'p' // per table: row key -> the source of MarkRekeyedCopy
+	kindReadLock  = 'q' // sequence number -> the table and row key of LockForRead
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
@@ -283,22 +284,6 @@ func (t *Transaction) LockFingerprint(table commit.TableID, key []byte, fingerpr
 	return t.write(kv.Space{Kind: kindLock, ID: uint64(table)}, key, kv.EncodeNumbers(fingerprint))
 }
 
-// RestoreLocks takes again the locks of discarded, which is the state before the last RollbackTo or DiscardChanges.
-func (t *Transaction) RestoreLocks(discarded Savepoint) error {
-	for _, target := range discarded.writes.ListSpaces(kindLock) {
-		for key, fingerprint := range discarded.writes.Iterate(target) {
-			if t.pending.lockCount == discarded.lockCount {
-				return nil
-			} else if _, isLocked := t.pending.writes.Get(target, key); isLocked {
-				continue
-			} else if err := t.write(target, slices.Clone(key), slices.Clone(fingerprint)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func (t *Transaction) write(target kv.Space, key, values []byte) error {
 	if err := t.pending.writes.LimitMemory(); err != nil {
 		return err
@@ -310,9 +295,6 @@ func (t *Transaction) write(target kv.Space, key, values []byte) error {
 			t.pending.intents.update(commit.TableID(target.ID), key, func(intent *keyIntent) { intent.IsRemoved = true })
 		}
 		return t.addBytes(len(values) - len(previous))
-	}
-	if target.Kind == kindLock {
-		t.pending.lockCount++
 	}
 	return t.addBytes(len(key) + len(values))
 }

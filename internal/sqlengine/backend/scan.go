@@ -109,7 +109,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 			continue
 		}
 		if s.transaction.Statement.LocksRows {
-			if err := s.source.Lock(s.table.definition.ID, key); err != nil {
+			if err := s.source.LockForRead(s.table.definition.ID, key); err != nil {
 				return nil, err
 			}
 		}

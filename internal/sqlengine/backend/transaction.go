@@ -308,13 +308,17 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	}
 }
 
-// RollbackWritesTo is RollbackTo, except that it keeps the row locks: the client can still use what it read under them.
-func (t *Transaction) RollbackWritesTo(savepoint Savepoint) error {
+// RollbackWritesTo is RollbackTo, except that it keeps the locks of reads, whose results the client can still use.
+// It adds them to savepoint, so that the next rollback does not restore them again.
+func (t *Transaction) RollbackWritesTo(savepoint *Savepoint) error {
 	discarded := t.CreateSavepoint()
-	if t.RollbackTo(savepoint); discarded.written == nil {
+	if t.RollbackTo(*savepoint); discarded.written == nil {
 		return nil
+	} else if err := discarded.written.RestoreLocks(discarded.state); err != nil {
+		return err
 	}
-	return discarded.written.RestoreLocks(discarded.state)
+	*savepoint = t.CreateSavepoint()
+	return nil
 }
 
 // Rollback ends the transaction and releases its snapshots and locks.
