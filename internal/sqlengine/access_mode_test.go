@@ -23,3 +23,28 @@ func TestWritableTransactionStaysWritable(t *testing.T) {
 		}
 	}
 }
+
+func TestAccessModeAppliesAfterPrepareAndReadLocks(t *testing.T) {
+	const prepare = "PREPARE s FROM 'SELECT * FROM t'"
+	for _, script := range []string{
+		"SET autocommit = 0; " + prepare + "; SET SESSION TRANSACTION READ ONLY",
+		"SET autocommit = 0; SET TRANSACTION READ ONLY; " + prepare + "; BEGIN",
+		"LOCK TABLES t READ; COMMIT; SET TRANSACTION READ ONLY; BEGIN",
+		"LOCK TABLES t READ; SET TRANSACTION READ WRITE",
+	} {
+		t.Run(script, func(t *testing.T) {
+			session := newTestNode(t).root
+			session.execute("CREATE TABLE t (id INT PRIMARY KEY);" + script)
+			session.requireError("INSERT INTO t VALUES (1)", 1792)
+		})
+	}
+	for _, script := range []string{
+		"LOCK TABLES t READ; SET @n = 1; BEGIN",
+		"LOCK TABLES t READ; SET TRANSACTION READ ONLY; COMMIT; BEGIN",
+		"LOCK TABLES t READ; COMMIT AND CHAIN; UNLOCK TABLES",
+	} {
+		session := newTestNode(t).root
+		session.execute("CREATE TABLE t (id INT PRIMARY KEY);" + script)
+		session.requireRows("INSERT INTO t VALUES (1); "+prepare+"; COMMIT; EXECUTE s", "1")
+	}
+}

@@ -33,6 +33,9 @@ func (s *Session) runPrepare(ctx *sql.Context, statement parsedStatement, prepar
 	if err := s.state.keptMemory.reserveStatement(key, prepared.text); err != nil {
 		return resultSet{}, err
 	}
+	if !s.transaction.HasSnapshot() {
+		defer s.transaction.Rollback() // PREPARE opens no transaction
+	}
 	statement.tree = &sqlparser.Prepare{Name: prepare.Name, Expr: prepared.text}
 	result, err := s.runQuery(ctx, statement, statement.tree)
 	if err == nil {

@@ -37,7 +37,7 @@ func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *
 	} else if hasWriteLock {
 		s.unlockWrittenTables, err = s.transaction.LockTables(ctx, names, writtenNames)
 	} else if err = s.transaction.WaitForTables(ctx, names); err == nil {
-		s.explicit = explicitTransaction{isBegun: true, accessMode: sqlparser.TxReadOnly, isReadLock: true}
+		s.explicit = explicitTransaction{isBegun: true, isReadLock: true}
 	}
 	return err
 }

@@ -39,7 +39,9 @@ const readOnlyVariable = "transaction_read_only"
 
 // isReadOnly reports whether the open transaction, or else the next one, refuses writes.
 func (s *Session) isReadOnly(ctx *sql.Context) bool {
-	if s.explicit.accessMode != "" {
+	if s.explicit.isReadLock {
+		return true
+	} else if s.explicit.accessMode != "" {
 		return s.explicit.accessMode == sqlparser.TxReadOnly
 	}
 	return getVariable[int8](ctx, readOnlyVariable) != 0
@@ -125,7 +127,7 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 // endTransaction runs COMMIT or ROLLBACK. Neither releases table locks, so the snapshot of READ locks remains.
 func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, chains bool) error {
 	if s.explicit.isReadLock && !chains {
-		s.explicit.savepoints = nil
+		s.explicit.savepoints, s.explicit.accessMode = nil, ""
 		return nil
 	}
 	accessMode := s.explicit.accessMode
@@ -154,20 +156,22 @@ func requestsSerializable(assignment *sqlparser.SetVarExpr) bool {
 
 // setNextTransaction runs SET TRANSACTION without a scope, which go-mysql-server would apply to the whole session.
 func (s *Session) setNextTransaction(set *sqlparser.Set) error {
-	if s.hasOpenTransaction() && !s.explicit.isReadLock {
+	if s.hasOpenTransaction() {
 		const errorTransactionInProgress = 1568
 		return mysql.NewSQLError(errorTransactionInProgress, "25001", "Transaction characteristics can't be changed while a transaction is in progress")
 	}
 	for _, characteristic := range set.Exprs {
-		if mode := formatCharacteristic(characteristic); (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
+		if mode := formatCharacteristic(characteristic); mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite {
 			s.explicit.accessMode = mode
 		}
 	}
 	return nil
 }
 
-// hasOpenTransaction is false without autocommit until a statement has used a table.
-func (s *Session) hasOpenTransaction() bool { return s.explicit.isBegun || s.transaction.HasSnapshot() }
+// hasOpenTransaction is false without autocommit until a statement has used a table, and under READ locks.
+func (s *Session) hasOpenTransaction() bool {
+	return !s.explicit.isReadLock && (s.explicit.isBegun || s.transaction.HasSnapshot())
+}
 
 // keepAccessMode precedes a SET, whose new transaction_read_only applies only to later transactions.
 func (s *Session) keepAccessMode(ctx *sql.Context) {
