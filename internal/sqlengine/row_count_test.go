@@ -27,3 +27,11 @@ func TestRowCountDescribesThePreviousStatement(t *testing.T) {
 		session.requireRows("SELECT ROW_COUNT()", "-1")
 	}
 }
+
+func TestTruncateReportsNoAffectedRows(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE PROCEDURE truncate_rows() TRUNCATE t; CREATE PROCEDURE delete_rows() DELETE FROM t")
+	for statement, expected := range map[string]string{"TRUNCATE t": "0", "CALL truncate_rows()": "0", "DELETE FROM t": "2", "CALL delete_rows()": "2"} {
+		session.requireRows("INSERT INTO t VALUES (1), (2); "+statement+"; SELECT ROW_COUNT()", expected)
+	}
+}

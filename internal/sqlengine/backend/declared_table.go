@@ -181,6 +181,7 @@ func (t declaredTable) convertForeignKeys(keys []*schema.ForeignKey) (converted 
 }
 
 // Truncate deletes the rows that the transaction sees. Rows that other nodes add meanwhile stay.
+// As in MySQL, it reports 0 affected rows.
 func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	source, err := getTransaction(ctx).openForWrite(ctx, t.branchName)
 	if err != nil {
@@ -190,11 +191,10 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	rowCount := 0
-	for ; err == nil && rows.Next(); rowCount++ {
+	for err == nil && rows.Next() {
 		err = source.Delete(t.definition, rows.GetKey())
 	}
-	return rowCount, errors.Join(err, rows.Close())
+	return 0, errors.Join(err, rows.Close())
 }
 
 // DropIndex is called by the analyzer, for DROP CONSTRAINT of a UNIQUE index.
