@@ -1,9 +1,9 @@
 package tabular
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -76,12 +76,37 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 	}
 	number, err := p.chooseReading(text, isInteger)
 	switch {
-	case err != nil || sqltypes.IsFloat(baseType):
-		return number, cmp.Or(err, p.checkFloat(number))
+	case err != nil:
+		return "", err
+	case sqltypes.IsFloat(baseType):
+		return p.findFloatInput(number)
 	case isInteger && strings.ContainsAny(number, "eE"):
 		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
 	}
 	return coerceText(p.columnType, number)
+}
+
+// findFloatInput returns a text that the column stores as number. From about 16 digits, MySQL's rounding to the scale
+// of a DOUBLE is not idempotent, so a stored value can be the result only of a number a few ULPs away.
+func (p *numberParser) findFloatInput(number string) (string, error) {
+	fitErr := p.checkFloat(number)
+	if fitErr == nil {
+		return number, nil
+	}
+	const maxULPCount = 4
+	expected, _ := strconv.ParseFloat(number, 64) // Encode refuses an overflow
+	for _, direction := range []float64{math.Inf(1), math.Inf(-1)} {
+		candidate := expected
+		for range maxULPCount {
+			candidate = math.Nextafter(candidate, direction)
+			if stored, err := p.columnType.Encode(candidate); err != nil {
+				break
+			} else if actual, _ := strconv.ParseFloat(stored.String(), 64); actual == expected {
+				return strconv.FormatFloat(candidate, 'g', -1, 64), nil
+			}
+		}
+	}
+	return "", fitErr
 }
 
 // checkFloat refuses a number that a FLOAT, or a DOUBLE with a scale, would round further than to the nearest DOUBLE.
