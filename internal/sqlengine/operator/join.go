@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -22,8 +23,11 @@ func buildJoin(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.JoinNod
 		return builder.Build(ctx, &merged, outerRow)
 	}
 	hashed, isHashed := node.Right().(*plan.HashLookup)
-	if operation := node.Op; operation.IsFullOuter() || operation.IsCross() || operation.IsLateral() || operation.IsRange() ||
-		operation.IsPlaceholder() || node.Filter == nil && !operation.IsLookup() || isHashed && isRecursive(ctx, node) {
+	if node.Op.IsFullOuter() || node.Op.IsLateral() || node.Op.IsRange() || node.Op.IsPlaceholder() {
+		return nil, nil
+	}
+	hashesWorkingTable := isHashed && ReadsWorkingTable(hashed) // each iteration needs a new hash table
+	if !hashesWorkingTable && (node.Op.IsCross() || node.Filter == nil && !node.Op.IsLookup() || isHashed && isRecursive(ctx, node)) {
 		return nil, nil
 	}
 	left, err := builder.Build(ctx, node.Left(), outerRow)
@@ -56,6 +60,13 @@ func isRecursive(ctx *sql.Context, join *plan.JoinNode) (found bool) {
 		return !found
 	})
 	return found
+}
+
+// ReadsWorkingTable reports whether the rows of node depend on the iteration of an enclosing recursive query.
+func ReadsWorkingTable(node sql.Node) bool {
+	_, isWorkingTable := node.(*plan.RecursiveTable)
+	_, isRecursion := node.(*plan.RecursiveCte)
+	return isWorkingTable || !isRecursion && slices.ContainsFunc(node.Children(), ReadsWorkingTable)
 }
 
 // joinIterator finds the right rows of each left row. Like every join, it returns the enclosing query's row followed by

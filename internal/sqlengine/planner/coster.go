@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/binder"
 )
 
 // Costs are in units of one row read by a scan of its table.
@@ -70,12 +71,26 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 	case *memo.MergeJoin:
 		return getOrderedScanCost(ctx, join.InnerScan) + getOrderedScanCost(ctx, join.OuterScan), nil
 	case *memo.HashJoin:
+		if hasWorkingTableKey(ctx, join) { // its row count is unknown, and a scan in place of a lookup could recur in each iteration
+			return prohibitiveCost, nil
+		}
 		return left.readCost + right.readCost + left.rowCount*hashProbeCost + right.rowCount*hashBuildCost, nil
 	case *memo.RangeHeapJoin: // it sorts its ranges again for each left row, and never closes them
 		return prohibitiveCost, nil
 	default: // a nested loop, which runs its right side for each left row
 		return left.readCost + left.rowCount*(seekCost+right.readCost+right.rowCount+base.Right.Cost), nil
 	}
+}
+
+// hasWorkingTableKey reports whether a key of join reads the working table of a recursive query.
+func hasWorkingTableKey(ctx *sql.Context, join *memo.HashJoin) bool {
+	return slices.ContainsFunc(slices.Concat(join.Left.RelProps.TableIdNodes(), join.Right.RelProps.TableIdNodes()), func(table plan.TableIdNode) bool {
+		if getWorkingTable(table) == nil {
+			return false
+		}
+		keys := binder.ListColumns(ctx, expression.Tuple(slices.Concat(join.LeftAttrs, join.RightAttrs)))
+		return slices.ContainsFunc(keys, func(key *expression.GetField) bool { return key.TableId() == table.Id() })
+	})
 }
 
 func (c *coster) hasFirstTable(group *memo.ExprGroup) bool {

@@ -69,12 +69,5 @@ func isRandomTable(ctx *sql.Context, derived *plan.SubqueryAlias) bool {
 		!hasRandomValue(ctx, derived.Child) {
 		return false
 	}
-	readsIteration := false
-	transform.InspectWithOpaque(ctx, derived.Child, func(_ *sql.Context, node sql.Node) bool {
-		_, isIteration := node.(*plan.RecursiveTable)
-		_, isRecursion := node.(*plan.RecursiveCte)
-		readsIteration = readsIteration || isIteration
-		return !isRecursion
-	})
-	return !readsIteration
+	return !operator.ReadsWorkingTable(derived.Child)
 }

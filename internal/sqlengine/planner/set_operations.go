@@ -92,7 +92,11 @@ func (a aligner) recordRecursiveTypes(ctx *sql.Context, query sql.Node) {
 // alignRecursion gives each date or time column of a recursive definition the type of its values. The library's builder
 // makes every date a DATETIME(6).
 func (a aligner) alignRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
-	columns, initial, recursive := recursion.Schema(ctx), describeResults(ctx, recursion.Left()), recursion.Right()
+	recursive, err := bindWorkingColumns(ctx, recursion)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	columns, initial := recursion.Schema(ctx), describeResults(ctx, recursion.Left())
 	// The first pass finds the types of the recursive query from those of the initial one.
 	for _, added := range [][]sql.Expression{initial, nil} {
 		if added == nil {
@@ -108,7 +112,6 @@ func (a aligner) alignRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) 
 			break
 		}
 		a.recordRecursiveTypes(ctx, recursive)
-		var err error
 		if recursive, _, err = a.alignNodes(ctx, recursive); err != nil {
 			return nil, transform.SameTree, err
 		}
