@@ -45,3 +45,17 @@ func TestRandomSampleIsNotRepeatedForEachOuterRow(t *testing.T) {
 	assert.Contains(t, plan, "rand()")
 	assert.NotContains(t, plan, "cacheable: false")
 }
+
+func TestRandomConditionRunsAfterGrouping(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(sampledTable + "; UPDATE t SET n = id % 100; CREATE VIEW totals AS SELECT n, COUNT(*) AS row_count FROM t GROUP BY n")
+	for _, clauses := range []string{
+		"totals WHERE n = 0 OR RAND() < 0.5",
+		"totals WHERE n < 90 AND (n = 0 OR RAND() < 0.5)",
+		"(SELECT * FROM totals) d WHERE n = 0 OR RAND() < 0.5",
+		"t JOIN totals s ON t.id = s.n AND (s.n = 1 OR RAND() < 0.5)",
+	} {
+		session.requireRows("SELECT DISTINCT row_count FROM "+clauses, "10")
+		session.requireRows("SELECT DISTINCT row_count + 1 AS incremented, 1 FROM "+clauses, "11 1")
+	}
+}

@@ -67,6 +67,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 			removeRule(batch, "hoistOutOfScopeFilters")
 			removeRule(batch, "replaceSubqueries") // it drops the IDs of columns, which are then confused by name
+			wrapRule(batch, "pushdownSubqueryAliasFilters", protectRandomConditions)
 			wrapRule(batch, "pushdownSubqueryAliasFilters", protectLateralJoins)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			replaceRule(batch, "replaceCrossJoins", convertCrossJoins)
