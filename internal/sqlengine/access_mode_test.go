@@ -31,6 +31,7 @@ func TestAccessModeAppliesAfterPrepareAndReadLocks(t *testing.T) {
 		"SET autocommit = 0; SET TRANSACTION READ ONLY; " + prepare + "; BEGIN",
 		"LOCK TABLES t READ; COMMIT; SET TRANSACTION READ ONLY; BEGIN",
 		"LOCK TABLES t READ; SET TRANSACTION READ WRITE",
+		"SET autocommit = 0; SET TRANSACTION READ ONLY; SELECT * FROM t; BEGIN",
 	} {
 		t.Run(script, func(t *testing.T) {
 			session := newTestNode(t).root
@@ -46,5 +47,15 @@ func TestAccessModeAppliesAfterPrepareAndReadLocks(t *testing.T) {
 		session := newTestNode(t).root
 		session.execute("CREATE TABLE t (id INT PRIMARY KEY);" + script)
 		session.requireRows("INSERT INTO t VALUES (1); "+prepare+"; COMMIT; EXECUTE s", "1")
+	}
+}
+
+func TestPlanningErrorOpensNoTransaction(t *testing.T) {
+	for _, statement := range []string{"SELECT missing FROM t", "DELETE FROM t WHERE missing"} {
+		session := newTestNode(t).root
+		session.requireError("CREATE TABLE t (id INT PRIMARY KEY); SET autocommit = 0; INSERT INTO t VALUES (1);"+statement, 1054)
+		session.requireError("COMMIT;"+statement, 1054)
+		session.requireError("SET SESSION TRANSACTION READ ONLY; INSERT INTO t VALUES (2)", 1792)
+		session.requireRows("SELECT * FROM t", "1")
 	}
 }

@@ -174,7 +174,11 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 		})
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	hadSnapshot := s.transaction.HasSnapshot()
 	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
+	if err != nil {
+		s.releaseUnreadSnapshot(hadSnapshot)
+	}
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }
 
@@ -216,10 +220,11 @@ func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execu
 		return s.runAndCommit(ctx, properties, execute)
 	}
 	properties.IsReadOnly = s.isReadOnly(ctx)
-	savepoint, hasSucceeded := s.transaction.CreateSavepoint(), false
+	savepoint, hadSnapshot, hasSucceeded := s.transaction.CreateSavepoint(), s.transaction.HasSnapshot(), false
 	defer func() { // also after a panic
 		if !hasSucceeded {
 			s.transaction.RollbackTo(savepoint)
+			s.releaseUnreadSnapshot(hadSnapshot)
 		}
 	}()
 	result, err := s.runAttempt(ctx, properties, execute)

@@ -69,6 +69,13 @@ func (s *Session) releaseUnusedSnapshots() {
 	}
 }
 
+// releaseUnreadSnapshot follows a failed statement. As in MySQL, one that fails during planning opens no transaction.
+func (s *Session) releaseUnreadSnapshot(hadSnapshot bool) {
+	if !hadSnapshot && s.planRoot == nil {
+		s.transaction.Rollback()
+	}
+}
+
 // controlTransaction runs tree and returns true if it is a transaction control statement, or empty.
 func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement, chains bool) (bool, error) {
 	var err error
@@ -109,7 +116,8 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 
 func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	accessMode, takesSnapshot := strings.CutPrefix(begin.TransactionCharacteristic, syntax.ConsistentSnapshot)
-	if accessMode == "" && !s.hasOpenTransaction() {
+	isImplicitReadOnly := !s.explicit.isBegun && s.explicit.accessMode == sqlparser.TxReadOnly
+	if accessMode == "" && (!s.hasOpenTransaction() || isImplicitReadOnly) {
 		accessMode = s.explicit.accessMode
 	}
 	if err := s.commitImplicitly(ctx); err != nil {
