@@ -5,6 +5,7 @@ package cascade
 
 import (
 	"cmp"
+	"slices"
 
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -56,4 +57,13 @@ func getLatestVersion(table *schema.Table, positions []int, row *merge.Row) (lat
 		}
 	}
 	return latest
+}
+
+// CopyReference returns a child with only the columns of key, which refers to parent and does not alias it, or nil if no value fits them.
+func CopyReference(key *schema.ForeignKey, parent []value.Value) []value.Value {
+	child := computeEditedReference(key, parent)
+	for position := range child {
+		child[position] = slices.Clone(child[position])
+	}
+	return child
 }

@@ -145,7 +145,10 @@ func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return p.visitReferences(planners, p.recordClearedReferences)
+	if err := p.visitReferences(planners, p.recordClearedReferences); err != nil {
+		return err
+	}
+	return p.visitReferences(planners, p.keepClearedReferences)
 }
 
 // visitReferences calls visit for the results of listReferences for each planned table.

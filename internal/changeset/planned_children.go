@@ -157,6 +157,12 @@ func (r *plannedRow) clearsReference(key *schema.ForeignKey) bool {
 	return r.writesNullReference(key)
 }
 
+// showsNullReference reports whether the plan shows r, which can be new at its key, with a NULL in key, a live foreign key.
+func (r *plannedRow) showsNullReference(key *schema.ForeignKey) bool {
+	index := slices.Index(r.table.ForeignKeys, key)
+	return r.isShown && index >= 0 && r.references != nil && r.references[index] == ""
+}
+
 // writesNullReference reports whether the planned operation has a NULL, which can be a last value, in a column of key.
 func (r *plannedRow) writesNullReference(key *schema.ForeignKey) bool {
 	for operation, err := range commit.ReadOperations(r.operation) {

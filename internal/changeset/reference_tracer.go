@@ -30,8 +30,7 @@ type clearedReference struct {
 
 // findClearedReference returns the last reference that child had on the branch, or nil unless the plan leaves it NULL.
 func (t *referenceTracer) findClearedReference(child *plannedRow) (cleared *clearedReference, _ error) {
-	index := slices.Index(child.table.ForeignKeys, t.key)
-	if showsNull := child.isShown && index >= 0 && child.references != nil && child.references[index] == ""; !showsNull && !child.writesNullReference(t.key) {
+	if !child.showsNullReference(t.key) && !child.writesNullReference(t.key) {
 		return nil, nil
 	}
 	operations, firstKey, err := t.listOperations(child)

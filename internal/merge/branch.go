@@ -20,7 +20,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		whole.State, whole.Before, whole.IsRefresh = &BranchState{Base: change.State.Base, MergeCommits: change.State.MergeCommits}, new(Row), false
 		change = &whole
 	}
-	change.target, change.clearedReferences = d.stored, d.limits.ClearedReferences
+	change.target, change.clearedReferences, change.keptReferences = d.stored, d.limits.ClearedReferences, d.limits.KeptReferences
 	d.beginChange(change.relate)
 	defer d.alignGroupWrites()
 	// An earlier merge can have given the row another generation than it has on the branch.
@@ -96,7 +96,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.
 func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 	column := FindColumn(d.table, id)
-	if change.clearedReferences = nil; column == nil || !change.changesCell(id) {
+	if change.clearedReferences, change.keptReferences = nil, nil; column == nil || !change.changesCell(id) {
 		return
 	}
 	change.target = d.stored
@@ -265,7 +265,7 @@ func (d *Draft) writeBranchCells(change *BranchChange, isPending bool) {
 	for _, branchColumn := range change.ListChangedColumns() {
 		// A column that the node dropped is written too: a schema conflict then keeps the value.
 		if column := FindColumn(d.table, branchColumn.ID); column != nil {
-			d.replaceCell(column, change.ListAdded(column.ID), isPending)
+			d.replaceCell(column, change.listMergedVersions(column), isPending)
 		}
 	}
 }

@@ -46,8 +46,9 @@ type BranchChange struct {
 	DeliveredDrops []commit.ColumnID
 
 	target *Row // the stored row into which the change is merged
-	// clearedReferences is ChangeLimits.ClearedReferences of that row.
+	// clearedReferences and keptReferences are from the ChangeLimits of that row.
 	clearedReferences map[commit.ColumnID]value.Value
+	keptReferences    []Version
 	// removed is the row of Before as the branch removed it, or nil if the branch had not edited it. FollowMoves sets it.
 	removed *Row
 	// supersededReplacement is the result of findSupersededReplacement, which FollowMoves sets too.
@@ -186,9 +187,9 @@ func getOnlyValue(row *Row, column *schema.Column) value.Value {
 	return register[0].Value
 }
 
-// hasSameValues is false for an equal reference that the branch wrote for another parent, and for a column of clearedReferences.
+// hasSameValues is false for an equal reference that the branch wrote for another parent, and for a column of clearedReferences or keptReferences.
 func (c *BranchChange) hasSameValues(column *schema.Column) bool {
-	if c.clearedReferences[column.ID] != nil {
+	if c.clearedReferences[column.ID] != nil || c.findKeptReference(column.ID) >= 0 {
 		return false
 	}
 	if before, after := getOnlyValue(c.Before, column), getOnlyValue(c.After, column); before != nil && after != nil && c.After.IsShown() {

@@ -35,6 +35,8 @@ type ChangeLimits struct {
 	// ClearedReferences holds, by column, the references that a branch cleared by deleting their parents, and that the node's row lacks.
 	// A merge writes these columns even if they were NULL before.
 	ClearedReferences map[commit.ColumnID]value.Value
+	// KeptReferences holds the values that a merge writes above the branch's NULLs, because the removal that cleared them is pending.
+	KeptReferences []Version
 }
 
 // SetLimits applies limits to the following steps.

@@ -3,7 +3,9 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // A branch can give a child another parent, and then clear the reference by deleting that parent. The merge's NULL supersedes the
@@ -31,4 +33,25 @@ func (t *Timeline) replaceByClearedReferences(superseded []Version, record *Supe
 		}
 	}
 	return superseded
+}
+
+// findKeptReference returns the index of the column id in keptReferences, or -1.
+func (c *BranchChange) findKeptReference(id commit.ColumnID) int {
+	return slices.IndexFunc(c.keptReferences, func(kept Version) bool { return kept.Column == id })
+}
+
+// listMergedVersions returns the result of ListAdded for column, which is changed, after its value in keptReferences. The other
+// columns of its group repeat their values, because a write has the whole group.
+func (c *BranchChange) listMergedVersions(column *schema.Column) []Version {
+	added := c.ListAdded(column.ID)
+	if !slices.ContainsFunc(c.keptReferences, func(kept Version) bool {
+		return kept.Column == column.ID || slices.ContainsFunc(column.GroupMembers, func(member *schema.Column) bool { return member.ID == kept.Column })
+	}) {
+		return added
+	}
+	kept := added[0]
+	if index := c.findKeptReference(column.ID); index >= 0 {
+		kept.Value, kept.Marks, kept.Origin = c.keptReferences[index].Value, c.keptReferences[index].Marks, causal.Dot{}
+	}
+	return append([]Version{kept}, added...)
 }

@@ -1,0 +1,72 @@
+package changeset
+
+import (
+	"slices"
+
+	"meshdb/internal/cascade"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// viewReference is the reference to the view's row of a parent that a branch has removed.
+type viewReference struct {
+	parent *plannedRow
+	// values is a child with only the columns of the foreign key.
+	values   []value.Value
+	identity uint32
+}
+
+// indexViewReferences returns the references to the view's parents by the commits that removed them on the branch, and the
+// referenced values that they had there before those commits.
+func (p *Plan) indexViewReferences(key *schema.ForeignKey, planners *rowPlanners) (map[parentRemoval]*viewReference, error) {
+	references := map[parentRemoval]*viewReference{}
+	for parent := range p.iterateRows(key.Parent.ID) {
+		if parent.wasShown && (parent.removesRow || parent.isRemovalPending) && key.RefersToUniqueKey() {
+			if err := p.addViewReference(references, parent, key, planners); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return references, nil
+}
+
+func (p *Plan) addViewReference(references map[parentRemoval]*viewReference, parent *plannedRow, key *schema.ForeignKey, planners *rowPlanners) error {
+	end := slices.IndexFunc(parent.Operations, func(encoded EncodedOperation) bool { return encoded.mayRemoveRow() })
+	stored, err := planners.getPlanner(key.Parent.ID).rows.GetRow(parent.Key)
+	if err != nil || end < 0 || !p.removesStoredRow(parent.Operations[end], stored) {
+		return err
+	}
+	reference := &viewReference{parent: parent, identity: stored.GetIdentity(parent.Key)}
+	moved, err := p.listOperationsAfterMove(key.Parent.ID, parent.Operations[end])
+	operations := slices.Concat(parent.Operations[:end+1], moved)
+	removal := operations[len(operations)-1]
+	if err != nil || removal.isMove() {
+		return err
+	}
+	values, err := planners.readLastValues(key.Parent, parent.Key)
+	if reference.values = cascade.CopyReference(key, values); err != nil || reference.values == nil {
+		return err
+	}
+	for _, encoded := range operations[:len(operations)-1] {
+		if err := encoded.applyWrites(key.Parent, values); err != nil {
+			return err
+		}
+	}
+	references[parentRemoval{removal.Header.Dot, cascade.EncodeReferenced(key, values)}] = reference
+	return nil
+}
+
+// removesStoredRow reports whether removal, a branch's operation, deletes, moves or replaces stored, and not another row with its key.
+func (p *Plan) removesStoredRow(removal EncodedOperation, stored *merge.Row) bool {
+	presence, _ := removal.readPresence()
+	if presence == nil || p.set.HasSeen == nil || slices.ContainsFunc(stored.GetPresence(), func(version merge.Version) bool {
+		return version.Priority != commit.Pending && !p.set.HasSeen(version.GetOrigin())
+	}) {
+		return false
+	} else if presence.IsDeletion() {
+		return presence.Generation == stored.GetGeneration()
+	}
+	return presence.Generation == stored.GetGeneration()+1
+}
