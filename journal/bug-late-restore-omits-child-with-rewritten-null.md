@@ -6,8 +6,8 @@ Either a branch had inserted the child and deleted its parent, or the deletion's
 **Cause.** `traceDetachment` took the merge's NULL for that of an insertion. For the revert's NULL it listed only the origin among the unknown writers, and the parent's deletion is the revert.
 
 **Fix.** A merged NULL with a detachment mark counts as a cleared reference, and the revert is listed beside the origin. Both restores are refused.
-A reference without marks, such as a `DECIMAL` one, is still taken for an insertion's NULL.
+That first omitted the references whose encoding loses their spelling, such as `DECIMAL` ones, which had no marks. They now have the foreign key's mark alone.
 
-**Test.** The scenario `late_restores_of_rewritten_nulls`. `test/knownbugs/testdata/late_restore_omits_inserted_child_with_decimal_key.py` shows the open case.
+**Test.** The scenarios `late_restores_of_rewritten_nulls` and `late_restore_with_decimal_reference`.
 
-**Cost.** The refusal also applies to the other parents that the same merge or revert deleted from that table.
+**Cost.** The refusal also applies to the other parents that the same merge or revert deleted from that table. Each such NULL stores a mark.

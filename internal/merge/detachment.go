@@ -69,9 +69,17 @@ func (t *Timeline) traceRevertedResolution(detachment *Detachment, version *Vers
 }
 
 // MarkDetachment records on write, a NULL, that it clears reference, the encoded value of key's columns. One mark is a hash of key, and
-// one of the reference, so that a node without the write's record can tell whose child the row was.
+// one of the reference, so that a node without the write's record can tell whose child the row was. The second requires hasReversibleReference.
 func MarkDetachment(write *commit.Write, key *schema.ForeignKey, reference []byte) {
+	if !hasReversibleReference(key) {
+		reference = nil
+	}
 	write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).addMarks(newDetachmentMark(key, nil), newDetachmentMark(key, reference)))
+}
+
+// hasReversibleReference reports whether an encoded reference by key preserves the spelling of its values.
+func hasReversibleReference(key *schema.ForeignKey) bool {
+	return !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !key.Child.Columns[position].Type.HasReversibleKey() })
 }
 
 func newDetachmentMark(key *schema.ForeignKey, reference []byte) commit.Mark {
@@ -90,7 +98,7 @@ func (v *Version) isOwnWrite() bool { return v.Kind == commit.KindWrite && v.Ori
 // marks of MarkDetachment for key.
 func (v *Version) ListClearedSubjects(key *schema.ForeignKey) (subjects []uint32) {
 	keyMark := newDetachmentMark(key, nil)
-	if !v.isOwnWrite() || key.MayHaveOtherMarks || !slices.Contains(v.getMarks(), keyMark) {
+	if !v.isOwnWrite() || key.MayHaveOtherMarks || !hasReversibleReference(key) || !slices.Contains(v.getMarks(), keyMark) {
 		return nil
 	}
 	for _, mark := range v.getMarks() {

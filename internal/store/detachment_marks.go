@@ -11,7 +11,7 @@ import (
 )
 
 // markDetachments applies merge.MarkDetachment to the operation, which changes a row from before to after, if it is an update that clears a
-// reference and the transaction also writes the parent's table. A reference that does not preserve its values' spelling gets no marks.
+// reference and the transaction also writes the parent's table.
 func (b *operationBuilder) markDetachments(before, after []value.Value) {
 	if before == nil || after == nil || b.operation.Writes[0].Column == commit.PresenceColumn {
 		return
@@ -19,7 +19,6 @@ func (b *operationBuilder) markDetachments(before, after []value.Value) {
 	for _, key := range b.table.ForeignKeys {
 		positions := key.ChildIndex.Positions[:key.ColumnCount]
 		if key.Parent == nil || !slices.ContainsFunc(positions, func(position int) bool { return after[position].IsNull() && !before[position].IsNull() }) ||
-			slices.ContainsFunc(positions, func(position int) bool { return !b.table.Columns[position].Type.HasReversibleKey() }) ||
 			!slices.Contains(b.transaction.pending.writes.ListSpaces(kv.KindRow), kv.GetRowSpace(key.Parent.ID)) {
 			continue
 		}
