@@ -26,6 +26,8 @@ type removedParents struct {
 	heldValues map[string][]string
 	// isUnchanged holds the removals of the rows that have had no other value.
 	isUnchanged map[parentRemoval]bool
+	// viewReferences is the result of indexViewReferences.
+	viewReferences map[parentRemoval]*viewReference
 }
 
 // recordClearedReferences applies recordClearedReference to the rows that can have been children of a row that the branch removed.
@@ -72,7 +74,9 @@ func (p *Plan) indexRemovedParents(key *schema.ForeignKey, planners *rowPlanners
 			}
 		}
 	}
-	return parents, nil
+	var err error
+	parents.viewReferences, err = p.indexViewReferences(key, planners)
+	return parents, err
 }
 
 // listRepeatedDeletions returns the branch's commits that deleted the first row at the key of r again, after reverts had restored it.
@@ -93,6 +97,17 @@ func (r *plannedRow) listRepeatedDeletions() (deletions []causal.Dot) {
 	return deletions
 }
 
+// translateReference returns the values by which a restore finds the parent of cleared, which encodes to reference, or nil if there are none.
+func (r *removedParents) translateReference(cleared *clearedReference, reference string) []value.Value {
+	removal := parentRemoval{cleared.writer, reference}
+	if r.isUnchanged[removal] {
+		return cleared.values
+	} else if translated := r.viewReferences[removal]; translated != nil && translated.parent.removesRow {
+		return translated.values
+	}
+	return nil
+}
+
 // recordClearedReference sets merge.ChangeLimits.ClearedReferences of child if a restore can find the parent that cleared refers to.
 // Otherwise it gives the NULL an origin, so that the restore of the view's parent leaves it.
 func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReference, parents *removedParents, tracer *referenceTracer) error {
@@ -102,8 +117,8 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 	if err != nil || reference != "" && (reference == former || slices.Contains(parents.heldValues[former], reference)) {
 		return err
 	}
-	isPending := child.writesPendingNull(key)
-	if !child.isShown || isPending || !parents.isUnchanged[parentRemoval{cleared.writer, reference}] {
+	isPending, values := child.writesPendingNull(key), parents.translateReference(cleared, reference)
+	if !child.isShown || isPending || values == nil {
 		if isPending || parents.heldValues[former] != nil {
 			return child.separateDetachment(key, cleared.writer, planners)
 		}
@@ -114,7 +129,7 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 	}
 	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
 		id := key.Child.Columns[position].ID
-		child.limits.ClearedReferences[id] = cleared.values[position]
+		child.limits.ClearedReferences[id] = values[position]
 		delete(child.detachmentOrigins, id)
 	}
 	return planners.planRow(child)
