@@ -1,10 +1,13 @@
-# `restore` omits a repointed child whose former parent is deleted
+# `restore` omitted a repointed child whose former parent is deleted
 
 The history tester, a model, found it on running nodes. A branch gives a `SET NULL` child another parent and deletes that. The node deletes the former parent and merges.
 Restoring the branch's parent leaves the child detached, with no conflict.
 
 **Cause.** The merge's NULL is pending, and `recordClearedReference` records no reference for a pending NULL.
 
-**Fix.** Open, and not attempted. A `Detachment` holds one prior reference, and this child has two.
+**Fix.** The merge records the reference after a pending NULL too, and `addPendingDetachments` lists the child under it. The node's NULL is a separate write,
+so the restore proposes the reference in an `update` conflict.
 
-**Test.** `test/knownbugs/testdata/restore_omits_repointed_child_of_deleted_former_parent.py`, which is expected to fail.
+**Test.** The scenario `pending_cleared_references`.
+
+**Cost.** Once `gc` has removed that record, a late restore of a parent that the merge deleted from that table is refused.

@@ -427,7 +427,7 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 		// A commit gives a reference that it writes to the present parent, so it would not show that the child had another.
 		mayBeOfOtherRow := kind == searchDetachedChildren && hasOtherDeletion || edited != nil && hasOtherMarks ||
 			child.hasWriterAmong(r.holder.AmbiguousDeletions)
-		if child.previousIndex > 0 || changesKey || mayBeOfOtherRow || isDisplaced {
+		if child.previousIndex > 0 || changesKey || mayBeOfOtherRow || isDisplaced || child.hasPendingNull {
 			r.addProposal(key, kind, child)
 			return
 		} else if kind == searchDeletedChildren {

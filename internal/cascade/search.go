@@ -47,6 +47,8 @@ type candidate struct {
 	hasOtherParent bool
 	// isMoved is true for a parent that a primary key update took from key.
 	isMoved bool
+	// hasPendingNull is true for a result of addPendingDetachments.
+	hasPendingNull bool
 }
 
 func (c *candidate) hasWriterAmong(commits []causal.Dot) bool {
@@ -396,6 +398,29 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 		}
 	}
 	trace.addFirstWriters(register)
+	if !move.IsZero() {
+		return nil
+	}
+	return trace.addPendingDetachments(childKey, timeline, register)
+}
+
+// addPendingDetachments adds the child at childKey under each reference that a branch cleared, and whose merged NULL in register is pending.
+func (t *detachmentTrace) addPendingDetachments(childKey []byte, timeline *merge.Timeline, register []merge.Version) error {
+	for _, version := range register {
+		if version.Kind != commit.KindMerge || version.Priority != commit.Pending || !version.Value.IsNull() || version.Generation != register[0].Generation {
+			continue
+		}
+		values, err := new(merge.Projection).GetValues(t.key.Child, childKey, timeline.GetRow())
+		if err != nil {
+			return err
+		}
+		prior := replaceReference(t.key, values, timeline.ReadClearedReferences(version.Dot))
+		if reference := EncodeReference(t.key, prior); reference != "" {
+			t.found.addCandidate(reference, candidate{key: childKey, writers: []causal.Dot{version.Dot}, prior: prior, hasPendingNull: true})
+		} else if !timeline.HasRecord(version.Dot) && !version.Origin.IsZero() && version.HasDetachmentMark(t.key) {
+			t.found.unknownWriters[version.Dot] = true
+		}
+	}
 	return nil
 }
 

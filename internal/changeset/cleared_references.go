@@ -118,7 +118,7 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 		return err
 	}
 	isPending, values := child.writesPendingNull(key), parents.translateReference(cleared, reference)
-	if !child.isShown || isPending || values == nil {
+	if !child.isShown || isPending && !child.showsNullReference(key) || values == nil {
 		if isPending || parents.heldValues[former] != nil {
 			return child.separateDetachment(key, cleared.writer, planners)
 		}
@@ -131,6 +131,9 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 		id := key.Child.Columns[position].ID
 		child.limits.ClearedReferences[id] = values[position]
 		delete(child.detachmentOrigins, id)
+	}
+	if isPending {
+		return child.separateDetachment(key, cleared.writer, planners)
 	}
 	return planners.planRow(child)
 }

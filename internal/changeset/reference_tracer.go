@@ -65,21 +65,21 @@ func (t *referenceTracer) readRefreshedReference(encoded EncodedOperation, value
 	if err := encoded.Decode(&operation); err != nil {
 		return nil, err
 	}
-	for _, write := range operation.Writes {
-		if isReferenceColumn(t.key, write.Column) && write.Value.IsNull() && !write.Origin.IsZero() {
-			return &clearedReference{writer: write.Origin}, nil
-		}
-	}
 	values = slices.Clone(values)
 	for _, last := range merge.ListLastValues(&operation, merge.GetStamp(encoded.Header)) {
 		if position := t.key.Child.GetPosition(last.Column); position >= 0 && last.IsClearedReference() {
 			values[position] = merge.GetShownValue(t.key.Child.Columns[position], []merge.Version{last})
 		}
 	}
-	if cascade.EncodeReference(t.key, values) == "" {
-		return nil, nil
+	if cascade.EncodeReference(t.key, values) != "" {
+		return &clearedReference{encoded.Header.Dot, values}, nil
 	}
-	return &clearedReference{encoded.Header.Dot, values}, nil
+	for _, write := range operation.Writes {
+		if isReferenceColumn(t.key, write.Column) && write.Value.IsNull() && !write.Origin.IsZero() {
+			return &clearedReference{writer: write.Origin}, nil
+		}
+	}
+	return nil, nil
 }
 
 // listOperations returns the branch's operations, under all of its keys, on the row that the plan shows or deletes at the key of child.

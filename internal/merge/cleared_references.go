@@ -14,14 +14,22 @@ import (
 // IsClearedReference reports whether v, of a record, is a last value that follows a write of its column.
 func (v *Version) IsClearedReference() bool { return v.IsLastValue() && v.Ordinal > 0 }
 
-// addClearedReferences adds ChangeLimits.ClearedReferences to the columns that show a version of the step.
+// addClearedReferences adds ChangeLimits.ClearedReferences to the columns that show a version of the step, or a NULL above one.
 func (d *Draft) addClearedReferences() {
 	for id, cleared := range d.limits.ClearedReferences {
-		if register := d.row.GetRegister(id); d.row.IsShown() && len(register) > 0 && register[0].isDrafted() && register[0].Priority != commit.Pending {
+		if register := d.row.GetRegister(id); d.row.IsShown() && slices.ContainsFunc(register, func(version Version) bool { return version.isDrafted() }) &&
+			(register[0].Value.IsNull() || register[0].isDrafted() && register[0].Priority != commit.Pending) {
 			annotation := commit.Annotation{Generation: d.generation, ReplacesDeleted: true}
 			d.lastValues = append(d.lastValues, commit.Write{Column: id, Priority: commit.Derived, Value: cleared, Annotation: annotation})
 		}
 	}
+}
+
+// ReadClearedReferences returns the cleared references in the record of the commit by.
+func (t *Timeline) ReadClearedReferences(by causal.Dot) *Row {
+	cleared := t.ReadRemovedRow(by)
+	cleared.Versions = slices.DeleteFunc(cleared.Versions, func(version Version) bool { return !version.IsClearedReference() })
+	return cleared
 }
 
 // replaceByClearedReferences returns superseded, the versions of record, with its cleared references in place of their registers.
