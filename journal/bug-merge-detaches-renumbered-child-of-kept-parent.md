@@ -8,6 +8,8 @@ but the child is NULL, with no conflict. So is a child that the branch inserted,
 **Fix.** `keepClearedReferences` finds the parent by the commit that removed it and the value that it had before that commit. If the removal is pending, the merge writes
 the reference to the node's row, with that row's identity, above a pending NULL. It writes none if the node's row at the parent's key can be another.
 
+A first version also attached the renumbered copy of a child that the node had detached under its old key, which a differential fuzzer reported. `findViewReference` excludes it.
+
 **Test.** The scenario `new_children_of_kept_parents`.
 
 **Cost.** A merge traces the children with a NULL reference once more.

@@ -97,12 +97,11 @@ func (r *plannedRow) listRepeatedDeletions() (deletions []causal.Dot) {
 	return deletions
 }
 
-// translateReference returns the values by which a restore finds the parent of cleared, which encodes to reference, or nil if there are none.
-func (r *removedParents) translateReference(cleared *clearedReference, reference string) []value.Value {
-	removal := parentRemoval{cleared.writer, reference}
-	if r.isUnchanged[removal] {
+// translateReference returns the values by which a restore finds the parent of cleared, or nil if there are none.
+func (p *Plan) translateReference(parents *removedParents, key *schema.ForeignKey, cleared *clearedReference) []value.Value {
+	if parents.isUnchanged[parentRemoval{cleared.writer, cascade.EncodeReference(key, cleared.values)}] {
 		return cleared.values
-	} else if translated := r.viewReferences[removal]; translated != nil && translated.parent.removesRow {
+	} else if translated := p.findViewReference(parents.viewReferences, key, cleared); translated != nil && translated.parent.removesRow {
 		return translated.values
 	}
 	return nil
@@ -117,8 +116,10 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 	if err != nil || reference != "" && (reference == former || slices.Contains(parents.heldValues[former], reference)) {
 		return err
 	}
-	isPending, values := child.writesPendingNull(key), parents.translateReference(cleared, reference)
-	if !child.isShown || isPending && !child.showsNullReference(key) || values == nil {
+	isPending, values := child.writesPendingNull(key), p.translateReference(parents, key, cleared)
+	changesPresence := func(encoded EncodedOperation) bool { return encoded.isArrival() || encoded.mayRemoveRow() }
+	// After a change of presence, a pending NULL can be that of another row with the key.
+	if !child.isShown || isPending && (slices.ContainsFunc(child.Operations, changesPresence) || !child.showsNullReference(key)) || values == nil {
 		if isPending || parents.heldValues[former] != nil {
 			return child.separateDetachment(key, cleared.writer, planners)
 		}

@@ -15,7 +15,7 @@ func (p *Plan) keepClearedReferences(key *schema.ForeignKey, planners *rowPlanne
 	var references map[parentRemoval]*viewReference
 	tracer := referenceTracer{planners: planners, key: key}
 	for child := range p.iterateRows(key.Child.ID) {
-		if !child.showsNullReference(key) {
+		if !child.showsNullReference(key) || child.isRemovalPending {
 			continue
 		}
 		cleared, err := tracer.findClearedReference(child)
@@ -23,7 +23,7 @@ func (p *Plan) keepClearedReferences(key *schema.ForeignKey, planners *rowPlanne
 			references, err = p.indexViewReferences(key, planners)
 		}
 		if err == nil && cleared != nil {
-			reference := references[parentRemoval{cleared.writer, cascade.EncodeReference(key, cleared.values)}]
+			reference := p.findViewReference(references, key, cleared)
 			if reference != nil && reference.parent.isRemovalPending {
 				err = child.keepReference(key, reference, planners)
 			}

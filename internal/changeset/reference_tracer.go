@@ -26,6 +26,8 @@ type clearedReference struct {
 	writer causal.Dot
 	// values is the child before that commit, or nil if a refresh has found that the view's parent must not get it back.
 	values []value.Value
+	// firstKey is as in listOperations.
+	firstKey []byte
 }
 
 // findClearedReference returns the last reference that child had on the branch, or nil unless the plan leaves it NULL.
@@ -53,7 +55,7 @@ func (t *referenceTracer) findClearedReference(child *plannedRow) (cleared *clea
 				return nil, err
 			}
 		} else if cascade.EncodeReference(t.key, before) != "" {
-			cleared = &clearedReference{encoded.Header.Dot, before}
+			cleared = &clearedReference{encoded.Header.Dot, before, firstKey}
 		}
 	}
 	return cleared, nil
@@ -72,7 +74,7 @@ func (t *referenceTracer) readRefreshedReference(encoded EncodedOperation, value
 		}
 	}
 	if cascade.EncodeReference(t.key, values) != "" {
-		return &clearedReference{encoded.Header.Dot, values}, nil
+		return &clearedReference{writer: encoded.Header.Dot, values: values}, nil
 	}
 	for _, write := range operation.Writes {
 		if isReferenceColumn(t.key, write.Column) && write.Value.IsNull() && !write.Origin.IsZero() {

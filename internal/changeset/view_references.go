@@ -32,6 +32,18 @@ func (p *Plan) indexViewReferences(key *schema.ForeignKey, planners *rowPlanners
 	return references, nil
 }
 
+// findViewReference returns the entry of references for cleared, or nil. It returns nil too if the node keeps the child under its
+// first key with another reference.
+func (p *Plan) findViewReference(references map[parentRemoval]*viewReference, key *schema.ForeignKey, cleared *clearedReference) *viewReference {
+	reference := references[parentRemoval{cleared.writer, cascade.EncodeReference(key, cleared.values)}]
+	if source := p.findRow(key.Child.ID, cleared.firstKey); reference != nil && source != nil && source.isRemovalPending {
+		if index := slices.Index(source.table.ForeignKeys, key); index < 0 || source.references[index] != cascade.EncodeReference(key, reference.values) {
+			return nil
+		}
+	}
+	return reference
+}
+
 func (p *Plan) addViewReference(references map[parentRemoval]*viewReference, parent *plannedRow, key *schema.ForeignKey, planners *rowPlanners) error {
 	end := slices.IndexFunc(parent.Operations, func(encoded EncodedOperation) bool { return encoded.mayRemoveRow() })
 	stored, err := planners.getPlanner(key.Parent.ID).rows.GetRow(parent.Key)
