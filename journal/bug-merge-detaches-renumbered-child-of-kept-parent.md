@@ -7,6 +7,7 @@ but the child is NULL, with no conflict. So is a child that the branch inserted,
 
 **Fix.** `keepClearedReferences` finds the parent by the commit that removed it and the value that it had before that commit. If the removal is pending, the merge writes
 the reference to the node's row, with that row's identity, above a pending NULL. It writes none if the node's row at the parent's key can be another.
+If the node has cleared the child's reference to another parent, the branch's is pending, in an `update` conflict.
 
 A first version also attached the renumbered copy of a child that the node had detached under its old key, which a differential fuzzer reported. `findViewReference` excludes it.
 

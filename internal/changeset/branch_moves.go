@@ -80,6 +80,11 @@ func (r *plannedRow) omitLaterRows() (*plannedRow, error) {
 	return r, nil
 }
 
+// changesPresence reports whether an operation can have put a row at the key of r, or removed one.
+func (r *Row) changesPresence() bool {
+	return slices.ContainsFunc(r.Operations, func(encoded EncodedOperation) bool { return encoded.isArrival() || encoded.mayRemoveRow() })
+}
+
 // isMove reports whether the operation is a primary key update's on the old key.
 func (o *EncodedOperation) isMove() bool {
 	presence, _ := o.readPresence()

@@ -117,9 +117,8 @@ func (p *Plan) recordClearedReference(child *plannedRow, cleared *clearedReferen
 		return err
 	}
 	isPending, values := child.writesPendingNull(key), p.translateReference(parents, key, cleared)
-	changesPresence := func(encoded EncodedOperation) bool { return encoded.isArrival() || encoded.mayRemoveRow() }
 	// After a change of presence, a pending NULL can be that of another row with the key.
-	if !child.isShown || isPending && (slices.ContainsFunc(child.Operations, changesPresence) || !child.showsNullReference(key)) || values == nil {
+	if !child.isShown || isPending && (child.changesPresence() || !child.showsNullReference(key)) || values == nil {
 		if isPending || parents.heldValues[former] != nil {
 			return child.separateDetachment(key, cleared.writer, planners)
 		}

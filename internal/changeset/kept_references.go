@@ -25,7 +25,7 @@ func (p *Plan) keepClearedReferences(key *schema.ForeignKey, planners *rowPlanne
 		if err == nil && cleared != nil {
 			reference := p.findViewReference(references, key, cleared)
 			if reference != nil && reference.parent.isRemovalPending {
-				err = child.keepReference(key, reference, planners)
+				err = child.keepReference(reference, &tracer)
 			}
 		}
 		if err != nil {
@@ -35,16 +35,21 @@ func (p *Plan) keepClearedReferences(key *schema.ForeignKey, planners *rowPlanne
 	return nil
 }
 
-// keepReference adds reference to merge.ChangeLimits.KeptReferences, unless r would not show it in all columns of key.
-func (r *plannedRow) keepReference(key *schema.ForeignKey, reference *viewReference, planners *rowPlanners) error {
+// keepReference adds reference to merge.ChangeLimits.KeptReferences, unless r would not show it in all columns of the foreign key.
+// Below a NULL by which the node has cleared another reference, it is pending.
+func (r *plannedRow) keepReference(reference *viewReference, tracer *referenceTracer) error {
+	key, planners, isPending := tracer.key, tracer.planners, r.writesPendingNull(tracer.key)
 	previous, encoded := r.limits, cascade.EncodeReference(key, reference.values)
+	if former, err := tracer.readFormerReference(r); err != nil || isPending && (former == encoded || r.changesPresence()) {
+		return err
+	}
 	annotation := commit.Annotation{Marks: commit.NewMarks(merge.MarkParents(key, []byte(encoded), []uint32{reference.identity}))}
 	r.limits.KeptColumns = slices.DeleteFunc(slices.Clone(previous.KeptColumns), func(id commit.ColumnID) bool { return isReferenceColumn(key, id) })
 	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
 		kept := merge.Version{Column: key.Child.Columns[position].ID, Value: reference.values[position], Annotation: annotation}
 		r.limits.KeptReferences = append(r.limits.KeptReferences, kept)
 	}
-	if err := planners.planRow(r); err != nil || r.references[slices.Index(r.table.ForeignKeys, key)] == encoded {
+	if err := planners.planRow(r); err != nil || r.references[slices.Index(r.table.ForeignKeys, key)] == encoded || isPending && r.showsNullReference(key) {
 		return err
 	}
 	r.limits = previous
