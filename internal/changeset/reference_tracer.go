@@ -26,7 +26,7 @@ type clearedReference struct {
 	writer causal.Dot
 	// values is the child before that commit, or nil if a refresh has found that the view's parent must not get it back.
 	values []value.Value
-	// firstKey is as in listOperations.
+	// firstKey is as in listOperations, or nil if the child still has that key.
 	firstKey []byte
 }
 
@@ -42,6 +42,9 @@ func (t *referenceTracer) findClearedReference(child *plannedRow) (cleared *clea
 	values, err := t.copyViewValues(firstKey)
 	if err != nil {
 		return nil, err
+	}
+	if slices.Equal(firstKey, child.Key) {
+		firstKey = nil
 	}
 	for _, encoded := range operations {
 		before := slices.Clone(values)

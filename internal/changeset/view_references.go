@@ -36,7 +36,7 @@ func (p *Plan) indexViewReferences(key *schema.ForeignKey, planners *rowPlanners
 // first key with another reference.
 func (p *Plan) findViewReference(references map[parentRemoval]*viewReference, key *schema.ForeignKey, cleared *clearedReference) *viewReference {
 	reference := references[parentRemoval{cleared.writer, cascade.EncodeReference(key, cleared.values)}]
-	if source := p.findRow(key.Child.ID, cleared.firstKey); reference != nil && source != nil && source.isRemovalPending {
+	if source := p.findRow(key.Child.ID, cleared.firstKey); reference != nil && source != nil && source.wasShown && source.isShown && !source.removesRow {
 		if index := slices.Index(source.table.ForeignKeys, key); index < 0 || source.references[index] != cascade.EncodeReference(key, reference.values) {
 			return nil
 		}
