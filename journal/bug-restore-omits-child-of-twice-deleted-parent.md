@@ -1,0 +1,10 @@
+# `restore` omits a child of a parent that both a branch and its node deleted
+
+A fixer, a model, found it with a fuzzer on running nodes. A branch gives a parent a `SET NULL` child and another referenced value, and deletes it.
+The node deletes it too. After the merge, `restore` leaves the child detached, with no conflict.
+
+**Cause.** `indexViewReferences` translates only the references to parents that the node shows.
+
+**Fix.** Open, and not attempted. `removesStoredRow` would have to identify the row that the node's deletion removed.
+
+**Test.** `test/knownbugs/testdata/restore_omits_child_of_twice_deleted_parent.py`, which is expected to fail.
