@@ -254,7 +254,11 @@ func (c *BranchChange) relate(version *Version) relation {
 }
 
 // hasMergedValue reports whether the branch wrote the value of version before its last merge, and then still held it.
+// It is false for an equal value of another row that has the key on the node.
 func (c *BranchChange) hasMergedValue(version *Version) bool {
+	if c.target.GetIdentity(c.Key) != c.Before.GetIdentity(c.Key) {
+		return false
+	}
 	return slices.ContainsFunc(c.Before.GetRegister(version.Column), func(held Version) bool {
 		return !c.State.Base.Covers(held.Dot) && bytes.Equal(held.Value, version.Value)
 	})
