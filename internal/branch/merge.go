@@ -97,6 +97,9 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	transaction.AddSchemaChanges(netChanges)
+	if err := work.checkWrittenObjectsExist(commits, transaction.GetCatalog()); err != nil {
+		return nil, err
+	}
 	branchTables := work.view.GetCatalog().Tables
 	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
 	isOfScratchTable := func(chunk changeset.Chunk) bool { return transaction.GetCatalog().Tables[chunk.Table] == nil }
