@@ -23,7 +23,7 @@ type viewReference struct {
 func (p *Plan) indexViewReferences(key *schema.ForeignKey, planners *rowPlanners) (map[parentRemoval]*viewReference, error) {
 	references := map[parentRemoval]*viewReference{}
 	for parent := range p.iterateRows(key.Parent.ID) {
-		if parent.wasShown && (parent.removesRow || parent.isRemovalPending) && key.RefersToUniqueKey() {
+		if parent.wasShown && (parent.removesRow || parent.isRemovalPending) && key.RefersToUniqueKey() && !p.addsReferencedColumn(key) {
 			if err := p.addViewReference(references, parent, key, planners); err != nil {
 				return nil, err
 			}
@@ -51,6 +51,7 @@ func (p *Plan) addViewReference(references map[parentRemoval]*viewReference, par
 		return err
 	}
 	reference := &viewReference{parent: parent, identity: stored.GetIdentity(parent.Key)}
+	unseenPositions := p.listUnseenPositions(key, stored)
 	moved, err := p.listOperationsAfterMove(key.Parent.ID, parent.Operations[end])
 	operations := slices.Concat(parent.Operations[:end+1], moved)
 	removal := operations[len(operations)-1]
@@ -61,21 +62,50 @@ func (p *Plan) addViewReference(references map[parentRemoval]*viewReference, par
 	if reference.values = cascade.CopyReference(key, values); err != nil || reference.values == nil {
 		return err
 	}
+	viewValues := slices.Clone(values)
 	for _, encoded := range operations[:len(operations)-1] {
 		if err := encoded.applyWrites(key.Parent, values); err != nil {
 			return err
 		}
 	}
-	references[parentRemoval{removal.Header.Dot, cascade.EncodeReferenced(key, values)}] = reference
+	// On the branch, a value that only the node wrote can be that of another parent.
+	if !slices.ContainsFunc(unseenPositions, func(position int) bool { return slices.Equal(values[position], viewValues[position]) }) {
+		references[parentRemoval{removal.Header.Dot, cascade.EncodeReferenced(key, values)}] = reference
+	}
 	return nil
+}
+
+// listUnseenPositions returns the positions of the columns that key refers to whose value in stored can be from a commit that the
+// branch has not seen.
+func (p *Plan) listUnseenPositions(key *schema.ForeignKey, stored *merge.Row) (positions []int) {
+	for _, position := range key.ParentIndex.Positions[:key.ColumnCount] {
+		column := key.Parent.Columns[position]
+		if slices.ContainsFunc(stored.Versions, func(version merge.Version) bool {
+			return (version.Column == column.ID || column.Generated.IsSet()) && p.isUnseenVersion(version)
+		}) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// isUnseenVersion reports whether version is effective and the branch has not seen it. ChangeSet.HasSeen must not be nil.
+func (p *Plan) isUnseenVersion(version merge.Version) bool {
+	return version.Priority != commit.Pending && !p.set.HasSeen(version.GetOrigin())
+}
+
+// addsReferencedColumn reports whether the view lacks a column that key refers to. Its rows then have only the default there.
+func (p *Plan) addsReferencedColumn(key *schema.ForeignKey) bool {
+	before := p.view.GetCatalog().Tables[key.Parent.ID]
+	return before == nil || slices.ContainsFunc(key.ParentIndex.Positions[:key.ColumnCount], func(position int) bool {
+		return before.GetPosition(key.Parent.Columns[position].ID) < 0
+	})
 }
 
 // removesStoredRow reports whether removal, a branch's operation, deletes, moves or replaces stored, and not another row with its key.
 func (p *Plan) removesStoredRow(removal EncodedOperation, stored *merge.Row) bool {
 	presence, _ := removal.readPresence()
-	if presence == nil || p.set.HasSeen == nil || slices.ContainsFunc(stored.GetPresence(), func(version merge.Version) bool {
-		return version.Priority != commit.Pending && !p.set.HasSeen(version.GetOrigin())
-	}) {
+	if presence == nil || p.set.HasSeen == nil || slices.ContainsFunc(stored.GetPresence(), p.isUnseenVersion) {
 		return false
 	} else if presence.IsDeletion() {
 		return presence.Generation == stored.GetGeneration()
