@@ -41,3 +41,25 @@ func (r *Restoration) groupDeletionsByReference(key *schema.ForeignKey, parentKe
 	}
 	return deletions, nil
 }
+
+// excludeReferenceOfOtherParent gives reference, which a surviving edit wrote to the row in progress at parentKey, an empty entry in
+// deletionsByReference if a deletion of that row also removed another parent with that value. Its children were that parent's.
+func (r *Restoration) excludeReferenceOfOtherParent(key *schema.ForeignKey, parentKey []byte, reference string) error {
+	if reference == "" || !key.RefersToUniqueKey() || r.deletionsByReference[reference] != nil {
+		return nil
+	}
+	found, err := r.searchRows(search{key, searchDeletedParents})
+	if err != nil {
+		return err
+	}
+	for _, other := range found.byReference[reference] {
+		if !other.isMoved && !slices.Equal(other.key, parentKey) && other.hasWriterAmong(r.tombstone.Deletions) {
+			if r.deletionsByReference == nil {
+				r.deletionsByReference = map[string][]causal.Dot{}
+			}
+			r.deletionsByReference[reference] = []causal.Dot{}
+			r.visitor.VisitCandidate(key.Parent, other.key)
+		}
+	}
+	return nil
+}

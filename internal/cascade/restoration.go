@@ -342,6 +342,9 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 			references = append(references, EncodeReferenced(foreignKey, values))
 		}
 		for _, reference := range references {
+			if last != nil && reference != EncodeReferenced(foreignKey, last) {
+				err = cmp.Or(err, r.excludeReferenceOfOtherParent(foreignKey, key, reference))
+			}
 			err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
 		}
 		for _, reference := range append([]string{EncodeReferenced(foreignKey, last)}, slices.Sorted(maps.Keys(r.deletionsByReference))...) {
