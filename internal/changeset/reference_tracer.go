@@ -46,6 +46,7 @@ func (t *referenceTracer) findClearedReference(child *plannedRow) (cleared *clea
 	if slices.Equal(firstKey, child.Key) {
 		firstKey = nil
 	}
+	var earlier []*clearedReference
 	for _, encoded := range operations {
 		before := slices.Clone(values)
 		if err := encoded.applyWrites(t.key.Child, values); err != nil {
@@ -58,10 +59,37 @@ func (t *referenceTracer) findClearedReference(child *plannedRow) (cleared *clea
 				return nil, err
 			}
 		} else if cascade.EncodeReference(t.key, before) != "" {
-			cleared = &clearedReference{encoded.Header.Dot, before, firstKey}
+			if cleared, err = t.findRepeatedReference(encoded, earlier); err != nil {
+				return nil, err
+			} else if cleared == nil {
+				cleared = &clearedReference{encoded.Header.Dot, before, firstKey}
+			}
+		}
+		if cleared != nil {
+			earlier = append(earlier, cleared)
 		}
 	}
 	return cleared, nil
+}
+
+// findRepeatedReference returns the element of earlier whose NULL encoded writes again, or nil unless encoded is such a revert.
+func (t *referenceTracer) findRepeatedReference(encoded EncodedOperation, earlier []*clearedReference) (*clearedReference, error) {
+	if encoded.Header.Kind != commit.KindRevert {
+		return nil, nil
+	}
+	written, err := encoded.readWrites()
+	if err != nil {
+		return nil, err
+	}
+	for _, cleared := range earlier {
+		if slices.ContainsFunc(written.Versions, func(version merge.Version) bool {
+			return isReferenceColumn(t.key, version.Column) && version.Value.IsNull() &&
+				(version.GetOrigin() == cleared.writer || version.GetFirstNullWriter() == cleared.writer)
+		}) {
+			return cleared, nil
+		}
+	}
+	return nil, nil
 }
 
 // readRefreshedReference returns what recordClearedReference has added to encoded, a refresh's operation that results in values, or nil.
