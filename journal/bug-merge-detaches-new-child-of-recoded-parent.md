@@ -1,0 +1,8 @@
+# A merge detaches the new child of a parent with a changed value (open)
+
+The history tester, a model, found it on running nodes. A branch gives Bob a visit and deletes him. The node changes his referenced value. The merge keeps him, and leaves
+the visit detached with no conflict. So it does if the branch added the referenced column, or if that is generated and the node edited the row.
+
+**Cause,** from reading the code. `addViewReference` does not know the value that the parent had at the branch's base.
+
+No fix was attempted. `merge_detaches_new_child_of_recoded_parent.py` in `test/knownbugs` shows it.

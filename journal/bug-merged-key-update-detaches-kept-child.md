@@ -1,0 +1,7 @@
+# A merged key update detaches a kept child (open)
+
+The history tester, a model, found it on running nodes. A merge keeps a deleted parent and its child's reference. The branch changes the child's key, and the next merge detaches it.
+
+**Cause,** from reading the code. The row under the new key has the branch's NULL, and the old key's deletion supersedes the pending version.
+
+No fix was attempted. `merged_key_update_detaches_kept_child.py` in `test/knownbugs` shows it.
