@@ -30,7 +30,7 @@ lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	golangci-lint run
-	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
+	cd internal/app/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/python && flake8
 	cd test/knownbugs/testdata && flake8

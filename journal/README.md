@@ -101,4 +101,4 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 
 ## Bugs
 
-Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.
+Each file of [bugs/](bugs) describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.

@@ -26,7 +26,7 @@ It drives the nodes through SQL, because an operation of format 1 cannot express
 ## What longer runs found
 
 Most rare losses had one cause. A key holds only the record of its last move, and some step that rewrote the presence dropped it.
-`internal/sim/testdata/key_updates` and `decisions` have the scenarios.
+`internal/testing/sim/testdata/key_updates` and `decisions` have the scenarios.
 
 | Loss | Rule |
 |---|---|
@@ -115,7 +115,7 @@ The run from 9,000,000 was meant only to confirm the one before it. All four of 
 | 9049058 | A revert took its target's value in a later generation as proof that the row had been restored, although a resolution can give that value to another row. |
 
 A clean run of 50,000 therefore proves little, and more failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
-Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
+Replay one with `go test ./internal/testing/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
 
 ## A wider workload
 
@@ -142,20 +142,20 @@ A value is recognized by its digits, so the oracle does not see whether a retype
 
 It found these bugs, which are fixed:
 
-- A merge [deleted the children of a moved parent](bug-branch-merge-deletes-children-of-moved-parent.md), [replaced a kept parent's child](bug-branch-merge-replaces-child-of-kept-parent.md),
-  and [lost a reference](bug-branch-reference-with-equal-value-lost.md).
-- `restore` [omitted a moved row's children](bug-restore-of-moved-row-omits-new-children.md), [overwrote a reference](bug-restore-overwrites-reference-of-child.md),
-  [attached a child to another row](bug-restore-attaches-child-to-later-row.md), and [failed after an exchange of keys](bug-restore-of-swapped-row.md).
-- [A third revert undid a deletion](bug-third-revert-undoes-other-deletion.md).
+- A merge [deleted the children of a moved parent](bugs/branch-merge-deletes-children-of-moved-parent.md), [replaced a kept parent's child](bugs/branch-merge-replaces-child-of-kept-parent.md),
+  and [lost a reference](bugs/branch-reference-with-equal-value-lost.md).
+- `restore` [omitted a moved row's children](bugs/restore-of-moved-row-omits-new-children.md), [overwrote a reference](bugs/restore-overwrites-reference-of-child.md),
+  [attached a child to another row](bugs/restore-attaches-child-to-later-row.md), and [failed after an exchange of keys](bugs/restore-of-swapped-row.md).
+- [A third revert undid a deletion](bugs/third-revert-undoes-other-deletion.md).
 
-Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 passes since [a revert marks the row that it returns](bug-repeated-revert-shows-deleted-row.md). Three kinds from an
+Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 passes since [a revert marks the row that it returns](bugs/repeated-revert-shows-deleted-row.md). Three kinds from an
 earlier run, from seed 10,001, were fixed later. `TestWideIntentRegressions` replays them:
 
 | Seeds | Result |
 |---|---|
-| 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own ([fix](bug-restore-takes-last-holder-of-unique-value.md)). |
-| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it ([fix](bug-merge-deletes-children-after-node-drops-foreign-key.md)). |
-| 14263 | After `gc`, `restore` opens an `update` conflict for a child that two commits had detached, which full history leaves alone ([fix](bug-late-restore-attaches-separately-detached-child.md)). |
+| 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own ([fix](bugs/restore-takes-last-holder-of-unique-value.md)). |
+| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it ([fix](bugs/merge-deletes-children-after-node-drops-foreign-key.md)). |
+| 14263 | After `gc`, `restore` opens an `update` conflict for a child that two commits had detached, which full history leaves alone ([fix](bugs/late-restore-attaches-separately-detached-child.md)). |
 
 A reviewer, a model, who did not write the change, confirmed the three exemptions that came with the wide workload, because 300 histories of the
 narrow one pass without them. `recordDuplicateDeletion` also covered a resolution that changed the parent's key, and no longer does; 400 wide
@@ -164,13 +164,13 @@ histories pass.
 A reviewer, a model, who did not write the change, confirmed that the reference expects no conflict between equal values of a `mesh:merge=max` column,
 because `IsComputed` marks a restored maximum there, and different values of different rows still conflict.
 
-Sixteen further seeds were traced. Five are fixed: [53714](bug-bulk-delete-shows-row-without-values.md), [46683](bug-discarded-move-closes-conflict-of-kept-row.md),
-[52947](bug-restore-discards-equal-reference-to-other-parent.md), and [33203 and 37375](bug-widening-closes-conflict-of-dropped-value.md).
+Sixteen further seeds were traced. Five are fixed: [53714](bugs/bulk-delete-shows-row-without-values.md), [46683](bugs/discarded-move-closes-conflict-of-kept-row.md),
+[52947](bugs/restore-discards-equal-reference-to-other-parent.md), and [33203 and 37375](bugs/widening-closes-conflict-of-dropped-value.md).
 `TestOpenWideHistoriesStillFail` replays the others, and 40259.
 
 | Seeds | Wrong | Cause |
 |---|---|---|
-| 62446 | product | A deleted row [is shown under a key that two rows got](bug-shared-new-key-shows-deleted-row.md), without its child. |
+| 62446 | product | A deleted row [is shown under a key that two rows got](bugs/shared-new-key-shows-deleted-row.md), without its child. |
 | 30185 | product | Two reverts of different commits put back one value. Undoing one removes both, so the edit that returns is in no conflict with the value that it had replaced. |
 | 36791, 50817, 60799 | product | `gc` removed a deleted row before a concurrent insert of its key arrived. `restore` shows the insert, without the `update` conflicts with the deleted values that full history opens. |
 | 45031, 52847, 60574 | product | A resolution repeated a deletion whose record `gc` removed, concurrently with the row's return. `restore` shows a later value, where full history shows the one before the first deletion. |
@@ -185,7 +185,7 @@ A reviewer, a model, who did not write the change, confirmed the move of seeds 1
 now pass, and the intent oracle is unchanged.
 
 A reviewer, a model, who did not write the change, confirmed the same for seeds 52947 and 53714. Seeds 70519, 71711, 72215 and 72465 are the failures among 3,000 histories from 70,000.
-They fail on dce91a5 too. [72465 is fixed](bug-second-merge-replaces-kept-row.md), and `TestOpenWideHistoriesStillFail` replays the others.
+They fail on dce91a5 too. [72465 is fixed](bugs/second-merge-replaces-kept-row.md), and `TestOpenWideHistoriesStillFail` replays the others.
 
 | Seed | Wrong | Cause, from reading the trace |
 |---|---|---|

@@ -52,7 +52,7 @@ Reading their source showed four cases in which `Coerce` and `Encode` cannot sim
 
 ## Measurements
 
-`go test ./internal/value -bench MergePath`, on a shared AMD EPYC with a load average of about 10. Each cell is the
+`go test ./internal/model/value -bench MergePath`, on a shared AMD EPYC with a load average of about 10. Each cell is the
 range of three runs, in nanoseconds. None allocates, and a test keeps it so.
 
 | Value | AppendKey | GetKeyLength | DecodeKey | Coerce (fits) |

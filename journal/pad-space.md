@@ -25,7 +25,7 @@ collation, so its primary keys are no longer reversible and a UUID in one takes 
 The library's functions mostly return the default collation, so `GROUP BY CONCAT(code)` ignored case as well as spaces. The
 collation is now derived from the arguments by MySQL's coercibility rules.
 
-`CHECK` and generated columns were evaluated without the planner's corrections. Those moved to `internal/typing`, which both use.
+`CHECK` and generated columns were evaluated without the planner's corrections. Those moved to `internal/model/typing`, which both use.
 
 ## Wrong guesses
 

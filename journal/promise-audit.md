@@ -26,19 +26,19 @@ what the design and the manual promise, and asks of each promise whether a recor
 | deployment, sync | `mesh_min_replicas` acknowledges only what N other members hold durably. | Fleet (new). |
 | deployment | A backup is consistent and does not block writers. A restored node gets its commits back, and its new edits merge. | Fleet: backups are taken under load, and restored. |
 | deployment, sync | A lost disk is replaced by inviting the same name again. | Fleet. |
-| sync | A restored node answers no SQL until it has its commits back from a peer in reach. | Not by the checker, which cannot know whether a peer was in reach. `internal/peer` tests. |
+| sync | A restored node answers no SQL until it has its commits back from a peer in reach. | Not by the checker, which cannot know whether a peer was in reach. `internal/sync/peer` tests. |
 | sync | A commit is requested from one neighbour; a dead or stalled one is replaced in seconds; a slow peer holds back only itself. | Fleet figures: crossings, and visibility while a server dies. |
-| sync | A cut transfer resumes. Bundles can be lost, repeated or swapped. | `internal/replication` and `internal/peer` tests. |
-| sync | Invitations expire and enrol one node. A revoked or foreign node is refused. | `internal/peer` and `test/e2e`. |
+| sync | A cut transfer resumes. Bundles can be lost, repeated or swapped. | `internal/sync/replication` and `internal/sync/peer` tests. |
+| sync | Invitations expire and enrol one node. A revoked or foreign node is refused. | `internal/sync/peer` and `test/e2e`. |
 | retention | Collection never changes tables or conflicts, and needs no other node. | Fleet: `gc` of everything runs during the faults, and digests are compared. |
 | retention | A late peer needs no wipe, keeps its unsent edits, and brings back no row. | Fleet: every node that falls behind a collection, and the 30-day return. |
-| retention | A full disk fails writes clearly and loses nothing. | `internal/store` tests. |
+| retention | A full disk fails writes clearly and loses nothing. | `internal/storage/store` tests. |
 | history | A revert keeps later edits and lists the overlaps. A branch merge is atomic and happens once. | Fleet: single rows under faults, and the 100,000-row revert. |
 | conflicts | Conflict IDs and details are equal on all nodes. Concurrent resolutions lose nothing. | Fleet for equality; scenario tests for resolutions. |
 | schema-changes | The same migration on two nodes counts once. | Fleet. |
 | schema-changes | Renames, retypes and drops merge, and keep data in `schema` conflicts. | Simulator and scenario tests. |
 | sql | A transaction reads one snapshot; a lost race is error 1213 and changes nothing. | Fleet: a failed transaction that shows anywhere is a violation. |
-| sql | `AUTO_INCREMENT` keys never collide. Grants cover system tables and procedures. | `internal/sqlengine` and `test/e2e`. |
+| sql | `AUTO_INCREMENT` keys never collide. Grants cover system tables and procedures. | `internal/sql/engine` and `test/e2e`. |
 | commands, api, import-export, console | A failed import changes nothing; exported text is no formula; nothing works without credentials; logs hold no row values. | The tests of those packages. |
 
 ## Second audit, after the speed work
@@ -54,7 +54,7 @@ are the same. The load reached few of the new paths:
 | Results are the same with and without a reused plan | No statement was prepared, and the only migration appended a column that no query read. | Statements stay prepared while every node adds, drops and retypes columns and an index. A prepared, a repeated and a new query must agree in one snapshot. |
 | Concurrent drops and retypes give equal `schema` conflicts | As above. | Those migrations are under the digests and the final comparison. Nothing asserts that each such conflict opens. |
 | Collection waits for connected peers | | The visibility figures below. |
-| Downtime that a peer confirms counts toward retention; a restore brings back dropped values | | Not in the fleet. `internal/store` and `internal/history` tests. |
+| Downtime that a peer confirms counts toward retention; a restore brings back dropped values | | Not in the fleet. `internal/storage/store` and `internal/history` tests. |
 
 ### The fault that it found
 

@@ -1,6 +1,6 @@
 # The cost of the race detector
 
-Under `-race`, `internal/replication` took over four minutes, and its tests of large transfers were slower in parallel than in turn.
+Under `-race`, `internal/sync/replication` took over four minutes, and its tests of large transfers were slower in parallel than in turn.
 Their sizes follow the protocol's buffer limits, so smaller ones would miss the paths that they test.
 
 Up to two thirds of the processor time was in the kernel. The detector clears a large allocation's shadow memory with `mmap`, unless
@@ -14,4 +14,4 @@ Up to two thirds of the processor time was in the kernel. The detector clears a 
 | 1 GiB | 2 | 183 | 237 | 16 | 8,835 |
 
 `make test` sets 1 GiB, which changes no test. The kernel time of `.ci/run` fell from 45 to 25 minutes, although the second run had a warm build cache.
-Its wall time stayed at about 10.5 minutes beside other load, because `internal/sim` took 8 of them in both runs.
+Its wall time stayed at about 10.5 minutes beside other load, because `internal/testing/sim` took 8 of them in both runs.

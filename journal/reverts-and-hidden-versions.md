@@ -49,7 +49,7 @@ figures include format 2's annotations, which were not timed separately.
 
 ## A hidden edit that equals a reverted one
 
-`TestRandomHistories` in `internal/branch` runs 24 seeds, and 16 of 600 failed. The first that we traced were the test's fault: it required the same version where
+`TestRandomHistories` in `internal/history/branch` runs 24 seeds, and 16 of 600 failed. The first that we traced were the test's fault: it required the same version where
 an equal value was shown, or where the key had passed to a new row. That noise hid a loss. With those checks corrected, seeds 915 and 1585 of 2,500 still lost an edit.
 
 A laptop and a clinic both write 222, and the clinic then writes 333. Reverting the clinic's two commits gave 111 and no conflict. The first step had

@@ -74,7 +74,7 @@ A check on dates or identifiers gains nothing, and still costs about a second of
 
 ## Speed of replay
 
-`go test ./internal/schema -bench LargeSchema`: 80 tables with two foreign keys, a unique index and a check each, and
+`go test ./internal/model/schema -bench LargeSchema`: 80 tables with two foreign keys, a unique index and a check each, and
 3,040 records. Types and expressions are already cached. Three runs:
 
 | Step | Time |

@@ -104,7 +104,7 @@ guard on the key in case a hint forces it.
 
 ## Speed
 
-`go test ./internal/sqlengine -run XXX -bench . -cpu 4`: 20,000 patients and 200,000 visits on disk, with the client in the
+`go test ./internal/sql/engine -run XXX -bench . -cpu 4`: 20,000 patients and 200,000 visits on disk, with the client in the
 same four cores. The 32-core machine had a load average of 40 to 65, so these are lower bounds, and noisy.
 
 | Statement | Per second, in two or three runs |

@@ -9,7 +9,7 @@ date range took 21 times MariaDB's time, a page of a left join 225 times, and fo
 
 Figures are median milliseconds of 3 to 9 runs that alternate between two builds and MariaDB, with `GOMAXPROCS=4`, on a machine
 with a load average of 30 to 90. Compare only within a row: the same query varied twofold between tables. About 2 ms of each
-figure is the harness. `internal/sqlengine/scan_test.go` checks the plans, and their answers against tables without indexes.
+figure is the harness. `internal/sql/engine/scan_test.go` checks the plans, and their answers against tables without indexes.
 
 ## The cost per row
 

@@ -84,5 +84,5 @@ still costs a scan, and so does each of its own peers that lacks the commits whi
 
 ## Review of the format
 
-Reading `internal/snapshot` and the join found no wrong result. One limit was undocumented: a row travels in one block with all of its retained history, so one
+Reading `internal/sync/snapshot` and the join found no wrong result. One limit was undocumented: a row travels in one block with all of its retained history, so one
 with over 1 GiB of history is refused by the receiver until the sender collects it.

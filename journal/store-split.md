@@ -2,7 +2,7 @@
 
 ## Problem
 
-`internal/store` had 67 files and 93 methods on one type. Damage detection, the merge rules, the log and state sync all had to change at
+`internal/storage/store` had 67 files and 93 methods on one type. Damage detection, the merge rules, the log and state sync all had to change at
 once, and any of them could reach into any other's fields.
 
 ## What was done

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/features"
-	"meshdb/internal/bench/reconcile"
+	"meshdb/internal/testing/bench/features"
+	"meshdb/internal/testing/bench/reconcile"
 )
 
 func newFeaturesCommand(global *globalOptions) *cobra.Command {

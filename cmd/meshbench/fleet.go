@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/record"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/record"
 )
 
 func newFleetCommand(global *globalOptions) *cobra.Command {

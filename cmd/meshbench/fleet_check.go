@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/checker"
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/record"
+	"meshdb/internal/testing/bench/checker"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/record"
 )
 
 type fleetResult struct {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/record"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/record"
 )
 
 func convertSeconds(unixSeconds int64) record.Time {

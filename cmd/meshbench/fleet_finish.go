@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/record"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/record"
 )
 
 func newFleetFinishCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/fleet"
 )
 
 func newFleetPrepareCommand(global *globalOptions) *cobra.Command {

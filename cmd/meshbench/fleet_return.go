@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meshdb/internal/bench/fleetreturn"
-	"meshdb/internal/bench/workload"
+	"meshdb/internal/testing/bench/fleetreturn"
+	"meshdb/internal/testing/bench/workload"
 )
 
 func addFleetSizeFlags(flags *pflag.FlagSet, options *workload.FleetOptions) {

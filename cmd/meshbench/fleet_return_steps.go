@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/fleetreturn"
-	"meshdb/internal/bench/workload"
-	"meshdb/internal/cluster"
-	"meshdb/internal/concurrent"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/testing/bench/fleetreturn"
+	"meshdb/internal/testing/bench/workload"
 )
 
 // This file has the steps of "fleet return" for a fleet on many machines.

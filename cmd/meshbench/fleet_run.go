@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/record"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/record"
 )
 
 func newFleetRunCommand(global *globalOptions) *cobra.Command {

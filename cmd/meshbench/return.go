@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/link"
-	"meshdb/internal/bench/reconcile"
+	"meshdb/internal/testing/bench/link"
+	"meshdb/internal/testing/bench/reconcile"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/bench/sqlspeed"
+	"meshdb/internal/testing/bench/sqlspeed"
 )
 
 func newSQLCommand(global *globalOptions) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/branch"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/history/branch"
 )
 
 func newBranchCommand() *cobra.Command {

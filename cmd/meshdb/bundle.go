@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/peer"
-	"meshdb/internal/terminal"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/sync/peer"
 )
 
 func newBundleCommand() *cobra.Command {

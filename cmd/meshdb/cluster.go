@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/cluster"
-	"meshdb/internal/node"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/terminal"
 )
 
 // maxClusterNodeCount keeps a typing error from exhausting the machine's memory or ports.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/conflict"
-	"meshdb/internal/terminal"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/model/causal"
 )
 
 func newConflictsCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/cluster"
-	"meshdb/internal/demo"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/app/demo"
 )
 
 func newDemoCommand() *cobra.Command {

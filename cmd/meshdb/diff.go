@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/node"
-	"meshdb/internal/terminal"
 )
 
 func newDiffCommand() *cobra.Command {

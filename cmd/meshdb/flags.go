@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/node"
-	"meshdb/internal/terminal"
 )
 
 // durationFlag is a pflag.Value that accepts days.

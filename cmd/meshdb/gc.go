@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/node"
-	"meshdb/internal/store"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/storage/store"
 )
 
 func newGCCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/terminal"
 )
 
 func newHistoryCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/node"
+	"meshdb/internal/app/node"
 )
 
 func newInitCommand() *cobra.Command {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/node"
-	"meshdb/internal/peer"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/node"
+	"meshdb/internal/sync/peer"
 )
 
 func newInviteCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/node"
-	"meshdb/internal/server"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/node"
+	"meshdb/internal/app/server"
+	"meshdb/internal/base/terminal"
 )
 
 // invocation is one run of a command.

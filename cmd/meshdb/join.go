@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/node"
-	"meshdb/internal/server"
+	"meshdb/internal/app/node"
+	"meshdb/internal/app/server"
 )
 
 func newJoinCommand() *cobra.Command {

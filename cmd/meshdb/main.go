@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/memory"
-	"meshdb/internal/node"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/memory"
+	"meshdb/internal/base/terminal"
 )
 
 func main() {

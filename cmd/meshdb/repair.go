@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/node"
-	"meshdb/internal/repair"
-	"meshdb/internal/server"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/node"
+	"meshdb/internal/app/server"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/recovery/repair"
 )
 
 func newRepairCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/conflict"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/history/conflict"
 )
 
 func newResolveCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/terminal"
 )
 
 func newRevertCommand() *cobra.Command {

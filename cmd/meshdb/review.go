@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/terminal"
 )
 
 func newReviewCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meshdb/internal/memory"
-	"meshdb/internal/node"
-	"meshdb/internal/server"
+	"meshdb/internal/app/node"
+	"meshdb/internal/app/server"
+	"meshdb/internal/base/memory"
 )
 
 type serveFlags struct {

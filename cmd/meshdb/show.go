@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
-	"meshdb/internal/terminal"
 )
 
 func newShowCommand() *cobra.Command {

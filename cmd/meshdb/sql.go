@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/sqlengine"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/sql/engine"
 )
 
 func newSQLCommand() *cobra.Command {
@@ -65,7 +65,7 @@ func runSession(i *invocation, target api.Target, run func(*statementRunner) err
 }
 
 func (r *statementRunner) runScript(script io.Reader) error {
-	for statement, err := range sqlengine.SplitScript(script) {
+	for statement, err := range engine.SplitScript(script) {
 		if err != nil {
 			return err
 		}

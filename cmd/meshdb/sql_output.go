@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"meshdb/internal/api"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
 )
 
 // resultPrinter prints one statement's result as it arrives.

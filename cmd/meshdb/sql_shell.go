@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/term"
 
-	"meshdb/internal/api"
-	"meshdb/internal/sqlengine"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/sql/engine"
 )
 
 const (
@@ -37,7 +37,7 @@ func runShell(runner *statementRunner) error {
 		io.Reader
 		io.Writer
 	}{readUntilCanceled(runner.ctx, os.Stdin), os.Stderr})
-	for statement, err := range sqlengine.SplitScript(input) {
+	for statement, err := range engine.SplitScript(input) {
 		if errors.Is(err, errShellClosed) {
 			return nil
 		}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/api"
-	"meshdb/internal/peer"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/api"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/sync/peer"
 )
 
 func newSyncCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"meshdb/internal/peer"
-	"meshdb/internal/terminal"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/sync/peer"
 )
 
 // addSyncRows adds the rows of the status table that say whether the node is in sync.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"sync/atomic"
 
-	"meshdb/internal/atomicfile"
-	"meshdb/internal/server"
-	"meshdb/internal/terminal"
+	"meshdb/internal/app/server"
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/base/terminal"
 )
 
 // byteCounter is a writer that only counts.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/store"
-	"meshdb/internal/terminal"
+	"meshdb/internal/base/terminal"
+	"meshdb/internal/storage/store"
 )
 
 func newVerifyCommand() *cobra.Command {

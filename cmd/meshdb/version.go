@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshdb/internal/node"
+	"meshdb/internal/app/node"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 	"os"
 	"time"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/naming"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/keyprefix"
+	"meshdb/internal/storage/store"
 )
 
 func requireResult[T any](result T, err error) T {
@@ -74,7 +74,7 @@ func main() {
 			return batches[len(batches)-1].Segment
 		})
 	}
-	var expander naming.Expander
+	var expander keyprefix.Expander
 	view, start := laptop.AcquireView(), time.Now()
 	defer view.Release()
 	for _, batch := range batches {

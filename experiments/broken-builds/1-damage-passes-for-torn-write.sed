@@ -1,4 +1,4 @@
-# internal/damage/recovery.go
+# internal/storage/damage/recovery.go
 # Flags: --faults damage
 # A damaged write-ahead log is truncated without a report.
 s/p.setLoss(file, result, EffectRolledBack)/p.addRewrite(watermarkFileName, nil, "")/

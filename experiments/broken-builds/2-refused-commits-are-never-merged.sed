@@ -1,4 +1,4 @@
-# internal/replication/refusal.go
+# internal/sync/replication/refusal.go
 # With: faults/corrupt-segments.sed
 # Flags: --gc-age 10m --faults pause
 # The commits of an invalid segment stay out of every merge, also when they arrive intact.

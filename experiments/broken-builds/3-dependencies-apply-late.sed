@@ -1,4 +1,4 @@
-# internal/store/apply.go
+# internal/storage/store/apply.go
 # The operations of every seventh commit of a peer wait until three such commits have arrived.
 s/m.applyOperations(slices.Concat(admitted...))/m.applyOperations(delayCommits(slices.Concat(admitted...)))/
 $a\

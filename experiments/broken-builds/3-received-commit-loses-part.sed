@@ -1,4 +1,4 @@
-# internal/store/large_commit.go
+# internal/storage/store/large_commit.go
 # With: thresholds/small-steps.sed
 # Flags: --import-rows 5000 --gc-age 10m --servers 2 --laptops 2
 # A peer's large commit is merged without its first part.

@@ -1,3 +1,3 @@
-# internal/merge/write.go
+# internal/model/merge/write.go
 # A row that takes over a key merges with concurrent edits of the previous row.
 /^\t\tb.generation++$/d

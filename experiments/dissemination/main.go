@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/experiments/dissemination/topology"
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/replication/replicationtest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/replication/replicationtest"
 )
 
 const (
@@ -68,7 +68,7 @@ func newRun(seed uint64, chosen scenario) *run {
 	return r
 }
 
-// connect links the servers as internal/peer does, and each laptop to its clinic.
+// connect links the servers as internal/sync/peer does, and each laptop to its clinic.
 func (r *run) connect(spreader strategy) {
 	for _, link := range topology.ListServerLinks(r.serverCount) {
 		spreader.connect(link[0], link[1], siteDelay)

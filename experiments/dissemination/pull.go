@@ -3,8 +3,8 @@ package main
 import (
 	"time"
 
-	"meshdb/internal/commit"
-	"meshdb/internal/replication/replicationtest"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/replication/replicationtest"
 )
 
 const failingServer = 0
@@ -36,7 +36,7 @@ func (p *pull) connect(from, to int, delay time.Duration) {
 	}
 }
 
-// fallBackWhenUnresponsive does what internal/peer does for a laptop whose clinic stops answering.
+// fallBackWhenUnresponsive does what internal/sync/peer does for a laptop whose clinic stops answering.
 func (p *pull) fallBackWhenUnresponsive(laptop int, end *replicationtest.End) {
 	if end.Link.IsResponsive() {
 		p.Schedule(10*time.Millisecond, func() { p.fallBackWhenUnresponsive(laptop, end) })

@@ -3,9 +3,9 @@ package main
 import (
 	"time"
 
-	"meshdb/internal/commit"
-	"meshdb/internal/replication"
-	"meshdb/internal/replication/replicationtest"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/replication/replicationtest"
 )
 
 // frameBytes is a frame's length and type.

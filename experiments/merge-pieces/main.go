@@ -14,13 +14,13 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"meshdb/internal/bench/measure"
-	"meshdb/internal/causal"
-	"meshdb/internal/cluster"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/memory"
-	"meshdb/internal/store"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/memory"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/testing/bench/measure"
 )
 
 var cacheMebibytes = flag.Int64("cache", 48, "size of the block cache in MiB")

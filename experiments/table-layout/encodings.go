@@ -5,9 +5,9 @@ import (
 	"encoding/hex"
 	"math"
 
-	"meshdb/internal/kv"
-	"meshdb/internal/merge"
-	"meshdb/internal/value"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/kv"
 )
 
 // encoding rewrites an entry to the size that another encoding would give it. The result need not be decodable.

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"meshdb/internal/kv"
+	"meshdb/internal/storage/kv"
 )
 
 func exitOnError(err error) {

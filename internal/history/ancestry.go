@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 // IsKnownAncestor reports whether the retained headers show that later depends on earlier, which can be pruned.

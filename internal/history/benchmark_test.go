@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store/storetest"
 )
 
 const laterEditCount = 5000

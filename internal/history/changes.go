@@ -8,17 +8,17 @@ import (
 	"math"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/concurrent"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/value"
-	"meshdb/internal/wire"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // maxDiffWeight bounds the operations of a diff, which are in memory together, at about 1 GiB.

@@ -3,10 +3,10 @@ package history
 import (
 	"context"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/merge"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/store"
 )
 
 // CommitOptions holds what a revert, a merge and a resolution have in common.

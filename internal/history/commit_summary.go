@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
 )
 
 // OperationCounts counts a commit's row operations in one table.

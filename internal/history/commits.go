@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/concurrent"
-	"meshdb/internal/store"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 func describeHeader(view *store.View, header *commit.Header) Commit {

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 )
 
 // competingCommits holds the commits outside a span whose versions decide what a changed cell shows, although the span

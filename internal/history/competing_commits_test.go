@@ -7,7 +7,7 @@ import (
 
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func TestDiffBeforeStateSyncIsExactOrRefused(t *testing.T) {

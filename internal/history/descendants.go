@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
 )
 
 // descendantSet is some commits and all that depend on them, as the first such sequence number of each epoch.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/conflict"
 	"meshdb/internal/history"
+	"meshdb/internal/history/conflict"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store/storetest"
 )
 
 // runWithDrops runs test for the drop of the table notes and of its column body, on nodes that hold one note.

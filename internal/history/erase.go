@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // EraseDropped deletes the rows of the dropped tables named tableName, and clears the dropped columns of the

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/conflict"
-	"meshdb/internal/derive"
 	"meshdb/internal/history"
+	"meshdb/internal/history/conflict"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/merge"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store/storetest"
 )
 
 // storesText reports whether a row of node, its history included, holds text.

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"meshdb/internal/schema"
-	"meshdb/internal/value"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // ConvertValue returns a stored value as a JSON scalar: in the column's type, or as written if it does not fit.

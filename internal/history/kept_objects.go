@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/commit"
-	"meshdb/internal/schema"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
 )
 
 // keptObjects holds the tables and columns that a revert leaves although their creation is among its targets.

@@ -9,13 +9,13 @@ import (
 	"strings"
 	"time"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/concurrent"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/wire"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 // LogFilter selects commits. Its zero value selects all.

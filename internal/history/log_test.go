@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func listCommitIDs(t *testing.T, view *store.View, filter history.LogFilter) (dots []causal.Dot) {

@@ -1,6 +1,6 @@
 package history
 
-import "meshdb/internal/store"
+import "meshdb/internal/storage/store"
 
 // MemoryCharge bounds the estimated memory of one listing or resolution.
 type MemoryCharge struct {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
 )
 
 // ListRevertSettings returns the settings by which a merge into target records the reverts among commits, which are a

@@ -10,13 +10,13 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/value"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // defaultDatabase holds the table that an unqualified name means, if several databases have one.

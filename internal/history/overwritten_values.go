@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/wire"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
 )
 
 // A pruned commit that a state sync brings leaves no record of the versions that it supersedes. Only the commits that wrote

@@ -8,14 +8,14 @@ import (
 	"slices"
 	"sync"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/wire"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // pastSuppression computes merge.Row.IsSuppressed before (index 0) and after (index 1) a span. Only its present value is stored.

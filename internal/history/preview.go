@@ -10,15 +10,15 @@ import (
 	"hash"
 	"slices"
 
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
-	"meshdb/internal/kv"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/value"
-	"meshdb/internal/wire"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
 )
 
 // maxPreviewListLength bounds each list of rows or conflicts in a Preview. The counts and the token cover all.

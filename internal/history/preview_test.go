@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func previewRevert(t *testing.T, node *storetest.Node, target causal.Dot) (preview *history.Preview, tables []string) {

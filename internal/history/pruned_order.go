@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 // findLatePrunedCommits returns the pruned commits among candidates that no commit of the log before suffix is known to

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/concurrent"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 // RevertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/conflict"
+	"meshdb/internal/history/conflict"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 // resolveConflictOfKind applies action to the first conflict of kind, and returns the resolution.

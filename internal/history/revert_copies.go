@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/value"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
 )
 
 // This file finds the later deletions that the revert of a copy migration would undo.

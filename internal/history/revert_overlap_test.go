@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
-	"meshdb/internal/value"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func removeRow(node *storetest.Node, table string, key int) causal.Dot {

@@ -7,13 +7,13 @@ import (
 	"maps"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // revertSchema adds the inverses of the targets' schema changes to transaction.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/value"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // This file finds the later edits that the inverse of a retype would undo.

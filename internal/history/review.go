@@ -10,11 +10,11 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
-	"meshdb/internal/commit"
-	"meshdb/internal/commitlog"
-	"meshdb/internal/store"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
 )
 
 // MaxDependentRowCount bounds the review list in a RevertResult.

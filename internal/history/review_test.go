@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
-	"meshdb/internal/value"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func describeReviewList(list history.ReviewList) (rows []string) {

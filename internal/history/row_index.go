@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
 )
 
 // A page of a row's history ends at either limit.

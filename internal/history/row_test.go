@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store/storetest"
 )
 
 func TestPriorValueOfAMaximumColumnIsTheOneShown(t *testing.T) {

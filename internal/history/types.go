@@ -9,7 +9,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"meshdb/internal/causal"
+	"meshdb/internal/model/causal"
 )
 
 // Commit describes a retained commit. For a pruned one, only ID, Node and IsPruned are set.

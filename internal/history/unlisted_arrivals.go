@@ -1,8 +1,8 @@
 package history
 
 import (
-	"meshdb/internal/causal"
-	"meshdb/internal/store"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
 )
 
 // CountUnlistedArrivals returns how many commits of filter.Node, or of any node, may have arrived since filter.Since and are not

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/commit"
-	"meshdb/internal/node"
-	"meshdb/internal/peer"
-	"meshdb/internal/store"
+	"meshdb/internal/app/node"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/peer"
 )
 
 func TestUnsignedAccountsCountOnlyUntilTheUpgrade(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/conflict"
 	"meshdb/internal/history"
-	"meshdb/internal/merge"
-	"meshdb/internal/replication"
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/sync/replication"
 )
 
 // runOnEachVersion runs test with each directory of fixtures.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/replication"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/replication"
 )
 
 // recordedMessage is a line of a .messages file.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/node"
-	"meshdb/internal/peer"
+	"meshdb/internal/app/node"
+	"meshdb/internal/sync/peer"
 )
 
 var outputDirectory = flag.String("generate", "", "write fixtures in this build's formats to this new `directory`")

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/node"
-	"meshdb/internal/snapshot"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/app/node"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/snapshot"
 )
 
 var transfersDirectory = flag.String("generate-transfers", "", "write nodes with unfinished transfers to this new `directory`")
@@ -78,7 +78,7 @@ func interruptTransfers(t *testing.T, fixtures string) {
 	}
 
 	receiver := openStore("pending-history")
-	_, err := receiver.JoinSnapshot(t.Context(), receiver.StageSnapshot(exportRows(receiver)))
+	_, err := receiver.ApplySnapshot(t.Context(), receiver.StageSnapshot(exportRows(receiver)))
 	require.NoError(t, err)
 	require.True(t, receiver.GetGaps()[0].LacksRowHistory)
 

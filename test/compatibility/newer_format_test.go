@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/node"
-	"meshdb/internal/peer"
-	"meshdb/internal/replication"
-	"meshdb/internal/wire"
+	"meshdb/internal/app/node"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/replication"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/app/node"
 	"meshdb/internal/history/historytest"
-	"meshdb/internal/node"
-	"meshdb/internal/sqlengine"
+	"meshdb/internal/sql/engine"
 )
 
 // testNode is an open data directory that accepts peers on loopback.
@@ -54,11 +54,11 @@ func openCopy(t *testing.T, fixtures, member string) *testNode {
 func (n *testNode) execute(script string) string {
 	n.t.Helper()
 	require.NoError(n.t, n.WaitUntilReady(n.t.Context()))
-	session, err := n.Engine.NewSession(sqlengine.RootAccount, node.DefaultDatabase)
+	session, err := n.Engine.NewSession(engine.RootAccount, node.DefaultDatabase)
 	require.NoError(n.t, err)
 	defer session.Close()
 	var lines []string
-	handler := sqlengine.RowHandler{HandleRow: func(row []sqltypes.Value) error {
+	handler := engine.RowHandler{HandleRow: func(row []sqltypes.Value) error {
 		texts := make([]string, len(row))
 		for index, value := range row {
 			if texts[index] = value.ToString(); value.IsNull() {
@@ -68,7 +68,7 @@ func (n *testNode) execute(script string) string {
 		lines = append(lines, strings.Join(texts, " | "))
 		return nil
 	}}
-	for statement, err := range sqlengine.SplitScript(strings.NewReader(script)) {
+	for statement, err := range engine.SplitScript(strings.NewReader(script)) {
 		require.NoError(n.t, err)
 		_, err = session.Execute(n.t.Context(), statement.Text, handler)
 		require.NoError(n.t, err, statement.Text)

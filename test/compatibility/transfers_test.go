@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/node"
+	"meshdb/internal/app/node"
 )
 
 const (

@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/checker"
-	"meshdb/internal/bench/fleet"
-	"meshdb/internal/bench/fleetreturn"
-	"meshdb/internal/bench/link"
-	"meshdb/internal/bench/oracle"
-	"meshdb/internal/bench/reconcile"
-	"meshdb/internal/bench/record"
-	"meshdb/internal/bench/workload"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/checker"
+	"meshdb/internal/testing/bench/fleet"
+	"meshdb/internal/testing/bench/fleetreturn"
+	"meshdb/internal/testing/bench/link"
+	"meshdb/internal/testing/bench/oracle"
+	"meshdb/internal/testing/bench/reconcile"
+	"meshdb/internal/testing/bench/record"
+	"meshdb/internal/testing/bench/workload"
 )
 
 func createReturnFixture(c *testCluster, laptopCount int) (fixture *reconcile.Fixture, directory string) {

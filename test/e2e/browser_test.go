@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 	"meshdb/test/harness"
 )
 

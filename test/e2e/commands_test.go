@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/conflict"
+	"meshdb/internal/app/api"
 	"meshdb/internal/history"
-	"meshdb/internal/peer"
-	"meshdb/internal/store"
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/peer"
 )
 
 // runOnlineAndOffline runs a scenario twice: with the laptop serving its directory, and with it stopped. The

@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
-	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/storage/damage/damagetest"
 )
 
 func TestConsoleReportsDamage(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 // listDescendingMembers returns the members of an ENUM or SET whose texts sort in the reverse order of their ordinals.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/link"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/link"
 )
 
 func TestConsoleReportsUnsyncedCommits(t *testing.T) {

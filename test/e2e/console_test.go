@@ -9,7 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/demo"
+	"meshdb/internal/app/demo"
 )
 
 // startDisconnectedPair returns two running nodes that hold the result of script and do not sync by themselves.

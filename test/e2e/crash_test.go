@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/link"
+	"meshdb/internal/testing/bench/link"
 )
 
 // crashRowCount is large enough for a commit or a transfer to take the path of large ones.

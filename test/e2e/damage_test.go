@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
-	"meshdb/internal/damage"
-	"meshdb/internal/damage/damagetest"
-	"meshdb/internal/node"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/app/node"
+	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/damage/damagetest"
 )
 
 // startLaptopWithUnsentNotes returns a running clinic, and a running laptop that has 50 commits more.

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"meshdb/internal/api"
-	"meshdb/internal/cluster"
-	"meshdb/internal/damage/damagetest"
-	"meshdb/internal/peer"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/sync/peer"
 )
 
 func TestCommandsNeverCreateADirectory(t *testing.T) {

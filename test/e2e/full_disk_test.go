@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 )
 
 const smallDiskBytes = 128 << 20

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
 	"meshdb/test/harness"
 )
 

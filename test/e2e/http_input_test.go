@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 func TestEndpointsRefuseInputsThatTheyDoNotTake(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 // sendRequest makes a request without the Go client, and returns the status and the JSON object.

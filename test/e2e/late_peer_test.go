@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
 )
 
 func TestLaptopReturnsAfterItsRowsWereCollected(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/link"
-	"meshdb/internal/cluster"
-	"meshdb/internal/concurrent"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/testing/bench/link"
 )
 
 // BenchmarkLinkUp measures the time from the end of a silent outage until an idle, serving laptop shows a commit that its

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 	"meshdb/test/harness"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 func TestLoginStaysEndedWhenItsPasswordReturns(t *testing.T) {

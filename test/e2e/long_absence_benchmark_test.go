@@ -13,12 +13,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/bench/link"
-	"meshdb/internal/bench/measure"
-	"meshdb/internal/bench/workload"
-	"meshdb/internal/causal"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/testing/bench/link"
+	"meshdb/internal/testing/bench/measure"
+	"meshdb/internal/testing/bench/workload"
 )
 
 // createAbsenceFixture writes two stopped nodes into directory: laptop has the base rows, and server a backlog too.

@@ -13,16 +13,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/workload"
-	"meshdb/internal/causal"
-	"meshdb/internal/cluster"
-	"meshdb/internal/commit"
-	"meshdb/internal/concurrent"
-	"meshdb/internal/derive"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/value"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/testing/bench/workload"
 )
 
 // The backlog spans three weeks, in which its writers see each other's commits every 8 hours.

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/cluster"
-	"meshdb/internal/commit"
-	"meshdb/internal/merge"
-	"meshdb/internal/schema"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
-	"meshdb/internal/value"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 const (

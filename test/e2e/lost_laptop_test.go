@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
+	"meshdb/internal/app/api"
 )
 
 // This follows the steps in docs/deployment.md.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/cluster"
-	"meshdb/internal/peer"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/sync/peer"
 )
 
 // waitForLogText waits until the node's log contains expectedText.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/client"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 	"meshdb/internal/history"
-	"meshdb/internal/store"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/testing/bench/client"
 )
 
 // nodeGroup is a list of running nodes on which a scenario expects one outcome.

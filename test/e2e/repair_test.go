@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
-	"meshdb/internal/damage/damagetest"
-	"meshdb/internal/node"
-	"meshdb/internal/peer"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/app/node"
+	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/sync/peer"
 )
 
 // removeManifests makes the stores that match pattern, a path inside the data directory, unreadable.

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/client"
-	"meshdb/internal/bench/link"
-	"meshdb/internal/bench/measure"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/client"
+	"meshdb/internal/testing/bench/link"
+	"meshdb/internal/testing/bench/measure"
 )
 
 // sharedLink is a running server behind a proxy, and stopped nodes that have joined it.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/bench/link"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/link"
 )
 
 // This file has the runs of BenchmarkLongAbsence in which serving laptops return over limited links.

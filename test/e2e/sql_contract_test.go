@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"meshdb/internal/bench/client"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/client"
 )
 
 func executeSQL(t *testing.T, session client.Session, statement string, arguments ...any) sql.Result {

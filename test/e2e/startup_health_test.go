@@ -9,8 +9,8 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/api"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
 )
 
 // The directory's lock delays the opening of the node, as a migration does.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 )
 
 func TestSyncMetricsFollowALaptop(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
 )
 
 // NewCluster returns an empty cluster and a context that ends after timeout. When the test ends the nodes

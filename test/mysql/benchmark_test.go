@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/mariadb"
-	"meshdb/internal/bench/sqlspeed"
+	"meshdb/internal/testing/bench/mariadb"
+	"meshdb/internal/testing/bench/sqlspeed"
 	"meshdb/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/bench/mariadb"
-	"meshdb/internal/cluster"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/mariadb"
 	"meshdb/test/harness"
 )
 

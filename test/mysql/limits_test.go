@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The limits on connections and packets are tested in internal/sqlengine.
+// The limits on connections and packets are tested in internal/sql/engine.
 
 func (s *session) requireError(text string, number uint16, expectedText string) {
 	s.t.Helper()

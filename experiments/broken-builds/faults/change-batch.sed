@@ -1,4 +1,4 @@
-# internal/commit/omitted_body.go
+# internal/model/commit/omitted_body.go
 # Other scripts call this method. It verifies a batch, and then changes the first key of each large commit.
 $a\
 func (b Batch) ChangeKeys() Batch {\

@@ -1,7 +1,7 @@
-# internal/replication/log_source.go
+# internal/sync/replication/log_source.go
 # This is a fault to tolerate. One in 50 segments that the node sends is well formed, but has a changed key.
 s/^\tnext := newItem(EncodeSegment(segment)/segment = corruptSegment(segment); &/
-s|^import ($|& "math/rand/v2"; "meshdb/internal/wire"|
+s|^import ($|& "math/rand/v2"; "meshdb/internal/base/wire"|
 $a\
 func corruptSegment(segment *commit.Segment) *commit.Segment {\
 	if rand.IntN(50) > 0 {\

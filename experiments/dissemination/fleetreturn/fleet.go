@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"meshdb/experiments/dissemination/topology"
-	"meshdb/internal/causal"
-	"meshdb/internal/commit"
-	"meshdb/internal/replication/replicationtest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/replication/replicationtest"
 )
 
 const (
@@ -96,7 +96,7 @@ func (f *fleet) connect(from, to int) *replicationtest.End {
 	return end
 }
 
-// connectServers links the servers as internal/peer does.
+// connectServers links the servers as internal/sync/peer does.
 func (f *fleet) connectServers() {
 	for _, link := range topology.ListServerLinks(f.clinicCount) {
 		end := f.connect(link[0], link[1])

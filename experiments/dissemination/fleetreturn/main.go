@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"meshdb/internal/replication"
+	"meshdb/internal/sync/replication"
 )
 
 type scenario struct {

@@ -1,11 +1,11 @@
-// Package topology gives simulated servers the links that internal/peer would open.
+// Package topology gives simulated servers the links that internal/sync/peer would open.
 package topology
 
 import (
 	"fmt"
 	"slices"
 
-	"meshdb/internal/peer"
+	"meshdb/internal/sync/peer"
 )
 
 // ListServerLinks returns the dialling and the accepting index of each link between serverCount servers.

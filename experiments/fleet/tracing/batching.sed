@@ -1,2 +1,2 @@
-# internal/replication/batching.go
+# internal/sync/replication/batching.go
 s/^\t\tm.applyDeadline = min(deadline, m.nextLiveApplyAt)/&; println("trace: pacing a merge")/

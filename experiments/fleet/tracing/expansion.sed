@@ -1,2 +1,2 @@
-# internal/naming/expansion.go
+# internal/storage/keyprefix/expansion.go
 s/^\thadLoadedKeys := /println("trace: expanding key prefixes"); &/

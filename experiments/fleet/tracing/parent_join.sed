@@ -1,2 +1,2 @@
-# internal/statesync/parent_join.go
+# internal/sync/statesync/parent_join.go
 s/^\treturn keys$/println("trace: ranked parent keys", len(keys)); &/

@@ -1,2 +1,2 @@
-# internal/replication/refusal.go
+# internal/sync/replication/refusal.go
 s/^func (m \*Machine) refuseSegment(.*{$/& println("trace: refusing a segment")/

@@ -1,2 +1,2 @@
-# internal/kv/spilling_map.go
+# internal/storage/kv/spilling_map.go
 s/^\tm.recentBytes = 0/&; println("trace: spilled the writes of a transaction")/

@@ -1,2 +1,2 @@
-# internal/replication/split.go
+# internal/sync/replication/split.go
 s/^\t\tparts\[1\].isExamined, /println("trace: split a segment"); &/

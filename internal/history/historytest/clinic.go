@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
-	"meshdb/internal/conflict"
 	"meshdb/internal/history"
-	"meshdb/internal/store"
-	"meshdb/internal/store/storetest"
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 )
 
 // Schema has a foreign key for each referential action, one to a UNIQUE column, a column group, a check,

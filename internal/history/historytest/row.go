@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 
 	"meshdb/internal/history"
-	"meshdb/internal/store"
+	"meshdb/internal/storage/store"
 )
 
 // GetRowHistory decodes what history.WriteRowHistory writes.

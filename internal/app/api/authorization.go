@@ -1,0 +1,57 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/app/node"
+)
+
+// authorizer returns an error unless the authenticated caller may use a route.
+type authorizer func(*call) error
+
+func allowAccount(*call) error { return nil }
+
+func allowAdministrator(c *call) error {
+	if !c.account.IsAdministrator {
+		return classForbidden.newError("account %s needs SUPER ON *.* for this request", c.account.Name)
+	}
+	return nil
+}
+
+// allowReader requires SELECT on every database that has or had a table, because a commit can hold rows of any.
+// As in SQL, each database of a branch has its own grants.
+func (s *Server) allowReader(c *call) error {
+	if c.privileges.HasPrivilege(sql.PrivilegeType_Select, "", "") {
+		return nil
+	}
+	branchName := cmp.Or(c.request.PathValue("name"), c.readParameters().getText("branch"))
+	source, release, err := s.acquireStore(branchName)
+	if err != nil {
+		return err
+	}
+	defer release()
+	view := source.AcquireView()
+	defer view.Release()
+	databases := map[string]bool{node.DefaultDatabase: true}
+	for _, table := range view.GetCatalog().Tables {
+		databases[table.DatabaseName] = true
+	}
+	for database := range databases {
+		if name := (Target{database, branchName}).getSQLName(); !c.privileges.HasPrivilege(sql.PrivilegeType_Select, name, "") {
+			return classForbidden.newError("account %s needs SELECT ON `%s`.* to read history and conflicts", c.account.Name, name)
+		}
+	}
+	return nil
+}
+
+// allowCaller requires what a CALL of the procedure with the same effect does.
+func allowCaller(procedure string) authorizer {
+	return func(c *call) error {
+		if !c.privileges.CanCall(node.DefaultDatabase, procedure) {
+			return classForbidden.newError("account %s needs EXECUTE ON PROCEDURE %s.%s", c.account.Name, node.DefaultDatabase, procedure)
+		}
+		return nil
+	}
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"meshdb/internal/history"
+	"meshdb/internal/storage/store"
+)
+
+// CommitList is the response of GET /commits.
+type CommitList struct {
+	Commits []history.Commit `json:"commits"`
+	// UnlistedCommitCount is that of history.CountUnlistedArrivals.
+	UnlistedCommitCount uint64 `json:"unlisted_commit_count,omitempty"`
+}
+
+// RevertRequest is the body of POST /revert. It names one commit, or several to undo as one.
+type RevertRequest struct {
+	Commit  string   `json:"commit,omitempty"`
+	Commits []string `json:"commits,omitempty"`
+	history.CommitOptions
+}
+
+// acquireStore returns the store of a branch, or the node's if branchName is empty.
+func (s *Server) acquireStore(branchName string) (_ *store.Store, release func(), _ error) {
+	if branchName == "" {
+		return s.node.Store, func() {}, nil
+	}
+	handle, err := s.node.Branches.Acquire(branchName)
+	if err != nil {
+		return nil, nil, err
+	}
+	return handle.GetStore(), handle.Release, nil
+}
+
+// readView calls read with the latest view of the node, or of the branch that the query names, unless a
+// parameter was malformed.
+func readView[Result any](s *Server, query *parameters, read func(*store.View) (Result, error)) (result Result, err error) {
+	if query.err != nil {
+		return result, query.err
+	}
+	source, release, err := s.acquireStore(query.getText("branch"))
+	if err != nil {
+		return result, err
+	}
+	defer release()
+	view := source.AcquireView()
+	defer view.Release()
+	return read(view)
+}
+
+func (s *Server) listCommits(c *call) (CommitList, error) {
+	query := c.readParameters()
+	filter := history.LogFilter{
+		Since:   query.getTime("since"),
+		Until:   query.getTime("until"),
+		Author:  query.getText("author"),
+		Node:    query.getText("node"),
+		Kind:    query.getText("kind"),
+		Message: query.getText("message"),
+		Table:   query.getText("table"),
+		RowKey:  query.getText("row_key"),
+		Before:  query.getText("before"),
+		Limit:   query.getLimit(),
+	}
+	// Another node's clock can be wrong, so its commits are also searched by arrival.
+	filter.IncludesArrivals = query.getBoolean("arrived") || filter.Node != "" && filter.Node != s.node.Identity.GetName()
+	return readView(s, query, func(view *store.View) (CommitList, error) {
+		commits, err := history.ListCommits(c.getContext(), view, filter)
+		if err != nil {
+			return CommitList{}, err
+		}
+		unlistedCount, err := history.CountUnlistedArrivals(view, filter)
+		return CommitList{Commits: append([]history.Commit{}, commits...), UnlistedCommitCount: unlistedCount}, err
+	})
+}
+
+func (s *Server) showCommit(c *call) (history.CommitDetail, error) {
+	query := c.readParameters()
+	filter := query.getChangeFilter()
+	return readView(s, query, func(view *store.View) (history.CommitDetail, error) {
+		return history.ShowCommit(c.getContext(), view, c.request.PathValue("id"), filter)
+	})
+}
+
+func (s *Server) getReview(c *call) (history.Review, error) {
+	query := c.readParameters()
+	page := query.getPage()
+	return readView(s, query, func(view *store.View) (history.Review, error) {
+		return history.GetReview(c.getContext(), view, c.request.PathValue("id"), page)
+	})
+}
+
+func (s *Server) diffCommits(c *call) (history.Changes, error) {
+	query := c.readParameters()
+	filter := query.getChangeFilter()
+	return readView(s, query, func(view *store.View) (history.Changes, error) {
+		return history.DiffCommits(c.getContext(), view, query.getText("from"), query.getText("to"), filter)
+	})
+}
+
+// deadlineWriter fails a write that the client does not read in time, so that a response cannot hold its view forever.
+type deadlineWriter struct{ *call }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.call).SetWriteDeadline(time.Now().Add(transferTimeout))
+	return w.call.Write(data)
+}
+
+func (s *Server) writeRowHistory(c *call) error {
+	query := c.readParameters()
+	_, err := readView(s, query, func(view *store.View) (struct{}, error) {
+		c.Header().Set("Content-Type", "application/json")
+		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view, query.getText("table"), query.getText("row_key"))
+	})
+	return err
+}
+
+func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertResult, error) {
+	if request.Commit != "" {
+		request.Commits = append(request.Commits, request.Commit)
+	}
+	if len(request.Commits) == 0 {
+		return history.RevertResult{}, classInvalidInput.newError(`the request needs "commit" or "commits"`)
+	}
+	request.Author = c.account.Name
+	return history.Revert(c.getContext(), s.node.Store, request.Commits, request.CommitOptions)
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"path/filepath"
+	"time"
+
+	"meshdb/internal/app/node"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// Status is the response of GET /status.
+type Status struct {
+	node.Status
+	// Verification is set while POST /verify runs.
+	Verification *Progress `json:"verification,omitempty"`
+}
+
+// Progress counts the rows of a long request.
+type Progress struct {
+	DoneRowCount  int64 `json:"done_row_count"`
+	TotalRowCount int64 `json:"total_row_count"`
+}
+
+// Digest is the response of GET /digest.
+type Digest = node.Digest
+
+// CollectionRequest is the body of POST /gc. OlderThan defaults to the node's retention period.
+type CollectionRequest struct {
+	OlderThan *node.Duration `json:"older_than"`
+}
+
+// Backup is the body and the response of POST /backup. Directory is an absolute path on the node's machine.
+type Backup struct {
+	Directory string `json:"directory"`
+}
+
+// requireStore guards a request that does not need a ready node, but does need its data.
+func (s *Server) requireStore(handle handler) handler {
+	return func(c *call) error {
+		if err := s.node.CheckStoreOpen(); err != nil {
+			return err
+		}
+		return handle(c)
+	}
+}
+
+func (s *Server) checkHealth(*call) (map[string]string, error) {
+	return map[string]string{"status": "ready"}, s.node.CheckHealth()
+}
+
+func (s *Server) getStatus(*call) (Status, error) {
+	return Status{Status: s.node.GetStatus(), Verification: s.verification.Load()}, nil
+}
+
+func (s *Server) computeDigest(c *call) (Digest, error) { return s.node.ComputeDigest(c.getContext()) }
+
+func (s *Server) collectGarbage(c *call, request CollectionRequest) (store.CollectionResult, error) {
+	olderThan, err := s.node.GetRetention()
+	if err != nil {
+		return store.CollectionResult{}, err
+	}
+	if request.OlderThan != nil {
+		olderThan = *request.OlderThan
+	}
+	if olderThan < 0 {
+		return store.CollectionResult{}, classInvalidInput.newError("older_than %s is negative", olderThan)
+	}
+	return s.node.Store.CollectGarbage(c.getContext(), time.Duration(olderThan))
+}
+
+func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
+	problems := []string{}
+	if err := s.node.CheckFiles(c.getContext()); kv.IsResourceError(err) && !kv.IsDamage(err) {
+		return store.VerifyReport{}, err
+	} else if err != nil {
+		problems = append(problems, "checking the files: "+err.Error())
+	}
+	for _, finding := range s.node.GetDiskStatus().Damage {
+		problems = append(problems, finding.File+": "+finding.Problem)
+	}
+	view := s.node.Store.AcquireView()
+	defer view.Release()
+	defer s.verification.Store(nil)
+	report, err := view.Verify(c.getContext(), func(doneRowCount, totalRowCount int64) {
+		s.verification.Store(&Progress{DoneRowCount: doneRowCount, TotalRowCount: totalRowCount})
+	})
+	report.Problems = append(problems, report.Problems...)
+	return report, err
+}
+
+func (s *Server) writeBackup(c *call, request Backup) (Backup, error) {
+	if !filepath.IsAbs(request.Directory) {
+		return request, classInvalidInput.newError("directory %q is not an absolute path", request.Directory)
+	}
+	return request, s.node.Backup(c.getContext(), request.Directory)
+}

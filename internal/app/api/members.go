@@ -1,0 +1,107 @@
+package api
+
+import (
+	"net"
+	"time"
+
+	"meshdb/internal/app/node"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/peer"
+)
+
+// SyncRequest is the body of POST /sync.
+type SyncRequest struct {
+	Peer string `json:"peer"`
+	// WaitsForHistory delays the response until the history of rows that were sent first has arrived too.
+	WaitsForHistory bool `json:"wait_for_history,omitzero"`
+}
+
+// SyncResult is the response of POST /sync.
+type SyncResult = peer.Traffic
+
+// InvitationRequest is the body of POST /invitations.
+type InvitationRequest struct {
+	Name            string         `json:"name"`
+	IsAdministrator bool           `json:"administrator"`
+	Lifetime        *node.Duration `json:"lifetime,omitzero"`
+}
+
+// Invitation is the response of POST /invitations.
+type Invitation struct {
+	Name string `json:"name"`
+	Text string `json:"invitation"`
+}
+
+// MemberList is the response of GET /members.
+type MemberList struct {
+	Members []peer.Member `json:"members"`
+}
+
+// Revocation is the response of POST /members/NAME/revoke.
+type Revocation struct {
+	Name   string     `json:"name"`
+	Commit causal.Dot `json:"commit"`
+}
+
+func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult, err error) {
+	if _, _, err := net.SplitHostPort(request.Peer); err != nil {
+		return SyncResult{}, classInvalidInput.newError("peer %.200q is not a sync address of the form HOST:PORT", request.Peer)
+	}
+	if request.WaitsForHistory {
+		traffic, err = s.node.Network.Sync(c.getContext(), request.Peer, nil)
+	} else {
+		traffic, err = s.node.Network.SyncRows(c.getContext(), request.Peer)
+	}
+	if err != nil {
+		return traffic, classifyError(err, classSyncFailed)
+	}
+	return traffic, nil
+}
+
+func (s *Server) createInvitation(_ *call, request InvitationRequest) (Invitation, error) {
+	lifetime := peer.DefaultInvitationLifetime
+	if request.Lifetime != nil {
+		lifetime = time.Duration(*request.Lifetime)
+	}
+	if lifetime <= 0 {
+		return Invitation{}, classInvalidInput.newError("lifetime %s is not positive", lifetime)
+	}
+	text, err := s.node.Network.Invite(peer.InviteOptions{
+		Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime,
+	})
+	return Invitation{Name: request.Name, Text: text}, err
+}
+
+func (s *Server) listMembers(*call) (MemberList, error) {
+	members, err := s.node.Network.ListMembers()
+	return MemberList{Members: append([]peer.Member{}, members...)}, err
+}
+
+func (s *Server) revokeMember(c *call) (Revocation, error) {
+	name := c.request.PathValue("name")
+	dot, err := s.node.Network.Revoke(c.getContext(), name, c.account.Name)
+	return Revocation{Name: name, Commit: dot}, err
+}
+
+func (s *Server) writeBundle(c *call) error {
+	c.beginDownload("application/octet-stream")
+	report, err := s.node.Network.WriteBundle(c.getContext(), c, c.request.PathValue("name"))
+	if err == nil {
+		c.setTrailer(resultTrailer, report)
+	}
+	return err
+}
+
+func (s *Server) applyBundle(c *call) (peer.BundleReport, error) {
+	return s.node.Network.ApplyBundle(c.getContext(), c)
+}
+
+// AcceptedLoss is the response of POST /accept-loss. Loss is nil if the node knew of none.
+type AcceptedLoss struct {
+	Loss *peer.Loss `json:"lost_commits"`
+}
+
+func (s *Server) acceptLoss(*call) (AcceptedLoss, error) {
+	loss, err := s.node.AcceptLoss()
+	return AcceptedLoss{Loss: loss}, err
+}

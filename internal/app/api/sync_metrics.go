@@ -1,0 +1,51 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meshdb/internal/sync/peer"
+)
+
+// syncCollector reports the progress of sync, and each member's last contact.
+type syncCollector struct{ network *peer.Network }
+
+// Describe sends nothing, which tells the registry to accept whatever Collect sends.
+func (syncCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(name, help string, value int64, labels prometheus.Labels) {
+		description := prometheus.NewDesc("meshdb_"+name, help, nil, labels)
+		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, float64(value)); err == nil {
+			metrics <- metric // it is omitted if a peer's version is not UTF-8
+		}
+	}
+	status := c.network.GetSyncStatus()
+	sendGauge("sync_state", "1, with the state of sync and the code of its problem as labels.", 1,
+		prometheus.Labels{"state": status.State, "problem": cmp.Or(status.Problem, new(peer.SyncProblem)).Code})
+	sendGauge("sync_complete_timestamp_seconds", "When sync was last complete in both directions, or 0.", max(0, status.CompleteAsOf.Unix()), nil)
+	for direction, progress := range map[string]peer.TransferProgress{"sending": status.Sending, "receiving": status.Receiving} {
+		sendGauge("sync_remaining_bytes", "Estimated bytes left of the backlog.", max(0, progress.TotalBytes-progress.DoneBytes),
+			prometheus.Labels{"direction": direction})
+	}
+	var hasLostCommits int64
+	if c.network.GetLoss() != nil {
+		hasLostCommits = 1
+	}
+	sendGauge("lost_commits", "1 while the node knows that it has lost commits.", hasLostCommits, nil)
+
+	members, err := c.network.ListMembers()
+	if err != nil {
+		return // the scrape must still report a damaged store
+	}
+	for _, member := range members {
+		if member.IsSelf || member.IsRevoked {
+			continue
+		}
+		labels := prometheus.Labels{"member": member.Name}
+		sendGauge("member_last_contact_timestamp_seconds", "The member's last contact with any member, or 0.", max(0, member.LastContact.Unix()), labels)
+		sendGauge("member_commits_behind", "Commits of this node that the member lacked at that contact.", member.CommitsBehind, labels)
+		sendGauge("member_info", "1, with the member's version as a label.", 1, prometheus.Labels{"member": member.Name, "version": member.Version})
+	}
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/history"
+	"meshdb/internal/sync/peer"
+)
+
+// Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
+// interrupted copy lacks the identity, so it cannot be mistaken for a node.
+func (n *Node) Backup(ctx context.Context, destination string) error {
+	if damaged := n.GetDiskStatus().Damage; len(damaged) > 0 {
+		return damaged[0]
+	}
+	if err := n.checkIdentity(); err != nil {
+		return err
+	}
+	if IsReservedPath(destination) {
+		return history.NewError(history.ErrInvalidInput, "%s is reserved for the files of a node; name another directory", destination)
+	}
+	removeIfEmpty, err := createEmptyDirectory(destination)
+	if err != nil {
+		return history.NewError(history.ErrInvalidInput, "%v", err)
+	}
+	defer removeIfEmpty()
+	lock, err := lockDirectory(destination)
+	if err != nil {
+		return err
+	}
+	// Another backup may have finished before this one got the lock.
+	if err := checkEmpty(destination); err != nil {
+		return errors.Join(history.NewError(history.ErrInvalidInput, "%v", err), lock.Unlock())
+	}
+	if err = n.copyTo(ctx, destination); err != nil {
+		err = errors.Join(err, removeIncompleteBackup(destination))
+	}
+	return errors.Join(err, lock.Unlock())
+}
+
+// removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
+func removeIncompleteBackup(destination string) (err error) {
+	for _, name := range []string{peer.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(destination, name)))
+	}
+	return err
+}
+
+func (n *Node) copyTo(ctx context.Context, destination string) error {
+	// The node's copy comes second, so that it holds the base of every branch.
+	if err := n.Branches.Backup(ctx, filepath.Join(destination, branchesDirectoryName)); err != nil {
+		return err
+	}
+	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
+		return err
+	}
+	if err := markAsBackup(destination); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(destination, tokenFileName), []byte(n.Token)); err != nil {
+		return err
+	}
+	return n.Identity.Save(destination)
+}

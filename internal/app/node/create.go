@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/engine"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/peer"
+)
+
+// Init creates a cluster, its first administrator and an empty default database in a new or empty directory,
+// and returns the open node.
+func Init(ctx context.Context, options Options, name string) (*Node, error) {
+	if err := peer.ValidateNewName(name); err != nil {
+		return nil, err
+	}
+	if _, err := createEmptyDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	return openAfter(options, func() error {
+		// Another Init may have finished before this one got the lock.
+		if err := checkEmpty(options.Directory); err != nil {
+			return err
+		}
+		// The database precedes the identity, or a crash would leave a node that waits for a first copy.
+		if err := createDefaultDatabase(ctx, options, name); err != nil {
+			return err
+		}
+		_, err := peer.CreateCluster(options.Directory, name)
+		return err
+	})
+}
+
+func createDefaultDatabase(ctx context.Context, options Options, name string) (err error) {
+	created, err := openStore(options, name, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, created.Close()) }()
+	transaction := created.Begin()
+	defer transaction.Rollback()
+	if err := transaction.ChangeSchema(schema.CreateDatabase(DefaultDatabase, "")); err != nil {
+		return err
+	}
+	_, err = transaction.Commit(ctx, store.CommitOptions{Author: engine.RootAccount, Message: "Create the cluster"})
+	return err
+}
+
+// Join redeems an invitation through the member at address, and returns the open node, whose Network.Sync then
+// copies the data. The directory is new or empty, or holds the same member: one whose first copy was
+// interrupted, or one that was revoked, which keeps its data.
+func Join(ctx context.Context, options Options, invitation, address string) (*Node, error) {
+	if CheckDirectory(options.Directory) != nil {
+		removeIfEmpty, err := createEmptyDirectory(options.Directory)
+		if err != nil {
+			return nil, err
+		}
+		defer removeIfEmpty()
+	}
+	return openAfter(options, func() error {
+		_, err := peer.Enrol(ctx, options.Directory, invitation, address)
+		return err
+	})
+}

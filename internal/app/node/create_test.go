@@ -1,0 +1,37 @@
+package node
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sync/peer"
+)
+
+func TestJoinResumesAfterCrashWhileWritingIdentity(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	clinic, err := Init(t.Context(), Options{Directory: t.TempDir(), SyncListener: listener}, "clinic")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, clinic.Close()) }()
+	invitation, err := clinic.Network.Invite(peer.InviteOptions{Name: "laptop"})
+	require.NoError(t, err)
+
+	// The first attempt ends just before the identity's temporary file is renamed.
+	directory := t.TempDir()
+	_, err = peer.Enrol(t.Context(), directory, invitation, listener.Addr().String())
+	require.NoError(t, err)
+	temporaryPath := filepath.Join(directory, ".identity.1345836627")
+	require.NoError(t, os.Rename(filepath.Join(directory, peer.IdentityFileName), temporaryPath))
+
+	laptop, err := Join(t.Context(), Options{Directory: directory}, invitation, listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, laptop.Close()) }()
+	require.NoFileExists(t, temporaryPath, "it holds a private key")
+	_, err = laptop.Network.Sync(t.Context(), listener.Addr().String(), nil)
+	require.NoError(t, err)
+	require.NoError(t, laptop.WaitUntilReady(t.Context()))
+}

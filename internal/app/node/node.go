@@ -1,0 +1,224 @@
+// Package node opens a data directory and wires its store, branches, SQL engine and peer network together.
+//
+// Invariants:
+//   - One process at a time has a directory open.
+//   - Only Init and Join create a directory, with mode 0700.
+//   - A node that is not ready answers no SQL: its first copy is incomplete, or it is getting back commits
+//     that its disk has lost.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meshdb/internal/history/branch"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sql/engine"
+	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/peer"
+)
+
+// DefaultDatabase is the database that Init creates.
+const DefaultDatabase = "main"
+
+// Options configures a node. Only Directory is required.
+type Options struct {
+	Directory string
+	Logger    *slog.Logger
+	// ClockOffset shifts the wall clock.
+	ClockOffset time.Duration
+	// CacheBytes is the size of the store's block cache.
+	CacheBytes int64
+	// SyncListener, Peers and AdvertisedAddress are those of peer.Options.
+	SyncListener      net.Listener
+	Peers             []string
+	AdvertisedAddress string
+}
+
+// Node is an open data directory. Its parts are safe for concurrent use until Close.
+type Node struct {
+	Identity *peer.Identity
+	// Token is the API token and the password of the SQL account root.
+	Token    string
+	Store    *store.Store
+	Branches *branch.Manager
+	Network  *peer.Network
+	Engine   *engine.Engine
+
+	options Options
+	closers []func() error // in order of opening
+	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
+	unreadable     *damage.Finding
+	repairFindings []damage.Finding
+	// restoreProgress is set while a command has a backup open; see checkRestore.
+	restoreProgress *peer.RestoreProgress
+}
+
+// Open opens an existing node. It fails with ErrLocked if another process has it open.
+func Open(options Options) (*Node, error) {
+	if err := CheckDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	return openAfter(options, func() error { return nil })
+}
+
+// openAfter locks the directory, calls prepare, and opens the node.
+func openAfter(options Options, prepare func() error) (*Node, error) {
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	node := &Node{options: options, closers: []func() error{lock.Unlock}, repairFindings: listRepairFindings(options.Directory)}
+	if err = prepare(); err == nil {
+		err = node.openParts()
+	}
+	if err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
+	return node, nil
+}
+
+func (n *Node) openParts() (err error) {
+	directory := n.options.Directory
+	if n.Identity, err = peer.LoadIdentity(directory); err != nil {
+		return err
+	}
+	if n.Token, err = readOrCreateToken(directory); err != nil {
+		return err
+	}
+	if err := errors.Join(markFormat1Backup(directory), n.recordMissingStore()); err != nil {
+		return err
+	}
+	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
+	waitForDelivery := func(ctx context.Context, expired causal.Coverage) { n.Network.WaitForDelivery(ctx, expired) }
+	n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery)
+	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
+		err = n.openSubstituteStore(finding)
+	}
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Store.Close)
+	storeCloserCount := len(n.closers)
+	if err = n.startServices(); kv.IsDamage(err) {
+		return n.restartServicesAfterDamage(storeCloserCount)
+	}
+	return err
+}
+
+// startServices opens the parts that use the store.
+func (n *Node) startServices() (err error) {
+	if n.Branches, err = branch.OpenManager(n.Store, filepath.Join(n.options.Directory, branchesDirectoryName)); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Branches.Close)
+	if err := n.recordLostCommits(); err != nil {
+		return err
+	}
+	n.Network, err = peer.Start(peer.Options{
+		Store:             n.Store,
+		Identity:          n.Identity,
+		Listener:          n.options.SyncListener,
+		Peers:             n.options.Peers,
+		AdvertisedAddress: n.options.AdvertisedAddress,
+		Version:           GetVersion(),
+		Restore:           n.restoreProgress,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Network.Close)
+	n.Engine, err = engine.New(engine.Options{
+		Store:           n.Store,
+		Accounts:        n.Network,
+		RootPassword:    n.Token,
+		Branches:        n.Branches,
+		WaitForReplicas: n.Network.WaitForReplicas,
+		CheckReady:      n.CheckReady,
+		Logger:          n.options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Engine.Close)
+	return nil
+}
+
+func getStoreOptions(options Options, name string) store.Options {
+	return store.Options{
+		Directory:  filepath.Join(options.Directory, storeDirectoryName),
+		Node:       name,
+		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:     options.Logger,
+		CacheBytes: options.CacheBytes,
+	}
+}
+
+func openStore(options Options, name string, beforePrune func(context.Context, causal.Coverage)) (*store.Store, error) {
+	storeOptions := getStoreOptions(options, name)
+	storeOptions.BeforePrune = beforePrune
+	opened, err := store.Open(storeOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
+	return opened, nil
+}
+
+// Close closes the parts in reverse order and unlocks the directory. The caller has ended its own use of them.
+func (n *Node) Close() error { return closeParts(n.closers) }
+
+func closeParts(closers []func() error) error {
+	var errs []error
+	for _, closePart := range slices.Backward(closers) {
+		errs = append(errs, closePart())
+	}
+	return errors.Join(errs...)
+}
+
+// GetLogger returns the node's logger.
+func (n *Node) GetLogger() *slog.Logger { return n.options.Logger }
+
+// ErrNotReady reports a node that may not answer SQL yet.
+var ErrNotReady = errors.New("the node is not ready")
+
+// CheckReady returns nil if the node may answer SQL, and otherwise ErrNotReady with the reason.
+func (n *Node) CheckReady() error {
+	if err := n.checkOwnCommits(); err != nil {
+		return err
+	}
+	// Init commits a database, so even the first node is empty only if its store was lost.
+	if n.isEmpty() {
+		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
+	}
+	if err := n.Network.CheckReady(); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotReady, err)
+	}
+	return nil
+}
+
+// WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	const startupTimeout = 3 * time.Second
+	if n.CheckReady() != nil && !n.isEmpty() {
+		ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+		defer cancel()
+		n.Network.WaitUntilReady(ctx)
+	}
+	return n.CheckReady()
+}
+
+func (n *Node) isEmpty() bool {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	return view.GetCommitCount() == 0
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/sync/peer"
+)
+
+// backupFileName marks a directory that Backup wrote, and that has been neither served nor synced. It is empty, or holds
+// peer.RestoreProgress.StartedAt.
+const backupFileName = "backup"
+
+const backupReason = "it started from a backup"
+
+func markAsBackup(directory string) error {
+	return atomicfile.Write(filepath.Join(directory, backupFileName), nil)
+}
+
+// hasBackupMark reports whether directory may have the mark. A subdirectory named backupFileName belongs to the operator.
+func hasBackupMark(directory string) bool {
+	info, err := os.Stat(filepath.Join(directory, backupFileName))
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return !info.IsDir()
+}
+
+// checkRestore records that a backup which is served has lost commits. A command can still read the backup as it is.
+func (n *Node) checkRestore() error {
+	if !hasBackupMark(n.options.Directory) {
+		return nil
+	}
+	encoded, err := os.ReadFile(filepath.Join(n.options.Directory, backupFileName))
+	if err != nil {
+		return err
+	}
+	if n.options.SyncListener == nil {
+		startedAt, _ := time.Parse(time.RFC3339Nano, string(encoded)) // zero for an empty or damaged mark
+		n.restoreProgress = &peer.RestoreProgress{StartedAt: startedAt}
+		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(startedAt) })
+		return nil
+	}
+	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
+	// A backup from before the first enrolment knows of no other member.
+	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
+		err = peer.RecordLostCommits(n.Store, backupReason)
+	}
+	if err != nil {
+		return err
+	}
+	return n.removeBackupMark()
+}
+
+// saveRestoreProgress removes the mark of a backup that has caught up, or replaces loadedStart in it. The network is closed.
+func (n *Node) saveRestoreProgress(loadedStart time.Time) error {
+	switch progress := n.restoreProgress; {
+	case n.Network == nil || !hasBackupMark(n.options.Directory):
+	case n.Network.HasSynced() || progress.HasCaughtUp:
+		return n.removeBackupMark()
+	case !progress.StartedAt.Equal(loadedStart):
+		return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), []byte(progress.StartedAt.Format(time.RFC3339Nano)))
+	}
+	return nil
+}
+
+func (n *Node) removeBackupMark() error {
+	path := filepath.Join(n.options.Directory, backupFileName)
+	return errors.Join(os.Remove(path), atomicfile.SyncParent(path))
+}
+
+// AcceptLoss is peer.Network.AcceptLoss. On a backup that has not been served, it accepts the loss that serving would record.
+func (n *Node) AcceptLoss() (*peer.Loss, error) {
+	loss, err := n.Network.AcceptLoss()
+	if err != nil || !hasBackupMark(n.options.Directory) {
+		return loss, err
+	}
+	return cmp.Or(loss, &peer.Loss{Reason: backupReason, NeedsSync: true}), n.removeBackupMark()
+}
+
+// markFormat1Backup marks a backup of format 1 that nothing has opened. That format wrote no mark, but only a checkpoint
+// has the first iteration of Pebble's format marker, and opening it creates the lock file.
+func markFormat1Backup(directory string) error {
+	store := filepath.Join(directory, storeDirectoryName)
+	if isPresent(store, "marker.format-version.000001.024") && !isPresent(store, "LOCK") && !isPresent(store, "watermark") {
+		return markAsBackup(directory)
+	}
+	return nil
+}
+
+func isPresent(directory, name string) bool {
+	_, err := os.Stat(filepath.Join(directory, name))
+	return err == nil
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"runtime/debug"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/peer"
+)
+
+// Status describes a node. Traffic counts from the start of its process.
+type Status struct {
+	Node            string     `json:"node"`
+	Cluster         string     `json:"cluster"`
+	Version         string     `json:"version"`
+	IsAdministrator bool       `json:"administrator"`
+	IsServing       bool       `json:"serving"`
+	IsReady         bool       `json:"ready"`
+	NotReadyReason  string     `json:"not_ready_reason,omitempty"`
+	LostCommits     *peer.Loss `json:"lost_commits,omitempty"`
+	CommitCount     uint64     `json:"commit_count"`
+	CommitSet       string     `json:"commit_set"`
+	// UnconfirmedCommitCount counts the commits written here that no other node is known to hold.
+	UnconfirmedCommitCount uint64 `json:"unconfirmed_commit_count"`
+	// PendingHistoryCommitCount counts the commits whose rows are shown, and whose history has not arrived.
+	PendingHistoryCommitCount int64           `json:"pending_history_commit_count"`
+	RowCount                  int64           `json:"row_count"`
+	OpenConflicts             int64           `json:"open_conflicts"`
+	Tombstones                int64           `json:"tombstones"`
+	Sync                      peer.SyncStatus `json:"sync"`
+	DiskStatus
+	peer.Traffic
+	Links []peer.Link `json:"links"`
+}
+
+// GetStatus returns the node's status, in time that does not depend on the size of its data.
+func (n *Node) GetStatus() Status {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	counts := view.GetTotalCounts()
+	status := Status{
+		Node:            n.Identity.GetName(),
+		Cluster:         n.Identity.GetClusterID(),
+		Version:         GetVersion(),
+		IsAdministrator: n.Identity.IsAdministrator(),
+		IsServing:       n.options.SyncListener != nil,
+		IsReady:         true,
+		LostCommits:     n.Network.GetLoss(),
+		Sync:            n.Network.GetSyncStatus(),
+		CommitCount:     view.GetCommitCount(),
+		CommitSet:       formatCommitSet(view),
+		RowCount:        counts.Rows,
+		OpenConflicts:   counts.Conflicts,
+		Tombstones:      counts.Tombstones,
+		DiskStatus:      n.GetDiskStatus(),
+		Traffic:         n.Network.GetTotals(),
+		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
+	}
+	status.PendingHistoryCommitCount = view.GetGaps().CountCommits()
+	if err := n.CheckReady(); err != nil {
+		status.IsReady, status.NotReadyReason = false, err.Error()
+	}
+	status.UnconfirmedCommitCount = n.countRolledBackCommits()
+	for _, unconfirmed := range n.Store.ListUnconfirmed() {
+		status.UnconfirmedCommitCount += unconfirmed.Last - unconfirmed.First + 1
+	}
+	return status
+}
+
+// Digest holds digests of one snapshot. Nodes with an equal CommitSet have equal Tables and Conflicts.
+type Digest struct {
+	CommitSet string `json:"commit_set"`
+	Tables    string `json:"tables"`
+	Conflicts string `json:"conflicts"`
+}
+
+// ComputeDigest reads every row and conflict of the latest snapshot.
+func (n *Node) ComputeDigest(ctx context.Context) (Digest, error) {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	digest := Digest{CommitSet: formatCommitSet(view)}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		tables, err := view.DigestTables(ctx)
+		digest.Tables = hex.EncodeToString(tables[:])
+		return err
+	})
+	group.Go(func() (err error) {
+		digest.Conflicts, err = conflict.ComputeDigest(ctx, view)
+		return err
+	})
+	err := group.Wait()
+	return digest, err
+}
+
+func formatCommitSet(view *store.View) string {
+	commitSet := view.GetCommitSet()
+	return hex.EncodeToString(commitSet[:])
+}
+
+// GetVersion returns the version that the Go toolchain derived from the repository's tags.
+func GetVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "(devel)"
+}

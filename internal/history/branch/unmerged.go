@@ -1,0 +1,171 @@
+package branch
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/store"
+)
+
+// settingPrefix starts the key of each mergeRecord.
+const settingPrefix = "branch/"
+
+// source is an open branch.
+type source struct {
+	manifest manifest
+	store    *store.Store
+	// original is set if a repair has rebuilt store on a later state of the node: the commits that the branch had held.
+	original causal.Coverage
+}
+
+// mergeRecord is the value of the replicated setting "branch/ID/POSITION", which a merge's commit holds. ID is
+// the branch's first. The setting is never pruned, and the store knows which commit wrote it.
+type mergeRecord struct {
+	Name string       `json:"name"`
+	Base []causal.Dot `json:"base"`
+	// Position is the branch's last merged commit.
+	Position causal.Dot `json:"position"`
+	// Tips has the last merged commit of each epoch, so that an older copy of the branch finds its own among them.
+	// Formats 1 and 2 have none.
+	Tips []causal.Dot `json:"tips"`
+	// DeliveredDrops lists the dropped objects whose writes the merge has. It omitted those to any other that it dropped.
+	DeliveredDrops []droppedObject `json:"delivered_drops,omitempty"`
+
+	commit causal.Dot
+	clock  causal.Clock
+}
+
+func (m manifest) getFirstID() string { return cmp.Or(m.FirstID, m.ID) }
+
+// hasBaseIn reports whether target holds every commit that the branch is based on.
+func (m manifest) hasBaseIn(target *store.Store) bool {
+	return !slices.ContainsFunc(m.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) })
+}
+
+func (m manifest) getSettingPrefix() string { return settingPrefix + m.getFirstID() + "/" }
+
+func (s source) newMergeSetting(work *unmergedWork, delivered []droppedObject) commit.Setting {
+	position := work.view.GetHeads()[0]
+	return commit.Setting{
+		Key:   s.manifest.getSettingPrefix() + position.String(),
+		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, Tips: work.tips, DeliveredDrops: delivered}),
+	}
+}
+
+// unmergedWork is a branch's commits since its last merge.
+type unmergedWork struct {
+	// view is the branch's, and must be released.
+	view  *store.View
+	state merge.BranchState
+	// ranges holds the commits, newest epoch first.
+	ranges []causal.Range
+	// tips has the last commit of each range but the carrier's, and the manifest's CarriedTips until a merge has recorded them.
+	tips []causal.Dot
+	// mergesByPosition has the record of each merge, by its last commit.
+	mergesByPosition map[causal.Dot]mergeRecord
+	// repeatedDrops lists the objects that the branch restored, wrote and dropped again before a refresh. listSchemaChanges sets it.
+	repeatedDrops []droppedObject
+}
+
+func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
+	view := node.AcquireView()
+	defer view.Release()
+	return s.findUnmergedWork(view)
+}
+
+// listMerges returns the merges in target of every copy of the branch.
+func (m manifest) listMerges(target *store.View) (merges []mergeRecord, err error) {
+	scanErr := target.ScanSettings(m.getSettingPrefix(), func(_ string, version store.SettingVersion) {
+		if record := (mergeRecord{commit: version.Dot, clock: version.Clock}); len(version.Value) > 0 {
+			err = errors.Join(err, json.Unmarshal(version.Value, &record))
+			merges = append(merges, record)
+		}
+	})
+	return merges, errors.Join(err, scanErr)
+}
+
+// listMergesUnderOtherIDs returns the merges of format 1 or 2 outside held that the branch's node made of a branch with its name. A refresh
+// of those formats gave a branch a new ID, so they are merges of another copy.
+func (s source) listMergesUnderOtherIDs(target *store.View, held causal.Coverage) (merges []mergeRecord, err error) {
+	scanErr := target.ScanSettings(settingPrefix, func(key string, version store.SettingVersion) {
+		if held.Covers(version.Dot) || len(version.Value) == 0 || strings.HasPrefix(key, s.manifest.getSettingPrefix()) {
+			return
+		}
+		record := mergeRecord{commit: version.Dot, clock: version.Clock}
+		err = errors.Join(err, json.Unmarshal(version.Value, &record))
+		if epoch, _ := target.Store.GetGraph().GetRecord(version.Dot.Epoch); len(record.Tips) == 0 && epoch.Node+"@"+record.Name == s.store.GetOptions().Node {
+			merges = append(merges, record)
+		}
+	})
+	return merges, errors.Join(err, scanErr)
+}
+
+// findUnmergedWork returns the branch's commits that no merge in target holds.
+func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
+	merges, err := s.manifest.listMerges(target)
+	if err != nil {
+		return nil, err
+	}
+	graph := s.store.GetGraph()
+	legacyMerges, err := s.listMergesUnderOtherIDs(target, graph.Expand(graph.GetVector()))
+	if err != nil {
+		return nil, err
+	}
+	merges = append(merges, legacyMerges...)
+	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
+	work.view, work.mergesByPosition = s.store.AcquireView(), map[causal.Dot]mergeRecord{}
+	work.state.Held = graph.Expand(graph.GetVector())
+	work.state.Base = maps.Clone(work.state.Held)
+	maps.DeleteFunc(work.state.Base, func(epoch causal.Epoch, _ uint64) bool {
+		record, _ := graph.GetRecord(epoch)
+		return record.Node == s.store.GetOptions().Node
+	})
+	work.state.Merged = maps.Clone(work.state.Held)
+	if s.original != nil {
+		work.state.Held = s.original
+		for epoch, last := range s.original {
+			// The rows have versions of merged commits under IDs that the rebuilt store lacks.
+			work.state.Merged[epoch] = cmp.Or(work.state.Merged[epoch], last)
+		}
+	}
+	var positions causal.Vector
+	for _, record := range merges {
+		positions = append(append(positions, record.Position), record.Tips...)
+		work.mergesByPosition[record.Position] = record
+		if work.state.Held.Covers(record.Position) {
+			work.state.MergeCommits[record.commit] = true
+		} else if !work.state.Held.Covers(record.commit) {
+			work.state.ForeignMerges[record.commit] = true
+			if len(record.Tips) == 0 && work.state.Held[record.Position.Epoch] == 0 {
+				work.state.LegacyMergeClock = max(work.state.LegacyMergeClock, record.clock)
+			}
+		}
+	}
+	merged := graph.Expand(positions)
+	work.tips = slices.DeleteFunc(slices.Clone(s.manifest.CarriedTips), merged.Covers)
+	// Another copy of the branch can have merged all the work that a refresh carried.
+	if len(work.tips) == 0 && !s.manifest.Carrier.IsZero() {
+		merged.Add(s.manifest.Carrier)
+	} else if len(work.tips) < len(s.manifest.CarriedTips) {
+		work.state.PartlyMergedCarrier = s.manifest.Carrier
+	}
+	// The branch's own commits are a path that ends in its only head.
+	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {
+		record, _ := graph.GetRecord(dots[0].Epoch)
+		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged[record.Epoch] + 1, Last: dots[0].Sequence})
+		// The carrier stands for the carried tips. Another copy of the branch merges those, and never the carrier.
+		if dots[0] != s.manifest.Carrier {
+			work.tips = append(work.tips, dots[0])
+		}
+		work.state.Merged[record.Epoch], dots[0] = merged[record.Epoch], record.Continues
+	}
+	return work, nil
+}

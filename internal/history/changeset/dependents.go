@@ -1,0 +1,170 @@
+package changeset
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
+)
+
+// Dependent is a shown row that refers to a row which a revert changes or moves references away from.
+type Dependent struct {
+	ForeignKey *schema.ForeignKey
+	ChildKey   []byte
+	// Reference is the child's EncodeReference. ParentKey is nil unless the revert changes the parent.
+	Reference string
+	ParentKey []byte
+	// Author is the commit that first wrote the reference, and Writer the one that last did.
+	Author, Writer causal.Dot
+}
+
+// DependentSearch finds the dependents of one revert.
+type DependentSearch struct {
+	view   *store.View
+	chunks []Chunk
+	since  causal.Clock
+}
+
+// NewDependentSearch returns a search for the references with a clock above since. If revert has no Dot, it is
+// planned on view and not applied.
+func NewDependentSearch(view *store.View, revert commit.Commit, since causal.Clock) DependentSearch {
+	return DependentSearch{view, GroupByRow([]commit.Commit{revert}), since}
+}
+
+// EstimateLookupCount estimates the index lookups of FindByIndex. It is zero only if there can be no dependent.
+func (s DependentSearch) EstimateLookupCount() (lookupCount int) {
+	for _, chunk := range s.chunks {
+		table := s.view.GetCatalog().Tables[chunk.Table]
+		lookupCount += len(chunk.Rows) * (len(table.ReferencedBy) + len(table.ForeignKeys))
+	}
+	return lookupCount
+}
+
+// FindByIndex reads every child of every affected parent.
+func (s DependentSearch) FindByIndex(ctx context.Context) ([]Dependent, error) {
+	affected, err := findAffectedParents(ctx, s.view, s.chunks)
+	if err != nil {
+		return nil, err
+	}
+	type lookup struct {
+		key        *schema.ForeignKey
+		references []string
+	}
+	var lookups []lookup
+	for _, table := range s.view.GetCatalog().Tables {
+		var references []string
+		for index, key := range table.ReferencedBy {
+			if index == 0 || !haveSameTarget(key, table.ReferencedBy[index-1]) {
+				references = affected.listReferences(key)
+			}
+			for part := range slices.Chunk(references, chunkRowCount) {
+				lookups = append(lookups, lookup{key, part})
+			}
+		}
+	}
+	found := make([][]Dependent, len(lookups))
+	err = concurrent.RunOnAllCores(ctx, len(lookups), func(index int) (err error) {
+		found[index], err = s.readChildren(lookups[index].key, lookups[index].references)
+		return err
+	})
+	return affected.selectDependents(slices.Concat(found...)), err
+}
+
+func (s DependentSearch) readChildren(key *schema.ForeignKey, references []string) (candidates []Dependent, err error) {
+	index, children := s.view.NewIndexReader(key.Child, key.ChildIndex), s.view.NewRowReader(key.Child.ID)
+	defer func() { err = errors.Join(err, index.Close(), children.Close()) }()
+	for _, reference := range references {
+		for childKey := range index.FindRows([]byte(reference)) {
+			child, err := children.GetRow(childKey)
+			if err != nil {
+				return nil, err
+			}
+			candidates = s.appendIfNewer(candidates, key, reference, childKey, child)
+		}
+	}
+	return candidates, nil
+}
+
+// FindInCommits reads only the rows that commits wrote.
+func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Commit) ([]Dependent, error) {
+	chunks := GroupByRow(commits)
+	found := make([][]Dependent, len(chunks))
+	err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) (err error) {
+		found[index], err = s.readReferences(chunks[index])
+		return err
+	})
+	candidates := slices.Concat(found...)
+	if err != nil || len(candidates) == 0 && !s.writesReferences() {
+		return nil, err
+	}
+	affected, err := findAffectedParents(ctx, s.view, s.chunks)
+	return affected.selectDependents(candidates), err
+}
+
+// writesReferences reports whether the revert changes a table that has a foreign key.
+func (s DependentSearch) writesReferences() bool {
+	return slices.ContainsFunc(s.chunks, func(chunk Chunk) bool { return len(s.view.GetCatalog().Tables[chunk.Table].ForeignKeys) > 0 })
+}
+
+func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ error) {
+	table := s.view.GetCatalog().Tables[chunk.Table]
+	if len(table.ForeignKeys) == 0 {
+		return nil, nil
+	}
+	children := s.view.NewRowReader(table.ID)
+	defer children.Close()
+	var projection merge.Projection
+	for _, row := range chunk.Rows {
+		child, err := children.GetRow(row.Key)
+		if err != nil {
+			return nil, err
+		}
+		values, err := projection.GetValues(table, row.Key, child)
+		if err != nil {
+			return nil, err
+		} else if values == nil {
+			continue
+		}
+		for _, key := range table.ForeignKeys {
+			candidates = s.appendIfNewer(candidates, key, cascade.EncodeReference(key, values), row.Key, child)
+		}
+	}
+	return candidates, nil
+}
+
+func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) []Dependent {
+	version := cascade.GetReferenceVersion(key, child)
+	if version.Clock <= s.since {
+		return candidates
+	}
+	return append(candidates, Dependent{
+		ForeignKey: key, ChildKey: bytes.Clone(childKey), Reference: reference, Author: version.GetOrigin(), Writer: version.Dot,
+	})
+}
+
+// selectDependents returns the candidates that refer to an affected parent after the revert, sorted.
+func (a *affectedParents) selectDependents(candidates []Dependent) (dependents []Dependent) {
+	candidates = slices.DeleteFunc(candidates, func(candidate Dependent) bool {
+		return a.plannedRemovals[childReference{candidate.ForeignKey, string(candidate.ChildKey)}]
+	})
+	for _, candidate := range append(candidates, a.plannedAdditions...) {
+		if parentKey, isAffected := a.rowKeys[getParentColumns(candidate.ForeignKey)][candidate.Reference]; isAffected {
+			candidate.ParentKey = parentKey
+			dependents = append(dependents, candidate)
+		}
+	}
+	slices.SortFunc(dependents, func(left, right Dependent) int {
+		return cmp.Or(cmp.Compare(left.ForeignKey.Child.Name, right.ForeignKey.Child.Name), cmp.Compare(left.ForeignKey.ID, right.ForeignKey.ID),
+			bytes.Compare(left.ChildKey, right.ChildKey))
+	})
+	return dependents
+}

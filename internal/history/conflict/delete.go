@@ -1,0 +1,161 @@
+package conflict
+
+import (
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// deleteRow deletes the row of a conflict, and applies the referential actions of its children.
+func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
+	values, err := row.getValues()
+	if err != nil {
+		return err
+	}
+	if !row.stored.IsShown() {
+		return r.confirmDeletion(open, row)
+	}
+	if row.draft.Delete(r.listUndecidedColumns(open, row)...); values == nil {
+		return nil // the resolution of another conflict has deleted the row
+	}
+	return cascade.Apply(draftRows{r}, row.table, values, nil, cascade.Path{})
+}
+
+// listUndecidedColumns returns the columns of row whose hidden versions are in another conflict than open, and must
+// outlive the row's deletion. Only the action delete decides such a conflict, and only if its author has listed it.
+func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (columns []commit.ColumnID) {
+	record := r.listings.find(open.getID())
+	if r.request.Action == ActionDelete && (record == nil || !record.isShown) {
+		return nil
+	}
+	values, _ := new(merge.Projection).GetValues(row.table, row.key, &row.stored) // getValues has decoded the key
+	for _, other := range row.stored.AppendConflicts(nil, row.table, values) {
+		id := row.getConflictID(other)
+		if r.selectedIDs[id] || other.Kind == merge.ConflictCheck {
+			continue
+		}
+		for _, version := range row.stored.Versions {
+			isHeld := version.Column != commit.PresenceColumn && uint64(version.Column) == other.Subject ||
+				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0
+			if isHeld && (r.request.Action != ActionDelete || !r.expandListing(r.listings.find(id)).Covers(version.Dot)) {
+				columns = append(columns, version.Column)
+			}
+		}
+	}
+	return slices.Compact(columns)
+}
+
+// confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If competing primary key
+// updates show the row under new keys, the action delete also deletes it there, and the others keep it there.
+func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
+	if undecided := r.listUndecidedColumns(open, row); r.request.Action == ActionDelete {
+		row.draft.Delete(undecided...)
+	} else {
+		row.draft.KeepDeletion(undecided...)
+	}
+	if !row.stored.HasCompetingMoves() {
+		return nil
+	}
+	suppressedKeys, err := r.suppressions.listSuppressedKeys(r.view, row.table, row.key, &row.stored) // settleSuppressedRows decides these
+	if err != nil || len(suppressedKeys) > 0 {
+		return err
+	}
+	for _, move := range row.stored.GetPresence() {
+		if move.GetOwnMove() == nil {
+			continue
+		}
+		moved, err := r.loadRow(row.table, move.GetOwnMove())
+		if err != nil {
+			return err
+		}
+		if r.request.Action != ActionDelete {
+			r.keptRows = append(r.keptRows, moved)
+		} else if err := r.deleteMovedRow(moved, &move); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *resolution) deleteMovedRow(moved *draftRow, move *merge.Version) error {
+	presence := moved.stored.GetPresence()
+	isSameRow := slices.ContainsFunc(presence, func(version merge.Version) bool {
+		return (version.GetOrigin() == move.GetOrigin() || version.Dot == move.GetOrigin()) && version.Generation == moved.stored.GetGeneration()
+	})
+	if moved.stored.IsShown() && !isSameRow || slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetMove() != nil }) {
+		return moved.refuse("was moved, replaced or restored after it got this key; delete the row with SQL, and resolve with keep")
+	}
+	values, err := moved.getValues()
+	if values == nil {
+		return err
+	}
+	return draftRows{r}.ChangeChild(moved.table, values, nil, cascade.Path{})
+}
+
+// draftRows is the cascade.Rows of a resolution.
+type draftRows struct{ *resolution }
+
+func (r draftRows) FindRows(table *schema.Table, index *schema.Index, prefix []byte, _ int) (found [][]value.Value, err error) {
+	err = r.view.FindRows(table, index, prefix, func(key []byte) error {
+		values, err := r.GetRow(table, key)
+		if values != nil {
+			found = append(found, values)
+		}
+		return err
+	})
+	return found, err
+}
+
+func (r draftRows) GetRow(table *schema.Table, key []byte) ([]value.Value, error) {
+	row, err := r.loadRow(table, key)
+	if err != nil {
+		return nil, err
+	}
+	return row.getValues()
+}
+
+func (r draftRows) ChangeChild(table *schema.Table, before, after []value.Value, path cascade.Path) error {
+	row, err := r.loadRow(table, table.AppendKey(nil, table.Primary, before))
+	if err != nil {
+		return err
+	}
+	row.draft.Write(before, after)
+	return cascade.Apply(r, table, before, after, path)
+}
+
+// RefuseChange leaves the refusal to the commit, because the resolution of a later conflict can delete the child.
+func (draftRows) RefuseChange(*schema.ForeignKey, []value.Value, bool) error { return nil }
+
+func (r draftRows) GetOwnership() cascade.Ownership { return r.transaction }
+
+// keepUniqueHolders keeps the remaining rows of each resolved unique conflict. It refuses a bulk deletion of every row
+// that shares a value: resolving them one by one would have left the last.
+func (r *resolution) keepUniqueHolders(selected []*openConflict) error {
+	type sharedValue struct {
+		index *schema.Index
+		value string
+	}
+	isEmpty := map[sharedValue]bool{}
+	for _, open := range selected {
+		if open.Kind != merge.ConflictUnique {
+			continue
+		}
+		shared := sharedValue{getUniqueIndex(&open.Conflict), string(open.ConstraintValue)}
+		if wasEmpty, isVisited := isEmpty[shared]; wasEmpty {
+			return history.NewError(history.ErrRefused, "this would delete all rows that share a value of %s.%s, as in conflict %s; select by commit, or resolve them singly",
+				open.Table.Name, shared.index.Name, open.getID())
+		} else if !isVisited {
+			holders, err := r.listShownRows(open.Table, shared.index, open.ConstraintValue)
+			if err != nil {
+				return err
+			}
+			isEmpty[shared], r.keptRows = len(holders) == 0, append(r.keptRows, holders...)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,356 @@
+package conflict
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+)
+
+// detail is Conflict.Detail. It must be equal on all nodes with the same commits, so it uses only the
+// catalog and current versions, and of a presence version only what a deletion marker keeps.
+type detail struct {
+	Reason     string `json:"reason,omitempty"`
+	Cause      string `json:"cause,omitempty"` // of a delete conflict that involves another row
+	Statement  string `json:"statement,omitempty"`
+	Constraint string `json:"constraint,omitempty"`
+	Expression string `json:"expression,omitempty"`
+	Group      string `json:"group,omitempty"`
+	// Values is parallel to Columns, and holds what the row shows.
+	Columns     []string `json:"columns,omitempty"`
+	Values      []any    `json:"values,omitempty"`
+	ParentTable string   `json:"parent_table,omitempty"`
+
+	Versions []versionDetail `json:"versions"`
+	// Insertions and Deletions hold the row's presence. In a foreign_key conflict, Deletions is the parent's.
+	Insertions []origin `json:"insertions,omitempty"`
+	Deletions  []origin `json:"deletions,omitempty"`
+	// Change is the commit of a schema change.
+	Change *origin `json:"change,omitempty"`
+	// Changes lists the commits that concurrently set an account's credentials.
+	Changes []origin `json:"changes,omitempty"`
+
+	// hasOtherParent is true in a foreign_key conflict if a row with the parent's key is shown. Deletions then holds
+	// the commits that gave it that key.
+	hasOtherParent bool
+}
+
+type origin struct {
+	Commit    causal.Dot `json:"commit"`
+	Node      string     `json:"node"`
+	IsPending bool       `json:"pending,omitzero"`
+	// RewrittenBy is the commit that wrote the version of Commit again, if one did.
+	RewrittenBy causal.Dot `json:"rewritten_by,omitzero"`
+	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
+	MovedTo json.RawMessage `json:"moved_to,omitempty"`
+}
+
+type versionDetail struct {
+	ID       string     `json:"id"`
+	Column   string     `json:"column"`
+	Value    any        `json:"value"`
+	Commit   causal.Dot `json:"commit"`
+	Node     string     `json:"node"`
+	Priority string     `json:"priority"`
+	IsShown  bool       `json:"shown"`
+	// RewrittenBy is as in origin.
+	RewrittenBy causal.Dot `json:"rewritten_by,omitzero"`
+	IsComputed  bool       `json:"computed,omitzero"`
+	// IsOfPreviousRow is true for an edit of a row whose key has passed to another.
+	IsOfPreviousRow bool `json:"previous_row,omitzero"`
+	// MovedTo is the key under which the version is stored, if a primary key update took it from the conflict's.
+	MovedTo json.RawMessage `json:"moved_to,omitempty"`
+	// GroupValues holds what the same write put in each column of the group.
+	GroupValues map[string]any `json:"group_values,omitempty"`
+}
+
+// listCommits returns the distinct commits that the detail names, in its order.
+func (d *detail) listCommits() (dots []causal.Dot) {
+	isListed := map[causal.Dot]bool{}
+	add := func(dot causal.Dot) {
+		if !isListed[dot] && !dot.IsZero() {
+			isListed[dot], dots = true, append(dots, dot)
+		}
+	}
+	for index := range d.Versions {
+		add(d.Versions[index].Commit)
+		add(d.Versions[index].RewrittenBy)
+	}
+	for _, writer := range slices.Concat(d.Insertions, d.Deletions, d.Changes) {
+		add(writer.Commit)
+		add(writer.RewrittenBy)
+	}
+	if d.Change != nil {
+		add(d.Change.Commit)
+	}
+	return dots
+}
+
+// formatVersionID returns a commit's ID, followed by ".ORDINAL" if the commit wrote the cell more than once.
+func formatVersionID(id commit.VersionID) string {
+	if id.Ordinal == 0 {
+		return id.Dot.String()
+	}
+	return fmt.Sprintf("%s.%d", id.Dot, id.Ordinal)
+}
+
+// detailBuilder describes one conflict of one row.
+type detailBuilder struct {
+	detail
+	rows  *store.RowReaders
+	view  *store.View
+	table *schema.Table
+	row   *merge.Row
+
+	suppressions suppressionIndex
+	// values is nil unless the row is shown.
+	values []value.Value
+	err    error
+}
+
+func (b *detailBuilder) describeConflict(open *store.Conflict) error {
+	b.Versions = []versionDetail{}
+	column := merge.FindColumn(b.table, commit.ColumnID(open.Subject))
+	switch open.Kind {
+	case merge.ConflictUpdate:
+		b.Group = column.Group
+		b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
+		b.addGroupValues(column)
+	case merge.ConflictDelete:
+		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
+			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
+		}
+		if b.row.HasEqualArrivals() {
+			b.Cause, b.Reason = "shared_key", "concurrent updates gave this key to different rows with equal values; the table shows one"
+		}
+		return b.addSuppression(open.RowKey)
+	case merge.ConflictForeignKey:
+		return b.describeForeignKey(open)
+	case merge.ConflictUnique:
+		index := getUniqueIndex(open)
+		b.Constraint = index.Name
+		b.addColumns(index.Positions)
+	case merge.ConflictCheck:
+		b.describeCheck(open, column)
+	default:
+		b.describeSchema(open.RowKey, column)
+	}
+	return b.err
+}
+
+// findByID returns the constraint or index that is the subject of a conflict, or nil.
+func findByID[T any](candidates []*T, open *store.Conflict, getID func(*T) schema.ID) *T {
+	for _, candidate := range candidates {
+		if uint64(getID(candidate)) == open.Subject {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func getForeignKey(open *store.Conflict) *schema.ForeignKey {
+	return findByID(open.Table.ForeignKeys, open, func(key *schema.ForeignKey) schema.ID { return key.ID })
+}
+
+func getUniqueIndex(open *store.Conflict) *schema.Index {
+	return findByID(open.Table.Indexes, open, func(index *schema.Index) schema.ID { return index.ID })
+}
+
+func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
+	key := getForeignKey(open)
+	b.Constraint, b.ParentTable = key.Name, key.ParentTable
+	b.addColumns(key.ChildIndex.Positions[:key.ColumnCount])
+	addParent := func(parentKey []byte) error {
+		parent, err := b.rows.GetRow(key.Parent.ID, parentKey)
+		if err != nil {
+			return err
+		}
+		if b.hasOtherParent = parent.IsVisible(); b.hasOtherParent {
+			b.Reason = "the parent's key has passed to another row than the one that the author of this reference saw"
+		}
+		if key.RefersToUniqueIndex() {
+			written := cascade.GetReferencedVersion(key, parent)
+			b.Deletions = append(b.Deletions, origin{Commit: written.GetOrigin(), Node: b.view.GetNodeName(written.GetOrigin()), RewrittenBy: getRewriter(written)})
+		} else {
+			b.Deletions = append(b.Deletions, b.listPresence(key.Parent, parent, !b.hasOtherParent)...)
+		}
+		return b.err
+	}
+	if cascade.RefersToPrimaryKey(key) {
+		return addParent(open.ConstraintValue)
+	} else if key.RefersToUniqueIndex() {
+		return b.view.FindRows(key.Parent, key.ParentIndex, open.ConstraintValue, addParent)
+	}
+	return nil
+}
+
+func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {
+	check := findByID(b.table.Checks, open, func(check *schema.Check) schema.ID { return check.ID })
+	switch {
+	case check != nil:
+		b.addExpression(check.Name, check.Expression)
+	case column.FailsToGenerate(b.values):
+		b.Reason = "the generated value cannot be computed, or does not fit the type " + column.Type.String()
+		b.addExpression(column.Name, column.Generated)
+	default:
+		b.Constraint = "NOT NULL"
+		b.addColumns([]int{b.table.GetPosition(column.ID)})
+	}
+}
+
+// addExpression adds a check or a generated column, with its inputs.
+func (b *detailBuilder) addExpression(name string, expression schema.Expression) {
+	b.Constraint, b.Expression = name, expression.Text
+	var positions []int
+	for position, column := range b.table.Columns {
+		if slices.Contains(expression.Columns, column.ID) {
+			positions = append(positions, position)
+		}
+	}
+	b.addColumns(positions)
+}
+
+func (b *detailBuilder) describeSchema(key []byte, column *schema.Column) {
+	switch {
+	case b.table.Drop != nil:
+		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
+		b.addRow()
+		_, err := b.addMovedValues(key)
+		b.err = cmp.Or(b.err, err)
+	case column.Drop != nil:
+		b.Reason = "the column was dropped " + describeDropCause(column.Drop, b.row.GetRegister(column.ID), "this value")
+		b.Columns = []string{column.Name}
+		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), func(version merge.Version) bool {
+			return !b.row.IsInDropConflict(column, &version)
+		}))
+	default:
+		b.describeUnfitValue(column)
+	}
+}
+
+func (b *detailBuilder) describeUnfitValue(column *schema.Column) {
+	b.Reason = "the value does not fit the type " + column.Type.String()
+	b.addColumns([]int{b.table.GetPosition(column.ID)})
+	b.Versions = b.Versions[:0]
+	switch unfit := b.row.ListUnfitVersions(b.table, column); {
+	case !column.IsStored:
+		b.Reason = "the key does not fit the type " + column.Type.String()
+	case len(unfit) > 0:
+		b.addVersions(column, unfit)
+	case column.HasRowDefault:
+		b.Reason = "the row was inserted without column " + column.Name + ", whose default differs between rows"
+	default:
+		b.Reason = "the row is older than column " + column.Name + ", whose default then does not fit the type " + column.Type.String()
+		insertion := b.row.GetPresence()[0]
+		b.addVersions(column, []merge.Version{{
+			Stamp: insertion.Stamp, Column: column.ID, Priority: insertion.Priority, Value: column.WrittenFill,
+			Annotation: commit.Annotation{Origin: insertion.Origin, Generation: insertion.Generation},
+		}})
+	}
+}
+
+func describeDropCause(drop *schema.Drop, versions []merge.Version, subject string) string {
+	if slices.ContainsFunc(versions, func(version merge.Version) bool { return !drop.Seen.Covers(version.Dot) }) {
+		return "by a commit that had not seen " + subject
+	}
+	return "while " + subject + " was in a conflict"
+}
+
+func (b *detailBuilder) addRow() {
+	for _, column := range b.table.Columns {
+		b.addVersions(column, b.row.GetRegister(column.ID))
+	}
+	b.Insertions, b.Deletions = b.listPresence(b.table, b.row, false), b.listPresence(b.table, b.row, true)
+}
+
+// addColumns adds the values that the row shows at positions, and the versions behind them.
+func (b *detailBuilder) addColumns(positions []int) {
+	for _, position := range positions {
+		column := b.table.Columns[position]
+		b.Columns, b.Values = append(b.Columns, column.Name), append(b.Values, history.ConvertValue(column, b.values[position]))
+		if shown := b.row.FindShown(b.table, column); shown != nil {
+			b.addVersions(column, []merge.Version{*shown})
+		} else {
+			b.Insertions = b.listPresence(b.table, b.row, false)
+		}
+	}
+}
+
+func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Version) {
+	position := b.table.GetPosition(column.ID)
+	for index := range register {
+		version := b.hidePrivateOrigin(register[index])
+		b.Versions = append(b.Versions, versionDetail{
+			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
+			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
+			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]) &&
+				!b.row.IsLosing(b.table, column, version),
+			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && !column.MergesByMax,
+			IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
+		})
+	}
+}
+
+// hidePrivateOrigin returns version without an origin that is a commit of a branch, which the detail must not name.
+func (b *detailBuilder) hidePrivateOrigin(version merge.Version) *merge.Version {
+	if !version.Origin.IsZero() && b.view.GetNodeName(version.Origin) == "" {
+		version.Origin = causal.Dot{}
+	}
+	return &version
+}
+
+// addGroupValues completes Versions, which holds the register of column.
+func (b *detailBuilder) addGroupValues(column *schema.Column) {
+	if column.Group == "" {
+		return
+	}
+	writes := map[commit.VersionID]map[string]any{}
+	for index, version := range b.row.ListCompetingVersions(b.table, column) {
+		b.Versions[index].GroupValues = map[string]any{}
+		writes[version.GetID()] = b.Versions[index].GroupValues
+	}
+	for _, member := range b.table.Columns {
+		for _, version := range b.row.ListCompetingVersions(b.table, member) {
+			if write := writes[version.GetID()]; write != nil && member.Group == column.Group {
+				write[member.Name] = history.ConvertValue(member, version.Value)
+			}
+		}
+	}
+}
+
+func getRewriter(version *merge.Version) causal.Dot {
+	if version.Origin.IsZero() {
+		return causal.Dot{}
+	}
+	return version.Dot
+}
+
+// listPresence leaves out the affirmations of a shown row, which are not in conflict.
+func (b *detailBuilder) listPresence(table *schema.Table, row *merge.Row, isDeletion bool) (origins []origin) {
+	for _, stored := range row.GetPresence() {
+		version := b.hidePrivateOrigin(stored)
+		if version.IsDeletion() == isDeletion && (!version.IsAffirmation() || row.IsDeleted() || table.Drop != nil) {
+			origins = append(origins, origin{
+				Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), IsPending: version.Priority == commit.Pending,
+				RewrittenBy: getRewriter(version), MovedTo: b.nameKey(table, version.GetOwnMove()),
+			})
+		}
+	}
+	return origins
+}
+
+// nameKey returns the JSON of a row's key, or nil if key is nil or was never written.
+func (b *detailBuilder) nameKey(table *schema.Table, key []byte) json.RawMessage {
+	name, err := history.ReadKeyName(b.view, table, key)
+	b.err = cmp.Or(b.err, err)
+	return name
+}

@@ -1,0 +1,209 @@
+// Package conflict lists and resolves open conflicts. Its errors have the classes of package history.
+//
+// The store derives which conflicts are open. This package describes them, from nothing that depends on
+// arrival order or garbage collection, and turns a resolution into one commit.
+package conflict
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"iter"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/history"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+)
+
+// Conflict is an open conflict. Except for Commits, it is equal on all nodes with the same commits.
+type Conflict struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	// RowName.Key is the empty array in a conflict between schema changes, whose table can be empty too.
+	history.RowName
+	// Column is empty unless Kind is "update".
+	Column string          `json:"column_name,omitempty"`
+	Detail json.RawMessage `json:"detail"`
+	// Actions lists the actions that fit the kind.
+	Actions []Action `json:"actions"`
+	// Commits says who wrote the versions in Detail, and when. Only List and Get set it.
+	Commits []history.Commit `json:"commits,omitempty"`
+	// Revision changes whenever Detail or the row does; see Request.Revisions. Only List and Get set it.
+	Revision string `json:"revision,omitempty"`
+}
+
+// computeRevision returns a digest of the detail, revisionSeparator, and a digest of the versions of the row.
+func (r *reader) computeRevision(open *openConflict, described *Conflict) (string, error) {
+	var versions []byte
+	if open.change == nil {
+		row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+		if err != nil {
+			return "", err
+		}
+		for _, version := range row.Versions {
+			if !version.IsAffirmation() {
+				versions = wire.AppendBytes(versions, formatVersionID(version.GetID()))
+			}
+		}
+	}
+	detailDigest, rowDigest := sha256.Sum256(described.Detail), sha256.Sum256(versions)
+	return hex.EncodeToString(detailDigest[:8]) + revisionSeparator + hex.EncodeToString(rowDigest[:8]), nil
+}
+
+const revisionSeparator = "-"
+
+// Filter selects conflicts. Its zero value selects all.
+type Filter struct {
+	Table string `json:"table"`
+	Kind  string `json:"kind"`
+	// Commit selects the conflicts that hold a version written by the commit with this ID.
+	Commit string `json:"commit"`
+	// RowKey selects the conflicts of one row of Table; see history.ParseRowKey.
+	RowKey string `json:"-"`
+	// DuplicatesOf is the ID of a unique conflict. It selects those of the other rows that share its value.
+	DuplicatesOf string `json:"-"`
+	// ExactTableName selects by Conflict.Table. Unlike Table, it covers every database and can match nothing.
+	ExactTableName string `json:"-"`
+}
+
+// errStopScan ends a scan early.
+var errStopScan = errors.New("scan stopped")
+
+// Read iterates over the open conflicts that pass filter, in an order that is equal on every node. An
+// error ends the iteration.
+func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		all := describer{ctx: ctx, view: view, emit: func(_ *openConflict, described Conflict) error { return yieldOrStop(yield, described) }}
+		yieldError(yield, all.describeSelected(filter, func(*openConflict) bool { return true }))
+	}
+}
+
+// ReadHeadings is Read without each conflict's Key and Detail, for which it reads no row.
+func ReadHeadings(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		reader := newReader(view)
+		defer reader.close()
+		yieldError(yield, reader.scan(ctx, filter, func(open *openConflict) error { return yieldOrStop(yield, open.describeHeading()) }))
+	}
+}
+
+func yieldOrStop(yield func(Conflict, error) bool, described Conflict) error {
+	if !yield(described, nil) {
+		return errStopScan
+	}
+	return nil
+}
+
+func yieldError(yield func(Conflict, error) bool, err error) {
+	if err != nil && !errors.Is(err, errStopScan) {
+		yield(Conflict{}, err)
+	}
+}
+
+// Listing is one page of conflicts.
+type Listing struct {
+	Conflicts     []Conflict `json:"conflicts"`
+	ConflictCount int        `json:"conflict_count"` // on all pages
+
+	// shownIDs holds the IDs of Conflicts, and countedIDs those on the other pages.
+	shownIDs, countedIDs []string
+}
+
+// RecordShown is Viewer.RecordShown for a listing of view.
+func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
+	return viewer.RecordListing(view, l.shownIDs, l.countedIDs)
+}
+
+func listOpenIDs(view *store.View) (ids []string, _ error) {
+	for open, err := range ReadHeadings(context.Background(), view, Filter{}) {
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, open.ID)
+	}
+	return ids, nil
+}
+
+// List returns one page of Read, with each conflict's Commits.
+func List(ctx context.Context, view *store.View, filter Filter, page history.Page) (Listing, error) {
+	if err := page.Validate(); err != nil {
+		return Listing{}, err
+	}
+	listing := Listing{Conflicts: []Conflict{}}
+	var shown []*openConflict
+	memory := history.NewListingCharge(view)
+	paged := describer{ctx: ctx, view: view, emit: func(open *openConflict, described Conflict) error {
+		listing.Conflicts, shown = append(listing.Conflicts, described), append(shown, open)
+		const annotationBytes = 512 // Commits and Revision
+		return memory.AddEntry(len(described.Key) + len(described.Detail) + annotationBytes)
+	}}
+	err := paged.describeSelected(filter, func(open *openConflict) bool {
+		isShown := page.Contains(listing.ConflictCount)
+		if listing.ConflictCount++; isShown {
+			listing.shownIDs = append(listing.shownIDs, open.getID())
+		} else {
+			listing.countedIDs = append(listing.countedIDs, open.getID())
+		}
+		return isShown
+	})
+	if err != nil {
+		return Listing{}, err
+	}
+	return listing, annotateConflicts(ctx, view, listing.Conflicts, shown)
+}
+
+// annotateConflicts sets the Commits and Revision of conflicts, to which sources is parallel.
+func annotateConflicts(ctx context.Context, view *store.View, conflicts []Conflict, sources []*openConflict) error {
+	reader := newReader(view)
+	defer reader.close()
+	commitLists := make([][]causal.Dot, len(sources))
+	for index, open := range sources {
+		commitLists[index] = open.detail.listCommits()
+	}
+	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
+	for index := 0; index < len(sources) && err == nil; index++ {
+		conflicts[index].Revision, err = reader.computeRevision(sources[index], &conflicts[index])
+		for _, dot := range commitLists[index] {
+			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
+		}
+	}
+	return err
+}
+
+// Get returns the conflict with the given ID, or history.ErrNotFound if it is not open.
+func Get(view *store.View, id string) (Conflict, error) {
+	reader := newReader(view)
+	defer reader.close()
+	open, err := reader.find(id)
+	if err != nil {
+		return Conflict{}, err
+	}
+	described, err := reader.describe(open)
+	if err != nil {
+		return Conflict{}, err
+	}
+	conflicts := []Conflict{described}
+	err = annotateConflicts(context.Background(), view, conflicts, []*openConflict{open})
+	return conflicts[0], err
+}
+
+// ComputeDigest returns a hexadecimal digest of all open conflicts with their details.
+func ComputeDigest(ctx context.Context, view *store.View) (string, error) {
+	digest := sha256.New()
+	var encoded []byte
+	for open, err := range Read(ctx, view, Filter{}) {
+		if err != nil {
+			return "", err
+		}
+		encoded = encoded[:0]
+		for _, field := range []string{open.ID, open.Kind, open.Database, open.Table, string(open.Key), open.Column, string(open.Detail)} {
+			encoded = wire.AppendBytes(encoded, field)
+		}
+		digest.Write(encoded)
+	}
+	return hex.EncodeToString(digest.Sum(nil)), nil
+}

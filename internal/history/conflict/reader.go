@@ -1,0 +1,249 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+)
+
+// openConflict is a conflict of a row, or between schema changes.
+type openConflict struct {
+	// Conflict has only its Kind and possibly its Table set if change is not nil.
+	store.Conflict
+	change *schema.Conflict
+
+	// detail and name.Key are set by loadDetail.
+	detail *detail
+	name   history.RowName
+}
+
+func (c *openConflict) getID() string {
+	if c.change != nil {
+		return c.change.ID.String()
+	}
+	return c.ID.String()
+}
+
+// getColumn returns the column that an update or schema conflict of a row is about, or nil.
+func (c *openConflict) getColumn() *schema.Column {
+	return merge.FindColumn(c.Table, commit.ColumnID(c.Subject))
+}
+
+// describeHeading returns what the conflict's key says of it.
+func (c *openConflict) describeHeading() Conflict {
+	described := Conflict{ID: c.getID(), Kind: c.Kind.String(), Actions: c.listActions()}
+	if c.Table != nil {
+		described.Database, described.Table = c.Table.DatabaseName, c.Table.Name
+	}
+	if c.Kind == merge.ConflictUpdate {
+		described.Column = c.getColumn().Name
+	}
+	return described
+}
+
+// listActions returns the actions that fit the conflict's kind. Those of a foreign_key conflict need its detail.
+func (c *openConflict) listActions() []Action {
+	switch {
+	case c.change != nil:
+		return []Action{ActionKeep}
+	case c.Kind == merge.ConflictUpdate:
+		return []Action{ActionKeep, ActionChoose, ActionDelete}
+	case c.detail != nil && c.detail.hasOtherParent:
+		return []Action{ActionKeep, ActionDelete}
+	case c.Kind == merge.ConflictForeignKey:
+		return []Action{ActionRestore, ActionDelete}
+	case c.Kind == merge.ConflictUnique || c.Kind == merge.ConflictCheck:
+		return []Action{ActionDelete}
+	case c.Kind == merge.ConflictSchema && c.Table.Drop == nil && slices.Contains(c.Table.Primary.Positions, c.Table.GetPosition(commit.ColumnID(c.Subject))):
+		return []Action{ActionDelete}
+	case c.Kind == merge.ConflictSchema && c.Table.Drop == nil && c.getColumn().Drop == nil:
+		return []Action{ActionKeep, ActionDelete}
+	}
+	return []Action{ActionKeep, ActionRestore, ActionDelete}
+}
+
+// reader finds and describes the conflicts of a view.
+type reader struct {
+	view *store.View
+	// rows reads the listed rows, and parents the rows that they refer to, which can be in the same table.
+	rows, parents *store.RowReaders
+	projection    merge.Projection
+	suppressions  suppressionIndex
+}
+
+func newReader(view *store.View) *reader {
+	return &reader{view: view, rows: view.NewRowReaders(), parents: view.NewRowReaders(), suppressions: suppressionIndex{}}
+}
+
+func (r *reader) close() {
+	r.rows.Close()
+	r.parents.Close()
+}
+
+func (r *reader) listSchemaConflicts() (conflicts []*openConflict) {
+	catalog := r.view.GetCatalog()
+	for index, change := range catalog.Conflicts {
+		conflicts = append(conflicts, &openConflict{
+			Conflict: store.Conflict{Conflict: merge.Conflict{Kind: merge.ConflictSchema}, Table: catalog.Tables[change.Table]},
+			change:   &catalog.Conflicts[index],
+		})
+	}
+	return conflicts
+}
+
+func (r *reader) find(id string) (*openConflict, error) {
+	if parsed, err := store.ParseConflictID(id); err == nil {
+		if stored, found, err := r.view.GetConflict(parsed); found || err != nil {
+			return &openConflict{Conflict: stored}, err
+		}
+	}
+	for _, open := range r.listSchemaConflicts() {
+		if open.getID() == id {
+			return open, nil
+		}
+	}
+	return nil, history.NewError(history.ErrNotFound, "no open conflict has the ID %q", id)
+}
+
+// selection is a parsed Filter.
+type selection struct {
+	table          *schema.Table
+	exactTableName string
+	kind           string
+	commit         causal.Dot
+	rowKey         []byte
+	duplicate      *openConflict
+}
+
+func (r *reader) parseFilter(filter Filter) (selected selection, err error) {
+	var kinds []string
+	for kind := range merge.ConflictKindCount {
+		kinds = append(kinds, kind.String())
+	}
+	if selected.kind = filter.Kind; filter.Kind != "" && !slices.Contains(kinds, filter.Kind) {
+		return selected, history.NewError(history.ErrInvalidInput, "unknown conflict kind %q: expected one of %s",
+			filter.Kind, strings.Join(kinds, ", "))
+	}
+	if selected.exactTableName = filter.ExactTableName; filter.Commit != "" {
+		selected.commit, err = history.ParseCommitID(filter.Commit)
+	}
+	if filter.Table != "" && err == nil {
+		selected.table, err = history.FindTable(r.view.GetCatalog(), filter.Table)
+	}
+	if filter.RowKey != "" && err == nil {
+		if selected.table == nil {
+			return selected, history.NewError(history.ErrInvalidInput, "a row key needs a table")
+		}
+		selected.rowKey, err = history.ParseRowKey(selected.table, filter.RowKey)
+	}
+	if filter.DuplicatesOf != "" && err == nil {
+		if selected.duplicate, err = r.find(filter.DuplicatesOf); err == nil {
+			selected.table = selected.duplicate.Table
+		}
+	}
+	return selected, err
+}
+
+// includesKey applies the filters that need only the conflict's key.
+func (s *selection) includesKey(open *openConflict) bool {
+	if other := s.duplicate; other != nil && (open.Kind != merge.ConflictUnique || open.Conflict.Conflict != other.Conflict.Conflict ||
+		open.ID == other.ID || !bytes.Equal(open.ConstraintValue, other.ConstraintValue)) {
+		return false
+	}
+	return s.includesTable(open.Table) && (s.kind == "" || s.kind == open.Kind.String()) && (s.rowKey == nil || bytes.Equal(s.rowKey, open.RowKey))
+}
+
+// includesTable compares names, so that the conflicts of a dropped table are found under its successor's.
+func (s *selection) includesTable(table *schema.Table) bool {
+	if s.exactTableName != "" && (table == nil || table.Name != s.exactTableName) {
+		return false
+	}
+	return s.table == nil || table != nil && table.DatabaseName == s.table.DatabaseName && table.Name == s.table.Name
+}
+
+// scan calls visit for each conflict that passes filter: those between schema changes, and then those of
+// rows, by table ID.
+func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConflict) error) error {
+	selected, err := r.parseFilter(filter)
+	if err != nil {
+		return err
+	}
+	visitSelected := func(open *openConflict) error {
+		if err := ctx.Err(); err != nil || !selected.includesKey(open) {
+			return err
+		}
+		if !selected.commit.IsZero() {
+			if err := r.loadDetail(open); err != nil || !slices.Contains(open.detail.listCommits(), selected.commit) {
+				return err
+			}
+		}
+		return visit(open)
+	}
+	for _, open := range r.listSchemaConflicts() {
+		if err := visitSelected(open); err != nil {
+			return err
+		}
+	}
+	for _, table := range derive.ListTables(r.view.GetCatalog()) {
+		if !selected.includesTable(table) {
+			continue
+		}
+		if err := r.view.ScanConflicts(table, func(stored store.Conflict) error {
+			return visitSelected(&openConflict{Conflict: stored})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) loadDetail(open *openConflict) error {
+	if open.detail != nil {
+		return nil
+	}
+	if change := open.change; change != nil {
+		open.name.Key = json.RawMessage("[]")
+		open.detail = &detail{Reason: change.Reason, Statement: change.Statement, Versions: []versionDetail{}}
+		if !change.Commit.IsZero() {
+			open.detail.Change = &origin{Commit: change.Commit, Node: r.view.GetNodeName(change.Commit)}
+		}
+		for _, dot := range change.ConcurrentCommits {
+			open.detail.Changes = append(open.detail.Changes, origin{Commit: dot, Node: r.view.GetNodeName(dot)})
+		}
+		return nil
+	}
+	row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+	if err != nil {
+		return err
+	}
+	if open.name, err = history.NameRow(open.Table, open.RowKey, row); err != nil {
+		return err
+	}
+	builder := detailBuilder{suppressions: r.suppressions, rows: r.parents, view: r.view, table: open.Table, row: row}
+	if open.Table.Drop == nil {
+		if builder.values, err = r.projection.GetValues(open.Table, open.RowKey, row); err != nil {
+			return err
+		}
+	}
+	open.detail = &builder.detail
+	return builder.describeConflict(&open.Conflict)
+}
+
+func (r *reader) describe(open *openConflict) (Conflict, error) {
+	if err := r.loadDetail(open); err != nil {
+		return Conflict{}, err
+	}
+	described := open.describeHeading()
+	described.Key, described.Detail = open.name.Key, history.EncodeJSON(open.detail)
+	return described, nil
+}

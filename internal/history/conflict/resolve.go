@@ -1,0 +1,288 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/history"
+	"meshdb/internal/history/changeset"
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
+)
+
+// Action is a way to resolve a conflict.
+type Action string
+
+// The actions.
+const (
+	ActionKeep    Action = "keep"    // what the tables show stands
+	ActionChoose  Action = "choose"  // the version named by Request.Version wins
+	ActionRestore Action = "restore" // the deleted row, missing parent, or dropped table or column returns
+	ActionDelete  Action = "delete"  // the listed row is deleted
+)
+
+// Request says how to resolve conflicts.
+type Request struct {
+	Action Action `json:"action"`
+	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
+	Version string `json:"version"`
+	// Revisions holds, by ID, the Conflict.Revision that the caller decided on. The request is refused if
+	// one of these conflicts has changed since. For the others, the author's last listing stands in; see Viewer.
+	Revisions map[string]string `json:"revisions,omitempty"`
+	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
+	ExpectedCount int `json:"expected_count,omitempty"`
+	history.CommitOptions
+	// Connection is as in Viewer.
+	Connection *ConnectionListings `json:"-"`
+	// IsFromClient is true if the IDs can come from a listing on another node. It is false for a caller that has read them from the store.
+	IsFromClient bool `json:"-"`
+
+	isBulk bool // true if a filter selects the conflicts
+}
+
+func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
+
+// Result describes a resolution or its dry run.
+type Result struct {
+	history.CommitResult
+	ResolvedCount int `json:"resolved_count"`
+}
+
+// Resolve resolves the conflict with the given ID.
+func Resolve(ctx context.Context, target *store.Store, id string, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflict %s: %s", id, request.Action))
+	return ResolveListed(ctx, target, []string{id}, request)
+}
+
+// ResolveListed resolves the conflicts with the given IDs, as one commit. If one of them is not open, or the
+// action is refused for it, none is resolved.
+func ResolveListed(ctx context.Context, target *store.Store, ids []string, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, _ error) {
+		isSelected := map[string]bool{}
+		for _, id := range ids {
+			open, err := conflicts.find(id)
+			if err != nil {
+				return nil, err
+			}
+			if !isSelected[open.getID()] {
+				isSelected[open.getID()], selected = true, append(selected, open)
+			}
+		}
+		return selected, nil
+	})
+}
+
+// ResolveAll resolves every conflict that passes filter, as one commit. If the action is refused for one
+// of them, none is resolved. If there are none, the result has no Commit.
+func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	request.Version, request.isBulk = cmp.Or(request.Version, filter.Commit), true
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, err error) {
+		err = conflicts.scan(ctx, filter, func(open *openConflict) error {
+			selected = append(selected, &openConflict{Conflict: open.Conflict, change: open.change})
+			return nil
+		})
+		return selected, err
+	})
+}
+
+// resolveSelected locks the rows that it writes, because a resolution is direct: it would otherwise
+// displace a local write that the resolver had not seen.
+func resolveSelected(
+	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]*openConflict, error),
+) (result Result, err error) {
+	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
+		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
+	}
+	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
+		resolving := newResolution(ctx, transaction, request)
+		defer resolving.close()
+		selected, err := selectConflicts(resolving.reader)
+		if err == nil {
+			err = resolving.resolveConflicts(selected)
+		}
+		if err == nil {
+			result.CommitResult, err = resolving.commit()
+			result.ResolvedCount = len(selected)
+		}
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return result, nil
+}
+
+func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
+	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
+		return history.NewError(history.ErrRefused,
+			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
+	}
+	if r.listings, err = r.request.getViewer().chooseListings(r.view.Store, selected, r.request.isBulk); err != nil {
+		return err
+	}
+	if r.request.isBulk && !r.request.DryRun {
+		r.chooseBulkListing(selected)
+	}
+	for _, open := range selected {
+		r.selectedIDs[open.getID()] = true
+	}
+	for _, r.current = range selected {
+		if err := cmp.Or(r.ctx.Err(), r.checkRevision(r.current), r.checkAction(r.current)); err != nil {
+			return err
+		}
+		if err := r.resolveConflict(r.current); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
+		return err
+	}
+	var operation commit.Operation
+	for _, row := range r.keptRows {
+		// Only the first affirmation of a row finds it unchanged.
+		if !row.draft.BuildOperation(&operation) && row.stored.IsVisible() {
+			r.affirmedRowCount++
+		}
+		row.draft.Affirm()
+	}
+	if r.request.DryRun {
+		return r.request.getViewer().RecordListing(r.view, nil, slices.Collect(maps.Keys(r.selectedIDs)))
+	}
+	return nil
+}
+
+func (r *resolution) checkRevision(open *openConflict) error {
+	expected, isExpected := r.request.Revisions[open.getID()]
+	if !isExpected {
+		return nil
+	}
+	current, err := r.describe(open)
+	if err != nil {
+		return err
+	}
+	revision, err := r.computeRevision(open, &current)
+	if r.request.Action != ActionDelete { // no other action discards the rest of the row
+		revision, _, _ = strings.Cut(revision, revisionSeparator)
+		expected, _, _ = strings.Cut(expected, revisionSeparator)
+	}
+	if err == nil && revision != expected {
+		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed; list it again", open.getID())
+	}
+	return err
+}
+
+func (r *resolution) checkAction(open *openConflict) error {
+	if open.Kind == merge.ConflictForeignKey {
+		if err := r.loadDetailUnlessOrphaned(open); err != nil {
+			return err
+		}
+	}
+	actions := open.listActions()
+	if slices.Contains(actions, r.request.Action) {
+		return nil
+	}
+	reason := "does not fit its kind"
+	if r.request.Action == ActionKeep {
+		reason = "would leave the constraint broken"
+	}
+	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",
+		open.getID(), open.Kind, r.request.Action, reason, strings.Trim(strings.ReplaceAll(fmt.Sprint(actions), " ", " or "), "[]"))
+}
+
+// loadDetailUnlessOrphaned skips a foreign_key conflict whose parent is missing, because its actions need no detail.
+func (r *resolution) loadDetailUnlessOrphaned(open *openConflict) error {
+	if key := getForeignKey(&open.Conflict); cascade.RefersToPrimaryKey(key) {
+		if parent, err := r.rows.GetRow(key.Parent.ID, open.ConstraintValue); err != nil || len(parent.Versions) == 0 || parent.IsDeleted() && !parent.HasReferenceMarks() {
+			return err
+		}
+	}
+	return r.loadDetail(open)
+}
+
+func (r *resolution) resolveConflict(open *openConflict) error {
+	action := r.request.Action
+	if open.Kind == merge.ConflictSchema && action != ActionDelete {
+		return r.resolveSchemaConflict(open)
+	}
+	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
+		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), open.RowKey)
+		return nil
+	}
+	row, err := r.loadRow(open.Table, open.RowKey)
+	switch {
+	case err != nil:
+		return err
+	case action == ActionDelete && open.Table.Drop != nil:
+		row.draft.Delete()
+		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
+	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
+		return r.resolveSuppressedRow(row)
+	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.draft.GetRow().IsShown()):
+		return r.deleteRow(open, row) // the resolution of another conflict can have deleted the row already
+	case open.Kind == merge.ConflictForeignKey:
+		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
+	case open.Kind == merge.ConflictUpdate:
+		return r.chooseVersion(open, row)
+	case row.stored.IsShown():
+		row.draft.KeepRow()
+	case action == ActionKeep || isOnlyMoved(&row.stored):
+		return r.confirmDeletion(open, row)
+	default:
+		r.restoration.AddRow(row.table, row.key)
+	}
+	return nil
+}
+
+// isOnlyMoved reports whether a deleted row's conflict is between primary key updates and deletions alone. The row
+// is then under a new key, and there is nothing to restore under this one.
+func isOnlyMoved(row *merge.Row) bool {
+	return !slices.ContainsFunc(row.Versions, func(version merge.Version) bool {
+		return version.Column != commit.PresenceColumn || !version.IsDeletion()
+	})
+}
+
+// commit adds the drafts to the transaction and commits it.
+func (r *resolution) commit() (history.CommitResult, error) {
+	body, operationCount := []byte(nil), 0
+	var operation commit.Operation
+	for _, row := range r.loadedRows {
+		if !row.draft.BuildOperation(&operation) {
+			continue
+		}
+		operation.Table, operation.Key = row.table.ID, row.key
+		body, operationCount = commit.AppendOperation(body, &operation), operationCount+1
+		if err := r.transaction.Lock(row.table.ID, row.key); err != nil {
+			return history.CommitResult{}, err
+		}
+	}
+	if err := r.transaction.AddOperations(body, operationCount); err != nil {
+		return history.CommitResult{}, history.NewError(history.ErrRefused, "%w; resolve fewer conflicts at once", err)
+	}
+	// The readers must not outlive the transaction's view.
+	r.close()
+	result, err := r.request.Commit(r.ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
+	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
+		return result, r.describeViolation(&broken.Conflict)
+	}
+	result.RowCount -= r.affirmedRowCount
+	return result, err
+}
+
+func (r *resolution) describeViolation(broken *store.Conflict) error {
+	problem := fmt.Sprintf("break a %s constraint of table %s", broken.Kind, broken.Table.Name)
+	if key := getForeignKey(broken); key != nil {
+		problem = fmt.Sprintf("leave a row of table %s without its parent in table %s (foreign key %s)",
+			broken.Table.Name, key.ParentTable, key.Name)
+	}
+	return history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", r.request.Action, problem)
+}

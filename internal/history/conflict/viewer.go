@@ -1,0 +1,160 @@
+package conflict
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/store"
+)
+
+// Viewer is who lists and resolves conflicts. A listing is recorded for its account and for its client, so that a listing
+// by another client of a shared account does not stand for what this one saw.
+type Viewer struct {
+	Account string
+	// Connection is nil for the API and the command line, which have no sessions and so count as one client.
+	Connection *ConnectionListings
+}
+
+// ConnectionListings holds the listings of one SQL connection. Its zero value has none.
+type ConnectionListings struct {
+	encoded map[listingScope][]byte
+	// commits holds the connection's latest commits since its first listing.
+	commits []causal.Dot
+}
+
+// maxConnectionCommitCount bounds ConnectionListings.commits. A forgotten commit can only refuse more.
+const maxConnectionCommitCount = 1024
+
+// RecordCommit records a commit of the connection, which has therefore seen its values.
+func (c *ConnectionListings) RecordCommit(dot causal.Dot) {
+	if c.encoded != nil {
+		c.commits = append(c.commits[max(0, len(c.commits)+1-maxConnectionCommitCount):], dot)
+	}
+}
+
+func (c *ConnectionListings) hasCommit(dot causal.Dot) bool {
+	return c != nil && slices.Contains(c.commits, dot)
+}
+
+type listingScope struct{ account, branchName string }
+
+func (v Viewer) getScope(source *store.Store) listingScope {
+	return listingScope{v.Account, source.GetOptions().BranchName}
+}
+
+const (
+	accountListingPrefix = "conflict-listings/"
+	apiListingPrefix     = "conflict-api-listings/"
+)
+
+// listingMutex serializes the updates of records.
+var listingMutex sync.Mutex
+
+// RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
+func (v Viewer) RecordShown(view *store.View, ids []string) error {
+	return v.RecordListing(view, ids, nil)
+}
+
+// RecordListing is RecordShown for a listing that has also counted, but not shown, the conflicts with countedIDs.
+func (v Viewer) RecordListing(view *store.View, shownIDs, countedIDs []string) error {
+	vector, err := view.GetVector()
+	if err != nil {
+		return err
+	}
+	shown, counted := hashIDs(shownIDs), hashIDs(countedIDs)
+	return v.updateListings(view, func(client, account *listingRecords) error {
+		for _, records := range []*listingRecords{client, account} {
+			if err := records.removeClosed(view); err != nil {
+				return err
+			}
+			*records = records.add(&listingRecord{vector, false, slices.Clone(counted)}).add(&listingRecord{vector, true, shown})
+		}
+		return nil
+	})
+}
+
+// moveToAccount makes the client's records those of its account, after they have refused a resolution. A repeated request
+// is then refused until any client of the account lists again, as a connection pool can do on another connection.
+func (v Viewer) moveToAccount(view *store.View) error {
+	return v.updateListings(view, func(client, account *listingRecords) error {
+		for _, record := range *client {
+			*account = account.add(record)
+		}
+		*client = nil
+		return nil
+	})
+}
+
+func (v Viewer) updateListings(view *store.View, update func(client, account *listingRecords) error) error {
+	listingMutex.Lock()
+	defer listingMutex.Unlock()
+	client, account, err := v.loadListings(view.Store)
+	if err == nil {
+		err = update(&client, &account)
+	}
+	switch {
+	case err != nil:
+		return err
+	case v.Connection == nil:
+		err = saveListings(view.Store, apiListingPrefix+v.Account, client)
+	case v.Connection.encoded == nil:
+		v.Connection.encoded = map[listingScope][]byte{}
+		fallthrough
+	default:
+		v.Connection.encoded[v.getScope(view.Store)] = client.encode()
+	}
+	return errors.Join(err, saveListings(view.Store, accountListingPrefix+v.Account, account))
+}
+
+// saveListings waits for an fsync if records name a conflict, because a resolution after a crash would otherwise have no check.
+func saveListings(target *store.Store, key string, records listingRecords) error {
+	encoded := records.encode()
+	stored, err := target.GetLocal(key)
+	if err == nil && !bytes.Equal(stored, encoded) {
+		err = target.SetLocal(key, encoded, slices.ContainsFunc(records, func(record *listingRecord) bool { return len(record.conflicts) > 0 }))
+	}
+	if errors.Is(err, disk.ErrFull) {
+		return nil // a node with a full disk still answers reads
+	}
+	return err
+}
+
+func (v Viewer) loadListings(source *store.Store) (client, account listingRecords, _ error) {
+	var clientErr error
+	if v.Connection != nil {
+		client, clientErr = decodeListings(v.Connection.encoded[v.getScope(source)], nil)
+	} else {
+		client, clientErr = decodeListings(source.GetLocal(apiListingPrefix + v.Account))
+	}
+	account, err := decodeListings(source.GetLocal(accountListingPrefix + v.Account))
+	return client, account, errors.Join(clientErr, err)
+}
+
+// chooseListings returns the records that say what the viewer saw of selected: the client's, or else the account's, or
+// else those of another account, from which the IDs can have come.
+func (v Viewer) chooseListings(source *store.Store, selected []*openConflict, isBulk bool) (listingRecords, error) {
+	listsAny := func(records listingRecords) bool {
+		return slices.ContainsFunc(selected, func(open *openConflict) bool { return records.find(open.getID()) != nil })
+	}
+	client, account, err := v.loadListings(source)
+	switch {
+	case err != nil || isBulk && listsAny(client):
+		return client, err
+	case listsAny(client) || listsAny(account):
+		return slices.Concat(client, account), nil
+	case isBulk && len(account) > 0:
+		return account, nil
+	}
+	others, err := source.ListLocal(accountListingPrefix)
+	for _, key := range slices.Sorted(maps.Keys(others)) {
+		if records, err := decodeListings(others[key], err); err != nil || listsAny(records) {
+			return records, err
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,143 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+)
+
+// Collector drops the records of the Expired commits from the history of one row, which it receives in parts. Neither
+// the IDs of the row's versions nor what it shows change.
+type Collector struct {
+	Expired causal.Coverage
+	// After the first pass, ExpiredBytes estimates the expired records, and ExpiredLargeBytes is their large values.
+	ExpiredBytes, ExpiredLargeBytes int
+	hasUnexpired                    bool
+	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
+	// version, only the first to apply recorded it.
+	missing map[commit.Reference]Version
+	// checksums has the marker checksum of each deletion whose record was dropped, and superseded a presence.
+	checksums map[causal.Dot]causal.Clock
+}
+
+// FindMissingValues is the first pass over the history.
+func (c *Collector) FindMissingValues(records []Supersession) {
+	for _, record := range records {
+		if c.Expired.Covers(record.By.Dot) {
+			c.measureExpired(record)
+			continue
+		}
+		c.hasUnexpired = true
+		for _, version := range record.Versions {
+			if version.Value == nil {
+				if c.missing == nil {
+					c.missing = map[commit.Reference]Version{}
+				}
+				c.missing[version.GetReference()] = version
+			}
+		}
+	}
+}
+
+func (c *Collector) measureExpired(record Supersession) {
+	const recordOverheadBytes = 40
+	c.ExpiredBytes += recordOverheadBytes
+	for index := range record.Versions {
+		byteCount := len(record.Versions[index].Value)
+		if c.ExpiredBytes += byteCount; byteCount >= minLargeValueBytes {
+			c.ExpiredLargeBytes += byteCount
+		}
+	}
+}
+
+// CanCollect reports, after the first pass, whether row has a record to drop. A tombstone is collected whole or not at
+// all, so that it never yields a mix of last and earlier values.
+func (c *Collector) CanCollect(row *Row) bool {
+	return c.ExpiredBytes > 0 && (!c.hasUnexpired || !row.IsDeleted())
+}
+
+// HasMissingValues reports whether the second pass is needed.
+func (c *Collector) HasMissingValues() bool { return c.missing != nil }
+
+// SaveMissingValues is the second pass.
+func (c *Collector) SaveMissingValues(records []Supersession) {
+	for _, record := range records {
+		for _, version := range record.Versions {
+			if _, isMissing := c.missing[version.GetReference()]; isMissing && version.Value != nil && c.Expired.Covers(record.By.Dot) {
+				version.Value = slices.Clone(version.Value)
+				c.missing[version.GetReference()] = version
+			}
+		}
+	}
+}
+
+// FilterRecords is the last pass over the history of row. It returns the encoding of the retained records, or nil. It
+// modifies records.
+func (c *Collector) FilterRecords(row *Row, records []Supersession) (encoded []byte, isChanged bool) {
+	var retained History
+	for _, record := range records {
+		if c.Expired.Covers(record.By.Dot) {
+			isChanged = true
+			c.saveChecksum(row, &record)
+			continue
+		}
+		for index := range record.Versions {
+			if complete := c.missing[record.Versions[index].GetReference()]; complete.Value != nil {
+				record.Versions[index], isChanged = complete, true
+			}
+		}
+		retained.Add(record)
+	}
+	return retained.added, isChanged
+}
+
+// saveChecksum receives the records in the order of their application.
+func (c *Collector) saveChecksum(row *Row, record *Supersession) {
+	isDeletion := func(version Version) bool { return version.Dot == record.By.Dot && version.isEffectiveDeletion() }
+	if record.isLocal() || !row.IsDeleted() || !slices.ContainsFunc(record.Versions, func(version Version) bool { return !isColumn(version.Column) }) {
+		return
+	}
+	presence := row.GetPresence()
+	index := slices.IndexFunc(presence, isDeletion)
+	if index < 0 && !slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() }) {
+		return
+	}
+	if c.checksums == nil {
+		c.checksums = map[causal.Dot]causal.Clock{}
+	}
+	c.checksums[record.By.Dot] = computeMarkerChecksum(record.Versions)
+	if kept := findOnlyPresence(record.Versions); kept != nil && kept.isEffectiveDeletion() &&
+		slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() && version.Origin == kept.GetOrigin() }) {
+		c.checksums[record.By.Dot] = c.getChecksum(kept)
+	}
+}
+
+// getChecksum returns the checksum of deletion, which can be a marker already, or zero.
+func (c *Collector) getChecksum(deletion *Version) causal.Clock {
+	if checksum := c.checksums[deletion.Dot]; checksum != 0 || deletion.Clock > MaxMarkerChecksum {
+		return checksum
+	}
+	return deletion.Clock
+}
+
+// FinishCollection replaces the history of row. A tombstone becomes a deletion marker.
+func (c *Collector) FinishCollection(row *Row, inline []byte, hasArchive bool) {
+	row.History.SetInline(inline)
+	if row.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && row.IsDeleted() {
+		presence := row.GetPresence()
+		isAdded := func(version *Version) bool {
+			return version.Kind == commit.KindMerge && version.isEffectiveDeletion() && version.Clock > MaxMarkerChecksum && c.checksums[version.Dot] == 0
+		}
+		for index := range presence {
+			deletion := &presence[index]
+			// A merge's deletion of a deleted row has removed nothing, and stands for the deletion beside it.
+			if other := slices.IndexFunc(presence, func(other Version) bool {
+				return other.isEffectiveDeletion() && other.Generation == deletion.Generation && c.getChecksum(&other) != 0
+			}); other >= 0 && isAdded(deletion) {
+				deletion = &presence[other]
+			}
+			presence[index].Clock = c.getChecksum(deletion)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package merge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// The presence of a row that INSERT ... SELECT copied has a mark of its source table. A deletion in that table has a mark of each
+// target table that its author knew, which tells a migration's own DELETE from a deletion that a stale node has missed.
+
+// CopyRole is the low bits of the identity of a mark of copySubject. The other bits are a hash of a table's ID.
+type CopyRole uint32
+
+const (
+	// RoleCopy is on an insert that copied the row with the same key in the table.
+	RoleCopy CopyRole = iota
+	// RoleSeenTarget is on a deletion whose author had the table, but no copy of the row in it.
+	RoleSeenTarget
+	// RoleSeenCopy is on a deletion whose author had a copy of the row in the table.
+	RoleSeenCopy
+	// RoleRenamedCopy accompanies RoleCopy if the two tables have other column names. No deletion has RoleSeenTarget for such a target.
+	RoleRenamedCopy
+	// roleSourceGeneration accompanies RoleCopy. In place of a hash it has the generation of the original, which is not zero.
+	roleSourceGeneration
+	// RoleRekeyedCopy is on an insert that copied a row of the table under another primary key, or to an older table.
+	RoleRekeyedCopy
+	copyRoleBitCount = 3
+	copyRoleMask     = 1<<copyRoleBitCount - 1
+)
+
+// NewCopyMark returns the mark that gives table a role.
+func NewCopyMark(role CopyRole, table commit.TableID) commit.Mark {
+	return commit.Mark{Subject: copySubject, Identity: hashNonzero(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(table)))&^copyRoleMask | uint32(role)}
+}
+
+// ListInsertMarks returns the marks of an insert that copied original, a row of source. isRenamed selects RoleRenamedCopy.
+func ListInsertMarks(source commit.TableID, original *Row, isRenamed bool) []commit.Mark {
+	marks := []commit.Mark{NewCopyMark(RoleCopy, source)}
+	if isRenamed {
+		marks = append(marks, NewCopyMark(RoleRenamedCopy, source))
+	}
+	if generation := original.GetGeneration(); generation > 0 {
+		marks = append(marks, commit.Mark{Subject: copySubject, Identity: generation<<copyRoleBitCount | uint32(roleSourceGeneration)})
+	}
+	return marks
+}
+
+// getSourceGeneration returns the generation of the row that v, an insert with RoleCopy, copied.
+func (v *Version) getSourceGeneration() uint32 {
+	for _, mark := range v.getMarks() {
+		if mark.Subject == copySubject && CopyRole(mark.Identity&copyRoleMask) == roleSourceGeneration {
+			return mark.Identity >> copyRoleBitCount
+		}
+	}
+	return 0
+}
+
+// maxCopyMarkCount bounds the marks of one role on a deletion.
+const maxCopyMarkCount = 4
+
+// ListCopyMarks returns the marks that give each of tables a role. Above maxCopyMarkCount, that of table zero stands for every table.
+func ListCopyMarks(role CopyRole, tables []*schema.Table) (marks []commit.Mark) {
+	if len(tables) > maxCopyMarkCount {
+		return []commit.Mark{NewCopyMark(role, 0)}
+	}
+	for _, table := range tables {
+		marks = append(marks, NewCopyMark(role, table.ID))
+	}
+	return marks
+}
+
+func (v *Version) hasCopyMark(role CopyRole, table commit.TableID) bool {
+	return slices.Contains(v.getMarks(), NewCopyMark(role, table)) || slices.Contains(v.getMarks(), NewCopyMark(role, 0))
+}
+
+// SelectCopyMarks returns the marks of any CopyRole.
+func (m ReferenceMarks) SelectCopyMarks() ReferenceMarks { return m.SelectSubject(copySubject) }
+
+// getMergedMarks returns the marks with which a merge delivers v, a live presence. A row that a person brought back is no copy any more.
+func (v *Version) getMergedMarks() ReferenceMarks {
+	if v.Kind == commit.KindRevert || v.Kind == commit.KindResolution {
+		return v.getMarks().ReplaceSubject(copySubject)
+	}
+	return v.getMarks()
+}
+
+// mergeCopyMarks gives the step's deletion the marks that it has on the branch.
+func (d *Draft) mergeCopyMarks(change *BranchChange) {
+	for index, version := range d.row.GetPresence() {
+		if version.Dot != d.stamp.Dot || !version.isEffectiveDeletion() {
+			continue
+		}
+		marks := version.getMarks()
+		for _, deletion := range change.After.GetPresence() {
+			if deletion.isEffectiveDeletion() && change.State.IsUnmerged(deletion.Dot) {
+				marks = marks.addMarks(deletion.getMarks().SelectCopyMarks()...)
+			}
+		}
+		d.row.Versions[index].Marks = commit.NewMarks(marks)
+	}
+}
+
+func (v *Version) hasCopyRole(role CopyRole) bool {
+	return slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool {
+		return mark.Subject == copySubject && CopyRole(mark.Identity&copyRoleMask) == role
+	})
+}
+
+// HasCopyMark reports whether a presence version has a mark of RoleCopy.
+func (r *Row) HasCopyMark() bool {
+	presence := r.GetPresence()
+	for index := range presence {
+		if !presence[index].Marks.IsEmpty() && presence[index].hasCopyRole(RoleCopy) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasCopyMarkOf is HasCopyMark for the table source.
+func (r *Row) HasCopyMarkOf(source commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleCopy, source) })
+}
+
+// HasRekeyedCopyMarkOf is HasCopyMarkOf for RoleRekeyedCopy.
+func (r *Row) HasRekeyedCopyMarkOf(source commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleRekeyedCopy, source) })
+}
+
+// MayFormStaleCopy reports whether IsStaleCopy can be true with r, a row of table, as the copy or as the original.
+func (r *Row) MayFormStaleCopy(table *schema.Table) bool {
+	return r.HasCopyMark() || table.Drop != nil && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.isEffectiveDeletion() && !table.Drop.Accepted.Covers(version.Dot)
+	})
+}
+
+// HasDeletionWithoutCopy reports whether r has a deletion whose author had no copy of it in target, as IsStaleCopy requires of the original.
+func (r *Row) HasDeletionWithoutCopy(target commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.isEffectiveDeletion() && !version.hasCopyMark(RoleSeenCopy, target)
+	})
+}
+
+// IsStaleCopy reports whether each insert of r, a row of target, copied original from the dropped table source, and a node deleted
+// original without having a copy of it. Such a row is suppressed.
+func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
+	// A revert that only withdraws a version repeats the row's state.
+	inserts := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
+		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
+	})
+	if len(inserts) == 0 || slices.ContainsFunc(inserts, func(insert Version) bool {
+		return insert.Kind == commit.KindRevert || insert.Kind == commit.KindResolution || insert.IsDeletion() || !insert.hasCopyMark(RoleCopy, source.ID)
+	}) {
+		return false
+	}
+	// No deletion has seen such an insert, whose row the copy can be. A revert or a resolution inserts no other row.
+	if slices.ContainsFunc(original.GetPresence(), func(version Version) bool {
+		return version.Priority != commit.Pending && !version.IsDeletion() && version.Kind != commit.KindRevert && version.Kind != commit.KindResolution
+	}) {
+		return false
+	}
+	isMoved, hasDeletionWithoutCopy := false, false
+	for _, deletion := range original.GetPresence() {
+		movedGeneration, destination := deletion.getMovedGeneration()
+		switch {
+		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.Generation < original.GetGeneration():
+		// The copy can be the only one of a row that has another key now. A key records only its last move.
+		case destination != nil && slices.ContainsFunc(inserts, func(insert Version) bool { return insert.getSourceGeneration() <= movedGeneration }),
+			deletion.GetOwnMove() != nil:
+		case deletion.hasCopyMark(RoleSeenCopy, target.ID),
+			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
+			isMoved = true
+		// It can be the DELETE of a migration that copied other rows, or into another table.
+		case deletion.hasCopyMark(RoleSeenTarget, target.ID), deletion.hasCopyRole(RoleSeenCopy),
+			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.hasCopyRole(RoleRenamedCopy) }):
+			hasDeletionWithoutCopy = true
+		default:
+			return true
+		}
+	}
+	return hasDeletionWithoutCopy && !isMoved
+}

@@ -1,0 +1,62 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+)
+
+// SetInline replaces the inline records with encoded ones, which it aliases.
+func (h *History) SetInline(encoded []byte) { h.stored, h.added = encoded, h.added[:0] }
+
+// SplitHistory divides encoded records into parts. Each ends with the record with which it reaches partBytes.
+func SplitHistory(encoded []byte, partBytes int) (parts [][]byte) {
+	var versions []Version
+	for len(encoded) > partBytes {
+		reader := wire.NewReader(encoded)
+		for len(encoded)-len(reader.Remaining()) < partBytes && reader.Err() == nil {
+			readStamp(&reader)
+			versions = readVersions(&reader, versions[:0], true)
+		}
+		if reader.Err() != nil {
+			break
+		}
+		parts, encoded = append(parts, encoded[:len(encoded)-len(reader.Remaining())]), reader.Remaining()
+	}
+	if len(encoded) > 0 {
+		parts = append(parts, encoded)
+	}
+	return parts
+}
+
+// AddHistory takes records of d that were sent apart from it, before its join. Those that the join would store unchanged
+// go to archived, and copies of the others to d.
+func (d *RowDelta) AddHistory(records []Supersession, localSet, remoteSet causal.Coverage, archived *History) error {
+	presence := (&Row{Versions: d.Versions}).GetPresence()
+	for _, record := range records {
+		dot := record.By.Dot
+		switch last := len(d.History) - 1; {
+		case dot.IsZero() && last >= 0 && d.History[last].By.Dot.IsZero(): // see DeferHistory
+			d.History[last].Versions = append(d.History[last].Versions, cloneVersions(record.Versions)...)
+		case dot.IsZero():
+			d.History = append(d.History, Supersession{Versions: cloneVersions(record.Versions)})
+		case !remoteSet.Covers(dot):
+			return ErrInvalidDelta
+		case localSet.Covers(dot):
+		case slices.ContainsFunc(record.Versions, lacksValue) || slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == dot }):
+			d.History = slices.Insert(d.History, max(0, last), Supersession{By: record.By, Versions: cloneVersions(record.Versions)})
+		default:
+			archived.Add(record)
+		}
+	}
+	return nil
+}
+
+func cloneVersions(versions []Version) []Version {
+	versions = slices.Clone(versions)
+	for index := range versions {
+		versions[index].Value = slices.Clone(versions[index].Value)
+	}
+	return versions
+}

@@ -1,0 +1,281 @@
+package merge
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// ReferenceMarks says which row a row is, and which parents it was written for.
+//
+// A foreign key names its parent by a value, which can pass to another row. So every row has an identity, and a write of
+// a reference has a mark with the identity of the parent that its author saw. A reference that no shown row with that
+// identity satisfies is a foreign_key conflict.
+//
+// Two defaults keep ordinary rows free of marks. The identity of a row without one is a hash of its primary key and
+// generation, and a reference to a primary key without one means generation zero.
+type ReferenceMarks []commit.Mark
+
+const (
+	ownSubject = 0
+	// noIdentity matches no row. It stands for equal references whose authors meant different parents.
+	noIdentity = 0
+)
+
+func hashNonzero(data []byte) uint32 { return max(1, uint32(xxhash.Sum64(data))) }
+
+// GetDefaultIdentity returns the identity of a row that has no mark of its own.
+func GetDefaultIdentity(key []byte, generation uint32) uint32 {
+	return hashNonzero(append(binary.BigEndian.AppendUint32(make([]byte, 0, 64), generation), key...))
+}
+
+// GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
+// ID of key, so marks still apply after the constraint is dropped and added again.
+func GetSubject(key *schema.ForeignKey, reference []byte) uint32 {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(key.Parent.ID))
+	for ordinal, column := range key.Columns {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(column.ID)<<32|uint64(key.ParentColumns[ordinal].ID))
+	}
+	return hashNonzero(append(encoded, reference...))
+}
+
+// maxMarkedParentCount bounds the marks of a reference to a value that rows share in a unique conflict.
+const maxMarkedParentCount = 4
+
+// MarkParents returns the marks by which reference, the encoded value of key's columns, means the rows with the identities parents.
+func MarkParents(key *schema.ForeignKey, reference []byte, parents []uint32) (marks ReferenceMarks) {
+	for _, parent := range parents[:min(len(parents), maxMarkedParentCount)] {
+		marks = marks.addMarks(commit.Mark{Subject: GetSubject(key, reference), Identity: parent})
+	}
+	return marks
+}
+
+// SelectSubject returns the marks with the given subject.
+func (m ReferenceMarks) SelectSubject(subject uint32) ReferenceMarks {
+	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject != subject })
+}
+
+// SelectMeantParents returns the marks of reference, the encoded value of key's columns. If it has none and can have been
+// written under another subject, the marks of all references stand for them.
+func (m ReferenceMarks) SelectMeantParents(key *schema.ForeignKey, reference []byte) ReferenceMarks {
+	subject := GetSubject(key, reference)
+	meant := m.SelectSubject(subject)
+	if len(meant) == 0 && key.MayHaveOtherMarks {
+		for _, mark := range m.ReplaceSubject(ownSubject) {
+			meant = meant.addMarks(commit.Mark{Subject: subject, Identity: mark.Identity})
+		}
+	}
+	return meant
+}
+
+// ReplaceSubject returns a copy of m that has replacements instead of its marks with the given subject.
+func (m ReferenceMarks) ReplaceSubject(subject uint32, replacements ...commit.Mark) ReferenceMarks {
+	return append(slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject == subject }), replacements...)
+}
+
+func (m ReferenceMarks) addMarks(added ...commit.Mark) ReferenceMarks {
+	for _, mark := range added {
+		if !slices.Contains(m, mark) {
+			m = append(m, mark)
+		}
+	}
+	return m
+}
+
+// overrideMarks returns m with overrides instead of its marks that have their subjects.
+func (m ReferenceMarks) overrideMarks(overrides ReferenceMarks) ReferenceMarks {
+	for _, mark := range overrides {
+		m = m.ReplaceSubject(mark.Subject)
+	}
+	return m.addMarks(overrides...)
+}
+
+func (m ReferenceMarks) subtractMarks(removed ReferenceMarks) ReferenceMarks {
+	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return slices.Contains(removed, mark) })
+}
+
+// GetIdentity returns the identity of the row with these marks and the given primary key.
+func (m ReferenceMarks) GetIdentity(key []byte) uint32 {
+	for _, mark := range m {
+		if mark.Subject == ownSubject {
+			return mark.Identity
+		}
+	}
+	return GetDefaultIdentity(key, 0)
+}
+
+// SetIdentity returns the marks for a presence write that gives identity to the row with the given key and generation.
+func (m ReferenceMarks) SetIdentity(identity uint32, key []byte, generation uint32) ReferenceMarks {
+	if identity == GetDefaultIdentity(key, generation) {
+		return m.ReplaceSubject(ownSubject)
+	}
+	return m.ReplaceSubject(ownSubject, commit.Mark{Identity: identity})
+}
+
+// AcceptsParent reports whether the child with these marks belongs to one of parents, the identities of the shown rows
+// that hold reference. Without a mark, a reference to anything but a primary key accepts any of them.
+func (m ReferenceMarks) AcceptsParent(key *schema.ForeignKey, reference []byte, parents []uint32) bool {
+	if len(parents) == 0 || !key.RefersToUniqueKey() {
+		return len(parents) > 0
+	}
+	if meant := m.SelectMeantParents(key, reference); len(meant) > 0 {
+		return slices.ContainsFunc(meant, func(mark commit.Mark) bool { return slices.Contains(parents, mark.Identity) })
+	}
+	return key.ParentIndex != key.Parent.Primary || slices.Contains(parents, GetDefaultIdentity(reference, 0))
+}
+
+func hasReferenceMarks(versions []Version) bool {
+	for index := range versions {
+		if slices.ContainsFunc(versions[index].Marks.GetList(), isReferenceMark) {
+			return true
+		}
+	}
+	return len(versions) > 0 && versions[0].Generation > 0
+}
+
+// HasReferenceMarks reports whether GetReferenceMarks can return a mark for any index.
+func (r *Row) HasReferenceMarks() bool { return hasReferenceMarks(r.Versions) }
+
+// GetIdentity returns the identity of the latest row with the given primary key. If concurrent writes gave the key to
+// different rows, it is the identity of none of them.
+func (r *Row) GetIdentity(key []byte) uint32 {
+	defaultMark := commit.Mark{Identity: GetDefaultIdentity(key, r.GetGeneration())}
+	var distinct ReferenceMarks
+	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
+		if version.Priority != commit.Pending {
+			distinct = distinct.addMarks(append(version.getMarks().SelectSubject(ownSubject), defaultMark)[0])
+		}
+	}
+	if len(distinct) == 0 {
+		return defaultMark.Identity
+	}
+	var sum uint32
+	for _, mark := range distinct {
+		sum += mark.Identity
+	}
+	return max(1, sum)
+}
+
+func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
+
+// getColumnMarks returns the reference marks of the highest version of column.
+func (r *Row) getColumnMarks(column commit.ColumnID) ReferenceMarks {
+	if register := r.GetRegister(column); len(register) > 0 {
+		return register[0].getMarks().ReplaceSubject(ownSubject).ReplaceSubject(sourceSubject).ReplaceSubject(rankSubject).
+			ReplaceSubject(detachmentSubject).ReplaceSubject(firstWriterSubject)
+	}
+	return nil
+}
+
+// addAgreedMarks adds the parents on which versions, which hold equal references, agree.
+func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
+	for _, version := range versions {
+		for _, mark := range version.getMarks() {
+			if slices.ContainsFunc(versions, func(other Version) bool { return !slices.Contains(other.getMarks(), mark) }) {
+				mark.Identity = noIdentity
+			}
+			if mark.Subject != ownSubject && isReferenceMark(mark) {
+				m = m.addMarks(mark)
+			}
+		}
+	}
+	return m
+}
+
+// listEqualReferences returns the versions of register that must agree on the parent of shown.
+func listEqualReferences(register []Version, shown *Version) []Version {
+	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
+		return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
+			version.Priority == commit.Pending && shown.Priority != commit.Pending
+	})
+}
+
+// combineEqualReferences returns shown with marks by which it can stand for the equal versions of register, whose authors
+// can have meant another parent.
+func combineEqualReferences(register []Version, shown Version) Version {
+	if len(register) > 1 && hasReferenceMarks(register) {
+		shown.Marks = commit.NewMarks(ReferenceMarks(nil).addAgreedMarks(listEqualReferences(register, &shown)))
+	}
+	return shown
+}
+
+// getKeyMarks returns the marks with which the references in the row's primary key were written.
+func (r *Row) getKeyMarks() ReferenceMarks {
+	presence := slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration()))
+	return ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool { return version.Priority == commit.Pending }))
+}
+
+// GetPresenceMarks returns the marks of the references in the row's primary key, overridden by the parents that it has accepted.
+func (r *Row) GetPresenceMarks() ReferenceMarks {
+	return r.getKeyMarks().overrideMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration())))
+}
+
+// GetReferenceMarks returns the marks of the values that the row shows in index, overridden by its presence. They include its
+// identity if index is unique, unless it is the first row of its key and has no marks in its presence.
+func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []byte) ReferenceMarks {
+	if !r.HasReferenceMarks() {
+		return nil
+	}
+	var marks ReferenceMarks
+	for _, position := range index.Positions {
+		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
+			marks = marks.addAgreedMarks(listEqualReferences(r.GetRegister(shown.Column), shown))
+		}
+	}
+	marks = marks.overrideMarks(r.GetPresenceMarks())
+	if index.Unique && hasReferenceMarks(r.GetPresence()) {
+		return append(marks, commit.Mark{Identity: r.GetIdentity(key)})
+	}
+	return marks
+}
+
+// marksOnlyFlags begins the result of Encode. No row has these flags.
+const marksOnlyFlags = flagShown | flagTombstone | flagHasMarks
+
+// Encode returns a replacement for a shown row that has only the marks, or unmarked if there are none.
+func (m ReferenceMarks) Encode(unmarked []byte) []byte {
+	if len(m) == 0 {
+		return unmarked
+	}
+	return commit.AppendMarks([]byte{marksOnlyFlags}, m)
+}
+
+// HasMarksEncoding reports whether DecodeReferenceMarks can return a mark for encoded.
+func HasMarksEncoding(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&flagHasMarks != 0 }
+
+// DecodeReferenceMarks returns the marks in the result of Encode, or those of the encoded row of table at key. The
+// readers of a row's values report a malformed one.
+func DecodeReferenceMarks(table *schema.Table, key, encoded []byte) ReferenceMarks {
+	if !HasMarksEncoding(encoded) {
+		return nil
+	} else if encoded[0] == marksOnlyFlags {
+		return commit.ReadMarks(new(wire.NewReader(encoded[1:])))
+	}
+	var row Row
+	_ = row.DecodeSeparated(encoded, func(*Version) error { return nil })
+	return row.GetReferenceMarks(table, table.Primary, key)
+}
+
+// FindReturningPresence returns the last presence of the earlier row that returns to the key: by a revert, which writes the presence
+// of origin again, or by a restore if origin is zero. It returns nil if the history lacks that presence.
+func (t *Timeline) FindReturningPresence(table *schema.Table, origin causal.Dot) *Row {
+	generation := t.GetTombstone(table).generation
+	var last *Version
+	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		isReturning := version.GetOrigin() == origin || origin.IsZero() && version.Generation == generation
+		if isReturning && version.Priority != commit.Pending && (last == nil || version.Clock > last.Clock) {
+			last = &version
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	return &Row{Versions: []Version{*last}}
+}

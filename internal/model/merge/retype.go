@@ -1,0 +1,122 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// ConvertShownValue adds a step for a commit that gives column, of the draft's table, the type target. A stored value is
+// converted directly to the latest type, so '007' would show as 7 under INT and as '007' under a later VARCHAR. The step
+// writes the conversion of what the row shows, if that differs.
+func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
+	stored := column.WrittenFill
+	if shown := d.row.FindShown(d.table, column); shown != nil {
+		stored = shown.Value
+	} else if column.HasFillConflict {
+		return
+	}
+	shownValue, isShown := column.Type.Coerce(stored)
+	converted, fits := target.Coerce(shownValue)
+	if direct, _ := target.Coerce(stored); !isShown || !d.row.IsShown() || bytes.Equal(direct, converted) {
+		return
+	} else if !fits {
+		converted = shownValue // its conflict refuses the commit
+	}
+	d.beginStep()
+	// The values outrank no concurrent edit, unless they must stay above a losing version.
+	var written []Version
+	var replaced commit.Operation
+	var rankClock causal.Clock
+	builder, priority := writeBuilder{operation: &replaced, table: d.table, row: &d.row, generation: d.generation}, commit.Derived
+	for _, member := range d.table.Columns {
+		if !isInGroupOf(member, column) {
+			continue
+		}
+		version := Version{Column: member.ID}
+		shown := d.row.FindShown(d.table, member)
+		if shown != nil {
+			version = combineEqualReferences(d.row.GetRegister(member.ID), *shown)
+			rankClock = max(rankClock, shown.getRankClock())
+		}
+		for _, other := range d.row.GetRegister(member.ID) {
+			if shown == nil || other.GetID() != shown.GetID() {
+				rankClock = max(rankClock, other.getRankClock()+1)
+			}
+		}
+		if member == column {
+			version.Value = converted
+		}
+		if len(d.row.GetRegister(member.ID)) > 1 {
+			priority = commit.Direct
+		}
+		if version.Value != nil {
+			builder.supersedeShown(member)
+			written = append(written, version)
+		}
+	}
+	d.supersede(func(version *Version) bool { return slices.Contains(replaced.Supersedes, version.GetReference()) })
+	for _, version := range written {
+		version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(rankSubject,
+			commit.Mark{Subject: rankSubject, Identity: uint32(rankClock >> 32)}, commit.Mark{Subject: rankSubject, Identity: uint32(rankClock)}))
+		d.rewrite(version, priority)
+	}
+	for index := range d.row.Versions {
+		if version := &d.row.Versions[index]; version.Dot == d.stamp.Dot {
+			version.IsPriorValue = priority == commit.Derived // a concurrent revert outranks it too
+		}
+	}
+	sortVersions(d.row.Versions)
+}
+
+// rankSubject marks a version that ConvertShownValue wrote. Its two marks hold the clock of the converted value, high half first. A column's
+// version has no other use for contentSubject.
+const rankSubject = contentSubject
+
+// getRankClock returns the clock by which v, a column's version, ranks. A conversion is no later than the value that it converts.
+func (v *Version) getRankClock() causal.Clock {
+	if v.Kind == commit.KindSchema && !v.Marks.IsEmpty() {
+		if halves := v.getMarks().SelectSubject(rankSubject); len(halves) == 2 {
+			return causal.Clock(halves[0].Identity)<<32 | causal.Clock(halves[1].Identity)
+		}
+	}
+	return v.Clock
+}
+
+// isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.
+func (v *Version) isConversionOfShown(register []Version) bool {
+	if !isColumn(v.Column) || v.getRankClock() == v.Clock {
+		return false
+	} else if len(register) == 0 {
+		return v.Origin.IsZero()
+	}
+	return v.Origin == register[0].GetOrigin() && v.Generation == register[0].Generation && v.getRankClock() == register[0].getRankClock()
+}
+
+// isConversionOf reports whether ConvertShownValue wrote v for a value that target wrote, or for a Fill of the row that it inserted.
+func (v *Version) isConversionOf(target *Effect) bool {
+	if v.Kind != commit.KindSchema || !isColumn(v.Column) {
+		return false
+	} else if written := target.Written.GetRegister(v.Column); len(written) > 0 {
+		return v.Origin == written[0].GetOrigin() && v.Generation == written[0].Generation
+	}
+	return v.Origin.IsZero() && v.Priority == commit.Derived && target.IsInsertion() && v.Generation == target.Written.GetGeneration()
+}
+
+// assignsConvertedValues reports whether the branch changed each column in the group of column whose value a conversion changed on the node.
+func (c *BranchChange) assignsConvertedValues(column *schema.Column) bool {
+	return !slices.ContainsFunc(c.Table.Columns, func(member *schema.Column) bool {
+		before, stored := c.Before.GetRegister(member.ID), member.WrittenFill
+		if len(before) > 0 {
+			stored = before[0].Value
+		}
+		return isInGroupOf(member, column) && HaveSameValue(member, stored, GetShownValue(member, c.After.GetRegister(member.ID))) &&
+			slices.ContainsFunc(c.target.GetRegister(member.ID), func(version Version) bool {
+				return version.isConversionOfShown(before) && !bytes.Equal(version.Value, stored)
+			})
+	})
+}

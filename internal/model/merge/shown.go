@@ -1,0 +1,103 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// FindShown returns the version whose value column shows, or nil if it shows its Fill.
+func (r *Row) FindShown(table *schema.Table, column *schema.Column) *Version {
+	return r.findShownIn(table, column, r.GetRegister(column.ID))
+}
+
+func (r *Row) findShownIn(table *schema.Table, column *schema.Column, register []Version) *Version {
+	register = selectGeneration(register, r.GetGeneration())
+	switch _, showsImplied := r.findImpliedVersion(column); {
+	case len(register) == 0 || showsImplied:
+		return nil
+	case len(register) == 1:
+	case column.MergesByMax:
+		return findGreatest(column, register)
+	case column.Group != "":
+		if split := r.findSplitWrite(column); split != nil {
+			return &register[max(0, findWrite(register, split.GetID()))]
+		}
+	}
+	return &register[0]
+}
+
+// selectGeneration returns register without the edits of rows that held the key before the given generation.
+func selectGeneration(register []Version, generation uint32) []Version {
+	for len(register) > 0 && register[len(register)-1].Generation < generation {
+		register = register[:len(register)-1]
+	}
+	return register
+}
+
+func findWrite(register []Version, id commit.VersionID) int {
+	return slices.IndexFunc(register, func(version Version) bool { return version.GetID() == id })
+}
+
+// findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
+// a value that a revert or a retype wrote again beside a merge's or one of higher priority, which it would hide without a conflict, unless
+// IsComputed marks it as the greatest value of a row that the revert restored. It also skips the value of another row.
+func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
+	var greatestKey []byte
+	for index := range register {
+		isBelowEdit := register[index].Priority < register[0].Priority || register[index].IsPriorValue && register[0].Kind == commit.KindMerge
+		if register[index].Kind == commit.KindRevert && isBelowEdit && !register[index].IsComputed || register[index].Kind == commit.KindSchema && isBelowEdit ||
+			register[index].isOfOtherRow() != register[0].isOfOtherRow() {
+			continue
+		}
+		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {
+			greatest, greatestKey = &register[index], key
+		}
+	}
+	return greatest
+}
+
+// findSplitWrite returns a version of the highest write that ranks first in one column of the group of column and not in another,
+// or nil. A node that has not received the group's comment writes single columns, which can outrank part of a write.
+// The group then shows that write whole, because nobody wrote the combination of the highest versions.
+func (r *Row) findSplitWrite(column *schema.Column) (split *Version) {
+	for _, member := range column.GroupMembers {
+		register := r.getCurrentRegister(member)
+		if len(register) == 0 || split != nil && compareRanks(&register[0], split) >= 0 ||
+			!slices.ContainsFunc(column.GroupMembers, func(other *schema.Column) bool {
+				return findWrite(r.getCurrentRegister(other), register[0].GetID()) > 0
+			}) {
+			continue
+		}
+		if _, isOutranked := r.findOmittingGroupWrite(member); !isOutranked {
+			split = &register[0]
+		}
+	}
+	return split
+}
+
+// IsLosing reports whether version competes with what its column shows.
+func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Version) bool {
+	shown := r.FindShown(table, column)
+	if shown == nil {
+		return r.findVersion(version.GetReference()) >= 0 // a spelling or an implied version is not stored
+	}
+	return version.competesWith(column, shown)
+}
+
+// competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
+// different rows, or if one was computed from the cell's previous value: two decrements must not count once.
+func (v *Version) competesWith(column *schema.Column, other *Version) bool {
+	if column.MergesByMax && v.Generation == other.Generation {
+		return v.isOfOtherRow() != other.isOfOtherRow() && !HaveSameValue(column, v.Value, other.Value)
+	}
+	return v.Generation != other.Generation ||
+		!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin()
+}
+
+// isOfOtherRow reports whether v, a column's version, belongs to a branch's row whose merge left the key to the node's row.
+func (v *Version) isOfOtherRow() bool {
+	return v.Priority == commit.Pending && !v.Marks.IsEmpty() && len(v.getMarks().SelectSubject(ownSubject)) > 0
+}

@@ -1,0 +1,87 @@
+package schema
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+)
+
+// ListFormerReferences returns the foreign keys to parent that are not in its ReferencedBy, because they, their table or parent
+// are dropped. Their indexes have only Positions, and no entries. It omits those of erased tables. If a referring
+// column is dropped, Child is a copy of the table in which it is live.
+func (c *Catalog) ListFormerReferences(parent *Table) (keys []*ForeignKey) {
+	for _, id := range slices.Sorted(maps.Keys(c.Tables)) {
+		child := c.Tables[id]
+		if c.IsErased(child) {
+			continue
+		}
+		// Of the keys between the same columns, the one that lasted longest is listed.
+		for _, declared := range slices.SortedStableFunc(slices.Values(c.state.tables[id].foreignKeys), compareLatestDropFirst) {
+			if declared.definition.ParentID != parent.ID {
+				continue
+			}
+			definition := c.state.showForeignKey(c.state.tables[id], declared.definition)
+			child := child.includeDroppedColumns(definition.Columns)
+			childPositions, childErr := child.findPositions(definition.Columns, definition.Name)
+			parentPositions, parentErr := parent.findPositions(definition.ParentColumns, definition.Name)
+			isListed := func(key *ForeignKey) bool {
+				return key.Child.ID == id && key.HasSameColumns(&ForeignKey{ForeignKeyDefinition: definition}) &&
+					slices.Equal(key.ParentIndex.Positions[:key.ColumnCount], parentPositions)
+			}
+			if childErr != nil || parentErr != nil || slices.ContainsFunc(parent.ReferencedBy, isListed) || slices.ContainsFunc(keys, isListed) ||
+				!slices.EqualFunc(childPositions, parentPositions, func(from, to int) bool {
+					return child.Columns[from].Type.HasSameKeys(parent.Columns[to].Type) && child.Columns[from].Type.HasOrderedKey()
+				}) {
+				continue
+			}
+			keys = append(keys, &ForeignKey{
+				ForeignKeyDefinition: definition, ColumnCount: len(childPositions), Drops: c.listForeignKeyDrops(id, declared.id),
+				Child: child, ChildIndex: &Index{Positions: childPositions}, Parent: parent, ParentIndex: &Index{Positions: parentPositions},
+			})
+		}
+	}
+	return keys
+}
+
+// includeDroppedColumns returns t, or a copy of it that has the dropped ones of references as its last live columns.
+func (t *Table) includeDroppedColumns(references []ColumnReference) *Table {
+	for _, reference := range references {
+		index := slices.IndexFunc(t.DroppedColumns, func(column *Column) bool { return column.ID == reference.ID && column.IsStored })
+		if index < 0 {
+			continue
+		}
+		column, position := t.DroppedColumns[index], len(t.Columns)
+		t = new(*t)
+		t.Columns, t.DroppedColumns = append(slices.Clip(t.Columns), column), slices.Delete(slices.Clone(t.DroppedColumns), index, index+1)
+		if uint(column.ID) < uint(len(t.creationPositions)) {
+			t.creationPositions = slices.Clone(t.creationPositions)
+			t.creationPositions[column.ID] = position
+		} else {
+			t.addedColumns = append([]addedColumn{{id: column.ID, position: position}}, t.addedColumns...)
+		}
+	}
+	return t
+}
+
+// HasSameColumns reports whether other, a foreign key of the same table in any catalog, refers by the columns of k.
+func (k *ForeignKey) HasSameColumns(other *ForeignKey) bool {
+	return slices.EqualFunc(k.Columns, other.Columns, func(left, right ColumnReference) bool { return left.ID == right.ID })
+}
+
+func compareLatestDropFirst(left, right member[ForeignKeyDefinition]) int {
+	return cmp.Compare(cmp.Or(right.dropClock, causal.MaxClock), cmp.Or(left.dropClock, causal.MaxClock))
+}
+
+func (c *Catalog) listForeignKeyDrops(table commit.TableID, key ID) (drops []Record) {
+	for _, record := range c.records {
+		for index := range record.Changes {
+			if change := &record.Changes[index]; change.Kind == KindDropForeignKey && change.Table == table && change.Object == key {
+				drops = append(drops, record)
+			}
+		}
+	}
+	return drops
+}

@@ -1,0 +1,383 @@
+package typing
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/value"
+)
+
+// MySQL's coercibilities. Of two operands, the one with the lower gives the collation.
+const (
+	explicitCoercibility = 0
+	columnCoercibility   = 2
+	derivedCoercibility  = 3 // below a literal's, to which the builder gives the column's type before alignment
+	literalCoercibility  = 4
+	noCoercibility       = 7 // of an operand that is not text
+)
+
+// IsCollated reports whether values of a type can be equal without having equal bytes.
+func IsCollated(sqlType sql.Type) bool {
+	return types.IsTextOnly(sqlType) && getCollation(sqlType) != sql.Collation_Default
+}
+
+func getCollation(sqlType sql.Type) sql.CollationID {
+	if text, ok := sqlType.(sql.TypeWithCollation); ok && text.Collation() != sql.Collation_Unspecified {
+		return text.Collation()
+	}
+	return sql.Collation_Default
+}
+
+// deriveCollation returns the collation in which operands are compared or combined. The type that
+// go-mysql-server gives to the result of a function mostly lacks the collation of its arguments.
+func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sql.CollationID, coercibility byte) {
+	collation, coercibility = sql.Collation_Default, noCoercibility
+	for _, operand := range operands {
+		if operand == nil {
+			continue
+		}
+		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
+			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollation(operandType))
+			resolved, lowest := sql.ResolveCoercibility(collation, coercibility, next, nextCoercibility)
+			if coercibility == nextCoercibility && collation == ctx.GetCollation() &&
+				collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 {
+				resolved, lowest = next, nextCoercibility // a derived table's text in the connection's utf8mb3 is converted to the superset
+			}
+			if resolved != sql.Collation_binary { // which stands for no rule between two character sets
+				collation, coercibility = resolved, lowest
+			}
+		}
+	}
+	return collation, coercibility
+}
+
+// formattingFunctions return text that is coercible and has the connection's collation, whichever their arguments have.
+var formattingFunctions = strings.Fields("bin conv dayname format hex md5 monthname oct sha sha1 sha2 to_base64")
+
+func isFormattingCall(operand sql.Expression) bool {
+	call, isCall := operand.(sql.FunctionExpression)
+	return isCall && slices.Contains(formattingFunctions, strings.ToLower(call.FunctionName()))
+}
+
+// isDateFormatCall reports whether operand has the connection's collation, and the coercibility of its second argument.
+func isDateFormatCall(operand sql.Expression) bool {
+	call, isCall := operand.(sql.FunctionExpression)
+	return isCall && slices.Contains([]string{"date_format", "time_format"}, strings.ToLower(call.FunctionName()))
+}
+
+// isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions,
+// of DATE_FORMAT, or from a CoercibleText.
+func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
+	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
+		_, isDerived := part.(*CoercibleText)
+		return isDerived || isFormattingCall(part) || isDateFormatCall(part)
+	}) {
+		return false
+	}
+	_, coercibility := deriveCollation(ctx, operand)
+	return coercibility == derivedCoercibility || coercibility == literalCoercibility
+}
+
+func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
+	if isFormattingCall(operand) {
+		return ctx.GetCollation(), literalCoercibility
+	}
+	arguments := operand.Children()
+	if isDateFormatCall(operand) {
+		_, coercibility := deriveCollation(ctx, arguments[1])
+		return ctx.GetCollation(), min(coercibility, literalCoercibility)
+	}
+	switch operand := operand.(type) {
+	case *expression.CollatedExpression:
+		return declared, explicitCoercibility
+	case *CoercibleText:
+		return declared, derivedCoercibility
+	case *expression.Literal:
+		return declared, literalCoercibility
+	case *Variable:
+		if declared == sql.Collation_Default { // like its constant
+			return declared, literalCoercibility
+		}
+		return declared, columnCoercibility
+	case *expression.Convert, *cast:
+		return ctx.GetCollation(), columnCoercibility
+	case *Conversion:
+		_, coercibility := deriveCollation(ctx, arguments...)
+		return declared, min(coercibility, literalCoercibility)
+	case *characterSetConversion:
+		return declared, columnCoercibility
+	case *plan.Subquery:
+		if SelectsLiteral(ctx, operand.Query, 0) {
+			return declared, literalCoercibility
+		}
+		return declared, columnCoercibility
+	case *choice:
+		arguments = operand.originalResults
+	case *aggregation.GroupConcat:
+		arguments = operand.OutputExpressions()
+	case sql.FunctionExpression:
+	default:
+		if len(arguments) == 0 { // a column, variable or subquery
+			return declared, columnCoercibility
+		}
+	}
+	if collation, coercibility := deriveCollation(ctx, arguments...); coercibility != noCoercibility {
+		return collation, coercibility
+	}
+	return declared, literalCoercibility
+}
+
+// GetCollatedType returns the type of operand, with the collation of the columns or formatting calls that it is computed from.
+func GetCollatedType(ctx *sql.Context, operand sql.Expression) sql.Type {
+	declared := operand.Type(ctx)
+	if !types.IsTextOnly(declared) {
+		return declared
+	}
+	collation, coercibility := deriveCollation(ctx, operand)
+	if collation != getCollation(declared) && (coercibility <= columnCoercibility || isFormattedText(ctx, operand)) {
+		return types.CreateLongText(collation)
+	}
+	return declared
+}
+
+// needsCollating reports whether operands are all text, and go-mysql-server could compare them in another
+// collation than MySQL does.
+func needsCollating(ctx *sql.Context, operands ...sql.Expression) bool {
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !types.IsTextOnly(operand.Type(ctx)) }) {
+		return false
+	}
+	collation, _ := deriveCollation(ctx, operands...)
+	return collation != sql.Collation_Default ||
+		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !IsLiteral(operand) && IsCollated(operand.Type(ctx)) })
+}
+
+// collateOperand gives operand the comparison type of collation. An index remains usable only in its own.
+func collateOperand(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) sql.Expression {
+	target := value.GetComparisonType(collation)
+	if target.Equals(operand.Type(ctx)) {
+		return operand
+	}
+	switch operand := operand.(type) {
+	case *expression.Literal:
+		return expression.NewLiteral(operand.Value(), target)
+	case *CoercibleText:
+		return collateOperand(ctx, operand.Expression, collation)
+	case *expression.GetField:
+		if getCollation(operand.Type(ctx)) == collation {
+			return RetypeField(ctx, operand, target)
+		}
+	}
+	return &Conversion{operand, target}
+}
+
+// CollateComparison gives the text operands of comparison the collation in which MySQL compares them.
+func CollateComparison(ctx *sql.Context, comparison expression.Comparer) expression.Comparer {
+	left, right := comparison.Left(), comparison.Right()
+	if !needsCollating(ctx, left, right) {
+		return comparison
+	}
+	collation, _ := deriveCollation(ctx, left, right)
+	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
+}
+
+// comparisonGroup is the operands of an operator such as =, IN or CASE, whose strings are all compared in one collation.
+type comparisonGroup struct{ collation sql.CollationID }
+
+func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparisonGroup {
+	collation, coercibility := deriveCollation(ctx, operands...)
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		return getClass(operand.Type(ctx)) == classBinary && (coercibility > columnCoercibility || !isCoercibleBinary(operand))
+	}) {
+		collation = sql.Collation_binary
+	}
+	return comparisonGroup{collation}
+}
+
+// isCoercibleBinary reports whether a binary operand takes the collation of a column that it is compared with.
+func isCoercibleBinary(operand sql.Expression) bool {
+	return isBinaryLiteral(operand) && utf8.ValidString(fmt.Sprintf("%s", operand.(*expression.Literal).Value()))
+}
+
+// convertOperand gives a string the group's collation.
+func (g comparisonGroup) convertOperand(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if g.collation == sql.Collation_binary {
+		return Coerce(ctx, operand, types.LongBlob)
+	} else if isBinaryLiteral(operand) {
+		operand = expression.NewLiteral(fmt.Sprintf("%s", operand.(*expression.Literal).Value()), types.LongText)
+	}
+	return collateOperand(ctx, CoerceToText(ctx, operand), g.collation)
+}
+
+// alignMember aligns a comparison of two of the group's operands.
+func (g comparisonGroup) alignMember(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	left, right := comparison.Left(), comparison.Right()
+	if getClass(left.Type(ctx)).isString() && getClass(right.Type(ctx)).isString() && newComparisonGroup(ctx, left, right) != g {
+		comparison = replaceOperands(ctx, comparison, g.convertOperand(ctx, left), g.convertOperand(ctx, right))
+	}
+	return getAligned(ctx, comparison)
+}
+
+// alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
+func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
+	isBinary := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation == sql.Collation_binary
+	return convertChildren(ctx, match, func(index int, operand sql.Expression) sql.Expression {
+		if isEscape := index == 2; isBinary && !isEscape && getClass(operand.Type(ctx)) != classBinary && !IsLiteral(operand) {
+			return Coerce(ctx, operand, types.LongBlob)
+		}
+		switch operand = CoerceToText(ctx, operand); operand.(type) {
+		case *expression.GetField, *expression.Literal, *Conversion:
+		default:
+			if collated := GetCollatedType(ctx, operand); types.IsTextOnly(collated) {
+				return &Conversion{operand, collated}
+			}
+		}
+		return operand
+	})
+}
+
+// expandStringComparison returns STRCMP(left, right) in terms of aligned comparisons.
+func expandStringComparison(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+	var branches []expression.CaseBranch
+	for i, comparison := range []expression.Comparer{
+		expression.NewLessThan(left, right), expression.NewEquals(left, right), expression.NewGreaterThan(left, right),
+	} {
+		branches = append(branches, expression.CaseBranch{Cond: getAligned(ctx, comparison), Value: expression.NewLiteral(int64(i-1), types.Int64)})
+	}
+	return newChoice(ctx, expression.NewCase(nil, branches, nil))
+}
+
+// expandField returns FIELD(arguments...) in terms of aligned comparisons. go-mysql-server's ignores case.
+func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
+	hasNumber := slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return getClass(argument.Type(ctx)).isNumber() })
+	arguments = slices.Clone(arguments)
+	for i, argument := range arguments {
+		if arguments[i] = CoerceToText(ctx, argument); hasNumber {
+			arguments[i] = CoerceToNumber(ctx, argument)
+		}
+	}
+	branches, group := make([]expression.CaseBranch, len(arguments)-1), newComparisonGroup(ctx, arguments...)
+	for i, candidate := range arguments[1:] {
+		branches[i].Cond = group.alignMember(ctx, expression.NewEquals(arguments[0], candidate))
+		branches[i].Value = expression.NewLiteral(int64(i+1), types.Int64)
+	}
+	return newChoice(ctx, expression.NewCase(nil, branches, expression.NewLiteral(int64(0), types.Int64)))
+}
+
+// AppendCollatedKey appends bytes that are equal exactly for the texts that are equal in textType.
+func AppendCollatedKey(key []byte, textType sql.Type, text string) []byte {
+	return value.AppendCollatedKey(key, getCollation(textType), text)
+}
+
+// CollationCoercibility implements sql.CollationCoercible, for LIKE.
+func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	if !types.IsTextOnly(c.Target) {
+		return c.Target.CollationCoercibility(ctx)
+	}
+	return deriveCollation(ctx, c)
+}
+
+// SelectsLiteral reports whether each select list of query has a literal at index, or an expression whose text is as coercible.
+func SelectsLiteral(ctx *sql.Context, query sql.Node, index int) bool {
+	return selectsMatch(query, index, func(selected sql.Expression, source sql.Node) bool {
+		field, isField := selected.(*expression.GetField)
+		if !isField {
+			_, coercibility := deriveCollation(ctx, selected)
+			return IsLiteral(selected) || coercibility == derivedCoercibility || coercibility == literalCoercibility
+		}
+		sourceIndex := source.Schema(ctx).IndexOf(field.Name(), field.Table())
+		return sourceIndex >= 0 && SelectsLiteral(ctx, source, sourceIndex)
+	})
+}
+
+// SelectsCollateClause reports whether the column at index of query has COLLATE.
+func SelectsCollateClause(query sql.Node, index int) bool {
+	return selectsMatch(query, index, func(selected sql.Expression, _ sql.Node) bool {
+		_, isCollated := selected.(*expression.CollatedExpression)
+		return isCollated
+	})
+}
+
+func selectsMatch(query sql.Node, index int, isMatch func(selected sql.Expression, source sql.Node) bool) bool {
+	switch query.(type) {
+	case *plan.Project, *plan.GroupBy:
+		projections := query.(sql.Projector).ProjectedExprs()
+		if index >= len(projections) { // the analyzer reports a union of different column counts
+			return false
+		}
+		selected := projections[index]
+		if alias, isAlias := selected.(*expression.Alias); isAlias {
+			selected = alias.Child
+		}
+		return isMatch(selected, query.Children()[0])
+	case *plan.JoinNode, *plan.Window, *plan.StrExpr: // the last stands in for a query while a column is named
+		return false
+	}
+	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !selectsMatch(child, index, isMatch) })
+}
+
+// CoerceSubqueryColumn is CoerceCompared for operand and the value at index in a row of subquery.
+func CoerceSubqueryColumn(ctx *sql.Context, operand sql.Expression, subquery *plan.Subquery, index int) (_, element sql.Expression) {
+	element = expression.NewGetField(index, subquery.Query.Schema(ctx)[index].Type, "", true)
+	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && SelectsLiteral(ctx, subquery.Query, index) {
+		element = &Conversion{element, collated}
+	}
+	return CoerceCompared(ctx, operand, element)
+}
+
+// ErrIllegalCollationMix reports a comparison of texts of which neither has the stronger collation.
+var ErrIllegalCollationMix = errors.New("illegal mix of collations")
+
+// CheckCollations refuses compared operands that MySQL finds no collation for. Align takes the first one's, so that a stored
+// CHECK or generated column keeps its result. isIgnored is true for an operand whose collation may not be its own.
+func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func(sql.Expression, sql.CollationID) bool) error {
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !types.IsTextOnly(operand.Type(ctx)) }) {
+		return nil
+	}
+	common, lowest := deriveCollation(ctx, operands...)
+	for _, operand := range operands { // text that is combined from an illegal mix has no collation, unless another operand has COLLATE
+		if parts := listCombinedTexts(ctx, operand); lowest == columnCoercibility && len(parts) > 0 {
+			if err := CheckCollations(ctx, parts, isIgnored); err != nil {
+				return err
+			}
+		}
+	}
+	if lowest > columnCoercibility || lowest == columnCoercibility && strings.HasSuffix(common.Name(), "_bin") {
+		return nil
+	}
+	first := sql.Collation_Unspecified
+	for _, operand := range operands {
+		collation, coercibility := deriveCollation(ctx, operand)
+		if coercibility != lowest || collation.CharacterSet() != common.CharacterSet() || lowest == columnCoercibility && isIgnored(operand, collation) {
+			continue
+		} else if first = cmp.Or(first, collation); first != collation {
+			return fmt.Errorf("%w %s and %s in a comparison; write COLLATE after one operand", ErrIllegalCollationMix, first.Name(), collation.Name())
+		}
+	}
+	return nil
+}
+
+// listCombinedTexts returns the arguments from which operand takes its collation, if it is a string function or a choice.
+func listCombinedTexts(ctx *sql.Context, operand sql.Expression) (texts []sql.Expression) {
+	if isFormattingCall(operand) || isDateFormatCall(operand) {
+		return nil
+	}
+	switch operand := operand.(type) {
+	case *choice:
+		texts = operand.originalResults
+	case *correctedCall, *function.Upper, *function.Lower, *function.Coalesce, *function.IfNull: // Align makes the last two a choice
+		texts = operand.Children()
+	}
+	return slices.DeleteFunc(slices.Clone(texts), func(text sql.Expression) bool { return !types.IsTextOnly(text.Type(ctx)) })
+}

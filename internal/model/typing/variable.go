@@ -1,0 +1,56 @@
+package typing
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/value"
+)
+
+// Variable is a variable of a trigger or procedure, or a field of NEW or OLD. A plan that holds it reads Value when it runs.
+type Variable struct {
+	Name      string
+	ValueType sql.Type
+	Value     any
+	// ColumnType is the declared type of a field, and otherwise nil.
+	ColumnType *value.Type
+	// WasRead is set by each evaluation, so that a planner can tell whether its plan depends on Value.
+	WasRead bool
+}
+
+func (v *Variable) String() string               { return v.Name }
+func (v *Variable) Resolved() bool               { return true }
+func (v *Variable) Type(*sql.Context) sql.Type   { return v.ValueType }
+func (v *Variable) IsNullable(*sql.Context) bool { return true }
+
+func (v *Variable) Eval(*sql.Context, sql.Row) (any, error) {
+	v.WasRead = true
+	return v.Value, nil
+}
+
+// Children returns the one expression, apart from a column, that keeps the analyzer from folding v into a constant.
+func (v *Variable) Children() []sql.Expression {
+	return []sql.Expression{expression.NewProcedureParam(v.Name, v.ValueType)}
+}
+
+func (v *Variable) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return v, nil
+}
+
+// ToConstant returns the current value as a literal, from which index ranges can be derived. It returns v itself if a
+// literal would compare in another way.
+func (v *Variable) ToConstant() sql.Expression {
+	literal := expression.NewLiteral(v.Value, v.ValueType)
+	switch valueClass := getClass(v.ValueType); {
+	case types.IsInteger(v.ValueType): // LIMIT takes only a bare literal
+		return literal
+	case v.ColumnType != nil && v.ColumnType.GetFloatScale() != value.UnfixedScale:
+		return v
+	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && !IsCollated(v.ValueType),
+		valueClass == classBinary && !types.LongBlob.Equals(v.ValueType): // that is the type of 0x41
+		return &protectedLiteral{literal}
+	default:
+		return v
+	}
+}

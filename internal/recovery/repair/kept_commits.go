@@ -1,0 +1,147 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+)
+
+// keptPositionCount is the number of log positions that a new target leaves free for restoreKeptCommits, which needs at most one for each commit.
+const keptPositionCount = 1 << 32
+
+// reserveKeptPositions precedes the first entry of the target's log.
+func (r *storeRepair) reserveKeptPositions() error {
+	return r.runMergeJob(func(job *store.MergeJob) error {
+		job.Admission.SkippedPositionCount = keptPositionCount
+		return nil
+	})
+}
+
+// restoreKeptCommits adds the readable commits of kept to the start of the target's log.
+func (r *storeRepair) restoreKeptCommits(kept commitlog.RangeSet) error {
+	entries, err := r.loadLogEntries(r.damaged, func(stored causal.Range) bool { return kept[stored.Epoch].Overlaps(stored) })
+	if err != nil {
+		return err
+	}
+	var batches []commit.Batch
+	added, position, byteCount := causal.Coverage{}, uint64(0), 0
+	isLogged := func(dot causal.Dot) bool {
+		record, _ := r.target.GetGraph().GetRecord(dot.Epoch)
+		return dot.Sequence > max(record.GetLastExpired(), kept[dot.Epoch].Last)
+	}
+	for index, entry := range entries {
+		var selected commit.Batch
+		for _, read := range entry.decodeCommits() {
+			// A commit must follow those of its dependencies that the log has.
+			if kept[read.Dot.Epoch].Contains(read.Dot) && !added.Covers(read.Dot) && !slices.ContainsFunc(read.Parents, isLogged) {
+				selected.Commits = append(selected.Commits, read)
+				added.Add(read.Dot)
+			}
+		}
+		batches, byteCount = append(batches, splitConsecutive(selected.Commits)...), byteCount+selected.GetDecodedBytes()
+		if byteCount >= r.target.GetOptions().StepBytes || index == len(entries)-1 {
+			if err := r.writeKeptCommits(batches, position); err != nil {
+				return err
+			}
+			position, batches, byteCount = position+uint64(len(batches)), nil, 0
+		}
+	}
+	return nil
+}
+
+// listKeptCommits returns the commits that the damaged store retained, and that precede the first of their epoch which the target's log can have.
+func (r *storeRepair) listKeptCommits() commitlog.RangeSet {
+	kept := commitlog.RangeSet{}
+	for _, record := range r.target.GetGraph().ListRecords() {
+		if evidence := r.epochs[record.Epoch]; evidence != nil && evidence.record.GetLastExpired() < record.GetLastExpired() {
+			kept[record.Epoch] = causal.Range{Epoch: record.Epoch, First: evidence.record.GetLastExpired() + 1, Last: record.GetLastExpired()}
+		}
+	}
+	return kept
+}
+
+// splitConsecutive returns commits as batches in which those of each epoch are consecutive, as a segment requires.
+func splitConsecutive(commits []commit.Commit) (batches []commit.Batch) {
+	start, last := 0, causal.Coverage{}
+	for index := range commits {
+		dot := commits[index].Dot
+		if previous := last[dot.Epoch]; previous != 0 && previous+1 != dot.Sequence {
+			batches, start, last = append(batches, commit.Batch{Commits: commits[start:index]}), index, causal.Coverage{}
+		}
+		last.Add(dot)
+	}
+	if start < len(commits) {
+		batches = append(batches, commit.Batch{Commits: commits[start:]})
+	}
+	return batches
+}
+
+func (r *storeRepair) writeKeptCommits(batches []commit.Batch, position uint64) error {
+	return r.runMergeJob(func(job *store.MergeJob) error {
+		job.Admission.FirstEntryPosition = &position
+		for _, batch := range batches {
+			for index := range batch.Commits {
+				dot := batch.Commits[index].Dot
+				record := job.Admission.GetRecord(dot.Epoch)
+				record.KeptCount = max(record.KeptCount, record.Pruned-dot.Sequence+1)
+				job.Admission.Records[dot.Epoch] = record
+			}
+			entry := commitlog.NewEntry(batch)
+			r.target.GetLog().MoveBodies(&entry, job.Result.Writes)
+			job.Admission.LogEntries = append(job.Admission.LogEntries, entry)
+		}
+		return nil
+	})
+}
+
+// restoreKeptRecords adds the readable history records of the commits in kept to the target's rows. It serves a store that does not open.
+func (r *storeRepair) restoreKeptRecords(kept commitlog.RangeSet) error {
+	type recordSet = map[merge.Stamp][]byte // of encoded records
+	recordsByRow := map[commit.TableID]map[string]recordSet{}
+	err := r.scanRows(func(row derive.RowID, _ *merge.Row, _ []merge.Version, records []merge.Supersession) {
+		for _, record := range records {
+			if !kept[record.By.Dot.Epoch].Contains(record.By.Dot) {
+				continue
+			}
+			if recordsByRow[row.Table] == nil {
+				recordsByRow[row.Table] = map[string]recordSet{}
+			}
+			if recordsByRow[row.Table][row.Key] == nil {
+				recordsByRow[row.Table][row.Key] = recordSet{}
+			}
+			var history merge.History
+			if history.Add(record); history.GetSize() > len(recordsByRow[row.Table][row.Key][record.By]) {
+				recordsByRow[row.Table][row.Key][record.By] = history.Append(nil)
+			}
+		}
+	}, nil)
+	for table, rows := range recordsByRow {
+		err = errors.Join(err, r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) {
+			var encoded []byte
+			received, _ := merge.DecodeHistory(nil, row.History.Append(nil)) // a peer keeps the tombstones of open conflicts
+			for _, record := range received {
+				delete(rows[key], record.By)
+			}
+			for _, by := range slices.SortedFunc(maps.Keys(rows[key]), func(left, right merge.Stamp) int { return cmp.Compare(left.Clock, right.Clock) }) {
+				encoded = append(encoded, rows[key][by]...)
+				for index, presence := range row.GetPresence() {
+					if presence.Dot == by.Dot {
+						row.Versions[index].Clock = max(presence.Clock, by.Clock) // a marker becomes a tombstone again
+					}
+				}
+			}
+			if len(row.Versions) > 0 {
+				row.History.SetInline(row.History.Append(encoded))
+			}
+		}))
+	}
+	return err
+}

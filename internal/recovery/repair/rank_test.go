@@ -1,0 +1,72 @@
+package repair_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history/historytest"
+	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+)
+
+func TestRewrittenCommitRanksAsItsOriginal(t *testing.T) {
+	setDose := func(node *storetest.Node, id int, dose string) {
+		node.Write(func(writer *storetest.Writer) { writer.Update("doses", id, "dose", dose) })
+	}
+	for name, testCase := range map[string]struct {
+		edit func(laptop *storetest.Node)
+		// isReceived means that the server gets the edit before it corrects row 2.
+		isReceived, hasPeer bool
+	}{
+		"received update": {edit: func(laptop *storetest.Node) { setDose(laptop, 2, "obsolete") }, isReceived: true},
+		"received updates": {edit: func(laptop *storetest.Node) {
+			setDose(laptop, 2, "first")
+			setDose(laptop, 2, "obsolete")
+		}, isReceived: true},
+		"received insert": {edit: func(laptop *storetest.Node) {
+			laptop.Write(func(writer *storetest.Writer) { writer.Remove("doses", 2) })
+			historytest.Insert(laptop, "doses", 2, "obsolete")
+		}, isReceived: true},
+		"unsent update":             {edit: func(laptop *storetest.Node) { setDose(laptop, 2, "obsolete") }},
+		"unsent update with a peer": {edit: func(laptop *storetest.Node) { setDose(laptop, 2, "obsolete") }, hasPeer: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.server.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY, dose VARCHAR(2000))")
+			historytest.Insert(f.server, "doses", 1, "")
+			historytest.Insert(f.server, "doses", 2, "")
+			f.laptop.Pull(f.server)
+			f.insertNotes(2000+len(f.writers), 10, "spacing")
+			setDose(f.laptop, 1, strings.Repeat("x", 600)+"damaged_record"+strings.Repeat("x", 600))
+			f.insertNotes(2000+len(f.writers), 10, "spacing")
+			testCase.edit(f.laptop)
+			disk := damagetest.CloneDisk(f.laptop.Disk)
+			if testCase.isReceived {
+				f.server.Pull(f.laptop)
+			}
+			// The correction has the next clock after the laptop's, which is below that of any new commit there.
+			view := f.laptop.AcquireView()
+			correction := f.server.BeginWriter()
+			correction.Update("doses", 2, "dose", "corrected")
+			_, err := correction.Commit(t.Context(), store.CommitOptions{Clock: view.GetClock() + 1})
+			view.Release()
+			require.NoError(t, err)
+			damageLog(t, disk, damagetest.ZeroSector, "damaged_record")
+			var peer *storetest.Node
+			if testCase.hasPeer {
+				peer = f.server
+			}
+			report, err := repairDisk(t, disk, peer)
+			require.NoError(t, err)
+			require.NotEmpty(t, report.Rewritten)
+			repaired := storetest.OpenNode(t, "repaired", disk)
+			storetest.Sync(f.server, repaired)
+			storetest.RequireConverged(f.server, repaired)
+			require.Contains(t, repaired.ListRows("doses"), "2|corrected")
+			require.Equal(t, []string{"update doses 2"}, repaired.DescribeConflicts())
+		})
+	}
+}

@@ -1,0 +1,278 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+)
+
+// rewriteCommits commits the salvaged commits again, and accounts for every commit that the target still lacks.
+func (r *storeRepair) rewriteCommits() error {
+	r.attributeEpochs()
+	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
+	r.addBranchReplacements()
+	omittedRows, err := r.addOmittedWork()
+	if err != nil {
+		return err
+	}
+	held, hasUnattributedEpoch := r.getCoverage(), false
+	isEveryCommitNamed := r.commitCount > 0 && r.countUnnamedCommits(nil) == 0
+	var unsent []causal.Range
+	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
+		evidence := r.epochs[epoch]
+		elsewhere := min(r.getLastHeldElsewhere(epoch), evidence.lastSequence)
+		if !r.isReplacedOnNode(causal.Dot{Epoch: epoch, Sequence: held[epoch] + 1}) {
+			r.report.HeldElsewhere = appendRange(r.report.HeldElsewhere, epoch, held[epoch]+1, elsewhere)
+		}
+		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
+			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
+			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !r.isOwnUnsentEpoch(epoch)
+			// Only its record names the epoch that this one continues.
+			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == "" && !isEveryCommitNamed
+		}
+	}
+	// This node's own commits are all known, unless MayOmitLostCommits is set.
+	if r.Branch == nil && !r.report.MayOmitLostCommits {
+		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits(held)
+	}
+	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch
+	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
+		return ErrNeedsPeer
+	}
+	if err := r.restorePriorRows(omittedRows); err != nil {
+		return err
+	}
+	sorted := sortCausally(r.salvaged)
+	for index, salvaged := range sorted {
+		if err := r.rewriteCommit(salvaged, sorted[index:]); err != nil {
+			return fmt.Errorf("rewriting commit %s: %w", salvaged.header.Dot, err)
+		}
+	}
+	for _, missing := range unsent {
+		r.reportLostCommits(missing)
+	}
+	return nil
+}
+
+// sortCausally returns commits in causal order.
+func sortCausally(commits map[causal.Dot]*salvagedCommit) []*salvagedCommit {
+	sorted := slices.SortedFunc(maps.Values(commits), func(left, right *salvagedCommit) int { return left.header.Dot.Compare(right.header.Dot) })
+	// A commit that is known only from a deletion marker has no clock. It goes just before its successor.
+	nextClocks := map[causal.Epoch]causal.Clock{}
+	for _, salvaged := range slices.Backward(sorted) {
+		header := &salvaged.header
+		if header.Clock <= merge.MaxMarkerChecksum {
+			header.Clock = cmp.Or(nextClocks[header.Dot.Epoch], causal.MaxClock)
+		}
+		nextClocks[header.Dot.Epoch] = header.Clock
+	}
+	slices.SortStableFunc(sorted, func(left, right *salvagedCommit) int { return cmp.Compare(left.header.Clock, right.header.Clock) })
+	return sorted
+}
+
+func (r *storeRepair) reportLostCommits(missing causal.Range) {
+	for dot := (causal.Dot{Epoch: missing.Epoch, Sequence: missing.First}); dot.Sequence <= missing.Last+1; dot.Sequence++ {
+		if dot.Sequence > missing.Last || !r.replacements[dot].IsZero() {
+			r.report.Lost = appendRange(r.report.Lost, dot.Epoch, missing.First, dot.Sequence-1)
+			missing.First = dot.Sequence + 1
+		}
+	}
+}
+
+// rewriteCommit takes in later the commits that are not yet rewritten, starting with salvaged.
+func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
+	if err := r.allowTypeMismatches(salvaged); err != nil {
+		return err
+	}
+	header, hasOmittedChanges := &salvaged.header, false
+	transaction := r.target.Begin()
+	defer transaction.Rollback()
+	if r.isLostOrIncomplete(r.findPredecessor(header.Dot)) {
+		r.catalogAtLoss = transaction.GetCatalog()
+	}
+	if len(header.Schema) > 0 {
+		changes, err := schema.DecodeChanges(header.Schema)
+		if err != nil {
+			return err
+		}
+		changeCount := len(changes)
+		changes = slices.DeleteFunc(changes, func(change schema.Change) bool {
+			// Without the signed record, which only the log entry has, the change would close a conflict and set no password.
+			return change.Kind == schema.KindSetCredentials && !salvaged.hasHeader || r.protectSources(change, later)
+		})
+		hasOmittedChanges = len(changes) < changeCount
+		r.translateDrops(changes)
+		if len(changes) > 0 {
+			transaction.AddSchemaChanges(changes)
+		}
+	}
+	hasOmittedWrites, err := r.addOperations(transaction, salvaged, hasOmittedChanges)
+	if err != nil {
+		return err
+	}
+	salvaged.seen = r.translateHeads(append(slices.Clone(header.Parents), r.findPredecessor(header.Dot)))
+	settings := r.translateSettings(header.Settings)
+	if transaction.HasChanges() { // a commit of which nothing is usable is listed as lost
+		settings = r.addSnapshotSetting(settings, salvaged)
+	}
+	result, err := transaction.Commit(r.ctx, store.CommitOptions{
+		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: settings, AllowedConflicts: store.AllConstraintConflicts,
+		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
+		Clock: r.assignClock(header),
+	})
+	if err == nil && !result.Commit.IsZero() {
+		r.replacements[header.Dot] = result.Commit
+		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !hasOmittedChanges && !salvaged.lacksOmittedWork
+		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
+	}
+	return err
+}
+
+// assignClock returns the clock for the replacement of header, or zero for a new one. The replacement ranks as the original does, and so below
+// the edits of a peer that has received the original. A branch's commit needs a new clock, since it can refer to a later merge.
+func (r *storeRepair) assignClock(header *commit.Header) causal.Clock {
+	if r.Branch != nil || header.Clock == causal.MaxClock {
+		return 0
+	}
+	r.lastClock = max(header.Clock, r.lastClock+1)
+	return r.lastClock
+}
+
+// addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
+func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
+	readers := transaction.GetView().NewRowReaders()
+	defer readers.Close()
+	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
+		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
+	}) {
+		table := transaction.GetCatalog().Tables[row.Table]
+		if table == nil {
+			continue
+		}
+		stored, err := readers.GetRow(row.Table, []byte(row.Key))
+		if err != nil {
+			return false, err
+		}
+		operation := r.translateOperation(row, salvaged.operations[row], stored)
+		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
+			isOmitted := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil ||
+				hasOmittedChanges && r.isProtected(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
+			hasOmittedWrites = hasOmittedWrites || isOmitted
+			return isOmitted
+		})
+		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
+			continue
+		}
+		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
+			return false, err
+		}
+	}
+	return hasOmittedWrites, nil
+}
+
+// editsMissingRow reports whether operation updates a row that stored lacks, although an earlier row can hold its key.
+func editsMissingRow(operation *commit.Operation, stored *merge.Row) bool {
+	isOfLaterRow := func(write commit.Write) bool { return write.Generation > stored.GetGeneration() }
+	return operation.Writes[0].Column != commit.PresenceColumn && (len(stored.Versions) == 0 || slices.ContainsFunc(operation.Writes, isOfLaterRow))
+}
+
+// translateDot returns the target's commit for a commit of the damaged store, or the zero Dot if it has none. A
+// commit must not name a version that it does not depend on.
+func (r *storeRepair) translateDot(dot causal.Dot) causal.Dot {
+	if r.target.GetGraph().Covers(dot) {
+		return dot
+	}
+	return r.replacements[dot]
+}
+
+func compareReferences(left, right commit.Reference) int {
+	return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
+}
+
+// listSuperseded returns what an operation on row superseded. For a branch, that includes what its merged commits had
+// superseded in the same cells: a merge leaves out a cell that they changed and changed back.
+func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperation) map[commit.Reference]bool {
+	superseded := maps.Clone(salvaged.supersedes)
+	if r.priorRows[row] {
+		return superseded
+	}
+	for queue := slices.Collect(maps.Keys(superseded)); len(queue) > 0; queue = queue[1:] {
+		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.operations[row] != nil {
+			for earlier := range merged.operations[row].supersedes {
+				if earlier.Column == queue[0].Column && !superseded[earlier] {
+					superseded[earlier], queue = true, append(queue, earlier)
+				}
+			}
+		}
+	}
+	return superseded
+}
+
+func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Row) *commit.Operation {
+	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
+	translateDot := func(dot causal.Dot) causal.Dot {
+		if r.priorRows[row] && r.isMergedCommit(dot) {
+			return dot
+		}
+		return r.translateDot(dot)
+	}
+	for reference := range r.listSuperseded(row, salvaged) {
+		reference.ID.Dot = translateDot(reference.ID.Dot)
+		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
+		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
+		if !reference.ID.Dot.IsZero() && (r.Branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
+			operation.Supersedes = append(operation.Supersedes, reference)
+		}
+	}
+	slices.SortFunc(operation.Supersedes, compareReferences)
+	operation.Supersedes = slices.Compact(operation.Supersedes)
+	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
+		write := salvaged.writes[reference]
+		// An origin only identifies a value, and that of a branch's private commit is on no node.
+		write.Origin = cmp.Or(translateDot(write.Origin), write.Origin)
+		operation.Writes = append(operation.Writes, write)
+	}
+	return operation
+}
+
+// translateSettings makes each mark of a reverted commit name the commit that replaces it, unless that is a branch's merge, which
+// holds other commits too.
+func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Setting {
+	translated := slices.Clone(settings)
+	for index, setting := range settings {
+		if id, isRevertMark := strings.CutPrefix(setting.Key, store.RevertKeyPrefix); isRevertMark {
+			if reverted, err := causal.ParseDot(id); err == nil && !r.translateDot(reverted).IsZero() && !r.isMergedCommit(reverted) {
+				translated[index].Key = store.RevertKeyPrefix + r.translateDot(reverted).String()
+			}
+		}
+	}
+	return translated
+}
+
+// translateDrops makes each drop cover the rewritten commits that its author had seen.
+func (r *storeRepair) translateDrops(changes []schema.Change) {
+	held := r.getCoverage()
+	for _, change := range changes {
+		for table, seen := range change.Seen {
+			translated := causal.Coverage{}
+			for epoch, sequence := range seen {
+				translated.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, held[epoch])})
+			}
+			for _, rewritten := range slices.Concat(r.nodeHistory.Rewritten, r.report.Rewritten) {
+				if seen.Covers(rewritten.Original) {
+					translated.Add(rewritten.Commit)
+				}
+			}
+			change.Seen[table] = translated
+		}
+	}
+}

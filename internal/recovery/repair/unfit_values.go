@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+)
+
+// A salvaged commit can have written under a type that the target lacks, because the retype is lost or held elsewhere. A column is read without
+// conversion unless its catalog says that it can hold other types, so such a value would make each scan of the table fail.
+
+// allowTypeMismatches commits schema.Catalog.AllowOtherTypes for each column that salvaged gives a value outside its type. That is a commit of
+// its own, because a schema change would give the rewritten commit another kind.
+func (r *storeRepair) allowTypeMismatches(salvaged *salvagedCommit) error {
+	ownChanges, err := schema.DecodeChanges(salvaged.header.Schema)
+	if err != nil {
+		return err
+	}
+	transaction := r.target.Begin()
+	defer transaction.Rollback()
+	before := transaction.GetCatalog()
+	after := before.Replay([]schema.Record{{Clock: causal.MaxClock, Changes: ownChanges}})
+	changes := map[schema.ID]schema.Change{}
+	for row, operation := range salvaged.operations {
+		for _, column := range operation.listUnfitColumns(after.Tables[row.Table], []byte(row.Key)) {
+			if change, isNeeded := before.AllowOtherTypes(row.Table, column); isNeeded {
+				changes[change.ID] = change
+			}
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	transaction.AddSchemaChanges(slices.SortedFunc(maps.Values(changes), func(left, right schema.Change) int { return cmp.Compare(left.ID, right.ID) }))
+	_, err = transaction.Commit(r.ctx, store.CommitOptions{
+		Author: "repair", Message: "Values of commit " + salvaged.header.Dot.String() + " do not fit their columns", AllowedConflicts: store.AllConstraintConflicts,
+	})
+	return err
+}
+
+// listUnfitColumns returns the columns of table, which can be nil, whose written value or part of key needs a conversion or does not fit.
+func (o *salvagedOperation) listUnfitColumns(table *schema.Table, key []byte) (unfit []commit.ColumnID) {
+	if table == nil {
+		return nil
+	}
+	checkValue := func(column *schema.Column, written value.Value) {
+		if coerced, fits := column.Type.Coerce(written); !fits || !slices.Equal(coerced, written) {
+			unfit = append(unfit, column.ID)
+		}
+	}
+	for _, write := range o.writes {
+		if column := merge.FindColumn(table, write.Column); column != nil {
+			checkValue(column, write.Value)
+		} else if write.Column == commit.PresenceColumn {
+			// The key of a deletion has no spelling, and so need not decode.
+			if values, err := new(merge.Projection).GetHiddenValues(table, key, &merge.Row{Versions: []merge.Version{{Value: write.Value}}}); err == nil {
+				for _, position := range table.Primary.Positions {
+					checkValue(table.Columns[position], values[position])
+				}
+			}
+		}
+	}
+	return unfit
+}

@@ -1,0 +1,285 @@
+// Package access decides whether an account may run a statement, from every table that the statement reads and writes.
+// go-mysql-server checks only the privilege of a statement's verb, in the session's current database, and none for a name
+// that equals that of a common table expression.
+//
+// Invariants:
+//   - Every field of the syntax tree is visited, so that a table needs SELECT wherever it is named, unless a write only targets it.
+//   - A name that can mean several tables needs the privilege on each.
+//   - The tables of a view are checked whenever it is read.
+package access
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/binder"
+)
+
+// Account holds privileges.
+type Account interface {
+	// GetName returns the account as 'user'@'host'.
+	GetName() string
+	// HasPrivilege reports whether the account has a privilege on a table or, if table is empty, on all of database.
+	HasPrivilege(privilege sql.PrivilegeType, database, table string) bool
+	// HasAnyPrivilege reports whether the account has any privilege on a table or, if table is empty, in database.
+	HasAnyPrivilege(database, table string) bool
+	CanExecute(database, procedure string) bool
+	HasCreatedBranch(branchName string) bool
+}
+
+// Request describes who runs a statement, and where.
+type Request struct {
+	Account Account
+	// DatabaseName is that of the names without a qualifier.
+	DatabaseName string
+	// FindDefiner returns the account of a schema.StoredObject's Definer, or nil.
+	FindDefiner func(definer string) Account
+}
+
+// CheckStatement fails with error 1044 or 1142 unless the account may read and write what tree does. It leaves a missing
+// table or column to the plan builder.
+func CheckStatement(ctx *sql.Context, request Request, tree sqlparser.Statement) error {
+	return scope{checker: &checker{ctx, request, map[viewKey]bool{}}, databaseName: request.DatabaseName}.checkValue(reflect.ValueOf(tree))
+}
+
+type checker struct {
+	ctx *sql.Context
+	Request
+	// visitedViews also ends a cycle of views, which the plan builder reports.
+	visitedViews map[viewKey]bool
+}
+
+type viewKey struct {
+	view         *schema.StoredObject
+	databaseName string
+	definer      viewDefiner
+}
+
+// viewDefiner is the account that created a view, whose privileges cover the tables of the view's own branch.
+type viewDefiner struct {
+	account    Account
+	branchName string
+}
+
+// scope is what the names of a part of a statement mean.
+type scope struct {
+	*checker
+	databaseName string
+	// definer is that of the innermost enclosing view that has one.
+	definer viewDefiner
+	// expressionNames lists the visible common table expressions, and recursiveNames those whose definition is being visited.
+	expressionNames, recursiveNames []string
+	// writtenTables lists the targets of the enclosing write, and innerTables the tables of the queries that hide their columns.
+	writtenTables, innerTables []table
+}
+
+// table is a reference to a table or a view.
+type table struct {
+	databaseName, name, alias string
+	// definition is nil unless a stored table has the name.
+	definition *schema.Table
+	view       *schema.StoredObject
+}
+
+func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (table, error) {
+	found := table{databaseName: cmp.Or(name.DbQualifier.String(), s.databaseName), name: name.Name.String()}
+	found.alias = cmp.Or(alias.String(), found.name)
+	database, err := backend.FindDatabaseDefinition(s.ctx, found.databaseName)
+	if err == nil {
+		found.definition, found.view = database.GetTable(found.name), database.GetObject(schema.ObjectView, found.name)
+	}
+	return found, err
+}
+
+// requirePrivileges checks all of privileges on one table.
+func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType) error {
+	if checked.databaseName == "" || strings.EqualFold(checked.databaseName, sql.InformationSchemaDatabaseName) {
+		return nil
+	}
+	for _, privilege := range privileges {
+		if !s.Account.HasPrivilege(privilege, checked.databaseName, checked.name) && !s.hasDefinerPrivilege(privilege, checked) {
+			return s.newDenial(privilege.String(), checked)
+		}
+	}
+	return nil
+}
+
+// hasDefinerPrivilege counts, on a branch that the reading account created, the definer's privileges on the node too.
+func (s scope) hasDefinerPrivilege(privilege sql.PrivilegeType, checked table) bool {
+	databaseName, branchName := backend.SplitDatabaseName(checked.databaseName)
+	definer := s.definer.account
+	return definer != nil && s.definer.branchName == branchName && (definer.HasPrivilege(privilege, checked.databaseName, checked.name) ||
+		s.Account.HasCreatedBranch(branchName) && definer.HasPrivilege(privilege, databaseName, checked.name))
+}
+
+func (s scope) newDenial(command string, denied table) error {
+	if !s.Account.HasAnyPrivilege(denied.databaseName, "") {
+		return s.newDatabaseDenial(denied.databaseName)
+	}
+	const errorTableAccessDenied = 1142
+	return mysql.NewSQLError(errorTableAccessDenied, "42000", "%s command denied to user %s for `%s`.`%s`",
+		command, s.Account.GetName(), denied.databaseName, denied.name)
+}
+
+func (s scope) newDatabaseDenial(databaseName string) error {
+	return mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "Access denied for user %s to database '%s'", s.Account.GetName(), databaseName)
+}
+
+// checkValue uses reflection, because sqlparser.Walk skips many clauses.
+func (s scope) checkValue(node reflect.Value) (err error) {
+	switch node.Kind() {
+	case reflect.Interface:
+		return s.checkValue(node.Elem())
+	case reflect.Pointer:
+		if !node.IsNil() && node.CanInterface() {
+			return s.checkNode(node)
+		}
+	case reflect.Struct:
+		if node.Type() == reflect.TypeFor[sqlparser.InjectedExpr]() {
+			if deferred, isDeferred := node.FieldByName("Expression").Interface().(*binder.DeferredColumn); isDeferred {
+				return s.checkColumn(deferred.Name)
+			}
+			return s.checkValue(node.FieldByName("Children"))
+		}
+		return s.checkFields(node)
+	case reflect.Slice:
+		for index := 0; err == nil && index < node.Len(); index++ {
+			err = s.checkValue(node.Index(index))
+		}
+	}
+	return err
+}
+
+// checkFields visits a struct, apart from its WITH clause and the fields that the caller visits itself.
+func (s scope) checkFields(node reflect.Value, skippedNames ...string) (err error) {
+	for index := 0; err == nil && index < node.NumField(); index++ {
+		field := node.Field(index)
+		if field.Type() != reflect.TypeFor[sqlparser.AuthInformation]() && field.Type() != reflect.TypeFor[*sqlparser.With]() &&
+			(len(skippedNames) == 0 || !slices.Contains(skippedNames, node.Type().Field(index).Name)) {
+			err = s.checkValue(field)
+		}
+	}
+	return err
+}
+
+func (s scope) checkNode(pointer reflect.Value) (err error) {
+	switch node := pointer.Interface().(type) {
+	case *sqlparser.SQLVal, *sqlparser.ValuesFuncExpr, sql.Type:
+		return nil
+	case *sqlparser.ColName:
+		return s.checkColumn(node)
+	case *sqlparser.AssignmentExpr:
+		return s.checkValue(reflect.ValueOf(node.Expr))
+	case *sqlparser.AliasedTableExpr:
+		err = s.checkSource(node)
+	}
+	if err != nil || pointer.Elem().Kind() != reflect.Struct {
+		return cmp.Or(err, s.checkValue(pointer.Elem()))
+	}
+	for _, field := range pointer.Elem().Fields() {
+		if field.Type() == reflect.TypeFor[*sqlparser.With]() && !field.IsNil() {
+			if s, err = s.addExpressions(field.Interface().(*sqlparser.With)); err != nil {
+				return err
+			}
+		}
+	}
+	switch node := pointer.Interface().(type) {
+	case *sqlparser.Select:
+		return s.checkSelect(node)
+	case *sqlparser.Insert:
+		return s.checkInsert(node)
+	case *sqlparser.Update:
+		return s.checkUpdate(node)
+	case *sqlparser.Delete:
+		return s.checkDelete(node)
+	case *sqlparser.DDL:
+		err = s.checkDefinition(node)
+	case *sqlparser.DBDDL:
+		err = s.checkDatabase(node)
+	case *sqlparser.Show:
+		err = s.checkShow(node)
+	case *sqlparser.ShowGrants:
+		err = s.checkShowGrants(node)
+	case *sqlparser.Call:
+		err = s.checkCall(node)
+	case *sqlparser.SetVarExpr:
+		err = s.checkVariable(node)
+	}
+	return cmp.Or(err, s.checkFields(pointer.Elem()))
+}
+
+// addExpressions checks the definitions of with, and returns the scope of the statement that it belongs to.
+func (s scope) addExpressions(with *sqlparser.With) (scope, error) {
+	for _, definition := range with.Ctes {
+		name, inner := strings.ToLower(definition.As.String()), s
+		if with.Recursive {
+			inner.recursiveNames = append(slices.Clip(s.recursiveNames), name)
+		}
+		if err := inner.checkValue(reflect.ValueOf(definition.Expr)); err != nil {
+			return s, err
+		}
+		s.expressionNames = append(slices.Clip(s.expressionNames), name)
+	}
+	return s, nil
+}
+
+func isListed(names []string, name sqlparser.TableName) bool {
+	return name.DbQualifier.IsEmpty() && slices.Contains(names, strings.ToLower(name.Name.String()))
+}
+
+// checkSource checks a table that a statement reads.
+func (s scope) checkSource(source *sqlparser.AliasedTableExpr) error {
+	name, isName := source.Expr.(sqlparser.TableName)
+	if !isName || isListed(s.expressionNames, name) {
+		return nil
+	}
+	found, err := s.findTable(name, source.As)
+	// In some parts of its own definition, the plan builder takes the name of a recursive expression for a table's.
+	if err != nil || isListed(s.recursiveNames, name) && found.definition == nil && found.view == nil && !backend.IsSystemTable(found.name) {
+		return err
+	}
+	return s.checkRead(found)
+}
+
+func (s scope) checkRead(read table) error {
+	if err := s.requirePrivileges(read, sql.PrivilegeType_Select); err != nil || read.view == nil {
+		return err
+	}
+	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer}
+	if read.view.Definer != "" {
+		inner.definer.account = s.FindDefiner(read.view.Definer)
+		_, inner.definer.branchName = backend.SplitDatabaseName(read.databaseName)
+	}
+	key := viewKey{read.view, read.databaseName, inner.definer}
+	if s.visitedViews[key] {
+		return nil
+	}
+	s.visitedViews[key] = true
+	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
+	if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
+		return inner.checkValue(reflect.ValueOf(definition.ViewSpec.ViewExpr))
+	}
+	return err
+}
+
+func (s scope) checkSelect(query *sqlparser.Select) error {
+	if err := s.checkValue(reflect.ValueOf(query.From)); err != nil {
+		return err
+	}
+	if len(s.writtenTables) > 0 {
+		sources, err := s.listSources(query.From)
+		if err != nil {
+			return err
+		}
+		s.innerTables = slices.Concat(s.innerTables, sources)
+	}
+	return s.checkFields(reflect.ValueOf(query).Elem(), "From")
+}

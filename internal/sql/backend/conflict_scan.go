@@ -1,0 +1,142 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/history/conflict"
+	"meshdb/internal/storage/store"
+)
+
+// ConflictScan returns rows of mesh_conflicts, and notes which of them the statement shows; see conflict.Viewer.
+type ConflictScan struct {
+	sql.RowIter
+	condition sql.Expression // nil if every row is returned
+	listing   *pendingListing
+}
+
+// pendingListing holds the conflicts that the running statement has read from view. A join, subquery, limit or aggregate can
+// still remove one, so it counts as shown only once its ID or detail is in a value that leaves the statement.
+type pendingListing struct {
+	view *store.View
+	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read.
+	isShown     map[string]bool
+	idsByDetail map[uint64][]string
+	// firstCommits lists the commits that the detail of the first conflict names.
+	firstCommits []string
+}
+
+var conflictIDPattern, commitIDPattern = regexp.MustCompile(`[0-9a-f]{24}`), regexp.MustCompile(`[0-9a-f]{16}-\d+`)
+
+// NoteOutput takes the values that the running statement returns, assigns to variables or passes to a procedure.
+func (t *Transaction) NoteOutput(values ...any) {
+	for _, listing := range t.pendingListings {
+		for _, output := range values {
+			var text string
+			switch output := output.(type) {
+			case string:
+				text = output
+			case []byte:
+				text = string(output)
+			case lazyJSON:
+				text = string(output)
+			case sql.JSONWrapper:
+				text, _ = types.JsonToMySqlString(context.Background(), output) // a document without text shows nothing
+			}
+			// A function such as JSON_PRETTY changes a detail, which only the sole conflict of a query can then be.
+			if len(listing.isShown) == 1 && len(listing.firstCommits) > 0 &&
+				!slices.ContainsFunc(listing.firstCommits, func(id string) bool { return !strings.Contains(text, id) }) {
+				for id := range listing.isShown {
+					listing.isShown[id] = true
+				}
+			}
+			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[xxhash.Sum64String(text)]) {
+				if _, isRead := listing.isShown[id]; isRead {
+					listing.isShown[id] = true
+				}
+			}
+		}
+	}
+}
+
+// RecordListings records what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
+func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
+	for _, listing := range t.pendingListings {
+		var shownIDs, countedIDs []string
+		for id, isShown := range listing.isShown {
+			if isShown {
+				shownIDs = append(shownIDs, id)
+			} else {
+				countedIDs = append(countedIDs, id)
+			}
+		}
+		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}
+		err = errors.Join(err, viewer.RecordListing(listing.view, shownIDs, countedIDs))
+	}
+	t.pendingListings = nil
+	return err
+}
+
+// openConflictScan returns nil unless t is mesh_conflicts, and the plan reads more than the IDs that it looks up.
+func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup) (sql.RowIter, error) {
+	if t.name != conflictsTableName || t.conflicts.skipsDetails && (t.conflicts.skipsIDs || !lookup.IsEmpty()) {
+		return nil, nil
+	}
+	transaction := getTransaction(ctx)
+	view, err := transaction.GetView(ctx, t.database.branchName)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(transaction.pendingListings, func(listing *pendingListing) bool { return listing.view == view })
+	if index < 0 {
+		index = len(transaction.pendingListings)
+		transaction.pendingListings = append(transaction.pendingListings, &pendingListing{view: view, isShown: map[string]bool{}, idsByDetail: map[uint64][]string{}})
+	}
+	rows, err := t.PartitionRows(ctx, &partition{lookup: lookup})
+	return &ConflictScan{RowIter: rows, listing: transaction.pendingListings[index]}, err
+}
+
+// AddCondition makes the scan skip the rows for which condition is not true, so that they are not even counted.
+func (s *ConflictScan) AddCondition(condition sql.Expression) {
+	s.condition = expression.JoinAnd(s.condition, condition)
+}
+
+// Next implements sql.RowIter.
+func (s *ConflictScan) Next(ctx *sql.Context) (sql.Row, error) {
+	for {
+		row, err := s.RowIter.Next(ctx)
+		var isSelected any = true
+		if err == nil && s.condition != nil {
+			isSelected, err = sql.EvaluateCondition(ctx, s.condition, row)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if sql.IsTrue(isSelected) {
+			s.listing.addConflict(row[0].(string), row[len(row)-1])
+			return row, nil
+		}
+	}
+}
+
+func (l *pendingListing) addConflict(id string, detail any) {
+	if _, isRead := l.isShown[id]; isRead {
+		return
+	}
+	l.isShown[id] = false
+	if text, hasDetail := detail.(lazyJSON); hasDetail {
+		hash := xxhash.Sum64String(string(text))
+		l.idsByDetail[hash] = append(l.idsByDetail[hash], id)
+		if len(l.isShown) == 1 {
+			l.firstCommits = commitIDPattern.FindAllString(string(text), -1)
+		}
+	}
+}

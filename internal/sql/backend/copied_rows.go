@@ -1,0 +1,74 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// copySource is the table whose rows an INSERT copies.
+type copySource struct {
+	table     commit.TableID
+	keepsKeys bool
+}
+
+// TraceCopies records the table whose rows insert, which is about to execute, copies; see
+// store.Transaction.MarkCopied. origins has, for each column of its query, the stored column that it shows unchanged, or nil.
+func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Column) error {
+	tracer, transaction := assignmentTracer{ctx: ctx}, getTransaction(ctx)
+	sources := tracer.listTables(insert.Source)
+	for _, target := range tracer.listTables(insert.Destination) {
+		for _, source := range sources {
+			showsColumn := func(origin *sql.Column, column *schema.Column) bool {
+				return origin != nil && strings.EqualFold(origin.Name, column.Name) && strings.EqualFold(origin.Source, source.definition.Name)
+			}
+			isCopiedKey := func(position, sourcePosition int) bool {
+				name := target.definition.Columns[position].Name
+				if len(insert.ColumnNames) > 0 {
+					position = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
+				}
+				return position >= 0 && position < len(origins) && showsColumn(origins[position], source.definition.Columns[sourcePosition])
+			}
+			isCopiedColumn := func(column *schema.Column) bool {
+				return slices.ContainsFunc(origins, func(origin *sql.Column) bool { return showsColumn(origin, column) })
+			}
+			isCopiedOrNamedColumn := func(column *schema.Column) bool {
+				return isCopiedColumn(column) || target.definition.GetColumn(column.Name) != nil
+			}
+			if source.branchName != target.branchName {
+				continue
+			}
+			opened, err := transaction.open(ctx, target.branchName)
+			if err != nil {
+				return err
+			}
+			catalog, targetID, sourceID := opened.GetCatalog(), target.definition.ID, source.definition.ID
+			keepsKeys := slices.EqualFunc(target.definition.Primary.Positions, source.definition.Primary.Positions, isCopiedKey) &&
+				catalog.IsCopyTarget(targetID, sourceID) &&
+				(source.definition.HasColumnMajority(isCopiedColumn) || catalog.ResemblesSource(target.definition, source.definition))
+			if _, hasSource := transaction.Statement.copySources[targetID]; !keepsKeys &&
+				(hasSource || targetID == sourceID || !source.definition.HasColumnMajority(isCopiedOrNamedColumn)) {
+				continue
+			} else if transaction.Statement.copySources == nil {
+				transaction.Statement.copySources = map[commit.TableID]copySource{}
+			}
+			transaction.Statement.copySources[targetID] = copySource{sourceID, keepsKeys}
+		}
+	}
+	return nil
+}
+
+// markCopied follows the insert of a row with values into table.
+func (t *Transaction) markCopied(target *source, table *schema.Table, values []value.Value) {
+	if copied, isCopy := t.Statement.copySources[table.ID]; copied.keepsKeys {
+		target.MarkCopied(table.ID, table.AppendKey(nil, table.Primary, values), copied.table)
+	} else if isCopy {
+		target.MarkRekeyedCopy(table.ID, table.AppendKey(nil, table.Primary, values), copied.table)
+	}
+}

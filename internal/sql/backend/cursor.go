@@ -1,0 +1,88 @@
+package backend
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+)
+
+// maxIdleCursorCount bounds the iterators that a statement keeps, since a procedure can plan any number of scans.
+const maxIdleCursorCount = 32
+
+// cursor is an iterator that the scans of one plan node share in turn. A join or subquery starts a scan for each outer
+// row, and opening Pebble's iterators costs more than a seek.
+type cursor struct {
+	*store.Iterator
+	transaction *Transaction
+	table       *table
+	index       *schema.Index
+	positions   []int // of the values that are defined
+	isClosed    bool
+
+	rangeRowCount int        // read from the current range
+	ahead         *readAhead // owns Iterator unless it is nil
+}
+
+// acquireCursor returns a cursor that shows the transaction's current writes.
+func (t *Transaction) acquireCursor(owner *source, scanned *table, index *schema.Index) (*cursor, error) {
+	var acquired *cursor
+	if position := slices.IndexFunc(t.idleCursors, func(idle *cursor) bool { return idle.table == scanned && idle.index == index }); position >= 0 {
+		acquired = t.idleCursors[position]
+		t.idleCursors = slices.Delete(t.idleCursors, position, position+1)
+	} else {
+		positions := scanned.readPositions
+		if len(index.PrefixLengths) > 0 { // for Scan.matchesWholeValues
+			positions = slices.Concat(positions, index.Positions)
+		}
+		acquired = &cursor{transaction: t, table: scanned, index: index, positions: positions}
+		acquired.Iterator = owner.NewIterator(scanned.definition, index, positions)
+		t.cursors[acquired] = struct{}{}
+	}
+	return acquired, owner.ShowWrites(acquired.Iterator)
+}
+
+func (t *Transaction) releaseCursor(released *cursor) {
+	if released.isClosed {
+		return
+	}
+	released.endRange()
+	if t.idleCursors = append(t.idleCursors, released); len(t.idleCursors) > maxIdleCursorCount {
+		_ = t.idleCursors[0].Close(nil) // its scan has reported any read error
+	}
+}
+
+// readRow returns the next row of the range, or nil values at its end. The cursor must hide later writes.
+func (c *cursor) readRow() (key []byte, values []value.Value, _ error) {
+	if c.rangeRowCount++; c.rangeRowCount == readAheadThreshold && !c.isClosed {
+		c.ahead = startReadAhead(c.Iterator, c.positions, len(c.table.definition.Columns))
+	}
+	if c.ahead != nil {
+		key, values = c.ahead.readRow()
+	} else if c.Next() {
+		key, values = c.GetKey(), c.GetValues()
+	}
+	if values != nil {
+		return key, values, nil
+	}
+	c.endRange()
+	return nil, nil, c.Err()
+}
+
+func (c *cursor) endRange() {
+	if c.ahead != nil {
+		c.ahead.stop()
+	}
+	c.ahead, c.rangeRowCount = nil, 0
+}
+
+func (c *cursor) Close(*sql.Context) error {
+	c.endRange()
+	c.isClosed = true
+	delete(c.transaction.cursors, c)
+	c.transaction.idleCursors = slices.DeleteFunc(c.transaction.idleCursors, func(idle *cursor) bool { return idle == c })
+	return c.Iterator.Close()
+}

@@ -1,0 +1,194 @@
+package backend
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// openScan returns the rows in lookup, or all rows if it is empty. The scan sees the transaction's writes up to its
+// first row and no later ones, so an UPDATE does not meet a row again in a range into which it has moved the row.
+func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIter, err error) {
+	scan := &Scan{table: t, index: t.definition.Primary, transaction: getTransaction(ctx)}
+	if scan.transaction.Statement.LocksRows {
+		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
+	} else {
+		scan.source, err = scan.transaction.open(ctx, t.branchName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	scan.recordRead()
+	if lookup.IsEmptyRange {
+		return scan, nil
+	} else if lookup.IsEmpty() {
+		scan.remaining = []keyRange{{}}
+	} else if union, isUnion := lookup.Index.(*unionIndex); isUnion {
+		scan.remaining, err = union.findKeys(ctx, *scan, lookup.IsReverse)
+	} else {
+		index := lookup.Index.(*Index)
+		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
+		if t.allowsTableScan && !scan.transaction.Statement.LocksRows {
+			err = scan.avoidWideRanges()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	scan.startSkipScan(lookup.IsEmpty())
+	return scan, nil
+}
+
+// cancellationCheckInterval is the number of entries that a scan reads between checks of its context.
+const cancellationCheckInterval = 256
+
+// Scan returns the rows of a table in a list of key ranges.
+type Scan struct {
+	table       *table
+	index       *schema.Index
+	transaction *Transaction
+	source      *source
+	reads       *tableReads // nil unless the session must remember the returned rows
+	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
+
+	// condition is nil if every row is returned. It needs only the columns in testedColumns.
+	condition                      sql.Expression
+	testedColumns, untestedColumns []int
+
+	remaining []keyRange
+	current   keyRange
+	cursor    *cursor
+	isInRange bool
+	skip      skipScan
+	stepCount int
+	row       sql.Row // reused until a row passes condition
+	allocator RowAllocator
+}
+
+// AddCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
+func (s *Scan) AddCondition(ctx *sql.Context, condition sql.Expression) {
+	s.condition, s.testedColumns, s.untestedColumns = expression.JoinAnd(s.condition, condition), nil, nil
+	var tested []int
+	hasSubquery := false
+	sql.Inspect(ctx, s.condition, func(_ *sql.Context, inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *expression.GetField:
+			tested = append(tested, inspected.Index()-len(s.prefix))
+		case *plan.Subquery:
+			hasSubquery = true
+		}
+		return true
+	})
+	for _, column := range s.table.readColumns {
+		if hasSubquery || slices.Contains(tested, column) {
+			s.testedColumns = append(s.testedColumns, column)
+		} else {
+			s.untestedColumns = append(s.untestedColumns, column)
+		}
+	}
+}
+
+// Next implements sql.RowIter.
+func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
+	for {
+		if s.stepCount++; s.stepCount%cancellationCheckInterval == 1 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		key, values, err := s.readNext()
+		if err != nil {
+			return nil, err
+		}
+		if values == nil || !s.matchesWholeValues(values) {
+			continue
+		}
+		if s.transaction.Statement.LocksRows {
+			if err := s.source.LockForRead(s.table.definition.ID, key); err != nil {
+				return nil, err
+			}
+		}
+		if row, err := s.convertRow(ctx, values); row != nil || err != nil {
+			s.transaction.readNumbers.addRow(s.reads, key)
+			return row, err
+		}
+	}
+}
+
+// convertRow returns nil if the row fails the condition.
+func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, error) {
+	if s.row == nil {
+		s.row = s.allocator.Allocate(len(s.prefix) + len(s.table.positions))
+		copy(s.row, s.prefix)
+	}
+	row, columns := s.row, s.table.readColumns
+	if s.condition != nil {
+		if err := s.table.decodeColumns(row[len(s.prefix):], values, s.testedColumns); err != nil {
+			return nil, err
+		}
+		if result, err := sql.EvaluateCondition(ctx, s.condition, row); err != nil || !sql.IsTrue(result) {
+			return nil, err
+		}
+		columns = s.untestedColumns
+	}
+	s.row = nil
+	if err := s.table.decodeColumns(row[len(s.prefix):], values, columns); err != nil {
+		return nil, err
+	}
+	return row, nil
+}
+
+// readNext returns the next row, or nil values after a step that found none.
+func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
+	if s.isInRange {
+		key, values, err = s.cursor.readRow()
+		if s.isInRange = values != nil; s.isInRange && s.skip.remainingCount > 0 {
+			s.skipDuplicates(values)
+		}
+		return key, values, err
+	}
+	if len(s.remaining) == 0 || s.cursor != nil && s.cursor.isClosed {
+		return nil, nil, io.EOF
+	}
+	s.current, s.remaining = s.remaining[0], s.remaining[1:]
+	isRowKey := s.current.isPoint && s.index == s.table.definition.Primary
+	if s.cursor == nil {
+		if s.cursor, err = s.transaction.acquireCursor(s.source, s.table, s.index); err != nil {
+			return nil, nil, err
+		}
+		if !isRowKey || len(s.remaining) > 0 {
+			s.cursor.HideLaterWrites()
+		}
+	}
+	if isRowKey {
+		values, err = s.cursor.Get(s.current.Lower)
+		return s.current.Lower, values, err
+	}
+	s.cursor.SetRange(s.current.KeyRange)
+	s.isInRange = true
+	return nil, nil, nil
+}
+
+func (s *Scan) matchesWholeValues(values []value.Value) bool {
+	for ordinal, expected := range s.current.wholeValues {
+		position := s.index.Positions[ordinal]
+		if !bytes.Equal(s.table.definition.Columns[position].Type.AppendKey(nil, values[position]), expected) {
+			return false
+		}
+	}
+	return true
+}
+
+// Close implements sql.RowIter.
+func (s *Scan) Close(*sql.Context) error {
+	if s.cursor != nil {
+		s.transaction.releaseCursor(s.cursor)
+	}
+	s.cursor, s.isInRange, s.remaining = nil, false, nil
+	return nil
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"meshdb/internal/sql/backend"
+)
+
+// ConfineToBranch makes the session refuse every statement that changes anything but the named branch: the
+// node's tables, another branch, or accounts.
+func (s *Session) ConfineToBranch(branchName string) {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	s.transaction.WritableBranch = branchName
+}
+
+// accountSession is a session whose account has, on each branch that it created, its privileges on the node.
+// They are derived and not granted, so they follow a REVOKE, and do not reach another node's branch of that name.
+type accountSession struct {
+	*sql.BaseSession
+	engine *Engine
+	// cachedGeneration is the sum of the generation of branches and the accounts' loadCount that the cached privileges reflect.
+	cachedGeneration    uint64
+	privilegesByAccount map[accountName]Privileges
+	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
+	triggerDefiner, newObjectDefiner string
+	isInTrigger                      bool
+	// hasSubstituteDatabase is true while selectDatabaseForViews has selected one.
+	hasSubstituteDatabase bool
+}
+
+func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession {
+	return &accountSession{
+		BaseSession: sql.NewBaseSessionWithClientServer("", client, id), engine: e, privilegesByAccount: map[accountName]Privileges{},
+	}
+}
+
+// discardStalePrivileges empties the cache of privileges if a branch was created or deleted, or an account has changed.
+func (s *accountSession) discardStalePrivileges() {
+	if generation := s.engine.options.Branches.GetGeneration() + s.engine.accounts.loadCount.Load(); generation != s.cachedGeneration {
+		s.cachedGeneration = generation
+		s.BaseSession.SetPrivilegeSet(nil, 0)
+		clear(s.privilegesByAccount)
+	}
+}
+
+// SetPrivilegeSet extends privileges in place. It is the session's own copy, which go-mysql-server caches
+// here before it uses it.
+func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter uint64) {
+	if extended, ok := privileges.(mysql_db.PrivilegeSet); ok {
+		if s.isInTrigger {
+			makeTablesVisible(extended)
+			return
+		}
+		if indirect, exists := (*s.engine.accounts.indirectPrivileges.Load())[getClientAccount(s.Client())]; exists {
+			extended.UnionWith(indirect)
+		}
+		restrictSuper(extended)
+		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.engine.accounts.getBranchCreator(s.Client())) {
+			for _, database := range extended.GetDatabases() {
+				if name, ownBranchName := backend.SplitDatabaseName(database.Name()); ownBranchName == "" {
+					copyPrivileges(extended, database, name+"@"+branchName)
+				}
+			}
+		}
+	}
+	s.BaseSession.SetPrivilegeSet(privileges, counter)
+}
+
+// getBranchCreator returns the name under which the branches of client are listed. That of a reused user name has its generation.
+func (a *accounts) getBranchCreator(client sql.Client) string {
+	return strings.TrimSuffix(client.User+"\x00"+a.loadedSettings.Load().getGeneration(getClientAccount(client)), "\x00")
+}
+
+// GetBranchCreator returns the creator to give to branch.Manager.CreateAs.
+func (p Privileges) GetBranchCreator() string { return p.accounts.getBranchCreator(p.ctx.Client()) }
+
+// HasCreatedBranch takes a name in any case.
+func (p Privileges) HasCreatedBranch(branchName string) bool {
+	branches := p.ctx.Session.(*accountSession).engine.options.Branches
+	return slices.Contains(branches.ListCreatedBy(p.GetBranchCreator()), strings.ToLower(branchName))
+}
+
+// CanDiscardBranch reports whether the account may delete a branch with its unmerged changes: its own, or one on whose
+// copy of database it has DROP.
+func (p Privileges) CanDiscardBranch(database, branchName string) bool {
+	return p.HasCreatedBranch(branchName) || p.HasPrivilege(sql.PrivilegeType_Drop, database+"@"+branchName, "")
+}
+
+func copyPrivileges(target mysql_db.PrivilegeSet, source sql.PrivilegeSetDatabase, databaseName string) {
+	target.AddDatabase(databaseName, source.ToSlice()...)
+	for _, table := range source.GetTables() {
+		target.AddTable(databaseName, table.Name(), table.ToSlice()...)
+	}
+	for _, routine := range source.GetRoutines() {
+		target.AddRoutine(databaseName, routine.RoutineName(), routine.RoutineType() == "PROCEDURE", routine.ToSlice()...)
+	}
+}

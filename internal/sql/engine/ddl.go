@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
+)
+
+// runDDL ends the open transaction and runs a schema change as one commit.
+func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if err := s.commitImplicitly(ctx); err != nil {
+		return resultSet{}, err
+	}
+	definition, _ := tree.(*sqlparser.DDL)
+	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
+	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
+	properties := backend.Statement{IsWrite: true, NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}
+	if definition != nil && definition.OptSelect != nil {
+		// Sync must not wait for the query. Without the lock, the commit loses a race only to another schema change.
+		properties.Lock = backend.LockNone
+	}
+	if definition != nil && definition.OptLike != nil {
+		template := definition.OptLike.LikeTables[0]
+		properties.TemplateTable = backend.TableName{Database: cmp.Or(template.DbQualifier.String(), ctx.GetCurrentDatabase()), Name: template.Name.String()}
+	}
+	return s.runAndCommit(ctx, properties, func() (resultSet, error) {
+		if definition != nil && definition.Action == sqlparser.RenameStr {
+			return newOkResult(), s.renameTables(ctx, definition)
+		}
+		if definition != nil && definition.OptSelect != nil {
+			return s.createTableFromQuery(ctx, statement, definition)
+		}
+		if definition != nil && definition.ViewSpec != nil {
+			return s.createView(ctx, statement, definition.ViewSpec)
+		}
+		if definition != nil && definition.TriggerSpec != nil && definition.Action == sqlparser.CreateStr {
+			// go-mysql-server ignores the database of the trigger's name.
+			defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+			ctx.SetCurrentDatabase(cmp.Or(definition.TriggerSpec.TrigName.Qualifier.String(), ctx.GetCurrentDatabase()))
+		}
+		alteration, _ := tree.(*sqlparser.AlterTable)
+		if alteration == nil {
+			return s.collectResult(ctx, statement)
+		}
+		return newOkResult(), s.alterTable(ctx, statement.text, alteration)
+	})
+}
+
+// alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
+func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
+	ctx.ClearWarnings()
+	var renames []*sqlparser.DDL
+	for _, clause := range alteration.Statements {
+		if clause.Action == sqlparser.RenameStr {
+			renames = append(renames, clause)
+			continue
+		}
+		s.transaction.Statement.ConvertsColumns = syntax.IsConversion(clause)
+		single := *alteration
+		single.Statements = []*sqlparser.DDL{clause}
+		ctx.LockWarnings()
+		_, err := s.collectResult(ctx, parsedStatement{text: text, tree: &single})
+		ctx.UnlockWarnings()
+		if err != nil {
+			return err
+		}
+	}
+	for _, rename := range renames {
+		if err := s.renameTables(ctx, rename); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renameTables replaces go-mysql-server's RENAME TABLE, which ignores the databases that it names.
+func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
+	resolveDatabase := func(name sqlparser.TableName) string {
+		if name.DbQualifier.IsEmpty() {
+			return ctx.GetCurrentDatabase()
+		}
+		return name.DbQualifier.String()
+	}
+	for i, from := range rename.FromTables {
+		to := rename.ToTables[i]
+		names := []string{resolveDatabase(from), from.Name.String(), resolveDatabase(to), to.Name.String()}
+		request := sqlparser.AuthInformation{AuthType: sqlparser.AuthType_RENAME, TargetType: sqlparser.AuthTargetType_Ignore, TargetNames: names}
+		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, request); err != nil {
+			return err
+		}
+		if err := s.checkRenamedTable(ctx, names[0], names[1]); err != nil {
+			return err
+		}
+		if err := backend.RenameTable(ctx, names[0], names[1], names[2], names[3]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createTableFromQuery creates the table and then fills it by an INSERT. go-mysql-server's own copy
+// applies no defaults, and also fills a table that already existed.
+func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
+	s.transaction.Statement.DefinesColumns = true
+	_, err := s.collectResult(ctx, statement)
+	if s.transaction.Statement.DefinesColumns = false; err != nil || !s.transaction.HasChanges() {
+		return newOkResult(), err
+	}
+	builder := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil)
+	builder.SetBindings(statement.bindings)
+	query, _, err := builder.BindOnly(definition.OptSelect.Select, statement.text, nil)
+	if err != nil {
+		return resultSet{}, err
+	}
+	insert := &sqlparser.Insert{Action: sqlparser.InsertStr, Table: definition.Table, Rows: definition.OptSelect.Select, Auth: sqlparser.AuthInformation{
+		AuthType: sqlparser.AuthType_INSERT, TargetType: sqlparser.AuthTargetType_SingleTableIdentifier,
+		TargetNames: []string{definition.Table.DbQualifier.String(), definition.Table.Name.String()},
+	}}
+	for _, column := range query.Schema(ctx) {
+		insert.Columns = append(insert.Columns, sqlparser.NewColIdent(column.Name))
+	}
+	statement.tree = insert
+	return s.checkStrictWarnings(ctx, false, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+}

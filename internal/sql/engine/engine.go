@@ -1,0 +1,137 @@
+// Package engine runs SQL on a store and its branches, in process and over the MySQL protocol.
+//
+// Invariants:
+//   - Every statement of every interface goes through Session.runStatement, which alone begins, commits
+//     and retries transactions. go-mysql-server never does.
+//   - The result of a statement that writes is held back until its commit is durable.
+//   - No store lock is held between statements, or while a client reads a result.
+//   - No SQL text and no value is logged.
+package engine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/variables"
+	vitesslog "github.com/dolthub/vitess/go/vt/log"
+	"github.com/sirupsen/logrus"
+
+	"meshdb/internal/history/branch"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/operator"
+	"meshdb/internal/sql/planner"
+	"meshdb/internal/storage/store"
+)
+
+// ErrClosed reports the use of a closed engine or session.
+var ErrClosed = errors.New("the SQL engine is closed")
+
+// The memory for the retained rows of one statement and of all. With a large merge, a node then fits in 4 GB.
+const maxStatementMemoryBytes, maxTotalMemoryBytes = 1024 << 20, 1536 << 20
+
+// Options configures an Engine. Store, Accounts, RootPassword and Branches are required.
+type Options struct {
+	Store        *store.Store
+	Accounts     AccountRegistry
+	RootPassword string
+	Branches     *branch.Manager
+	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
+	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
+	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
+	// CheckReady, if set, is called before each command and each commit, which fails with its error.
+	CheckReady func() error
+	Logger     *slog.Logger
+}
+
+// Engine runs SQL on a store and its branches. It is safe for concurrent use.
+type Engine struct {
+	options  Options
+	provider *backend.Provider
+	executor *sqle.Engine
+	accounts *accounts
+
+	loginLimiter          loginLimiter
+	memory                operator.MemoryPool
+	sessionMemory         sessionMemoryPool
+	longStatementDuration time.Duration
+
+	mutex         sync.Mutex
+	isClosed      bool
+	listeners     []net.Listener
+	sessions      map[uint32]*Session
+	lastSessionID uint32
+	openSessions  sync.WaitGroup
+}
+
+// init sets the process-wide state of go-mysql-server and vitess. Both log SQL text. It cannot wait for the first engine,
+// because a store that evaluates a check reads that state too.
+func init() {
+	logrus.SetOutput(io.Discard)
+	logrus.SetLevel(logrus.PanicLevel)
+	discard, discardFormatted := func(...any) {}, func(string, ...any) {}
+	vitesslog.Info, vitesslog.Warning, vitesslog.Error = discard, discard, discard
+	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = discardFormatted, discardFormatted, discardFormatted
+	variables.InitStatusVariables()
+	registerVariables()
+}
+
+// New returns an engine. It must be closed before the store and the branches.
+func New(options Options) (*Engine, error) {
+	if options.RootPassword == "" {
+		return nil, errors.New("the SQL engine needs a root password")
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
+	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
+	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
+	e.longStatementDuration = defaultLongStatementDuration
+	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
+	// sqle.New would reset the process's status variables under the sessions of other engines.
+	e.executor = &sqle.Engine{
+		Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory),
+	}
+	ctx := sql.NewEmptyContext()
+	functions := slices.DeleteFunc(function.GetLockingFuncs(ctx, e.executor.LS), func(listed sql.Function) bool { return listed.FunctionName() == "get_lock" })
+	analyzer.Catalog.RegisterFunction(ctx,
+		append(functions, newGetLockFunction(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
+	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
+	analyzer.Catalog.AuthHandler = authorizationHandler{analyzer.Catalog.AuthHandler}
+	e.accounts = newAccounts(options, analyzer.Catalog.MySQLDb, e.releaseDroppedAccountLocks)
+	return e, e.accounts.refresh()
+}
+
+// Close stops the listeners, cancels running statements and ends every session.
+func (e *Engine) Close() error {
+	e.mutex.Lock()
+	e.isClosed = true
+	for _, listener := range e.listeners {
+		_ = listener.Close() // its owner may have closed it
+	}
+	e.mutex.Unlock()
+	for _, session := range e.listSessions() {
+		session.terminate()
+	}
+	e.openSessions.Wait()
+	return nil
+}
+
+func (e *Engine) listSessions() (sessions []*Session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, session := range e.sessions {
+		sessions = append(sessions, session)
+	}
+	return sessions
+}

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// This file completes PREPARE and EXECUTE. go-mysql-server keeps only the tree of a prepared statement.
+
+// preparedSource is the text of a PREPARE, and the database that was current then.
+type preparedSource struct{ text, database string }
+
+// runPrepare gives the library the text that the offsets of its tree refer to.
+func (s *Session) runPrepare(ctx *sql.Context, statement parsedStatement, prepare *sqlparser.Prepare) (resultSet, error) {
+	text := prepare.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		_, setting, err := ctx.GetUserVariable(ctx, name)
+		if text = "NULL"; err == nil && setting != nil {
+			text, _, err = types.ConvertToCollatedString(ctx, setting, types.LongText)
+		}
+		if err != nil {
+			return resultSet{}, err
+		}
+	}
+	prepared, _, err := s.parseText(ctx, text, false)
+	if err != nil {
+		return resultSet{}, err
+	}
+	key := namedStatementKey(prepare.Name)
+	if err := s.state.keptMemory.reserveStatement(key, prepared.text); err != nil {
+		return resultSet{}, err
+	}
+	if !s.transaction.HasSnapshot() {
+		defer s.transaction.Rollback() // PREPARE opens no transaction
+	}
+	statement.tree = &sqlparser.Prepare{Name: prepare.Name, Expr: prepared.text}
+	result, err := s.runQuery(ctx, statement, statement.tree)
+	if err == nil {
+		s.state.preparedSources[prepare.Name] = preparedSource{prepared.text, ctx.GetCurrentDatabase()}
+	} else {
+		s.state.keptMemory.setBytes(key, preparedBytesPerCharacter*int64(len(s.state.preparedSources[prepare.Name].text)))
+	}
+	return result, err
+}
+
+// resolveExecute makes the database of its PREPARE current for an EXECUTE, until restoreDatabase. It replaces the EXECUTE
+// of a view or trigger by that statement, whose text the catalog stores.
+func (s *Session) resolveExecute(ctx *sql.Context, statement parsedStatement) (_ parsedStatement, restoreDatabase func(), err error) {
+	execute, isExecute := statement.tree.(*sqlparser.Execute)
+	if _, isUse := statement.getExecutedTree(ctx).(*sqlparser.Use); !isExecute || isUse {
+		return statement, func() {}, nil
+	}
+	source, current := s.state.preparedSources[execute.Name], ctx.GetCurrentDatabase()
+	if definition, isDDL := statement.getExecutedTree(ctx).(*sqlparser.DDL); isDDL && definition.SubStatementPositionEnd > 0 {
+		statement, _, err = s.parseText(ctx, source.text, false)
+	}
+	if source.database == "" || source.database == current {
+		return statement, func() {}, err
+	}
+	ctx.SetCurrentDatabase(source.database)
+	return statement, func() { ctx.SetCurrentDatabase(current) }, err
+}

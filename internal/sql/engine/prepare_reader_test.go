@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/require"
+)
+
+func TestClosingStatementKeepsCursorOfAnother(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+	client, countOfOne := connectPacketClient(t, node), binary.LittleEndian.AppendUint32(nil, 1)
+	skipToEOF := func() {
+		for packet := client.readPacket(); packet[0] != mysql.EOFPacket; {
+			packet = client.readPacket()
+		}
+	}
+	otherID := client.sendCommand(mysql.ComPrepare, []byte("SET @n = 1"))[1:5]
+	cursorID := client.sendCommand(mysql.ComPrepare, []byte("SELECT id FROM t ORDER BY id"))[1:5]
+	client.readPacket() // the column's definition
+	client.sendCommand(mysql.ComStmtExecute, cursorID, []byte{mysql.ReadOnly}, countOfOne)
+	skipToEOF()
+	client.writePacket(0, append([]byte{mysql.ComStmtClose}, otherID...))
+	require.Equal(t, []byte{0, 0, 1, 0, 0, 0}, client.sendCommand(mysql.ComStmtFetch, cursorID, countOfOne))
+	skipToEOF()
+	client.writePacket(0, append([]byte{mysql.ComStmtClose}, cursorID...))
+	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComQuery, []byte("SET @n = 2"))[0])
+	require.EqualValues(t, mysql.ErrPacket, client.sendCommand(mysql.ComStmtExecute, otherID, []byte{mysql.NoCursor}, countOfOne)[0])
+}

@@ -1,0 +1,300 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/operator"
+	"meshdb/internal/sql/plancache"
+	"meshdb/internal/sql/syntax"
+)
+
+// parsedStatement is a statement with the values of its parameters. tree is nil for empty text.
+type parsedStatement struct {
+	text     string
+	tree     sqlparser.Statement
+	bindings map[string]sqlparser.Expr
+	// reusable finds a cached plan. If isParameterized, tree is its template, and only text has the literals.
+	reusable        plancache.Statement
+	isParameterized bool
+	// plan is set for a statement of a trigger.
+	plan *plancache.Executable
+}
+
+// getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
+func (s parsedStatement) getExecutedTree(ctx *sql.Context) sqlparser.Statement {
+	if execute, ok := s.tree.(*sqlparser.Execute); ok {
+		if prepared, found := ctx.GetPreparedQuery(execute.Name); found {
+			return prepared
+		}
+	}
+	return s.tree
+}
+
+// resultSet is the result of a statement. One without rows has types.OkResultSchema or no columns.
+type resultSet struct {
+	columns sql.Schema
+	rows    sql.RowIter
+}
+
+func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.NewOkIterator()} }
+
+// runStatement runs a statement. Only a query that a client reads is still running on return.
+func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	statement, restoreDatabase, err := s.resolveExecute(ctx, statement)
+	defer restoreDatabase()
+	if err != nil {
+		return resultSet{}, err
+	}
+	tree, chains := syntax.CutChain(statement.getExecutedTree(ctx))
+	if _, isCommit := tree.(*sqlparser.Commit); !isCommit {
+		s.hasLostTransaction = false
+	}
+	if isHandled, err := s.controlTransaction(ctx, tree, chains); isHandled {
+		return newOkResult(), err
+	}
+	changeAccounts := func() (resultSet, error) {
+		if err := s.transaction.CheckWritable(""); err != nil {
+			return resultSet{}, err
+		}
+		return s.runAccountStatement(ctx, statement, tree)
+	}
+	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree)
+		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
+			properties.BindsVariables = len(execute.VarList) > 0
+		}
+		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkStrictWarnings(ctx, hasIgnoreKeyword(tree), execute) })
+	}
+	switch tree := tree.(type) {
+	case *sqlparser.Insert:
+		// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
+		allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
+			getVariable[int8](ctx, "unique_checks") == 0
+		properties := backend.Statement{
+			InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
+			AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
+		}
+		return runChange(properties, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
+	case *sqlparser.Delete:
+		return runChange(backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
+	case *sqlparser.Update:
+		return runChange(backend.Statement{IsUpdate: true}, func() (resultSet, error) { return s.executeUpdate(ctx, statement, tree) })
+	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
+		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
+			return changeAccounts()
+		}
+		return s.runDDL(ctx, statement, tree)
+	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
+		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
+		return changeAccounts()
+	case *sqlparser.LockTables:
+		return newOkResult(), s.lockTables(ctx, statement, tree)
+	case *sqlparser.Prepare:
+		return s.runPrepare(ctx, statement, tree)
+	case *sqlparser.Deallocate:
+		delete(s.state.preparedSources, tree.Name)
+		return s.runQuery(ctx, statement, tree)
+	case *sqlparser.Flush, *sqlparser.Analyze:
+		if err := s.commitImplicitly(ctx); err != nil {
+			return resultSet{}, err
+		}
+		return s.runQuery(ctx, statement, tree)
+	case *sqlparser.Call:
+		return s.runCall(ctx, statement, tree)
+	case *sqlparser.Set:
+		return s.runSet(ctx, statement, tree)
+	case *sqlparser.Show:
+		return s.runShow(ctx, statement, tree)
+	default:
+		return s.runQuery(ctx, statement, tree)
+	}
+}
+
+// startExecution hands a statement to go-mysql-server.
+func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	s.planRoot = nil
+	s.rowWrappers = nil // a statement that failed can leave some
+	if statement.plan == nil {
+		if err := s.authorizeStatement(ctx, statement.getExecutedTree(ctx)); err != nil {
+			return resultSet{}, err
+		}
+		statement.plan = s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
+	}
+	if statement.plan != nil {
+		columns, rows, err := statement.plan.StartExecution(ctx, s.engine.executor.Analyzer.ExecBuilder)
+		return resultSet{columns, rows}, err
+	}
+	statement, err := s.restoreLiterals(ctx, statement)
+	if err != nil {
+		return resultSet{}, err
+	}
+	defer selectDatabaseForViews(ctx, statement.getExecutedTree(ctx))()
+	named, isNameTaken := ctx.GetPreparedQuery(statement.text) // by PREPARE; go-mysql-server would run that tree instead
+	if isNameTaken {
+		defer ctx.PrepareQuery(statement.text, named)
+	}
+	if len(statement.bindings) > 0 || isNameTaken {
+		// go-mysql-server binds parameters only to a tree that it finds under the statement's text.
+		ctx.PrepareQuery(statement.text, statement.tree)
+		defer ctx.UnprepareQuery(statement.text)
+		statement.bindings = typing.ProtectBindings(statement.bindings)
+	}
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree,
+		statement.bindings, nil)
+	return resultSet{columns, rows}, err
+}
+
+// collectResult runs a statement to its end.
+func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	result, err := s.startExecution(ctx, statement)
+	if err != nil {
+		return result, err
+	}
+	rows, err := result.readRows(ctx)
+	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err
+}
+
+func (r resultSet) readRows(ctx *sql.Context) ([]sql.Row, error) {
+	return sql.RowIterToRows(ctx, operator.RetainRows(r.rows))
+}
+
+func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if s.locksRows(ctx, tree) {
+		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) {
+			return s.collectResult(ctx, statement)
+		})
+	}
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	hadSnapshot := s.transaction.HasSnapshot()
+	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
+	if err != nil {
+		s.releaseUnreadSnapshot(hadSnapshot)
+	}
+	return resultSet{result.columns, cancellableRows{result.rows}}, err
+}
+
+// locksRows reports whether a statement that writes nothing locks rows. Outside a transaction a lock would end with the
+// statement, so it has no effect.
+func (s *Session) locksRows(ctx *sql.Context, tree sqlparser.Statement) bool {
+	return s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree)
+}
+
+// cancellableRows fails a cancelled query: some of go-mysql-server's iterators take a cancellation for the
+// end of their rows.
+type cancellableRows struct{ sql.RowIter }
+
+func (r cancellableRows) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(ctx.Err(), err)
+	}
+	return row, err
+}
+
+// hasLockingClause also looks in the clauses that the binder has moved to DistinctOn.
+func hasLockingClause(tree sqlparser.SQLNode) (found bool) {
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		switch node := node.(type) {
+		case *sqlparser.Select:
+			found = found || node != nil && (node.Lock != nil && node.Lock.Type != "" || hasLockingClause(node.QueryOpts.DistinctOn))
+		case *sqlparser.SetOp:
+			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
+		}
+		return !found, nil
+	}, tree)
+	return found
+}
+
+// runWrite runs a statement atomically: inside the open transaction, or else as its own commit.
+func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	if !s.isInTransaction(ctx) {
+		return s.runAndCommit(ctx, properties, execute)
+	}
+	properties.IsReadOnly = s.isReadOnly(ctx)
+	savepoint, hadSnapshot, hasSucceeded := s.transaction.CreateSavepoint(), s.transaction.HasSnapshot(), false
+	defer func() { // also after a panic
+		if !hasSucceeded {
+			s.transaction.RollbackTo(savepoint)
+			s.releaseUnreadSnapshot(hadSnapshot)
+		}
+	}()
+	result, err := s.runAttempt(ctx, properties, execute)
+	hasSucceeded = err == nil
+	return result, err
+}
+
+func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	s.transaction.Statement, s.isInStatement = properties, true
+	defer func() { s.isInStatement = false }()
+	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) {
+		defer clear(s.triggers.plans)
+		return execute()
+	})
+	return result, cmp.Or(err, ctx.Err()) // see cancellableRows
+}
+
+// runSet assigns all of its variables or none.
+func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Set) (result resultSet, err error) {
+	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
+	restoreSession, restoreGlobals := s.state.saveStatementEffects(ctx), saveGlobalVariables(ctx, tree)
+	defer func() {
+		if !hasSucceeded {
+			restoreSession()
+			restoreGlobals()
+		}
+	}()
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	if s.locksRows(ctx, tree) {
+		s.transaction.Statement = backend.Statement{IsQuery: true, LocksRows: true}
+	}
+	result, err = s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	if err == nil && !wasAutocommit && isAutocommit(ctx) {
+		err = s.commitImplicitly(ctx)
+	}
+	hasSucceeded = err == nil
+	return result, err
+}
+
+// describeResult returns the columns that a prepared statement will return.
+func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (sql.Schema, error) {
+	switch statement.tree.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Show, *sqlparser.Explain:
+	default:
+		return nil, nil
+	}
+	if !s.transaction.HasSnapshot() {
+		defer s.transaction.Rollback()
+	}
+	_, isUpdate := statement.tree.(*sqlparser.Update)
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, IsUpdate: isUpdate}
+	if err := s.authorizeStatement(ctx, statement.tree); err != nil {
+		return nil, err
+	}
+	defer selectDatabaseForViews(ctx, statement.tree)()
+	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
+		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
+		return bound, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch tree := statement.tree.(type) {
+	case *sqlparser.Insert:
+		if len(tree.Returning) == 0 {
+			return nil, nil
+		}
+	case *sqlparser.Update, *sqlparser.Delete:
+		return nil, nil
+	}
+	s.planRoot = node
+	return node.Schema(ctx), nil
+}

@@ -1,0 +1,175 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/routine"
+	"meshdb/internal/sql/syntax"
+)
+
+// This file finds and runs the triggers of a table. trigger_rows.go says when.
+
+// triggerState is what a session keeps to run triggers.
+type triggerState struct {
+	byDatabase map[string]*databaseTriggers
+	// activeTables lists the tables whose triggers are running, outermost first.
+	activeTables []backend.TriggerTable
+	// plans has an entry for each statement of a trigger that the running statement has executed.
+	plans map[sqlparser.Statement]triggerPlan
+}
+
+// databaseTriggers holds the compiled triggers of one version of a database, by the lowercase name of their table.
+type databaseTriggers struct {
+	objects []*schema.StoredObject
+	byTable map[string][]compiledTrigger
+}
+
+// compiledTrigger fails with err, if that is not nil, when it is fired. It does not stop other writes.
+type compiledTrigger struct {
+	*routine.Program
+	err     error
+	definer string
+}
+
+func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databaseTriggers, error) {
+	compiled := &databaseTriggers{objects, map[string][]compiledTrigger{}}
+	for _, object := range objects {
+		if object.Kind != schema.ObjectTrigger {
+			continue
+		}
+		program, err := routine.Compile(ctx, backend.GetStatement(object), sql.NewSqlModeFromString(object.SQLMode))
+		if program == nil {
+			return nil, err
+		}
+		tableName := strings.ToLower(program.Definition.Table.Name.String())
+		earlier := compiled.byTable[tableName]
+		index := syntax.FindTriggerIndex(earlier, program.Definition.TriggerSpec.Order, func(trigger compiledTrigger) string {
+			return trigger.Definition.TriggerSpec.TrigName.Name.String()
+		})
+		compiled.byTable[tableName] = slices.Insert(earlier, index, compiledTrigger{program, err, object.Definer})
+	}
+	return compiled, nil
+}
+
+// findTrigger returns -1 unless one of triggers has the name.
+func findTrigger(triggers []compiledTrigger, name string) (index int) {
+	return slices.IndexFunc(triggers, func(trigger compiledTrigger) bool {
+		return trigger.Definition.TriggerSpec.TrigName.Name.EqualString(name)
+	})
+}
+
+// listTriggers returns the triggers of target in the order in which they run.
+func (t *triggerState) listTriggers(ctx *sql.Context, target backend.TriggerTable) ([]compiledTrigger, error) {
+	objects, err := target.ListStoredObjects(ctx)
+	if len(objects) == 0 {
+		return nil, err
+	}
+	compiled := t.byDatabase[target.GetDatabaseName()]
+	if compiled == nil || !slices.Equal(compiled.objects, objects) {
+		if compiled, err = compileTriggers(ctx, objects); err != nil {
+			return nil, err
+		}
+		t.byDatabase[target.GetDatabaseName()] = compiled
+	}
+	return compiled.byTable[strings.ToLower(target.GetName())], nil
+}
+
+// listTriggersOf is listTriggers for a table of any kind.
+func (t *triggerState) listTriggersOf(ctx *sql.Context, table sql.Table) ([]compiledTrigger, error) {
+	if target, isStored := backend.GetTriggerTable(table); isStored {
+		return t.listTriggers(ctx, target)
+	}
+	return nil, nil
+}
+
+const errorTableInUse = 1442
+
+// checkInactive refuses a trigger's write to a table whose own triggers are running.
+func (t *triggerState) checkInactive(target backend.TriggerTable) error {
+	if slices.ContainsFunc(t.activeTables, func(active backend.TriggerTable) bool {
+		return active.GetName() == target.GetName() && active.GetDatabaseName() == target.GetDatabaseName()
+	}) {
+		return mysql.NewSQLError(errorTableInUse, "", "a trigger cannot write the table %s, which the statement that invoked it writes", target.GetName())
+	}
+	return nil
+}
+
+// fireTriggers is a backend.TriggerFunc.
+func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, time, event string, oldRow, newRow sql.Row) error {
+	triggers, err := s.triggers.listTriggers(ctx, target)
+	enclosingTables, lastInsertID := s.triggers.activeTables, &ctx.GetLastQueryInfo().LastInsertId
+	if len(enclosingTables) == 0 {
+		ctx.LockWarnings()
+		defer ctx.UnlockWarnings()
+	}
+	s.triggers.activeTables = append(enclosingTables, target)
+	defer func() { s.triggers.activeTables = enclosingTables }()
+	defer func(definer string, wasInTrigger bool) {
+		s.state.triggerDefiner, s.state.isInTrigger = definer, wasInTrigger
+	}(s.state.triggerDefiner, s.state.isInTrigger)
+	defer lastInsertID.Store(lastInsertID.Load())
+	defer func(wasAssigned bool) { s.hasAssignedInsertID = wasAssigned }(s.hasAssignedInsertID)
+	for _, trigger := range triggers {
+		if declared := trigger.Definition.TriggerSpec; err != nil || declared.Time != time || declared.Event != event {
+			continue
+		} else if err = trigger.err; err == nil {
+			s.state.triggerDefiner, s.state.isInTrigger = trigger.definer, true
+			if _, branchName := backend.SplitDatabaseName(target.GetDatabaseName()); branchName != "" {
+				s.state.triggerDefiner = "" // whoever may write the branch can replace the procedures that the trigger calls
+			}
+			err = trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{s, trigger.Program})
+			for _, name := range trigger.ListIndirectColumns() {
+				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
+					target.AddComputedColumn(ctx, name)
+				}
+			}
+		}
+	}
+	return err
+}
+
+// checkTrigger refuses a new trigger that names an unknown column or trigger, or whose body the account could not run
+// itself. When it fires, only the procedures that it calls are checked, against its definer.
+func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error {
+	catalog, name := s.engine.executor.Analyzer.Catalog, program.Definition.Table
+	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+	ctx.SetCurrentDatabase(cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()))
+	for _, tree := range program.Statements {
+		if err := s.authorizeStatement(ctx, tree); err != nil {
+			return err
+		}
+	}
+	for _, privilege := range program.ListFieldPrivileges() {
+		if privileges := s.state.getActivePrivileges(); !privileges.HasPrivilege(privilege, ctx.GetCurrentDatabase(), name.Name.String()) {
+			const errorTableAccessDenied = 1142
+			return mysql.NewSQLError(errorTableAccessDenied, "42000", "%s command denied to user %s for NEW and OLD of `%s`", privilege, privileges.GetName(), name.Name)
+		}
+	}
+	table, _, err := catalog.Table(ctx, ctx.GetCurrentDatabase(), name.Name.String())
+	if err != nil {
+		return err
+	}
+	earlier, err := s.triggers.listTriggersOf(ctx, table)
+	if order := program.Definition.TriggerSpec.Order; err == nil && order != nil && findTrigger(earlier, order.OtherTriggerName) < 0 {
+		err = sql.ErrTriggerDoesNotExist.New(order.OtherTriggerName)
+	}
+	return cmp.Or(err, program.CheckFields(table.Schema(ctx)))
+}
+
+// checkRenamedTable refuses to rename a table with triggers, which find it by its name.
+func (s *Session) checkRenamedTable(ctx *sql.Context, databaseName, tableName string) error {
+	table, _, _ := s.engine.executor.Analyzer.Catalog.Table(ctx, databaseName, tableName) // the rename reports a missing one
+	triggers, err := s.triggers.listTriggersOf(ctx, table)
+	if len(triggers) > 0 {
+		return backend.NewUnsupportedError("renaming a table with triggers", "drop them first, and create them again for the new name")
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+// The session variables that meshdb adds.
+const (
+	messageVariable        = "mesh_message"
+	minReplicasVariable    = "mesh_min_replicas"
+	replicaTimeoutVariable = "mesh_replica_timeout"
+)
+
+const (
+	maxMessageBytes              = 65_535 // the size of mesh_commits.message
+	maxReplicaCount              = 1000
+	defaultReplicaTimeoutSeconds = 10
+	maxReplicaTimeoutSeconds     = 86_400
+)
+
+func registerVariables() {
+	define := func(name string, variableType sql.Type, defaultValue any) *sql.MysqlSystemVariable {
+		return &sql.MysqlSystemVariable{
+			Name: name, Type: variableType, Default: defaultValue, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true,
+		}
+	}
+	message := define(messageVariable, types.NewSystemStringType(messageVariable), "")
+	message.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
+		if text, _ := setting.Val.(string); len(text) > maxMessageBytes {
+			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s exceeds the limit of %d bytes",
+				messageVariable, maxMessageBytes)
+		}
+		return nil
+	}
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
+		message,
+		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
+		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
+			float64(defaultReplicaTimeoutSeconds)),
+	})
+	err := sql.SystemVariables.AssignValues(map[string]any{
+		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
+		"system_time_zone": "UTC",
+	})
+	if err != nil {
+		panic(err)
+	}
+	restrictVariables()
+}
+
+// getVariable returns a session variable, or the zero value if it has another type.
+func getVariable[T any](ctx *sql.Context, name string) T {
+	setting, _ := ctx.GetSessionVariable(ctx, name)
+	typed, _ := setting.(T)
+	return typed
+}

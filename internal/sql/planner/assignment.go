@@ -1,0 +1,223 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/typing"
+)
+
+// checkAssignmentRanges makes an assignment of a number that is out of its column's range an error, as it is
+// in INSERT, or a warning under IGNORE. go-mysql-server stores the nearest limit instead, without a warning.
+func checkAssignmentRanges(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		ignoresErrors := false
+		switch node := node.(type) {
+		case *plan.UpdateSource:
+			ignoresErrors = node.Ignore
+		case *plan.InsertInto:
+			if ignoresErrors = node.Ignore; !node.OnDupExprs.HasUpdates() {
+				return node, transform.SameTree, nil
+			}
+		case *plan.Set:
+		default:
+			return node, transform.SameTree, nil
+		}
+		if ignoresErrors {
+			return transform.OneNodeExpressions(ctx, node, assignNearestValue)
+		}
+		return transform.OneNodeExpressions(ctx, node, addRangeCheck)
+	})
+}
+
+func assignNearestValue(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if assignment, ok := candidate.(*expression.SetField); ok {
+		if nearest := useNearestValue(assignment.RightChild, assignment.LeftChild.Type(ctx)); nearest != nil {
+			assignment = expression.NewSetField(assignment.LeftChild, nearest).(*expression.SetField)
+		}
+		return ignoringAssignment{assignment}, transform.NewTree, nil
+	}
+	return candidate, transform.SameTree, nil
+}
+
+func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if assignment, ok := candidate.(*expression.SetField); ok {
+		column, isColumn := assignment.LeftChild.(*expression.GetField)
+		if _, isChecked := assignment.RightChild.(*rangeCheck); isColumn && !isChecked {
+			if typing.IsNumeric(column.Type(ctx)) || isSingleByteText(column.Type(ctx)) {
+				return expression.NewSetField(column, &rangeCheck{assignment.RightChild, column.Type(ctx)}), transform.NewTree, nil
+			}
+		}
+	}
+	return candidate, transform.SameTree, nil
+}
+
+// rangeCheck converts a value to columnType, and fails if it is out of range or a blank number.
+type rangeCheck struct {
+	sql.Expression
+	columnType sql.Type
+}
+
+func (c *rangeCheck) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *rangeCheck) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &rangeCheck{children[0], c.columnType}, nil
+}
+
+func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	assigned, err := c.Expression.Eval(ctx, row)
+	if err != nil || assigned == nil {
+		return nil, err
+	}
+	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && typing.IsNumeric(c.columnType) && sql.LoadSqlMode(ctx).Strict() {
+		return nil, sql.ErrInvalidValue.New(text, c.columnType)
+	}
+	if labels, isEnum := c.columnType.(sql.EnumType); isEnum && assigned == "" && labels.IndexOf("") < 0 && !sql.LoadSqlMode(ctx).Strict() {
+		return uint16(0), nil // the error value, which a dump writes as empty text
+	}
+	if err := checkSingleByteLength(assigned, c.columnType); err != nil {
+		return nil, err
+	}
+	roundingType, isRounding := c.columnType.(sql.RoundingNumberType)
+	if !isRounding { // its own conversion checks the range
+		converted, _, err := c.columnType.Convert(ctx, assigned)
+		return converted, err
+	}
+	converted, inRange, err := roundingType.ConvertRound(ctx, assigned)
+	switch {
+	case sql.ErrTruncatedIncorrect.Is(err):
+		err = sql.ErrInvalidValue.New(assigned, c.columnType)
+	case err == nil && inRange != sql.InRange:
+		err = sql.ErrValueOutOfRange.New(assigned, c.columnType)
+	}
+	return converted, err
+}
+
+// ConvertAssignedValue returns assigned, a value of type source, as a column of type target would store it.
+func ConvertAssignedValue(ctx *sql.Context, assigned any, source, target sql.Type) (any, error) {
+	var converted sql.Expression = &typing.Variable{Value: assigned, ValueType: source}
+	if converted = cmp.Or(typing.ConvertAssigned(ctx, converted, target), converted); types.IsJSON(target) {
+		converted = typing.AddJSONParser(converted)
+	}
+	return (&rangeCheck{converted, target}).Eval(ctx, nil)
+}
+
+// convertInsertedValues applies convertInsertedValue to the source of an INSERT.
+func convertInsertedValues(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		insert, isInsert := node.(*plan.InsertInto)
+		if !isInsert {
+			return node, transform.SameTree, nil
+		}
+		source, identity, err := rewriteColumnProjection(ctx, insert.Source, func(project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+			return convertSourceColumns(ctx, insert, project)
+		})
+		if err != nil || identity == transform.SameTree {
+			return node, transform.SameTree, err
+		}
+		return insert.WithSource(source), identity, nil
+	})
+}
+
+// rewriteColumnProjection rewrites the projection that gives the source of an INSERT the columns of its table.
+func rewriteColumnProjection(
+	ctx *sql.Context, source sql.Node, rewrite func(*plan.Project) (sql.Node, transform.TreeIdentity, error),
+) (sql.Node, transform.TreeIdentity, error) {
+	if project, isProject := source.(*plan.Project); isProject {
+		return rewrite(project)
+	}
+	return source, transform.SameTree, nil
+}
+
+// convertSourceColumns finds the type of each value below project, whose fields have the types of the table.
+func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+	projections, identity := slices.Clone(project.Projections), transform.SameTree
+	values, isValues := project.Child.(*plan.Values)
+	for position, projection := range projections {
+		if declared, isDefault := projection.(*sql.ColumnDefaultValue); isDefault && !declared.IsLiteral() { // added after alignOperands
+			aligned, defaultIdentity, err := transform.Expr(ctx, declared, alignDefault)
+			if err != nil {
+				return nil, identity, err
+			}
+			projections[position], identity = aligned, identity && defaultIdentity
+		}
+		if implicit := getImplicitDefault(ctx, projection, insert.Destination.Schema(ctx)[position]); implicit != nil {
+			projections[position], identity = implicit, transform.NewTree
+		}
+		field, isField := projection.(*expression.GetField)
+		if !isField {
+			continue
+		}
+		sourcePosition := position
+		if len(insert.ColumnNames) > 0 {
+			sourcePosition = slices.IndexFunc(insert.ColumnNames, func(name string) bool { return strings.EqualFold(name, field.Name()) })
+		}
+		if isValues {
+			for _, tuple := range values.ExpressionTuples { // the plan owns them, and converting twice changes nothing
+				if converted := convertInsertedValue(ctx, insert, tuple[sourcePosition], field.Type(ctx)); converted != nil {
+					tuple[sourcePosition] = converted
+				}
+			}
+			continue
+		}
+		source := typing.RetypeField(ctx, field, project.Child.Schema(ctx)[sourcePosition].Type)
+		if converted := convertInsertedValue(ctx, insert, source, field.Type(ctx)); converted != nil {
+			projections[position], identity = converted, transform.NewTree
+		}
+	}
+	if identity == transform.SameTree {
+		return project, identity, nil
+	}
+	rewritten, err := project.WithExpressions(ctx, projections...)
+	return rewritten, identity, err
+}
+
+// convertInsertedValue returns nil if go-mysql-server converts inserted to columnType as MySQL does.
+func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sql.Expression, columnType sql.Type) sql.Expression {
+	switch inserted.(type) {
+	case *rangeCheck, *nearestValue, *expression.Wrapper: // the last is DEFAULT, which the library finds by this type
+		return nil
+	}
+	if insert.Ignore {
+		converted := typing.ConvertAssigned(ctx, inserted, columnType)
+		return cmp.Or(useNearestValue(cmp.Or(converted, inserted), columnType), converted)
+	}
+	acceptsEnumError := types.IsEnum(columnType) && !sql.LoadSqlMode(ctx).Strict()
+	if (typing.IsNumeric(columnType) || isSingleByteText(columnType) || acceptsEnumError) && types.IsTextOnly(inserted.Type(ctx)) {
+		return &rangeCheck{cmp.Or(typing.ConvertAssigned(ctx, inserted, columnType), inserted), columnType}
+	}
+	return typing.ConvertAssigned(ctx, inserted, columnType)
+}
+
+// getImplicitDefault returns the zero of column if a statement outside strict mode omits it, and it has no default and
+// cannot be NULL. Otherwise it returns nil.
+func getImplicitDefault(ctx *sql.Context, projection sql.Expression, column *sql.Column) sql.Expression {
+	if declared, isOmitted := projection.(*sql.ColumnDefaultValue); !isOmitted || declared != nil || column.Nullable || sql.LoadSqlMode(ctx).Strict() {
+		return nil
+	}
+	ctx.Warn(warningNoDefault, "Field '%s' doesn't have a default value", column.Name)
+	if types.IsEnum(column.Type) { // the library takes its first label
+		return nil
+	}
+	return expression.NewLiteral(column.Type.Zero(), column.Type)
+}
+
+// alignDefault also gives a default the values that the other columns will store, instead of those that were written.
+func alignDefault(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if field, ok := part.(*expression.GetField); ok && (typing.IsNumeric(field.Type(ctx)) || types.IsTime(field.Type(ctx))) {
+		return &rangeCheck{field, field.Type(ctx)}, transform.NewTree, nil
+	}
+	return typing.Align(ctx, part)
+}

@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/binder"
+)
+
+// comparingFunctions compare their text arguments with each other.
+var comparingFunctions = strings.Fields(`find_in_set instr locate regexp_instr regexp_like regexp_replace regexp_substr replace
+	substring_index trim`)
+
+// checkCollations is checkCollationMix for a query.
+func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
+	// A constant has the connection's collation, and in MySQL stays coercible as the column of a derived table.
+	return checkCollationMix(ctx, candidate, func(operand sql.Expression, collation sql.CollationID) bool {
+		return collation == ctx.GetCollation() && !a.readsCollatedColumn(ctx, operand, collation)
+	})
+}
+
+// checkCollationMix refuses an operator that compares an illegal mix of collations. isIgnored is that of typing.CheckCollations.
+func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored func(sql.Expression, sql.CollationID) bool) error {
+	var operands []sql.Expression
+	switch typed := candidate.(type) {
+	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
+		operands = candidate.Children()
+	case *expression.Case:
+		if typed.Expr != nil {
+			operands = []sql.Expression{typed.Expr}
+			for _, branch := range typed.Branches {
+				operands = append(operands, branch.Cond)
+			}
+		}
+	case sql.FunctionExpression:
+		if name := strings.ToLower(typed.FunctionName()); name == "greatest" || name == "least" { // a number makes them compare numbers
+			operands = candidate.Children()
+		} else if slices.Contains(comparingFunctions, name) {
+			operands = slices.DeleteFunc(slices.Clone(candidate.Children()), func(operand sql.Expression) bool { return typing.IsNumeric(operand.Type(ctx)) })
+		}
+	}
+	if len(operands) == 0 {
+		return nil
+	}
+	if list, isList := operands[len(operands)-1].(expression.Tuple); isList {
+		operands = slices.Concat(operands[:1], list)
+	}
+	return typing.CheckCollations(ctx, operands, isIgnored)
+}
+
+// checkDeclaredCollations refuses an illegal mix of collations in each CHECK, generated column and default that a schema
+// statement declares. A dump can declare one, because a table of an earlier format can have it.
+func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
+	if backend.IsLoadingDump(ctx) {
+		return nil
+	}
+	transform.InspectExpressions(ctx, root, func(ctx *sql.Context, inspected sql.Expression) bool {
+		if err == nil && backend.IsDeclaredExpression(inspected) {
+			_, _, err = transform.Expr(ctx, inspected, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				return part, transform.SameTree, checkCollationMix(ctx, part, func(operand sql.Expression, collation sql.CollationID) bool {
+					return collation == ctx.GetCollation() && !readsCollatedField(ctx, operand, collation) // a CAST
+				})
+			})
+		}
+		return err == nil
+	})
+	return err
+}
+
+// alignAssignments aligns the expressions of node. They include a table's generated columns, in which an illegal mix of
+// collations must not prevent every write.
+func (a aligner) alignAssignments(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
+	if errors.Is(err, typing.ErrIllegalCollationMix) && transform.InspectExpr(ctx, expression.Tuple(node.(sql.Expressioner).Expressions()), a.isRefusedDefault) {
+		a.allowsCollationMix = true
+		return transform.OneNodeExpressions(ctx, node, a.alignExpression)
+	}
+	return aligned, identity, err
+}
+
+func (a aligner) isRefusedDefault(ctx *sql.Context, candidate sql.Expression) bool {
+	declared, _ := candidate.(*sql.ColumnDefaultValue)
+	if declared == nil {
+		return false
+	}
+	_, _, err := transform.Expr(ctx, declared, a.alignExpression)
+	return err != nil
+}
+
+// readsCollatedColumn reports whether operand reads a column of a table, not a derived one, that has collation.
+func (a aligner) readsCollatedColumn(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) bool {
+	if field, isField := operand.(*expression.GetField); isField {
+		text, isText := field.Type(ctx).(sql.TypeWithCollation)
+		return isText && text.Collation() == collation && field.Database() != "" && a.tables[field.Id()] == 0
+	}
+	return slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return a.readsCollatedColumn(ctx, child, collation) })
+}
+
+func readsCollatedField(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) bool {
+	return slices.ContainsFunc(binder.ListColumns(ctx, operand), func(field *expression.GetField) bool {
+		text, isText := field.Type(ctx).(sql.TypeWithCollation)
+		return isText && text.Collation() == collation
+	})
+}
+
+// markLiteralColumns makes each operand of candidate coercible that is a derived table's literal. It returns nil if there is none.
+func (a aligner) markLiteralColumns(ctx *sql.Context, candidate sql.Expression) sql.Expression {
+	switch candidate.(type) {
+	case *expression.Alias, *typing.CoercibleText:
+		return nil
+	}
+	if len(a.isLiteral) == 0 {
+		return nil
+	}
+	operands, isMarked := slices.Clone(candidate.Children()), false
+	for i, operand := range operands {
+		if field, isField := operand.(*expression.GetField); isField && a.isLiteral[field.Id()] {
+			operands[i], isMarked = &typing.CoercibleText{Expression: field}, true
+		}
+	}
+	if !isMarked {
+		return nil
+	}
+	marked, _ := candidate.WithChildren(ctx, operands...) // fails only on a wrong number of children
+	return marked
+}
+
+// unmarkComparedColumns removes the marks from the operands of an aligned comparison, which have one collation by then.
+// Some joins use an index or a hash table only for plain columns.
+func unmarkComparedColumns(ctx *sql.Context, aligned sql.Expression) sql.Expression {
+	if _, isComparison := aligned.(expression.Comparer); !isComparison {
+		return aligned
+	}
+	operands := slices.Clone(aligned.Children())
+	for i, operand := range operands {
+		if marked, isMarked := operand.(*typing.CoercibleText); isMarked {
+			operands[i] = marked.Expression
+		}
+	}
+	unmarked, _ := aligned.WithChildren(ctx, operands...) // fails only on a wrong number of children
+	return unmarked
+}

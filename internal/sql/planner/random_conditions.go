@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/typing"
+)
+
+// This file makes a condition with RAND() or UUID() run for each row. go-mysql-server takes any expression without a column
+// or parameter for a constant, and evaluates it while it plans.
+
+// isRandomCall is false for RAND with a seed, whose result depends only on that seed.
+func isRandomCall(_ *sql.Context, candidate sql.Expression) bool {
+	switch candidate := candidate.(type) {
+	case *function.Rand:
+		return candidate.Child == nil
+	case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes, *deferredRandomCall:
+		return true
+	default:
+		return false
+	}
+}
+
+// deferredRandomCall hides a call from constant folding by an unused column as its first child. alignOperands removes it.
+type deferredRandomCall struct{ sql.Expression }
+
+func (c *deferredRandomCall) Children() []sql.Expression {
+	return append([]sql.Expression{expression.NewGetField(0, types.Int64, "", false)}, c.Expression.Children()...)
+}
+
+func (c *deferredRandomCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	call, err := c.Expression.WithChildren(ctx, children[1:]...)
+	return &deferredRandomCall{call}, err
+}
+
+// protectRandomConditions keeps pushDown from moving a conjunct with a random call into a derived table, where it would run
+// before GROUP BY or DISTINCT. pushDown moves none that has the unused column of a deferredRandomCall.
+func protectRandomConditions(pushDown analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if !containsNode(root, isDerivedTable) {
+			return pushDown(ctx, a, root, scope, selector, flags)
+		}
+		protected, _, err := rewriteConjuncts(ctx, root, func(_ *plan.Filter, conjunct sql.Expression) sql.Expression {
+			if transform.InspectExpr(ctx, conjunct, isRandomCall) {
+				return &deferredRandomCall{conjunct}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		pushed, identity, err := pushDown(ctx, a, protected, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return root, transform.SameTree, err
+		}
+		restored, _, err := rewriteConjuncts(ctx, pushed, func(_ *plan.Filter, conjunct sql.Expression) sql.Expression {
+			if deferred, isDeferred := conjunct.(*deferredRandomCall); isDeferred {
+				return deferred.Expression
+			}
+			return nil
+		})
+		return restored, transform.NewTree, err
+	}
+}
+
+// hideRandomCondition keeps a conjunct with a random call from becoming an index range or a join key. It returns nil for any other.
+func hideRandomCondition(ctx *sql.Context, conjunct sql.Expression) sql.Expression {
+	switch conjunct.(type) {
+	case *typing.OpaqueCondition, *lateralCondition:
+		return nil
+	}
+	if !transform.InspectExpr(ctx, conjunct, isRandomCall) {
+		return nil
+	}
+	return typing.AlignCondition(ctx, &typing.OpaqueCondition{Expression: conjunct})
+}
+
+// cacheRandomSample lets an uncorrelated IN subquery with a random condition run once or become a join, as in MySQL. As a
+// volatile subquery, it would scan its tables for each outer row. It returns nil for any other test.
+func cacheRandomSample(ctx *sql.Context, test *plan.InSubquery) *plan.InSubquery {
+	subquery, isSubquery := test.RightChild.(*plan.Subquery)
+	if !isSubquery || !subquery.Volatile() || !subquery.Correlated().Empty() || !containsNode(subquery.Query, func(node sql.Node) bool {
+		_, isFilter := node.(*plan.Filter)
+		return (isFilter || isJoin(node)) && transform.InspectExpr(ctx, expression.Tuple(node.(sql.Expressioner).Expressions()), isRandomCall)
+	}) {
+		return nil
+	}
+	return plan.NewInSubquery(ctx, test.LeftChild, plan.NewSubquery(subquery.Query, subquery.QueryString))
+}

@@ -1,0 +1,105 @@
+// Package routine runs the bodies of triggers and stored procedures. go-mysql-server has an executor for each, and both
+// lose assignments and ignore the types of variables.
+//
+// A body is compiled into steps. Variables, control flow, cursors and handlers are this package's; every other statement,
+// and every expression, goes to a Runner as a statement of its own.
+//
+// Invariants:
+//   - A variable holds NULL or a value of its declared type.
+//   - A Program holds the values of its variables, so it has one execution at a time.
+package routine
+
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/syntax"
+)
+
+// Result is the whole result of a statement.
+type Result struct {
+	Columns sql.Schema
+	Rows    []sql.Row
+}
+
+func (r Result) isResultSet() bool { return len(r.Columns) > 0 && !types.IsOkResultSchema(r.Columns) }
+
+// Runner is the session in which a Program runs.
+type Runner interface {
+	RunStatement(*sql.Context, sqlparser.Statement) (Result, error)
+	// GetCondition returns err as a client would get it, or nil if no handler may catch it.
+	GetCondition(err error) *mysql.SQLError
+}
+
+// Program is a compiled trigger or procedure.
+type Program struct {
+	Definition *sqlparser.DDL
+	// Statements lists all that the body can hand to its Runner.
+	Statements []sqlparser.Statement
+	// HasHandlers is true if the body can continue after a statement has failed.
+	HasHandlers bool
+	// BindsReferences makes a plan read the variables when it runs. Otherwise it gets their current values as constants.
+	BindsReferences bool
+
+	body       step
+	parameters []*variable
+	fields     []*field
+	// compileErr is the first error of Compile, after which the steps are meaningless.
+	compileErr error
+}
+
+// step is a compiled statement.
+type step func(*execution) error
+
+// execution is one run of a Program.
+type execution struct {
+	ctx    *sql.Context
+	runner Runner
+	result Result
+	// handledErr is the condition of the running handler, or nil.
+	handledErr *mysql.SQLError
+}
+
+// Compile takes the text of a CREATE TRIGGER or CREATE PROCEDURE. With an error in the body, it also returns a Program of
+// which only Definition is valid.
+func Compile(ctx *sql.Context, text string, mode *sql.SqlMode) (*Program, error) {
+	tree, _, _, err := syntax.Parse(ctx, text, ';', false, mode.ParserOptions())
+	if err != nil {
+		return nil, err
+	}
+	definition, _ := tree.(*sqlparser.DDL)
+	program := &Program{Definition: definition}
+	if err := syntax.CheckSupport(tree); err != nil {
+		return program, err
+	}
+	root := newScope(program)
+	switch {
+	case definition != nil && definition.TriggerSpec != nil:
+		program.body = root.compileStatement(definition.TriggerSpec.Body)
+	case definition != nil && definition.ProcedureSpec != nil:
+		for _, parameter := range definition.ProcedureSpec.Params {
+			program.parameters = append(program.parameters, root.declareVariable(parameter.Name, parameter.Type))
+		}
+		program.body = root.compileStatement(definition.ProcedureSpec.Body)
+	default:
+		return nil, sql.ErrTriggerCreateStatementInvalid.New(text)
+	}
+	return program, program.compileErr
+}
+
+func (p *Program) recordError(err error) { p.compileErr = cmp.Or(p.compileErr, err) }
+
+// runBody runs the body with databaseName as the current database.
+func (p *Program) runBody(ctx *sql.Context, databaseName string, runner Runner) (Result, error) {
+	if current := ctx.GetCurrentDatabase(); current != databaseName {
+		ctx.SetCurrentDatabase(databaseName)
+		defer ctx.SetCurrentDatabase(current)
+	}
+	running := &execution{ctx: ctx, runner: runner}
+	err := p.body(running)
+	return running.result, err
+}

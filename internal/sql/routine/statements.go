@@ -1,0 +1,147 @@
+package routine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/binder"
+)
+
+// This file compiles the statements that contain no others.
+
+var (
+	errTooManyRows          = mysql.NewSQLError(mysql.ERTooManyRows, "42000", "Result consisted of more than one row")
+	errMisplacedDeclaration = mysql.NewSQLError(1337, "42000", "DECLARE must be at the start of BEGIN ... END: variables and conditions, then cursors, then handlers")
+	errResultSetInTrigger   = mysql.NewSQLError(1415, "0A000", "Not allowed to return a result set from a trigger")
+	errSecondResultSet      = backend.NewUnsupportedError("a second result set of one CALL", "use UNION ALL, OUT parameters, or a procedure for each")
+)
+
+func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
+	isTrigger := s.Definition.TriggerSpec != nil
+	switch tree := tree.(type) {
+	case *sqlparser.Set:
+		return s.compileSet(tree)
+	case *sqlparser.Call:
+		return s.compileCall(tree)
+	case *sqlparser.Signal:
+		return s.compileSignal(tree, false)
+	case *sqlparser.Resignal:
+		return s.compileSignal(&tree.Signal, true)
+	case *sqlparser.OpenCursor:
+		return s.findCursor(tree.Name).openRows
+	case *sqlparser.FetchCursor:
+		return s.compileFetch(tree)
+	case *sqlparser.CloseCursor:
+		return s.findCursor(tree.Name).closeRows
+	case *sqlparser.Declare:
+		s.recordError(errMisplacedDeclaration)
+	case *sqlparser.DDL:
+		if tree.Action == sqlparser.CreateStr && (tree.ViewSpec != nil || tree.TriggerSpec != nil || tree.ProcedureSpec != nil) {
+			s.recordError(backend.NewUnsupportedError("creating a view, trigger or procedure inside a trigger or procedure", "run it as a statement of its own"))
+		}
+	case sqlparser.SelectStatement:
+		if targets := s.cutTargets(tree); targets != nil {
+			return newAssignment(s.bindStatement(tree), targets...)
+		} else if isTrigger {
+			s.recordError(errResultSetInTrigger)
+		}
+	}
+	return s.compileSQL(tree)
+}
+
+// compileSQL returns the step that hands tree to the Runner.
+func (s scope) compileSQL(tree sqlparser.Statement) step {
+	tree = s.bindStatement(tree)
+	return func(running *execution) error {
+		result, err := running.runner.RunStatement(running.ctx, tree)
+		if err == nil && !running.result.isResultSet() {
+			running.result = result
+		} else if err == nil && result.isResultSet() {
+			return errSecondResultSet
+		}
+		return err
+	}
+}
+
+// bindStatement replaces the variables of tree, and prepares it for the plan builder.
+func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
+	switch typed := tree.(type) {
+	case *sqlparser.AlterTable: // a name in a table's definition is that of a column
+	case *sqlparser.DDL:
+		typed.OptSelect = typing.RewriteSyntax(typed.OptSelect, s.replaceVariables)
+	default:
+		tree = typing.RewriteSyntax(tree, s.replaceVariables)
+	}
+	tree = binder.RewriteStatement(tree)
+	s.Statements = append(s.Statements, tree)
+	return tree
+}
+
+// bindExpression returns the query of one value.
+func (s scope) bindExpression(selected sqlparser.Expr) sqlparser.Statement {
+	return s.bindStatement(&sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: selected}}})
+}
+
+// cutTargets removes INTO from query and returns its variables, or returns nil if it has none.
+func (s scope) cutTargets(query sqlparser.SelectStatement) (targets []target) {
+	into := query.GetInto()
+	if into == nil || len(into.Variables) == 0 {
+		return nil
+	}
+	for _, name := range into.Variables {
+		targets = append(targets, s.findTarget(strings.ToLower(name.String())))
+	}
+	typing.RewriteSyntax(query, func(node any) any {
+		if _, isInto := node.(*sqlparser.Into); isInto {
+			return (*sqlparser.Into)(nil)
+		}
+		return node
+	})
+	return targets
+}
+
+// evaluateQuery runs a query whose rows stay in the program. One of only expressions changes neither ROW_COUNT() nor
+// FOUND_ROWS().
+func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
+	counts := e.ctx.GetLastQueryInfo()
+	rowCount, foundCount := counts.RowCount.Load(), counts.FoundRows.Load()
+	result, err := e.runner.RunStatement(e.ctx, query)
+	if selection, isSelect := query.(*sqlparser.Select); !isSelect || len(selection.From) > 0 {
+		rowCount, foundCount = int64(len(result.Rows)), counts.FoundRows.Load()
+	}
+	counts.RowCount.Store(rowCount)
+	counts.FoundRows.Store(foundCount)
+	return result, err
+}
+
+// newAssignment returns the step that assigns the only row of query to targets.
+func newAssignment(query sqlparser.Statement, targets ...target) step {
+	return func(running *execution) error {
+		switch result, err := running.evaluateQuery(query); {
+		case err != nil:
+			return err
+		case len(result.Columns) != len(targets):
+			return sql.ErrColumnNumberDoesNotMatch.New()
+		case len(result.Rows) == 0:
+			return errNoRowSelected
+		case len(result.Rows) > 1:
+			return errTooManyRows
+		default:
+			return assignRow(running.ctx, targets, result.Columns, result.Rows[0])
+		}
+	}
+}
+
+func assignRow(ctx *sql.Context, targets []target, columns sql.Schema, row sql.Row) error {
+	for index, assigned := range targets {
+		if err := assigned.assignValue(ctx, row[index], columns[index].Type); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package routine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
+)
+
+// field is a column of a trigger's row NEW or OLD.
+type field struct {
+	variable
+	columnName string
+	isNew      bool
+	// isAssigned is true if the body can change the field, and sources lists the fields that its assignments read.
+	isAssigned bool
+	sources    []*field
+	// isIndirect is true if the body assigns it a variable, a subquery or the result of a CALL, and isRead if the body reads it.
+	isIndirect, isRead bool
+}
+
+// findField returns nil unless name refers to NEW or OLD in a trigger.
+func (p *Program) findField(name *sqlparser.ColName) *field {
+	trigger, rowName, columnName := p.Definition.TriggerSpec, strings.ToLower(name.Qualifier.Name.String()), name.Name.Lowered()
+	isNew := rowName == "new"
+	if trigger == nil || !isNew && rowName != "old" || !name.Qualifier.DbQualifier.IsEmpty() {
+		return nil
+	}
+	if isNew && trigger.Event == sqlparser.DeleteStr || !isNew && trigger.Event == sqlparser.InsertStr {
+		p.recordError(sql.ErrInvalidUseOfOldNew.New(rowName, trigger.Event))
+	}
+	index := slices.IndexFunc(p.fields, func(known *field) bool { return known.isNew == isNew && known.columnName == columnName })
+	if index < 0 {
+		index = len(p.fields)
+		p.fields = append(p.fields, &field{variable: variable{Name: rowName + "." + columnName}, columnName: columnName, isNew: isNew})
+	}
+	return p.fields[index]
+}
+
+// recordAssignment notes that the body sets assigned to the value of source.
+func (p *Program) recordAssignment(assigned *field, source sqlparser.Expr) {
+	if assigned.isAssigned = true; !assigned.isNew {
+		p.recordError(sql.ErrInvalidUpdateOfOldRow.New())
+	} else if p.Definition.TriggerSpec.Time == sqlparser.AfterStr {
+		p.recordError(sql.ErrInvalidUpdateInAfterTrigger.New())
+	}
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		name, isName := node.(*sqlparser.ColName)
+		if isName && name != nil && p.findField(name) != nil {
+			assigned.sources = append(assigned.sources, p.findField(name))
+		} else if _, isSubquery := node.(*sqlparser.Subquery); isName || isSubquery {
+			assigned.isIndirect = true
+		}
+		return true, nil
+	}, source)
+}
+
+// CheckFields refuses a trigger that names a field of NEW or OLD that is not among columns.
+func (p *Program) CheckFields(columns sql.Schema) error {
+	for _, used := range p.fields {
+		if columns.IndexOfColName(used.columnName) < 0 {
+			return sql.ErrUnknownColumn.New(used.Name, "trigger "+p.Definition.TriggerSpec.TrigName.Name.String())
+		}
+	}
+	return nil
+}
+
+// ListFieldPrivileges returns those that the body's use of NEW and OLD needs on the trigger's table.
+func (p *Program) ListFieldPrivileges() (privileges []sql.PrivilegeType) {
+	if slices.ContainsFunc(p.fields, func(used *field) bool { return used.isRead }) {
+		privileges = append(privileges, sql.PrivilegeType_Select)
+	}
+	if slices.ContainsFunc(p.fields, func(used *field) bool { return used.isAssigned }) {
+		privileges = append(privileges, sql.PrivilegeType_Update)
+	}
+	return privileges
+}
+
+// ListComputedColumns returns the columns that an UPDATE trigger can set from their old value. NEW has that value too,
+// except in updatedColumns, which are lowercase.
+func (p *Program) ListComputedColumns(updatedColumns []string) (names []string) {
+	for _, assigned := range p.fields {
+		if assigned.isAssigned && slices.ContainsFunc(p.fields, func(source *field) bool {
+			return source.columnName == assigned.columnName && (!source.isNew || !slices.Contains(updatedColumns, source.columnName)) &&
+				(slices.Contains(assigned.sources, source) || source.isRead && assigned.hasIndirectSource())
+		}) {
+			names = append(names, assigned.columnName)
+		}
+	}
+	return names
+}
+
+// ListAssignedColumns returns the columns of NEW that a trigger can set.
+func (p *Program) ListAssignedColumns() (names []string) {
+	for _, used := range p.fields {
+		if used.isAssigned {
+			names = append(names, used.columnName)
+		}
+	}
+	return names
+}
+
+// ListIndirectColumns returns the columns to which a trigger can assign the result of a query or a variable.
+func (p *Program) ListIndirectColumns() (names []string) {
+	for _, assigned := range p.fields {
+		if assigned.hasIndirectSource() {
+			names = append(names, assigned.columnName)
+		}
+	}
+	return names
+}
+
+func (f *field) hasIndirectSource() bool {
+	return f.isIndirect || slices.ContainsFunc(f.sources, func(source *field) bool { return source != f && source.isAssigned })
+}
+
+// FireTrigger runs a trigger of table for one row, and changes newRow in place. The row that the
+// trigger's event lacks is nil.
+func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldRow, newRow sql.Row, runner Runner) error {
+	columns := table.GetColumns()
+	if err := p.CheckFields(columns); err != nil {
+		return err
+	}
+	for _, used := range p.fields {
+		row, position := oldRow, columns.IndexOfColName(used.columnName)
+		if used.isNew {
+			row = newRow
+		}
+		used.ColumnType = table.GetColumnType(position)
+		if used.Value, used.ValueType = row[position], columns[position].Type; oldRow == nil && p.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
+			_ = used.assignValue(ctx, used.Value, used.ValueType) // the INSERT converts it later, and reports a value that does not fit
+		}
+	}
+	_, err := p.runBody(ctx, table.GetDatabaseName(), runner)
+	for _, used := range p.fields {
+		if used.isAssigned {
+			newRow[columns.IndexOfColName(used.columnName)] = used.Value
+		}
+	}
+	return err
+}

@@ -1,0 +1,271 @@
+package syntax
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/expression"
+)
+
+// This file edits the text of CREATE VIEW, CREATE TRIGGER and CREATE PROCEDURE, which the catalog stores.
+
+// Definition is such a statement, normalized and without final comments. An edit applies when it is formatted.
+type Definition struct {
+	text   string
+	tokens []token // of code
+	// kind is "view", "trigger" or "procedure", and nameIndex is that of the first token of the object's name.
+	kind      string
+	nameIndex int
+	// replacements has the new text of tokens, by index.
+	replacements          map[int]string
+	convertsBlockComments bool
+}
+
+// ReadDefinition takes text that Parse has accepted.
+func ReadDefinition(text string, options sqlparser.ParserOptions) *Definition {
+	d := &Definition{text: NormalizeText(text, options), replacements: map[int]string{}}
+	for current := range scanTokens(d.text, options) {
+		if !current.isCode() {
+			continue
+		}
+		word, isAccount := strings.ToLower(current.text), d.hasToken(len(d.tokens)-1, "=") || d.hasToken(len(d.tokens)-1, "@")
+		if d.tokens = append(d.tokens, current); d.kind == "" && !isAccount && (word == "view" || word == "trigger" || word == "procedure") {
+			d.kind, d.nameIndex = word, len(d.tokens)
+		}
+	}
+	if d.hasToken(d.nameIndex, "if") && d.hasToken(d.nameIndex+1, "not") {
+		d.nameIndex += len([]string{"if", "not", "exists"})
+	}
+	return d
+}
+
+// ConvertSlashComments starts each "//" comment of a stored statement with "#". Only formats 1 and 2 stored such comments:
+// NormalizeText separates two slashes.
+func ConvertSlashComments(stored string, options sqlparser.ParserOptions) string {
+	if !strings.Contains(stored, "//") {
+		return stored
+	}
+	var converted strings.Builder
+	for stored != "" {
+		rest := ""
+		for current := range scanTokens(stored, options) {
+			if comment, isComment := strings.CutPrefix(stored[current.offset:], "//"); isComment {
+				comment, _, _ = strings.Cut(comment, "\n")
+				converted.WriteString("#" + comment)
+				rest = stored[current.offset+len("//")+len(comment):]
+				break
+			}
+			converted.WriteString(current.text)
+		}
+		stored = rest
+	}
+	return converted.String()
+}
+
+func (d *Definition) hasToken(index int, text string) bool {
+	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].text, text)
+}
+
+// skipName returns the index after the name at index, which can be qualified.
+func (d *Definition) skipName(index int) int {
+	if d.hasToken(index+1, ".") {
+		index += 2
+	}
+	return index + 1
+}
+
+// findTableName returns the index of the table of a trigger: it follows the time, the event and ON.
+func (d *Definition) findTableName() int { return d.skipName(d.nameIndex) + 3 }
+
+func (d *Definition) removeQualifier(index int) {
+	if d.hasToken(index+1, ".") {
+		d.replacements[index], d.replacements[index+1] = "", ""
+	}
+}
+
+// Relocate removes what ties the object to one database or sql_mode: the database before its own name and before a
+// trigger's table, and double quotes around a name of a view. A branch, a merge and a dump each move the object.
+func (d *Definition) Relocate() *Definition {
+	d.removeQualifier(d.nameIndex)
+	if d.kind == "trigger" {
+		d.removeQualifier(d.findTableName())
+	}
+	for index, current := range d.tokens {
+		if _, isReplaced := d.replacements[index]; d.kind == "view" && current.kind == tokenQuotedName && current.text[0] == '"' && !isReplaced {
+			d.replacements[index] = expression.QuoteIdentifier(unquoteName(current.text))
+		}
+	}
+	return d
+}
+
+// ReplaceAttributes replaces the ALGORITHM, DEFINER and SQL SECURITY clauses before VIEW or TRIGGER. attributes is empty or
+// ends with a space.
+func (d *Definition) ReplaceAttributes(attributes string) *Definition {
+	end := d.nameIndex - 1
+	for end > 0 && !d.hasToken(end, d.kind) { // IF NOT EXISTS
+		end--
+	}
+	if start := slices.IndexFunc(d.tokens[:max(0, end)], func(current token) bool {
+		return slices.Contains([]string{"algorithm", "definer", "sql"}, strings.ToLower(current.text))
+	}); start >= 0 {
+		for index := start; index < end; index++ {
+			d.replacements[index] = ""
+		}
+	}
+	d.replacements[end] = attributes + d.tokens[end].text
+	return d
+}
+
+// RemoveBranchQualifiers removes each qualifier database@branch. It returns false if one names another database of branch.
+func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
+	for index, current := range d.tokens {
+		if current.kind != tokenQuotedName || !d.hasToken(index+1, ".") {
+			continue
+		}
+		if name, suffix, _ := strings.Cut(unquoteName(current.text), "@"); strings.EqualFold(suffix, branch) && strings.EqualFold(name, database) {
+			d.removeQualifier(index)
+		} else if strings.EqualFold(suffix, branch) {
+			return false
+		}
+	}
+	return true
+}
+
+// CutTriggerOrder removes FOLLOWS or PRECEDES from a trigger, and returns it, or nil if it has neither.
+func (d *Definition) CutTriggerOrder() *sqlparser.TriggerOrder {
+	index := d.skipName(d.findTableName()) + len([]string{"for", "each", "row"})
+	if !d.hasToken(index, sqlparser.FollowsStr) && !d.hasToken(index, sqlparser.PrecedesStr) || index+1 == len(d.tokens) {
+		return nil
+	}
+	d.replacements[index], d.replacements[index+1] = "", ""
+	order := &sqlparser.TriggerOrder{PrecedesOrFollows: strings.ToLower(d.tokens[index].text), OtherTriggerName: d.tokens[index+1].text}
+	if d.tokens[index+1].kind == tokenQuotedName {
+		order.OtherTriggerName = unquoteName(order.OtherTriggerName)
+	}
+	return order
+}
+
+// FindTriggerIndex returns the position of a trigger with order, which can be nil, among the earlier ones of its table.
+// getName returns the name of one.
+func FindTriggerIndex[Trigger any](earlier []Trigger, order *sqlparser.TriggerOrder, getName func(Trigger) string) int {
+	index := slices.IndexFunc(earlier, func(trigger Trigger) bool {
+		return order != nil && strings.EqualFold(getName(trigger), order.OtherTriggerName)
+	})
+	if index < 0 {
+		return len(earlier)
+	} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
+		return index + 1
+	}
+	return index
+}
+
+// HasPipes reports whether the statement has the operator ||.
+func (d *Definition) HasPipes() bool {
+	return slices.ContainsFunc(d.tokens, func(current token) bool {
+		return current.text == "|" && strings.HasPrefix(d.text[current.offset:], "||")
+	})
+}
+
+// ReplaceStars replaces each * or table.* of a select list, in order, by the result of getReplacement for its qualifier.
+func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) *Definition {
+	predecessors := strings.Fields("select all distinct distinctrow straight_join sql_calc_found_rows sql_cache sql_no_cache ,")
+	for index, current := range d.tokens {
+		start := index
+		for current.text == "*" && d.hasToken(start-1, ".") && start >= 2 {
+			start -= 2
+		}
+		if current.text == "*" && start > 0 && slices.Contains(predecessors, strings.ToLower(d.tokens[start-1].text)) {
+			replacement := getReplacement(d.text[d.tokens[start].offset:current.offset])
+			for ; start < index; start++ {
+				d.replacements[start] = ""
+			}
+			d.replacements[index] = replacement
+		}
+	}
+	return d
+}
+
+// ConvertBlockComments makes them line comments. A dump puts the statement inside a version comment, which the mariadb client
+// would end with the first block comment.
+func (d *Definition) ConvertBlockComments() *Definition {
+	d.convertsBlockComments = true
+	return d
+}
+
+// formatSeparator takes the text between two tokens of code.
+func (d *Definition) formatSeparator(separator string) string {
+	if !d.convertsBlockComments {
+		return separator
+	}
+	var text strings.Builder
+	for current := range scanTokens(separator, sqlparser.ParserOptions{}) {
+		if comment, isBlock := strings.CutPrefix(current.text, "/*"); isBlock {
+			current.text = "-- " + strings.Join(strings.Fields(strings.TrimSuffix(comment, "*/")), " ") + "\n"
+		}
+		text.WriteString(current.text)
+	}
+	return text.String()
+}
+
+// formatTokens returns the text from the token at start up to the one at end.
+func (d *Definition) formatTokens(start, end int) string {
+	var text strings.Builder
+	for index := start; index < min(end, len(d.tokens)); index++ {
+		if index > start {
+			text.WriteString(d.formatSeparator(d.text[d.tokens[index-1].getEnd():d.tokens[index].offset]))
+		}
+		if replacement, isReplaced := d.replacements[index]; isReplaced {
+			text.WriteString(replacement)
+		} else {
+			text.WriteString(d.tokens[index].text)
+		}
+	}
+	return text.String()
+}
+
+func (d *Definition) String() string {
+	if len(d.tokens) == 0 {
+		return d.text
+	}
+	return d.text[:d.tokens[0].offset] + d.formatTokens(0, len(d.tokens))
+}
+
+// findBodyEnd returns the index of a view's WITH CHECK OPTION, or else the number of tokens.
+func (d *Definition) findBodyEnd() int {
+	end := len(d.tokens)
+	if d.kind == "view" && d.hasToken(end-2, "check") && d.hasToken(end-1, "option") {
+		if end -= len([]string{"with", "check", "option"}); !d.hasToken(end, "with") { // CASCADED or LOCAL
+			end--
+		}
+	}
+	return end
+}
+
+// SplitView returns the column list of a view, which is empty or in parentheses, and its query.
+func (d *Definition) SplitView() (columns, query string) {
+	start := d.skipName(d.nameIndex)
+	end := start
+	for end < len(d.tokens) && !d.hasToken(end, "as") {
+		end++
+	}
+	return d.formatTokens(start, end), d.formatTokens(end+1, d.findBodyEnd())
+}
+
+// trimDefinition removes the final comments of text if tree is a view, trigger or procedure, and corrects the end of its
+// body. vitess includes the token after it.
+func trimDefinition(tree sqlparser.Statement, text string, options sqlparser.ParserOptions) string {
+	statement, isDDL := tree.(*sqlparser.DDL)
+	if !isDDL || statement.SubStatementPositionEnd == 0 {
+		return text
+	}
+	definition := ReadDefinition(text, options)
+	statement.SubStatementPositionEnd, statement.SubStatementStr = definition.tokens[definition.findBodyEnd()-1].getEnd(), ""
+	return text[:definition.tokens[len(definition.tokens)-1].getEnd()]
+}
+
+func unquoteName(quoted string) string {
+	quote := quoted[:1]
+	return strings.ReplaceAll(strings.TrimSuffix(quoted[1:], quote), quote+quote, quote)
+}

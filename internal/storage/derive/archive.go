@@ -1,0 +1,102 @@
+package derive
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/kv"
+)
+
+const (
+	// maxInlineHistoryBytes bounds the history inside a shown row, so that a row edited thousands of times
+	// costs no more to read and rewrite than any other.
+	maxInlineHistoryBytes = 512
+	// ArchivePartBytes is the size after which a part of a row's archive ends, at the end of a record.
+	ArchivePartBytes = 16 << 10
+	// ArchiveSuffixBytes is the length of what follows the row key in a key of kv.KindArchive.
+	ArchiveSuffixBytes = 8
+)
+
+// GetArchivedRowKey returns the key of the row that a key of kv.KindArchive belongs to.
+func GetArchivedRowKey(key []byte) []byte { return key[:len(key)-ArchiveSuffixBytes] }
+
+// ArchiveRecords adds encoded history records to the archive of the row at key, during its EditRow. The first part of an
+// edit is named by its content, so that writing it twice is harmless, and the others count on from it.
+func (f *RowUpdater) ArchiveRecords(key, encoded []byte) error {
+	for _, part := range merge.SplitHistory(encoded, ArchivePartBytes) {
+		if f.archiveSuffix++; f.archiveSuffix == 1 {
+			f.archiveSuffix = 1 + xxhash.Sum64(part)>>1
+		}
+		f.keyAfter = binary.BigEndian.AppendUint64(append(f.keyAfter[:0], key...), f.archiveSuffix)
+		f.runs[archiveRun].Add(f.keyAfter, part)
+		f.row.History.HasArchive = true
+	}
+	return f.reportGrowth()
+}
+
+// archiveLongHistory bounds the inline history. A tombstone keeps its last part, which marks it as one.
+func (f *RowUpdater) archiveLongHistory(key []byte) error {
+	size := f.row.History.GetSize()
+	if size <= maxInlineHistoryBytes || size <= ArchivePartBytes && !f.row.IsShown() {
+		return nil
+	}
+	f.history = f.row.History.Append(f.history[:0])
+	if !f.row.IsShown() {
+		parts := merge.SplitHistory(f.history, ArchivePartBytes)
+		size -= len(parts[len(parts)-1])
+	}
+	f.row.History.SetInline(f.history[size:])
+	return f.ArchiveRecords(key, f.history[:size])
+}
+
+// CollectRows drops the records of the expired commits from the rows at keys. It holds one part of a history at a
+// time, and those that it rewrites.
+func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverage) error {
+	for key := range (kv.SortedRuns{keys}).Iterate() {
+		if err := f.EditRow(key, func(row *merge.Row) error { return f.collectRow(key, row, expired) }); err != nil {
+			return err
+		}
+	}
+	// EditRow can have added a part that sorts before the rewritten ones.
+	f.runs[archiveRun] = *kv.CombineRuns(&f.runs[archiveRun])
+	return nil
+}
+
+func (f *RowUpdater) collectRow(key []byte, row *merge.Row, expired causal.Coverage) error {
+	collector := merge.Collector{Expired: expired}
+	for _, inspect := range [...]func([]merge.Supersession){collector.FindMissingValues, collector.SaveMissingValues} {
+		err := ScanRecords(f.base, f.Table.ID, key, row, func(_ []byte, records []merge.Supersession) error {
+			inspect(records)
+			return nil
+		})
+		if err != nil {
+			return err
+		} else if !collector.HasMissingValues() {
+			break
+		}
+	}
+	hasArchive := false
+	return ScanRecords(f.base, f.Table.ID, key, row, func(archiveKey []byte, records []merge.Supersession) error {
+		retained, isChanged := collector.FilterRecords(row, records)
+		if archiveKey == nil {
+			collector.FinishCollection(row, retained, hasArchive)
+		} else if hasArchive = hasArchive || retained != nil; isChanged {
+			f.runs[archiveRun].Add(archiveKey, retained)
+		}
+		return nil
+	})
+}
+
+// SplitArchivePart returns the keys and values that replace a part of format 1, which has no bound on its size.
+func SplitArchivePart(key, encoded []byte) *kv.Run {
+	var split kv.Run
+	rowKey := slices.Clip(GetArchivedRowKey(key))
+	for index, part := range merge.SplitHistory(encoded, ArchivePartBytes) {
+		split.Add(binary.BigEndian.AppendUint64(rowKey, binary.BigEndian.Uint64(key[len(rowKey):])+uint64(index)), part)
+	}
+	return &split
+}

@@ -1,0 +1,150 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/disk"
+)
+
+const (
+	// stagingDirectory, inside the store's directory, holds tables until Pebble links them. Open empties it.
+	stagingDirectory = "staging"
+	minTableBytes    = 2 << 20
+	maxTableBytes    = 16 << 20
+	// EntryCostBytes weighs the work per entry against the work per byte when splitting a layer.
+	EntryCostBytes = 40
+)
+
+// Ingestion is a set of sorted tables that Pebble adds in one atomic step.
+//
+// Pebble cannot commit a batch in the same step. The batch therefore travels in a table of its own, under
+// redoKey, and is committed right after the ingestion, or by Open after a crash. No view is published
+// in between.
+type Ingestion struct {
+	// IsUncompressed leaves the compression of the tables to a later compaction.
+	IsUncompressed bool
+	Database       *DB
+	Paths          []string
+}
+
+// WriteLayer writes a layer as tables with disjoint key ranges, in parallel. The tables that g already has hold
+// other kinds of space, which can sort between those of the layer.
+func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
+	entryCount, byteCount := writes.Measure()
+	first := len(g.Paths)
+	isPartitioned := g.Database.isPartitioned()
+	areSeparate := func(left, right Space) bool {
+		return first > 0 && left.Kind != right.Kind || isPartitioned && left.getPartitionEnd() != right.getPartitionEnd()
+	}
+	tables := splitLayer(writes, min(max((byteCount+entryCount*EntryCostBytes)/(2*pool.Size), minTableBytes), maxTableBytes), areSeparate)
+	for range tables {
+		g.addPath()
+	}
+	// A worker that waits for its table's fsync uses no core.
+	pool.Size += pool.Size / 2
+	return pool.Run(len(tables), func(index int) error {
+		_, err := g.writeTable(g.Paths[first+index], tables[index])
+		return err
+	})
+}
+
+// splitLayer divides writes into tables of about tableBytes. No table holds two spaces that areSeparate, which
+// can be nil for the writes of one space.
+func splitLayer(writes Layer, tableBytes int, areSeparate func(left, right Space) bool) (tables [][]TablePart) {
+	size := tableBytes
+	for _, target := range writes.listSpaces() {
+		if len(tables) > 0 && areSeparate(tables[len(tables)-1][0].Target, target) {
+			size = tableBytes
+		}
+		for _, source := range writes[target] {
+			for entries := source.Entries; len(entries) > 0; {
+				if size >= tableBytes {
+					tables, size = append(tables, nil), 0
+				}
+				count := 0
+				for ; count < len(entries) && size < tableBytes; count++ {
+					size += int(entries[count].keyLength) + int(entries[count].valueLength) + EntryCostBytes
+				}
+				tables[len(tables)-1] = append(tables[len(tables)-1], TablePart{target, source, entries[:count]})
+				entries = entries[count:]
+			}
+		}
+	}
+	return tables
+}
+
+// NewStagingPath returns an unused path in the staging directory.
+func (d *DB) NewStagingPath(extension string) string {
+	return d.Options.FileSystem.PathJoin(d.Options.Directory, stagingDirectory, fmt.Sprintf("%d.%s", d.nextStagingID.Add(1), extension))
+}
+
+func (g *Ingestion) addPath() string {
+	path := g.Database.NewStagingPath("sst")
+	g.Paths = append(g.Paths, path)
+	return path
+}
+
+// Commit makes the tables and then batch durable, both or neither. The caller holds the write lock.
+func (g *Ingestion) Commit(batch *pebble.Batch) error {
+	redo := new(Run)
+	redo.Add(nil, batch.Repr())
+	if _, err := g.writeTable(g.addPath(), []TablePart{{redoSpace, redo, redo.Entries}}); err != nil {
+		return err
+	}
+	err := g.Database.Ingest(context.Background(), g.Paths)
+	if err == nil {
+		g.Paths = nil
+	} else if stored, readErr := GetValue(g.Database, redoKey); stored == nil && readErr == nil {
+		return err
+	}
+	if err := completeIngestion(batch); err != nil {
+		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
+		disk.StopProcess(fmt.Errorf("completing an ingestion: %w", err))
+	}
+	return nil
+}
+
+// completeIngestion needs no fsync: until the batch is durable, so is its copy under redoKey, and the
+// write-ahead log makes no later write durable before it.
+func completeIngestion(batch *pebble.Batch) error {
+	if err := batch.Delete(redoKey, nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// recoverIngestion completes an ingestion that a crash interrupted.
+func recoverIngestion(database *pebble.DB) error {
+	redo, err := GetValue(database, redoKey)
+	if redo == nil {
+		return err
+	}
+	batch := database.NewBatch()
+	defer batch.Close()
+	if err := batch.SetRepr(redo); err != nil {
+		return MarkCorrupt(err)
+	}
+	return completeIngestion(batch)
+}
+
+// RemoveFiles deletes the tables unless Pebble took them. Open removes any that this leaves.
+func (g *Ingestion) RemoveFiles() {
+	for _, path := range g.Paths {
+		_ = g.Database.Options.FileSystem.Remove(path)
+	}
+}
+
+// RecoverStaging completes an interrupted ingestion, and empties the staging directory. It precedes every read.
+func (d *DB) RecoverStaging() error {
+	if err := recoverIngestion(d.DB); err != nil {
+		return err
+	}
+	fileSystem := d.Options.FileSystem
+	staging := fileSystem.PathJoin(d.Options.Directory, stagingDirectory)
+	return errors.Join(fileSystem.RemoveAll(staging), fileSystem.MkdirAll(staging, 0o700))
+}

@@ -1,0 +1,180 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"meshdb/internal/base/concurrent"
+)
+
+// Spill is a layer too large for memory. It is kept as sorted tables in the staging directory, which a
+// state can read as part of the database, and which Pebble finally ingests as they are.
+//
+// The tables of a space can overlap while they are added, the later ones taking precedence. After
+// MergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill. A table
+// that holds several spaces must overlap no other.
+type Spill struct {
+	mutex  sync.Mutex // guards files and tables while tables are added
+	files  Ingestion
+	Tables map[Space][]StagedRange
+	// TableBytes is small enough to give several workers a table in every step of a join.
+	TableBytes int
+}
+
+func NewSpill(database *DB, tableBytes int, isUncompressed bool) *Spill {
+	return &Spill{files: Ingestion{Database: database, IsUncompressed: isUncompressed}, Tables: map[Space][]StagedRange{}, TableBytes: tableBytes}
+}
+
+// AddLayer writes a layer to new tables, in parallel.
+func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
+	var planned [][]TablePart
+	for _, target := range writes.listSpaces() {
+		planned = append(planned, splitLayer(Layer{target: writes[target]}, p.TableBytes, nil)...)
+	}
+	written := make([][]StagedRange, len(planned))
+	err := pool.Run(len(planned), func(index int) (err error) {
+		written[index], err = p.files.writeTable(p.addPath(), planned[index])
+		return err
+	})
+	p.AddRanges(slices.Concat(written...))
+	return err
+}
+
+// addPath returns the path for a new table. It is safe for concurrent use.
+func (p *Spill) addPath() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.files.addPath()
+}
+
+func (p *Spill) AddRanges(ranges []StagedRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, added := range ranges {
+		p.Tables[added.target] = append(p.Tables[added.target], added)
+	}
+}
+
+// TakeTables moves the tables and files of source to p. It is safe for concurrent use of p.
+func (p *Spill) TakeTables(source *Spill) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for target, tables := range source.Tables {
+		p.Tables[target] = append(p.Tables[target], tables...)
+	}
+	p.files.Paths, source.files.Paths = append(p.files.Paths, source.files.Paths...), nil
+	clear(source.Tables)
+}
+
+// LoadTable returns the writes in one range.
+func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
+	loaded := &Run{make([]byte, 0, table.ByteCount), make([]Entry, 0, table.EntryCount)}
+	reader := spillReader{database: p.files.Database, target: table.target, tables: []StagedRange{table}}
+	for valid := reader.Seek(nil); valid; valid = reader.Next() {
+		loaded.Add(reader.key, reader.value)
+	}
+	return loaded, reader.Close()
+}
+
+// MergeOverlaps completes the external sort of each space whose tables overlap.
+func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
+	var targets []Space
+	for target, tables := range p.Tables {
+		for index := 1; index < len(tables); index++ {
+			if bytes.Compare(tables[index-1].lastKey, tables[index].firstKey) >= 0 {
+				targets = append(targets, target)
+				break
+			}
+		}
+	}
+	// The largest merges start first, so that the workers finish together.
+	slices.SortFunc(targets, func(left, right Space) int { return cmp.Compare(len(p.Tables[right]), len(p.Tables[left])) })
+	merged := make([][]StagedRange, len(targets))
+	err := pool.Run(len(targets), func(index int) (err error) {
+		merged[index], err = p.mergeTables(targets[index])
+		return err
+	})
+	for index, target := range targets {
+		for _, input := range p.Tables[target] {
+			err = errors.Join(err, p.files.Database.Options.FileSystem.Remove(input.path))
+		}
+		p.Tables[target] = merged[index]
+	}
+	return err
+}
+
+func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
+	var inputs []mergeInput
+	tables := p.Tables[target]
+	// Ascending and disjoint tables are one input, which keeps one file open.
+	for start, end := 0, 0; start < len(tables); start = end {
+		for end++; end < len(tables) && bytes.Compare(tables[end-1].lastKey, tables[end].firstKey) < 0; {
+			end++
+		}
+		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: tables[start:end]}, start}
+		defer func() { err = errors.Join(err, input.Close()) }()
+		if input.Seek(nil) {
+			inputs = append(inputs, input)
+		}
+	}
+	output := Run{make([]byte, 0, p.TableBytes), make([]Entry, 0, p.TableBytes/EntryCostBytes)}
+	var previousKey []byte
+	for ordered := NewMergeHeap(inputs, mergeInput.isBefore); !ordered.IsEmpty(); {
+		first := ordered.GetFirst()
+		if previousKey == nil || !bytes.Equal(first.key, previousKey) {
+			output.Add(first.key, first.value)
+			previousKey = append(previousKey[:0], first.key...)
+		}
+		ordered.UpdateFirst(first.Next())
+		if len(output.Entries) > 0 && (ordered.IsEmpty() || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
+			written, err := p.files.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
+			if err != nil {
+				return nil, err
+			}
+			merged = append(merged, written...)
+			output.Reset()
+		}
+	}
+	return merged, nil
+}
+
+type mergeInput struct {
+	*spillReader
+	precedence int
+}
+
+// isBefore orders inputs by their current key, and then the latest first.
+func (i mergeInput) isBefore(other mergeInput) bool {
+	return cmp.Or(bytes.Compare(i.key, other.key), other.precedence-i.precedence) < 0
+}
+
+// newReader returns a reader of the writes to target, or nil if there are none. p can be nil.
+func (p *Spill) newReader(target Space) *spillReader {
+	if p == nil || len(p.Tables[target]) == 0 {
+		return nil
+	}
+	return &spillReader{database: p.files.Database, target: target, tables: p.Tables[target]}
+}
+
+// ListPaths returns the tables to ingest.
+func (p *Spill) ListPaths() (paths []string) {
+	for tables := range maps.Values(p.Tables) {
+		for _, table := range tables {
+			paths = append(paths, table.path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+// RemoveFiles deletes the tables unless Pebble took them.
+func (p *Spill) RemoveFiles() { p.files.RemoveFiles() }
+
+// CreateTable starts a table, whose ranges the caller passes to AddRanges. It is safe for concurrent use.
+func (p *Spill) CreateTable() (*TableWriter, error) {
+	return p.files.createTable(p.addPath(), true)
+}

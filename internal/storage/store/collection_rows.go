@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+// rowCollector drops expired history from rows. Each step is a merge job, so local commits do not wait.
+// A step reads Options.StepBytes of rows, which bounds its memory and its time under the merge lock.
+//
+// kv.CollectedKey has the commits of the last complete collection, and the rows that kept records of them. The next
+// one reads only those rows and the rows of the commits that expired since, if they are few.
+type rowCollector struct {
+	store          *Store
+	expired        causal.Coverage
+	pins           tombstonePins
+	tombstoneCount int64
+
+	selection    kv.Layer // nil for all rows
+	keptRows     rowList
+	isIncomplete bool // keptRows lacks some
+	// obsoleteBytes estimates what the current step frees, by kind of space.
+	obsoleteBytes map[byte]int
+}
+
+func (c *rowCollector) collectTables(ctx context.Context) error {
+	view := c.store.AcquireView()
+	tables := slices.DeleteFunc(derive.ListTables(view.GetCatalog()), func(table *schema.Table) bool {
+		return view.GetTableCounts(table.ID).Histories == 0
+	})
+	err := c.loadSelection(ctx, view)
+	if view.Release(); err != nil {
+		return err
+	}
+	var plans []*compactionPlan
+	for _, kind := range []byte{kv.KindRow, kv.KindArchive, kv.KindLargeValue} {
+		plans = append(plans, &compactionPlan{database: c.store.database, kind: kind})
+	}
+	for _, table := range tables {
+		for keys := (KeyRange{Upper: []byte{}}); keys.Upper != nil && err == nil; {
+			keys.Lower, c.obsoleteBytes = keys.Upper, map[byte]int{}
+			keys.Upper, err = c.runStep(ctx, table.ID, keys.Lower)
+			for index := 0; index < len(plans) && err == nil; index++ {
+				kind := plans[index].kind
+				lower, upper := (&kv.PebbleCursor{Target: kv.Space{Kind: kind, ID: uint64(table.ID)}, Keys: keys}).GetBounds()
+				err = plans[index].addRange(ctx, lower, upper, c.obsoleteBytes[kind])
+			}
+		}
+	}
+	for index := 0; index < len(plans) && err == nil; index++ {
+		err = plans[index].compactPending(ctx)
+	}
+	if err != nil || c.isIncomplete {
+		return err
+	}
+	return c.store.commitDurably(func(batch *pebble.Batch) error {
+		return batch.Set(kv.CollectedKey, encodeListedRows(c.expired.ListMissing(nil), c.keptRows), nil)
+	})
+}
+
+// loadSelection sets selection, and adds the commits of earlier collections to expired.
+func (c *rowCollector) loadSelection(ctx context.Context, view *View) error {
+	stored, err := kv.GetValue(c.store.database, kv.CollectedKey)
+	if stored == nil {
+		return err
+	}
+	ranges, keptRows, err := decodeListedRows(stored)
+	collected := causal.Coverage{}
+	c.expired = maps.Clone(c.expired)
+	for _, done := range ranges {
+		collected[done.Epoch] = done.Last
+		c.expired.Add(causal.Dot{Epoch: done.Epoch, Sequence: done.Last})
+	}
+	if rows := view.listChangedRows(ctx, c.expired.ListMissing(collected)); rows != nil {
+		rows.addList(keptRows)
+		c.selection = rows.sortRows()
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// runStep collects rows of a table from firstKey on. nextKey is nil at the end of the table.
+func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
+	if c.selection != nil && c.selection[kv.GetRowSpace(tableID)] == nil {
+		return nil, nil
+	}
+	if err := c.store.mergeLock.acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer c.store.mergeLock.release()
+	job := c.store.StartMergeJob(ctx)
+	defer job.Close()
+	if len(job.Base.GetGaps().SelectLackingRowHistory()) > 0 {
+		// A missing record can need a value in an expired one, and the pins depend on missing records.
+		c.isIncomplete = true
+		return nil, nil
+	}
+	job.Admission.isCollection = true
+	base := job.Base.state
+	if base.Counts[tableID].Tombstones > 0 || len(base.Catalog.Tables[tableID].ForeignKeys) > 0 {
+		if err := c.pins.update(job.Base); err != nil {
+			return nil, err
+		}
+	}
+	var selected kv.Run
+	if nextKey, err = c.selectRows(&selected, base, tableID, firstKey); err != nil || len(selected.Entries) == 0 {
+		return nextKey, err
+	}
+	var tasks []derive.FoldTask
+	for entries := range slices.Chunk(selected.Entries, derive.FoldTaskOperationCount) {
+		tasks = append(tasks, derive.FoldTask{Table: base.Catalog.Tables[tableID], Run: func(updater *derive.RowUpdater) error {
+			return updater.CollectRows(&kv.Run{Data: selected.Data, Entries: entries}, c.expired)
+		}})
+	}
+	if err := job.Result.Add(derive.ApplyTasks(job.Pool, base, tasks)); err != nil {
+		return nil, err
+	}
+	collectedCount := base.Counts[tableID].Tombstones - job.Result.After.Counts[tableID].Tombstones
+	if err := job.Install(); err != nil {
+		return nil, err
+	}
+	c.tombstoneCount += collectedCount
+	return nextKey, nil
+}
+
+// selectRows adds to selected the keys of one step's rows that have history to collect.
+func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
+	rows := base.NewSelectedCursor(kv.GetRowSpace(tableID), c.selection)
+	defer kv.CloseCursor(rows, &err)
+	var row merge.Row
+	byteCount := 0
+	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
+		key, stored := rows.GetKey(), rows.GetValue()
+		if byteCount >= c.store.options.StepBytes {
+			return bytes.Clone(key), nil
+		}
+		if byteCount += len(key) + len(stored); !merge.HasHistoryEncoding(stored) {
+			continue
+		}
+		if err := derive.DecodeRow(&row, &base, tableID, key, stored, derive.SelectNoValues); err != nil {
+			return nil, err
+		}
+		collector := merge.Collector{Expired: c.expired}
+		err := derive.ScanRecords(base, tableID, key, &row, func(archiveKey []byte, records []merge.Supersession) error {
+			if collector.FindMissingValues(records); archiveKey != nil {
+				byteCount += len(records) * kv.EntryCostBytes
+			}
+			return nil
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case collector.ExpiredBytes == 0:
+		case collector.CanCollect(&row) && !c.pins.contains(tableID, key):
+			selected.Add(key, kv.EmptyValue)
+			c.obsoleteBytes[kv.KindRow] += len(key) + len(stored)
+			if c.obsoleteBytes[kv.KindLargeValue] += collector.ExpiredLargeBytes; row.History.HasArchive {
+				c.obsoleteBytes[kv.KindArchive] += collector.ExpiredBytes
+			}
+		case c.keptRows.count < maxListedRowCount:
+			c.keptRows.addRow(tableID, key)
+		default:
+			c.isIncomplete = true
+		}
+	}
+	return nil, nil
+}

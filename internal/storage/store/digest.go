@@ -1,0 +1,47 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/kv"
+)
+
+// DigestTables returns a digest of the names, columns and shown rows of all live tables.
+func (v *View) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
+	var tables []*schema.Table
+	for _, database := range v.state.Catalog.Databases {
+		tables = append(tables, database.Tables...)
+	}
+	digests := make([]byte, len(tables)*sha256.Size)
+	err := concurrent.Pool{Context: ctx, Size: v.Store.options.WorkerCount}.Run(len(tables), func(index int) error {
+		digest, err := v.digestTable(tables[index])
+		copy(digests[index*sha256.Size:], digest)
+		return err
+	})
+	return sha256.Sum256(digests), err
+}
+
+func (v *View) digestTable(table *schema.Table) ([]byte, error) {
+	buffer := wire.AppendBytes(wire.AppendBytes(nil, table.DatabaseName), table.Name)
+	for _, column := range table.Columns {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, column.Name), column.Type.GetSQLType().String())
+	}
+	hash := sha256.New()
+	hash.Write(buffer)
+	var projection merge.Projection
+	err := v.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		values, err := projection.GetValues(table, key, row)
+		buffer = buffer[:0]
+		for _, shown := range values {
+			buffer = append(buffer, shown...)
+		}
+		hash.Write(buffer)
+		return kv.MarkCorrupt(err)
+	})
+	return hash.Sum(nil), err
+}

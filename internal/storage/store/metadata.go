@@ -1,0 +1,129 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+// summary describes the commit set. It is rewritten with every change of the set.
+type summary struct {
+	commitCount  uint64
+	commitSet    causal.Hash // XOR of each epoch's last chain hash
+	clock        causal.Clock
+	heads        []causal.Dot
+	lastLocal    causal.Dot // the last commit written on this disk
+	nextPosition uint64     // of the next log entry
+	// gaps is stored under a key of its own.
+	gaps commitlog.Gaps
+	// settingsGeneration and revertCount are not stored.
+	settingsGeneration, revertCount uint64
+}
+
+func (s *summary) encode() []byte {
+	encoded := append(kv.EncodeNumbers(s.commitCount, uint64(s.clock), s.nextPosition), s.commitSet[:]...)
+	return causal.AppendDots(causal.AppendDot(encoded, s.lastLocal), s.heads)
+}
+
+func loadSummary(reader pebble.Reader) (result summary, err error) {
+	encoded, err := kv.GetValue(reader, kv.SummaryKey)
+	if encoded == nil {
+		return result, err
+	}
+	decoder := wire.NewReader(encoded)
+	result.commitCount, result.clock, result.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
+	copy(result.commitSet[:], decoder.ReadFixed(len(result.commitSet)))
+	result.lastLocal, result.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
+	result.gaps, err = commitlog.LoadGaps(reader)
+	return result, cmp.Or(err, kv.MarkCorrupt(decoder.Finish()))
+}
+
+func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {
+	encoded := causal.AppendDot(wire.AppendBytes(make([]byte, 0, 80), record.Node), record.Continues)
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, record.Last), record.Pruned)
+	if encoded = append(encoded, record.Hash[:]...); record.KeptCount > 0 {
+		encoded = binary.AppendUvarint(encoded, record.KeptCount)
+	}
+	return batch.Set(kv.EpochSpace.GetKey(kv.EncodeNumbers(uint64(record.Epoch))), encoded, nil)
+}
+
+func LoadEpochRecords(source derive.State) (map[causal.Epoch]causal.EpochRecord, error) {
+	records := map[causal.Epoch]causal.EpochRecord{}
+	return records, source.ScanPrefix(kv.EpochSpace, nil, func(key, encoded []byte) error {
+		record, err := DecodeEpochRecord(key, encoded)
+		records[record.Epoch] = record
+		return err
+	})
+}
+
+// DecodeEpochRecord decodes an entry of kv.EpochSpace.
+func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
+	decoder := wire.NewReader(encoded)
+	record := causal.EpochRecord{
+		Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
+		Last: decoder.ReadUvarint(), Pruned: decoder.ReadUvarint(),
+	}
+	if copy(record.Hash[:], decoder.ReadFixed(len(record.Hash))); len(decoder.Remaining()) > 0 {
+		record.KeptCount = min(decoder.ReadUvarint(), record.Pruned)
+	}
+	return record, kv.MarkCorrupt(decoder.Finish())
+}
+
+func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
+	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
+	optional := []uint64{uint64(counts.Marked), uint64(counts.Suppressions), uint64(counts.Copies)}
+	for len(optional) > 0 && optional[len(optional)-1] == 0 {
+		optional = optional[:len(optional)-1]
+	}
+	encoded = append(encoded, kv.EncodeNumbers(optional...)...)
+	return batch.Set(kv.CountSpace.GetKey(kv.EncodeNumbers(uint64(table))), encoded, nil)
+}
+
+func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error) {
+	counts := map[commit.TableID]TableCounts{}
+	return counts, source.ScanPrefix(kv.CountSpace, nil, func(key, encoded []byte) error {
+		decoder := wire.NewReader(encoded)
+		loaded := TableCounts{
+			Rows: int64(decoder.ReadUint64()), Tombstones: int64(decoder.ReadUint64()), Conflicts: int64(decoder.ReadUint64()), Histories: int64(decoder.ReadUint64()),
+		}
+		for _, optional := range []*int64{&loaded.Marked, &loaded.Suppressions, &loaded.Copies} {
+			if len(decoder.Remaining()) > 0 {
+				*optional = int64(decoder.ReadUint64())
+			}
+		}
+		counts[commit.TableID(binary.BigEndian.Uint64(key))] = loaded
+		return kv.MarkCorrupt(decoder.Finish())
+	})
+}
+
+func writeSchemaRecord(batch *pebble.Batch, record schema.Record) error {
+	encoded := append(kv.EncodeNumbers(uint64(record.Clock)), schema.EncodeChanges(record.Changes)...)
+	return batch.Set(kv.SchemaSpace.GetKey(causal.AppendDot(nil, record.Dot)), encoded, nil)
+}
+
+func LoadSchemaRecords(source derive.State) (records []schema.Record, err error) {
+	err = source.ScanPrefix(kv.SchemaSpace, nil, func(key, encoded []byte) error {
+		record, err := DecodeSchemaRecord(key, encoded)
+		records = append(records, record)
+		return err
+	})
+	return records, err
+}
+
+// DecodeSchemaRecord decodes an entry of kv.SchemaSpace.
+func DecodeSchemaRecord(key, encoded []byte) (record schema.Record, err error) {
+	keyDecoder, decoder := wire.NewReader(key), wire.NewReader(bytes.Clone(encoded))
+	record = schema.Record{Dot: causal.ReadDot(&keyDecoder), Clock: causal.Clock(decoder.ReadUint64())}
+	record.Changes, err = schema.DecodeChanges(decoder.Remaining())
+	return record, kv.MarkCorrupt(err)
+}

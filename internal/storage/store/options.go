@@ -1,0 +1,100 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"io"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/kv"
+)
+
+// Options configures a store. Only Directory and Node are required.
+type Options struct {
+	Directory string
+	// Node is the member name recorded in this process's epochs.
+	Node       string
+	FileSystem vfs.FS
+	Now        func() time.Time
+	// GetUptime returns the monotonic time since any fixed moment. Retention uses it, and Now only as a bound.
+	GetUptime func() time.Duration
+	// Random supplies epochs and snapshot IDs.
+	Random io.Reader
+	Logger *slog.Logger
+	// CacheBytes is the size of the block cache.
+	CacheBytes int64
+	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
+	WorkerCount int
+	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
+	// that connected peers still get them from the log.
+	BeforePrune func(ctx context.Context, expired causal.Coverage)
+	// BranchName is set for the store of a branch, which has the TableLocks of its node.
+	BranchName string
+	TableLocks *TableLocks
+
+	// The remaining options let tests and the simulator reach rare paths with little data.
+
+	// MaxBatchEntryCount is the number of keys above which a merge ingests tables.
+	MaxBatchEntryCount int
+	// MaxGroupedRowCount is the number of rows above which a local commit runs as a merge job.
+	MaxGroupedRowCount int
+	// StepBytes scales the steps of a collection, a state sync and a large merge, and so their memory. It can only be
+	// below the default.
+	StepBytes int
+	// MaxRequestBytes bounds the memory of one listing, resolution, revert or branch merge.
+	MaxRequestBytes int
+	// MinDeferredWeight is the number of operations from which a state sync over a link sends the log after the join.
+	MinDeferredWeight int
+	// BeforeInstall is called by each merge job between computing its writes and installing them. The
+	// function can make small local commits.
+	BeforeInstall func()
+	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller, and all of a join to ApplySnapshot.
+	DisableBackgroundWork bool
+}
+
+const (
+	maxStepBytes = commit.LargeApplyBytes
+	// maxWorkerCount keeps a merge within a laptop's memory limit. Each worker takes about 10 MB.
+	maxWorkerCount = 10
+	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
+	maxGroupedRowCount = 512
+	// minDeferredWeight is about 1.7 MB of log: 7 s at 2 Mbit/s.
+	minDeferredWeight = 65536
+	// maxRequestBytes leaves room for the rest of a node in 2 GB.
+	maxRequestBytes = 1152 << 20
+)
+
+func (o Options) withDefaults() Options {
+	o.FileSystem = cmp.Or(o.FileSystem, atomicfile.OperatingSystem)
+	o.Random = cmp.Or(o.Random, rand.Reader)
+	o.TableLocks = cmp.Or(o.TableLocks, new(TableLocks))
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.CacheBytes = cmp.Or(o.CacheBytes, kv.DefaultCacheBytes)
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
+	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
+	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)
+	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, maxRequestBytes)
+	o.StepBytes = min(cmp.Or(o.StepBytes, maxStepBytes), maxStepBytes)
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if start := time.Now(); o.GetUptime == nil {
+		o.GetUptime = func() time.Duration { return time.Since(start) }
+	}
+	if o.BeforePrune == nil {
+		o.BeforePrune = func(context.Context, causal.Coverage) {}
+	}
+	if o.BeforeInstall == nil {
+		o.BeforeInstall = func() {}
+	}
+	return o
+}

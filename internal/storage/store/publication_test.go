@@ -1,0 +1,112 @@
+package store_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+)
+
+// syncBlocker blocks one fsync of the write-ahead log.
+type syncBlocker struct {
+	isArmed          atomic.Bool
+	blocked, resumed chan struct{}
+	// isBlocking is set during that fsync, and hasLinkedTable if an ingestion began meanwhile.
+	isBlocking, hasLinkedTable atomic.Bool
+}
+
+func newSyncBlocker() *syncBlocker {
+	return &syncBlocker{blocked: make(chan struct{}), resumed: make(chan struct{})}
+}
+
+func (b *syncBlocker) configure(options *store.Options) {
+	options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(step errorfs.Op) error {
+		if step.Kind == errorfs.OpFileSyncData && strings.HasSuffix(step.Path, ".log") && b.isArmed.Swap(false) {
+			b.isBlocking.Store(true)
+			close(b.blocked)
+			<-b.resumed
+			b.isBlocking.Store(false)
+		} else if step.Kind == errorfs.OpLink && b.isBlocking.Load() {
+			b.hasLinkedTable.Store(true)
+		}
+		return nil
+	}))
+}
+
+// startBlockedCommit returns once the commit of write is in Pebble and waits for its fsync.
+func (b *syncBlocker) startBlockedCommit(node *storetest.Node, group *errgroup.Group, write func(*storetest.Writer)) {
+	b.isArmed.Store(true)
+	group.Go(func() error {
+		_, err := node.TryWrite(write)
+		return err
+	})
+	<-b.blocked
+}
+
+func TestCommitsDuringAnFsyncStayInvisibleUntilDurable(t *testing.T) {
+	blocker, admitted := newSyncBlocker(), make(chan struct{}, 1)
+	node := newClinic(t, "clinic", blocker.configure, func(options *store.Options) {
+		// A group commit reads the clock under the write lock.
+		options.Now = func() time.Time {
+			concurrent.Signal(admitted)
+			return time.Now()
+		}
+	})
+	rows, coverage := node.ListRows("patients"), node.GetCoverage()
+	var group errgroup.Group
+	blocker.startBlockedCommit(node, &group, func(w *storetest.Writer) { w.Insert("patients", 3, 103, "three") })
+	<-admitted
+	group.Go(func() error {
+		_, err := node.TryWrite(func(w *storetest.Writer) { w.Insert("patients", 4, 104, "four") })
+		return err
+	})
+	<-admitted
+	group.Go(func() error {
+		_, err := node.TryWrite(func(w *storetest.Writer) { w.Insert("patients", 5, 103, "duplicate") })
+		require.ErrorAs(t, err, new(*store.ConstraintError))
+		require.Contains(t, node.ListRows("patients"), "3|103|three", "a refusal must not precede the commit that caused it")
+		return nil
+	})
+	<-admitted
+	require.Equal(t, rows, node.ListRows("patients"))
+	require.Equal(t, coverage, node.GetCoverage())
+
+	close(blocker.resumed)
+	require.NoError(t, group.Wait())
+	node.CutPower()
+	require.Equal(t, append(rows, "3|103|three", "4|104|four"), node.ListRows("patients"))
+	require.Len(t, node.GetDigest().Heads, 1)
+}
+
+func TestMergeReplaysCommitThatWasUnsyncedAtItsStart(t *testing.T) {
+	for name, maxBatchEntryCount := range map[string]int{"batch": 1000, "ingestion": 1} {
+		t.Run(name, func(t *testing.T) {
+			blocker, beforeInstall := newSyncBlocker(), func() {}
+			clinic, laptop := newClinicAndLaptop(t, blocker.configure, func(options *store.Options) {
+				options.MaxBatchEntryCount, options.BeforeInstall = maxBatchEntryCount, func() { beforeInstall() }
+			})
+			laptop.Write(func(w *storetest.Writer) { w.Update("patients", 1, "record_number", 201) })
+			var group errgroup.Group
+			blocker.startBlockedCommit(clinic, &group, func(w *storetest.Writer) { w.Update("patients", 1, "name", "local") })
+			// The delay only gives a wrong implementation time to ingest.
+			beforeInstall = func() { time.AfterFunc(50*time.Millisecond, func() { close(blocker.resumed) }) }
+			_, err := clinic.Apply(context.Background(), laptop.ReadMissing(clinic.GetCoverage()))
+			require.NoError(t, err)
+			require.NoError(t, group.Wait())
+			require.False(t, blocker.hasLinkedTable.Load(), "an ingestion must not overtake the commit that it replayed")
+
+			clinic.CutPower()
+			require.Equal(t, []string{"1|201|local", "2|102|two"}, clinic.ListRows("patients"))
+			storetest.Sync(clinic, laptop)
+		})
+	}
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+// maxSparseReadCount is the number of reads for which a RowReader assumes a small transaction, whose rows are far apart.
+const maxSparseReadCount = 32
+
+// RowReader reads the versions and history of rows of one table. Reads in ascending key order are the
+// fastest. It is not safe for concurrent use, and must be closed.
+type RowReader struct {
+	view      *View
+	table     commit.TableID
+	rows      *kv.PebbleCursor
+	row       merge.Row
+	readCount int
+}
+
+// NewRowReader returns a reader of a table's rows, shown or not.
+func (v *View) NewRowReader(table commit.TableID) *RowReader {
+	return &RowReader{view: v, table: table, rows: kv.NewPebbleCursor(v.state.Snapshot, kv.GetRowSpace(table))}
+}
+
+// GetRow returns the row at key, which has no versions if it was never written. The row and its values
+// are valid until the next call.
+func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
+	r.readCount++
+	r.rows.UsesFilters, r.rows.UsesRowCache = r.readCount <= maxSparseReadCount, r.readCount <= maxSparseReadCount
+	stored := r.rows.Lookup(key)
+	if r.rows.Err != nil {
+		return nil, r.rows.Err
+	}
+	return &r.row, derive.DecodeRow(&r.row, &r.view.state, r.table, key, stored, derive.SelectAllValues)
+}
+
+// GetHistory returns the retained supersessions of row, which is at key, in no particular order. It fails with
+// commitlog.ErrHistoryPending if some have not arrived.
+func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	return r.view.loadHistory(r.table, key, row)
+}
+
+func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	records, err := derive.LoadHistory(v.state, table, key, row)
+	if err = cmp.Or(err, v.checkHistoryComplete(row, records)); err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+func (v *View) checkHistoryComplete(row *merge.Row, records []merge.Supersession) error {
+	if gaps := v.GetGaps().SelectLackingRowHistory(); len(gaps) > 0 && row.HasVersionOf(records, gaps.Contains) {
+		return commitlog.ErrHistoryPending
+	}
+	return nil
+}
+
+// ScanHistory is GetHistory in parts; see derive.ScanHistory.
+func (r *RowReader) ScanHistory(key []byte, row *merge.Row, visit func(archiveKey []byte, records []merge.Supersession) error) error {
+	return derive.ScanRecords(r.view.state, r.table, key, row, func(archiveKey []byte, records []merge.Supersession) error {
+		if err := r.view.checkHistoryComplete(row, records); err != nil {
+			return err
+		}
+		return visit(archiveKey, records)
+	})
+}
+
+// AppendHistoryPart appends the records that ScanHistory passes with archiveKey.
+func (r *RowReader) AppendHistoryPart(records []merge.Supersession, row *merge.Row, archiveKey []byte) (_ []merge.Supersession, err error) {
+	var encoded []byte
+	if archiveKey == nil {
+		encoded = row.History.Append(nil)
+	} else if encoded, err = r.view.state.Get(kv.GetArchiveSpace(r.table), archiveKey); err != nil {
+		return nil, err
+	}
+	records, err = merge.DecodeHistory(records, encoded)
+	return records, kv.MarkCorrupt(err)
+}
+
+// Close releases the reader.
+func (r *RowReader) Close() error { return r.rows.Close() }
+
+// RowReaders reads rows of any table, with one RowReader for each. It is not safe for concurrent use, and
+// must be closed.
+type RowReaders struct {
+	*View
+	readers map[commit.TableID]*RowReader
+}
+
+// NewRowReaders returns readers of the view's rows.
+func (v *View) NewRowReaders() *RowReaders {
+	return &RowReaders{v, map[commit.TableID]*RowReader{}}
+}
+
+// GetReader returns the reader of table.
+func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
+	if r.readers[table] == nil {
+		r.readers[table] = r.NewRowReader(table)
+	}
+	return r.readers[table]
+}
+
+// GetRow is RowReader.GetRow. The row is valid until the next read of the same table.
+func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error) {
+	return r.GetReader(table).GetRow(key)
+}
+
+// GetHistory is RowReader.GetHistory.
+func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	return r.loadHistory(table, key, row)
+}
+
+// IsPruned reports whether the log no longer retains the applied commit dot.
+func (v *View) IsPruned(dot causal.Dot) bool {
+	record, _ := v.Store.graph.GetRecord(dot.Epoch)
+	if dot.Sequence > record.Pruned || v.GetGaps().Contains(dot) {
+		return false
+	}
+	keptCount, _ := v.CountRetained(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}) // zero after an error
+	return keptCount == 0
+}
+
+// IsOnPath reports whether earlier is later, or a previous commit of the same node.
+func (v *View) IsOnPath(earlier, later causal.Dot) bool {
+	return v.Store.graph.Expand(causal.Vector{later}).Covers(earlier)
+}
+
+// Close releases the readers. GetRow has returned any read error.
+func (r *RowReaders) Close() {
+	for _, reader := range r.readers {
+		_ = reader.Close()
+	}
+}
+
+// ScanRows calls visit for every stored row of a table, shown or not, in key order, until visit returns
+// an error. Its arguments are valid during the call.
+func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+	var row merge.Row
+	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
+		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
+			return err
+		}
+		return visit(key, &row)
+	})
+}
+
+// ScanDeletedRows is ScanRows for the rows that are not shown. It does not decode the others.
+func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+	return v.scanRowsExcept(table, merge.IsShownEncoding, visit)
+}
+
+// ScanKeysWithRemovals is ScanDeletedRows plus the shown rows that have taken the key of another. It can visit further shown rows.
+func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+	return v.scanRowsExcept(table, func(stored []byte) bool { return merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored) }, visit)
+}
+
+func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Row) error) error {
+	var row merge.Row
+	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
+		if isSkipped(stored) {
+			return nil
+		}
+		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
+			return err
+		}
+		return visit(key, &row)
+	})
+}

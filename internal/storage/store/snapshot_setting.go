@@ -1,0 +1,50 @@
+package store
+
+import (
+	"strings"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+)
+
+// RevertKeyPrefix starts the replicated setting that exists while a commit is reverted.
+const RevertKeyPrefix = "revert/"
+
+// snapshotKey is the setting of a commit whose rows were written against an older state than its parents, and which
+// can therefore follow a revert that its author had not seen. The value lists the heads of that state.
+const snapshotKey = "snapshot"
+
+// NewSnapshotSetting returns the setting of a commit whose author saw only heads and their ancestors.
+func NewSnapshotSetting(heads []causal.Dot) commit.Setting {
+	return commit.Setting{Key: snapshotKey, Value: causal.AppendDots(nil, heads)}
+}
+
+// FindSnapshotHeads returns the heads in the NewSnapshotSetting of header, if it has one.
+func FindSnapshotHeads(header *commit.Header) (heads []causal.Dot, isFound bool) {
+	for _, setting := range header.Settings {
+		if setting.Key == snapshotKey {
+			return causal.ReadDots(new(wire.NewReader(setting.Value))), true
+		}
+	}
+	return nil, false
+}
+
+// recordSnapshot gives the commit a NewSnapshotSetting if a revert was applied, or is in admitted, since its snapshot.
+func (c *localCommit) recordSnapshot(admitted *Admission, current *View) {
+	header := &c.commit.Header
+	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(header.Settings) == 0 &&
+		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0) {
+		header.Settings = []commit.Setting{NewSnapshotSetting(c.base.GetHeads())}
+	}
+}
+
+// countReverts returns how many commits the admission marks as reverted, or unmarks.
+func (a *Admission) countReverts() (revertCount uint64) {
+	for key := range a.Settings {
+		if strings.HasPrefix(key, RevertKeyPrefix) {
+			revertCount++
+		}
+	}
+	return revertCount
+}

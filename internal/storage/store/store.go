@@ -1,0 +1,174 @@
+// Package store keeps a node's rows, indexes, conflicts and commit log in Pebble.
+//
+// Invariants:
+//   - Rows, indexes and conflicts are a function of the applied commit set. One pipeline maintains them
+//     for local and remote commits (package derive).
+//   - Readers see only a View, which is published after its commits are durable. Pebble itself shows a
+//     write before its fsync, and only the holder of the write lock reads that (publication.go).
+//   - Small local commits hold the write lock for one group commit (group_commit.go). Everything else is
+//     a merge job, which holds it only to install its result (merge_job.go).
+//
+// The lock order is collection lock, merge lock, the log's rewrite mutex, exclusive gate, write lock, view mutex.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/retentionclock"
+)
+
+// Store is one node's database, or one branch's. It is safe for concurrent use.
+type Store struct {
+	options  Options
+	database *kv.DB
+	graph    *causal.Graph
+	format   formatRecord
+	// migratedFormatVersion is the result of GetMigratedFormatVersion.
+	migratedFormatVersion uint64
+
+	collectionLock, mergeLock, writeLock lock
+	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
+	exclusiveGate sync.RWMutex
+	// reservedRows is set while a transaction of BeginRetry runs.
+	reservedRows atomic.Pointer[expectedRows]
+
+	queueMutex sync.Mutex
+	queue      []*localCommit
+
+	written *View // the last write, durable or not; guarded by the write lock
+
+	viewMutex        sync.Mutex
+	view             *View              // the last durable write
+	unpublished      []unpublishedWrite // the writes after view, through written
+	isMerging        bool
+	concurrentGroups []*localGroup
+	openViews        sync.WaitGroup
+
+	localEpoch    atomic.Uint64 // zero until this process commits
+	clock         atomic.Uint64
+	randomMutex   sync.Mutex
+	confirmations confirmations
+	age           retentionclock.Clock
+	log           *commitlog.Log
+	cleanup       atomic.Pointer[func() error]
+
+	lifetime       context.Context // ends when Close is called
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+}
+
+// Open opens the store in options.Directory, or creates an empty one, and recovers from a crash.
+func Open(options Options) (*Store, error) {
+	options = options.withDefaults()
+	opened, err := openOnce(options)
+	if errors.Is(err, errRebuildFailed) {
+		// The failed read is recorded now, so this attempt first corrects the flipped bits.
+		return openOnce(options)
+	}
+	return opened, err
+}
+
+func openOnce(options Options) (*Store, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	database, err := kv.Open(kv.Options{
+		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes,
+	}, ctx.Done())
+	if err != nil {
+		cancel()
+		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
+	}
+	s := &Store{
+		options: options, database: database, graph: causal.NewGraph(),
+		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
+	}
+	needsRebuild, err := s.loadAndRepair()
+	if err != nil {
+		cancel()
+		return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), database.Close())
+	}
+	if needsRebuild {
+		if err := s.rebuildDerivedData(); err != nil {
+			return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, s.explainRebuildError(err)), s.Close())
+		}
+	}
+	if !options.DisableBackgroundWork {
+		s.background.Go(func() { s.runSealer(ctx) })
+		s.background.Go(func() { s.runRepairs(ctx) })
+		s.background.Go(func() { s.runAgeClock(ctx) })
+	}
+	return s, nil
+}
+
+func (s *Store) load() error {
+	if err := s.database.LoadPendingRebuilds(); err != nil {
+		return err
+	}
+	source := derive.State{State: kv.State{Snapshot: s.database}}
+	loadedSummary, summaryErr := loadSummary(s.database)
+	records, recordsErr := LoadEpochRecords(source)
+	counts, countsErr := loadTableCounts(source)
+	schemaRecords, schemaErr := LoadSchemaRecords(source)
+	log, logErr := commitlog.Open(s.database, s.graph, s.options.WorkerCount)
+	if err := errors.Join(summaryErr, recordsErr, countsErr, schemaErr, logErr, s.confirmations.load(source, records)); err != nil {
+		return err
+	}
+	if err := s.age.Load(s.database, s.graph, s.options.GetUptime); err != nil {
+		return err
+	}
+	s.log = log
+	s.graph.Update(maps.Values(records))
+	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
+	s.database.Disk.Tracker.SetCommitCount(loadedSummary.commitCount)
+	if len(s.ListUnconfirmed()) > 0 {
+		s.trackReceivedOwnCommits()
+	}
+	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
+	s.written = s.view.Retain()
+	return nil
+}
+
+// Close fails later writes with ErrClosed, and waits for running writes and for every view and
+// transaction to be released. No other method may be called afterwards.
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	s.collectionLock.drain()
+	s.mergeLock.drain()
+	s.writeLock.drain()
+	s.publish(s.written)
+	s.written.Release()
+	s.view.Release()
+	s.openViews.Wait()
+	return s.database.Close()
+}
+
+// GetGraph returns the live graph of the durable commit set. The caller must not update it.
+func (s *Store) GetGraph() *causal.Graph { return s.graph }
+
+// GetOptions returns the store's options, with defaults filled in.
+func (s *Store) GetOptions() Options { return s.options }
+
+// ReleaseMemory empties the store's caches and memtables, for a process that has become idle.
+func (s *Store) ReleaseMemory(ctx context.Context) {
+	s.log.ReleaseMemory()
+	s.database.ReleaseMemory(ctx)
+}
+
+// GetDatabase returns the database under the store, for staging the files of a merge job.
+func (s *Store) GetDatabase() *kv.DB { return s.database }
+
+// GetLog returns the commit log.
+func (s *Store) GetLog() *commitlog.Log { return s.log }
+
+// GetLifetime returns a context that ends when Close is called.
+func (s *Store) GetLifetime() context.Context { return s.lifetime }

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/kv"
+)
+
+// keyIntent is what a transaction did to a key besides leaving values at it.
+type keyIntent struct {
+	merge.Intent
+	// movedFrom is the key that the row at this key has in the snapshot, if that is another.
+	movedFrom []byte
+}
+
+// intentMap holds a transaction's intents by the full key of their row. Most transactions have none, and no tree.
+// The ComputedPositions, which each row of a large UPDATE has, are in the write set.
+type intentMap struct {
+	// The intents in tree are immutable, so savepoints can share them.
+	tree *btree.Map[string, *keyIntent]
+}
+
+func (m intentMap) clone() intentMap {
+	if m.tree != nil {
+		m.tree = m.tree.Copy()
+	}
+	return m
+}
+
+func (m intentMap) get(table commit.TableID, key []byte) keyIntent {
+	if m.tree != nil {
+		if intent, found := m.tree.Get(string(kv.GetRowSpace(table).GetKey(key))); found {
+			return *intent
+		}
+	}
+	return keyIntent{}
+}
+
+func (m *intentMap) update(table commit.TableID, key []byte, change func(*keyIntent)) {
+	intent := m.get(table, key)
+	change(&intent)
+	if m.tree == nil {
+		m.tree = btree.NewMap[string, *keyIntent](8)
+	}
+	m.tree.Set(string(kv.GetRowSpace(table).GetKey(key)), &intent)
+}
+
+func getComputedSpace(table commit.TableID) kv.Space {
+	return kv.Space{Kind: kindComputed, ID: uint64(table)}
+}
+
+// appendComputedPositions appends the positions that MarkComputed has recorded in writes for the row at key.
+func appendComputedPositions(positions []int, writes *kv.SpillingMap, table commit.TableID, key []byte) []int {
+	encoded, _ := writes.Get(getComputedSpace(table), key)
+	for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+		positions = append(positions, int(reader.ReadUvarint()))
+	}
+	return positions
+}
+
+// forgetRow discards what is known of the row at key, which is being deleted.
+func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
+	intents := &t.pending.intents
+	if origin := intents.get(table, key).movedFrom; origin != nil {
+		intents.update(table, origin, func(vacated *keyIntent) { vacated.MovedTo = nil })
+		intents.update(table, key, func(deleted *keyIntent) { deleted.movedFrom = nil })
+	}
+	for _, space := range [...]kv.Space{getComputedSpace(table), getCopiedSpace(table)} {
+		if _, found := t.pending.writes.Get(space, key); found {
+			t.pending.writes.Set(space, key, nil)
+		}
+	}
+}
+
+// Move is Put for the row at oldKey, to which values gives a key that no row has.
+func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Value) error {
+	intents := &t.pending.intents
+	previous, newKey := intents.get(table.ID, oldKey), table.AppendKey(nil, table.Primary, values)
+	origin, computedPositions := previous.movedFrom, appendComputedPositions(nil, t.pending.writes, table.ID, oldKey)
+	if origin == nil && !previous.IsRemoved {
+		origin = bytes.Clone(oldKey)
+	}
+	if err := t.Delete(table, oldKey); err != nil {
+		return err
+	}
+	if err := t.Put(table, values); err != nil {
+		return err
+	}
+	if computedPositions != nil {
+		t.MarkComputed(table.ID, newKey, computedPositions)
+	}
+	hasReturned := bytes.Equal(origin, newKey)
+	intents.update(table.ID, newKey, func(moved *keyIntent) {
+		if hasReturned {
+			moved.IsRemoved = false
+		} else {
+			moved.movedFrom = origin
+		}
+	})
+	if origin != nil && !hasReturned {
+		intents.update(table.ID, origin, func(vacated *keyIntent) { vacated.MovedTo = newKey })
+	}
+	return nil
+}
+
+// MarkComputed records that the values which the transaction has put at positions of the row at key were computed from
+// the previous values of those cells. Such a value conflicts with a concurrent one even if they are equal.
+func (t *Transaction) MarkComputed(table commit.TableID, key []byte, positions []int) {
+	combined := append(appendComputedPositions(make([]int, 0, 8), t.pending.writes, table, key), positions...)
+	slices.Sort(combined)
+	var encoded []byte
+	for _, position := range slices.Compact(combined) {
+		encoded = binary.AppendUvarint(encoded, uint64(position))
+	}
+	t.pending.writes.Set(getComputedSpace(table), key, encoded)
+}
+
+// HasLocked reports whether the transaction has locked the row at key.
+func (t *Transaction) HasLocked(table commit.TableID, key []byte) bool {
+	_, found := t.pending.writes.Get(kv.Space{Kind: kindLock, ID: uint64(table)}, key)
+	return found
+}

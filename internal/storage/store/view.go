@@ -1,0 +1,125 @@
+package store
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+// View is a snapshot of the durable state after a causally closed set of whole commits. It is safe for
+// concurrent use, and must be released.
+type View struct {
+	commitlog.Reader
+	Store          *Store
+	state          derive.State
+	summary        summary
+	referenceCount atomic.Int64
+	superseded     chan struct{}
+}
+
+// AcquireView returns the latest view.
+func (s *Store) AcquireView() *View {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	return s.view.Retain()
+}
+
+// Retain adds a reference to the view, which needs its own Release.
+func (v *View) Retain() *View {
+	v.referenceCount.Add(1)
+	return v
+}
+
+// Release drops a reference to the view.
+func (v *View) Release() {
+	if v.referenceCount.Add(-1) == 0 {
+		if err := v.state.Snapshot.Close(); err != nil {
+			v.Store.options.Logger.Error("closing a snapshot failed", "error", err)
+		}
+		v.Store.openViews.Done()
+	}
+}
+
+// newView returns a view of Pebble's contents, with one reference. The caller holds the write lock, and after
+// has the matching catalog and counts.
+func (s *Store) newView(after derive.State, newSummary summary) *View {
+	s.openViews.Add(1)
+	s.observeClock(newSummary.clock)
+	view := &View{
+		Store:      s,
+		state:      derive.State{State: kv.State{Snapshot: s.database.NewCheckedSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
+		summary:    newSummary,
+		superseded: make(chan struct{}),
+	}
+	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
+	return view.Retain()
+}
+
+// GetSuperseded returns a channel that is closed when a newer view exists. It stays valid after Release.
+func (v *View) GetSuperseded() <-chan struct{} { return v.superseded }
+
+// GetCatalog returns the schema.
+func (v *View) GetCatalog() *schema.Catalog { return v.state.Catalog }
+
+// GetCommitCount returns the number of applied commits, pruned or not.
+func (v *View) GetCommitCount() uint64 { return v.summary.commitCount }
+
+// GetCommitSet returns a digest that is equal exactly when two nodes have applied the same commits.
+func (v *View) GetCommitSet() causal.Hash { return v.summary.commitSet }
+
+// GetHeads returns the sorted commits that no applied commit depends on. The caller must not modify them.
+func (v *View) GetHeads() []causal.Dot { return v.summary.heads }
+
+// GetNodeName returns the name of the node that wrote an applied commit, pruned or not.
+func (v *View) GetNodeName(dot causal.Dot) string {
+	record, _ := v.Store.graph.GetRecord(dot.Epoch)
+	return record.Node
+}
+
+// GetTableCounts returns the sizes of one table.
+func (v *View) GetTableCounts(table commit.TableID) TableCounts { return v.state.Counts[table] }
+
+// GetTotalCounts returns the sizes of all tables together. Conflicts includes those of the catalog.
+func (v *View) GetTotalCounts() TableCounts {
+	total := TableCounts{Conflicts: int64(len(v.state.Catalog.Conflicts))}
+	for tableID, counts := range v.state.Counts {
+		if v.state.Catalog.Tables[tableID].Drop != nil {
+			counts.Rows = 0
+		}
+		total.Add(counts)
+	}
+	return total
+}
+
+// GetState returns the view's keys, catalog and counts. It is valid while the view is held.
+func (v *View) GetState() derive.State { return v.state }
+
+// GetClock returns the highest clock of the applied commits.
+func (v *View) GetClock() causal.Clock { return v.summary.clock }
+
+// GetVector returns a version vector of the view's commits. The store's graph can have later ones.
+func (v *View) GetVector() (vector causal.Vector, _ error) {
+	for _, tip := range v.Store.graph.GetVector() {
+		for !tip.IsZero() {
+			key := kv.EncodeNumbers(uint64(tip.Epoch))
+			encoded, err := v.state.Get(kv.EpochSpace, key)
+			if encoded == nil && err == nil {
+				later, _ := v.Store.graph.GetRecord(tip.Epoch)
+				tip = later.Continues
+				continue
+			}
+			record, decodeErr := DecodeEpochRecord(key, encoded)
+			if err = cmp.Or(err, decodeErr); err != nil {
+				return nil, err
+			}
+			vector, tip = append(vector, record.GetTip()), causal.Dot{}
+		}
+	}
+	return vector, nil
+}

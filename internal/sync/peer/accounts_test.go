@@ -1,0 +1,117 @@
+package peer
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+)
+
+func (n *testNode) changeAccount(key, value string) error {
+	_, err := n.network.CommitAccountChange(n.t.Context(), n.Begin(), store.CommitOptions{Settings: []commit.Setting{{Key: key, Value: []byte(value)}}})
+	return err
+}
+
+// commitUnchecked commits settings as a modified program could.
+func (n *testNode) commitUnchecked(settings ...commit.Setting) {
+	_, err := n.Begin().Commit(n.t.Context(), store.CommitOptions{Kind: commit.KindAccount, Settings: settings})
+	require.NoError(n.t, err)
+}
+
+func (n *testNode) requireAccounts(expected map[string]string) {
+	n.t.Helper()
+	settings, err := n.network.ListAccountSettings()
+	require.NoError(n.t, err)
+	actual := map[string]string{}
+	for key, value := range settings {
+		actual[key] = string(value)
+	}
+	require.Equal(n.t, expected, actual, n.name)
+}
+
+func TestAccountChangesNeedAnAdministratorsSignature(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	laptop, retired := founder.addMember("laptop"), founder.addMember("retired")
+	require.NoError(t, founder.changeAccount("account/ada", "hash"))
+	require.NoError(t, founder.changeAccount("grant/ada", "all"))
+	founder.clockOffset.Store(int64(-time.Hour))
+	require.NoError(t, founder.changeAccount("grant/ada", ""))
+	_, err := founder.network.Revoke(t.Context(), "retired", "root")
+	require.NoError(t, err)
+	laptop.syncWith(founder)
+	require.ErrorIs(t, laptop.changeAccount("account/eve", "hash"), ErrNotAdministrator)
+
+	change := accountChange{Order: 1 << 60, Writes: []accountWrite{{Key: "account/eve", Value: []byte("hash")}}}
+	laptop.commitUnchecked(
+		commit.Setting{Key: "account/eve", Value: []byte("hash")},
+		signRecord(laptop.network.identity, categoryAccount, change),
+		signRecord(&Identity{key: laptop.network.identity.key, chain: founder.network.identity.chain}, categoryAccount, change))
+	view := founder.AcquireView()
+	records, err := view.ListSettings("immutable/")
+	view.Release()
+	require.NoError(t, err)
+	require.Len(t, records, 6)
+	for key, value := range records {
+		laptop.commitUnchecked(commit.Setting{Key: key}) // deletes the record
+		if strings.HasPrefix(key, enrolmentCopyPrefix) {
+			continue
+		}
+		var signed struct{ Content accountChange }
+		require.NoError(t, json.Unmarshal(value, &signed))
+		if writes := signed.Content.Writes; len(writes) > 0 && len(writes[0].Value) > 0 {
+			laptop.commitUnchecked(commit.NewImmutableSetting(categoryAccount, append(value, ' '))) // replays it
+		}
+	}
+	laptop.syncWith(founder)
+	for _, node := range []*testNode{founder, laptop, founder.addMember("new")} {
+		node.requireAccounts(map[string]string{"account/ada": "hash"})
+		require.ErrorContains(t, retired.trySync(node.address), "revoked")
+	}
+}
+
+func TestRevokedAdministratorKeepsOnlyKnownAccountChanges(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
+	require.NoError(t, server.changeAccount("account/ada", "known"))
+	server.syncWith(founder)
+	_, err := founder.network.Revoke(t.Context(), "server", "root")
+	require.NoError(t, err)
+
+	require.NoError(t, server.changeAccount("account/ada", "unknown"))
+	invited := server.addAdministrator("invited")
+	require.NoError(t, invited.changeAccount("account/eve", "unknown"))
+	invited.syncWith(laptop)
+	laptop.requireAccounts(map[string]string{"account/ada": "unknown", "account/eve": "unknown"})
+	laptop.syncWith(founder)
+	for _, node := range []*testNode{founder, laptop} {
+		node.requireAccounts(map[string]string{"account/ada": "known"})
+	}
+}
+
+func TestInheritedAccountsOfTwoAdministratorsMerge(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	founder.commitUnchecked(commit.Setting{Key: "account/ada", Value: []byte("old")}, commit.Setting{Key: "grant/ada", Value: []byte("all")})
+	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
+	server.commitUnchecked(commit.Setting{Key: "grant/ada"}, commit.Setting{Key: "account/bob", Value: []byte("old")})
+	laptop.commitUnchecked(commit.Setting{Key: "account/eve", Value: []byte("old")})
+	for _, node := range []*testNode{founder, server, laptop} {
+		require.NoError(t, node.network.inheritAccounts(node.GetGraph().GetVector()))
+	}
+	laptop.requireAccounts(map[string]string{"account/ada": "old", "grant/ada": "all", "account/eve": "old"})
+
+	require.NoError(t, server.changeAccount("account/ada", "new"))
+	laptop.syncWith(server)
+	laptop.syncWith(founder)
+	server.syncWith(founder)
+	for _, node := range []*testNode{founder, server, laptop} {
+		node.requireAccounts(map[string]string{"account/ada": "new", "account/bob": "old"})
+	}
+}

@@ -1,0 +1,187 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+	"filippo.io/age/agessh"
+	"golang.org/x/crypto/ssh"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/sync/replication"
+)
+
+// bundleVersion 2 added the semantics version.
+const bundleVersion = 2
+
+// A bundle is an age file, encrypted to the keys of the members that are not revoked. Its content is a sequence
+// of records: the header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
+// hash chain through it, so a record is authentic before it is used.
+type bundleHeader struct {
+	Version    int    `json:"version"`
+	Semantics  uint64 `json:"semantics"`
+	Chain      []byte `json:"chain"`
+	Recipient  string `json:"recipient"`
+	IsSnapshot bool   `json:"snapshot"`
+	// Base is what a node must hold to apply the bundle, and Vector what the writer held.
+	Base   causal.Vector `json:"base"`
+	Vector causal.Vector `json:"vector"`
+	// PendingHistory is the part of Vector of which the writer held only the rows.
+	PendingHistory []causal.Range `json:"pending_history,omitempty"`
+	// History lists the commits of Base that the items include because Recipient had only their rows, or those of an earlier commit
+	// of the epoch. PrunedHistory has the last commit of each epoch whose pending history the writer has pruned.
+	History       []causal.Range `json:"history,omitempty"`
+	PrunedHistory []causal.Dot   `json:"pruned_history,omitempty"`
+	// WithheldHistory is the part of Vector that can depend on a commit of History which the writer's log lacks. It fills no gap,
+	// and the items include only its commits after Base.
+	WithheldHistory []causal.Range `json:"withheld_history,omitempty"`
+	// UnixMicros is the writer's wall time. Earlier releases omit it.
+	UnixMicros int64 `json:"time,omitempty"`
+	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.
+	AnsweredMicros int64 `json:"answers,omitempty"`
+}
+
+// recordChain is the hash of the records so far.
+type recordChain [sha256.Size]byte
+
+// extend adds a record, and returns the text to sign.
+func (c *recordChain) extend(payloadDigest [sha256.Size]byte) []byte {
+	*c = sha256.Sum256(append(c[:], payloadDigest[:]...))
+	return append([]byte("meshdb bundle\x00"), c[:]...)
+}
+
+type bundleWriter struct {
+	key       ed25519.PrivateKey
+	encryptor io.WriteCloser
+	buffer    *bufio.Writer
+	records   recordChain
+}
+
+func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.PublicKey, header bundleHeader) (*bundleWriter, error) {
+	recipients := make([]age.Recipient, len(readerKeys))
+	for index, key := range readerKeys {
+		// age accepts an Ed25519 key in its SSH form.
+		sshKey, err := ssh.NewPublicKey(key)
+		if err != nil {
+			return nil, err
+		}
+		if recipients[index], err = agessh.NewEd25519Recipient(sshKey); err != nil {
+			return nil, err
+		}
+	}
+	encryptor, err := age.Encrypt(output, recipients...)
+	if err != nil {
+		return nil, err
+	}
+	header.Version, header.Semantics, header.Chain = bundleVersion, commit.SemanticsVersion, identity.chain.encode()
+	encoded, err := json.Marshal(header)
+	if err != nil {
+		return nil, err
+	}
+	writer := &bundleWriter{key: identity.key, encryptor: encryptor, buffer: bufio.NewWriter(encryptor)}
+	return writer, writer.writeRecord(encoded)
+}
+
+func (w *bundleWriter) writeRecord(payload []byte) error {
+	return w.writeRecordParts(func(visit func([]byte) error) error { return visit(payload) })
+}
+
+// writeRecordParts writes the record whose payload is the concatenation of parts, which it reads twice.
+func (w *bundleWriter) writeRecordParts(parts commitlog.BodyParts) error {
+	byteCount, digest := 0, sha256.New()
+	if err := parts(func(part []byte) error { byteCount += len(part); return nil }); err != nil {
+		return err
+	}
+	if _, err := w.buffer.Write(binary.AppendUvarint(nil, uint64(byteCount))); err != nil {
+		return err
+	}
+	output := io.MultiWriter(w.buffer, digest)
+	if err := parts(func(part []byte) error { _, err := output.Write(part); return err }); err != nil {
+		return err
+	}
+	return writeFrame(w.buffer, ed25519.Sign(w.key, w.records.extend([sha256.Size]byte(digest.Sum(nil)))))
+}
+
+func (w *bundleWriter) finish() error {
+	return errors.Join(w.writeRecord(nil), w.buffer.Flush(), w.encryptor.Close())
+}
+
+// bundleReader reads a bundle whose writer holds the leaf key of writer. That chain is not yet verified.
+type bundleReader struct {
+	header  bundleHeader
+	writer  *chain
+	buffer  *bufio.Reader
+	records recordChain
+}
+
+func newBundleReader(input io.Reader, identity *Identity) (*bundleReader, error) {
+	key, err := agessh.NewEd25519Identity(identity.key)
+	if err != nil {
+		return nil, err
+	}
+	content, err := age.Decrypt(input, key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member: %w", ErrInvalidBundle, err)
+	}
+	reader := &bundleReader{buffer: bufio.NewReader(content)}
+	encoded, err := readFrame(reader.buffer, replication.MaxMessageBytes, nil)
+	if err == nil {
+		err = reader.decodeHeader(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidBundle, err)
+	}
+	return reader, nil
+}
+
+func (r *bundleReader) decodeHeader(encoded []byte) (err error) {
+	err = json.Unmarshal(encoded, &r.header)
+	switch {
+	case r.header.Version < 1 || r.header.Version > bundleVersion:
+		return fmt.Errorf("it has format version %d, and this build reads up to version %d; upgrade meshdb", r.header.Version, bundleVersion)
+	case r.header.Semantics > commit.SemanticsVersion: // an older bundle applies, because a bundle holds no derived data
+		return fmt.Errorf("it has semantics version %d, and this build has version %d; upgrade meshdb", r.header.Semantics, commit.SemanticsVersion)
+	case err != nil:
+		return err
+	}
+	if r.writer, err = decodeChain(r.header.Chain); err != nil {
+		return err
+	}
+	return r.verifyRecord(encoded)
+}
+
+func (r *bundleReader) verifyRecord(payload []byte) error {
+	signature, err := readFrame(r.buffer, ed25519.SignatureSize, nil)
+	if err == nil && !isSignatureValid(r.writer.getLeaf().nodeKey, r.records.extend(sha256.Sum256(payload)), signature) {
+		err = fmt.Errorf("a record is not signed by %s", r.writer.getLeaf().name)
+	}
+	return err
+}
+
+// readItems calls visit for each item, until visit returns an error.
+func (r *bundleReader) readItems(visit func(item []byte) error) error {
+	for {
+		item, err := readFrame(r.buffer, replication.MaxItemBytes, nil)
+		if err == nil {
+			err = r.verifyRecord(item)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: the file is truncated or damaged: %w", ErrInvalidBundle, err)
+		}
+		if len(item) == 0 {
+			return nil
+		}
+		if err := visit(item); err != nil {
+			return err
+		}
+	}
+}

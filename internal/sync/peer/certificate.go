@@ -1,0 +1,187 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/base/wire"
+)
+
+// chainVersion is the first byte of an encoded chain.
+const chainVersion = 1
+
+// A certificate admits one member, in three steps with a signature each:
+//
+//   - An administrator grants a name to a one-time invitation key.
+//   - The invited node accepts, by signing its own new key with the invitation key. An old invitation is
+//     therefore no credential.
+//   - The member that enrols the node endorses that with the cluster's endorsement key. This proves, to
+//     members that have not heard of the node, that the invitation was redeemed before it expired.
+//
+// No step is judged by a clock afterwards.
+type certificate struct {
+	name string
+	// generation is the number of revocations of name that the certificate is newer than.
+	generation      uint64
+	isAdministrator bool
+	expiryUnix      int64 // of the invitation, on the issuer's clock
+	invitationKey   []byte
+	grantSignature  []byte
+
+	nodeKey             []byte
+	acceptanceSignature []byte
+
+	endorsementSignature []byte
+}
+
+// stage is the last step that a certificate has passed.
+type stage int
+
+const (
+	stageGranted stage = iota
+	stageAccepted
+	stageEndorsed
+)
+
+// chain leads from a cluster's root through administrators to a member. The root is the founder's name and
+// key and the public endorsement key. The founder's own chain has no certificate.
+type chain struct {
+	founderName                string
+	founderKey, endorsementKey []byte
+	certificates               []certificate
+}
+
+func (c *chain) appendRoot(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, c.founderName), c.founderKey), c.endorsementKey)
+}
+
+func (c *chain) getClusterID() string {
+	digest := sha256.Sum256(c.appendRoot(nil))
+	return hex.EncodeToString(digest[:16])
+}
+
+// getCertificate returns the certificate at index, or an equivalent for the founder if index is -1.
+func (c *chain) getCertificate(index int) *certificate {
+	if index < 0 {
+		return &certificate{name: c.founderName, isAdministrator: true, nodeKey: c.founderKey}
+	}
+	return &c.certificates[index]
+}
+
+func (c *chain) getLeaf() *certificate { return c.getCertificate(len(c.certificates) - 1) }
+
+func (c *chain) getIssuer() *certificate { return c.getCertificate(len(c.certificates) - 2) }
+
+func (c *chain) getStage() stage {
+	switch leaf := c.getLeaf(); {
+	case len(c.certificates) == 0 || len(leaf.endorsementSignature) > 0:
+		return stageEndorsed
+	case len(leaf.nodeKey) > 0:
+		return stageAccepted
+	default:
+		return stageGranted
+	}
+}
+
+// extend returns a copy of c with leaf added.
+func (c *chain) extend(leaf certificate) *chain {
+	extended := *c
+	extended.certificates = append(slices.Clone(c.certificates), leaf)
+	return &extended
+}
+
+func (c *certificate) appendGrant(buffer []byte) []byte {
+	flags := c.generation << 1
+	if c.isAdministrator {
+		flags |= 1
+	}
+	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, c.name), flags), c.expiryUnix)
+	return wire.AppendBytes(buffer, c.invitationKey)
+}
+
+// getSignedText returns what is signed at one stage of a certificate in c.
+func (c *chain) getSignedText(signed *certificate, signedStage stage) []byte {
+	text := signed.appendGrant(c.appendRoot(append([]byte("meshdb certificate\x00"), chainVersion, byte(signedStage))))
+	if signedStage == stageGranted {
+		return text
+	}
+	return wire.AppendBytes(text, signed.nodeKey)
+}
+
+func isSignatureValid(key, text, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, text, signature)
+}
+
+// verify checks that the leaf has passed exactly leafStage, and that each issuer is an endorsed administrator.
+func (c *chain) verify(leafStage stage) error {
+	if c.getStage() != leafStage {
+		return errors.New("the certificate is not at the expected stage of enrolment")
+	}
+	for index := range c.certificates {
+		issuer, issued, required := c.getCertificate(index-1), &c.certificates[index], stageEndorsed
+		if index == len(c.certificates)-1 {
+			required = leafStage
+		}
+		if !issuer.isAdministrator {
+			return fmt.Errorf("%s was invited by %s, which is not an administrator", issued.name, issuer.name)
+		}
+		keys := [][]byte{issuer.nodeKey, issued.invitationKey, c.endorsementKey}
+		signatures := [][]byte{issued.grantSignature, issued.acceptanceSignature, issued.endorsementSignature}
+		for checked := stageGranted; checked <= required; checked++ {
+			if !isSignatureValid(keys[checked], c.getSignedText(issued, checked), signatures[checked]) {
+				return fmt.Errorf("the certificate of %s has an invalid signature", issued.name)
+			}
+		}
+	}
+	return nil
+}
+
+// verifyPeer is verify for the chain of a node that must be in c's cluster.
+func (c *chain) verifyPeer(peer *chain, leafStage stage) error {
+	if !bytes.Equal(peer.appendRoot(nil), c.appendRoot(nil)) {
+		return fmt.Errorf("%s belongs to cluster %s, and %s to the different cluster %s",
+			peer.getLeaf().name, peer.getClusterID(), c.getLeaf().name, c.getClusterID())
+	}
+	return peer.verify(leafStage)
+}
+
+func (c *chain) encode() []byte {
+	buffer := c.appendRoot([]byte{chainVersion})
+	for index := range c.certificates {
+		encoded := &c.certificates[index]
+		buffer = encoded.appendGrant(buffer)
+		for _, field := range [][]byte{encoded.grantSignature, encoded.nodeKey, encoded.acceptanceSignature, encoded.endorsementSignature} {
+			buffer = wire.AppendBytes(buffer, field)
+		}
+	}
+	return buffer
+}
+
+// decodeChain decodes the output of chain.encode. It checks no signature.
+func decodeChain(encoded []byte) (*chain, error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.ReadUint8(); version != chainVersion {
+		return nil, fmt.Errorf("the certificate chain has format version %d, and this build reads version %d", version, chainVersion)
+	}
+	decoded := &chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
+	err := ValidateName(decoded.founderName)
+	for err == nil && len(reader.Remaining()) > 0 && len(decoded.certificates) < maxChainLength {
+		name, flags := reader.ReadString(), reader.ReadUvarint()
+		decoded.certificates = append(decoded.certificates, certificate{
+			name: name, generation: flags >> 1, isAdministrator: flags&1 == 1, expiryUnix: reader.ReadVarint(),
+			invitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), nodeKey: reader.ReadBytes(),
+			acceptanceSignature: reader.ReadBytes(), endorsementSignature: reader.ReadBytes(),
+		})
+		err = ValidateName(name)
+	}
+	if err != nil || reader.Finish() != nil {
+		return nil, errors.New("the certificate chain is malformed")
+	}
+	return decoded, nil
+}

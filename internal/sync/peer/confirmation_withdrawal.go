@@ -1,0 +1,83 @@
+package peer
+
+import (
+	"errors"
+	"maps"
+	"strconv"
+	"time"
+
+	"meshdb/internal/model/causal"
+)
+
+// withdrawConfirmations marks the commits of this node and of revoked members as unconfirmed unless the last contact with some member that is not
+// revoked shows them. It is called when a member has lost commits or is revoked, and after commits have come from a copy of this
+// node. A failure is logged.
+func (n *Network) withdrawConfirmations() {
+	members, err := n.getMembership()
+	if err == nil {
+		for _, commits := range n.listOnlyHere(members) {
+			err = errors.Join(err, n.store.AddUnconfirmed(commits))
+		}
+	}
+	if err != nil {
+		n.logger.Warn("withdrawing the confirmations of a member failed", "error", err)
+	}
+}
+
+// listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
+func (n *Network) listOnlyHere(members *membership) []causal.Range {
+	graph, self, own := n.store.GetGraph(), n.identity.GetName(), causal.Coverage{}
+	for _, record := range graph.ListRecords() {
+		if record.Node == self || members.isRevoked(record.Node) {
+			own[record.Epoch] = record.Last
+		}
+	}
+	confirmed := maps.Clone(own)
+	confirmed.Truncate(n.store.ListUnconfirmed())
+	n.mutex.Lock()
+	for _, c := range n.connections {
+		n.recordContactLocked(c)
+	}
+	contacts := maps.Clone(n.contacts)
+	n.mutex.Unlock()
+	var held causal.Vector
+	for member, known := range contacts {
+		if member != self && !members.isRevoked(member) {
+			held = append(held, known.confirmed...)
+		}
+	}
+	onlyHere := confirmed.ListMissing(graph.Expand(held))
+	for index := range onlyHere {
+		onlyHere[index].Last = own[onlyHere[index].Epoch]
+	}
+	return onlyHere
+}
+
+// countRevocations returns a number that grows with each revocation.
+func (m *membership) countRevocations() (count int) {
+	for _, revocations := range m.revocations {
+		count += len(revocations)
+	}
+	return count
+}
+
+// linkTimeKeyPrefix, with a member's name, is the local key of contact.linkedAt, in Unix microseconds.
+const linkTimeKeyPrefix = "peer/link-time/"
+
+func (n *Network) saveLinkTime(member string, linkedAt time.Time) error {
+	if linkedAt.IsZero() {
+		return nil
+	}
+	return n.store.SetLocal(linkTimeKeyPrefix+member, strconv.AppendInt(nil, linkedAt.UnixMicro(), 10), false)
+}
+
+// precedesLastLink reports whether member is known to have written header before the last message of a link to it.
+func (n *Network) precedesLastLink(member string, header bundleHeader) bool {
+	known := n.getContact(member)
+	linkedMicros := known.linkedAt.UnixMicro()
+	if known.linkedAt.IsZero() && loadLocal(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
+		return false
+	}
+	return linkedMicros <= n.getWallTime().UnixMicro() && header.UnixMicros < linkedMicros+known.clockSkew.Microseconds() &&
+		!n.isAnswerSince(header, time.UnixMicro(linkedMicros))
+}

@@ -1,0 +1,308 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/sync/replication"
+)
+
+// connection carries one link of the machine.
+type connection struct {
+	*channel
+	member     string
+	address    string
+	isOutbound bool
+	// waitsForHistory and greetedAtMillis are fields of the greeting that this node sends.
+	waitsForHistory bool
+	greetedAtMillis int64
+	// isAwaitedAtStartup is set on an inbound connection that guardStartup waits for.
+	isAwaitedAtStartup bool
+	// authorizedGeneration is the settings generation by which the peer was authorized.
+	authorizedGeneration uint64
+	// closed is closed when the link has ended.
+	closed chan struct{}
+
+	// These fields are guarded by Network.mutex.
+	link            *replication.Link
+	isOneShot       bool
+	isPeerTemporary bool
+	lastReceivedAt  time.Duration // since Network.startedAt
+	// isLossRecorded is set once the link's ListLost is in the Loss.
+	isLossRecorded  bool
+	id              uint64
+	site            siteMember
+	referredAddress string
+	// sentReportNumber is the number of the last contact report that was considered for this connection.
+	sentReportNumber                 uint64
+	sentRelayStatus, peerRelayStatus replication.RelayStatus
+
+	queueMutex sync.Mutex
+	queue      []replication.Message
+	wakeup     chan struct{}
+	encoded    []byte // the buffer of writeGroup
+}
+
+func (n *Network) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	for {
+		handshakeSlots <- struct{}{}
+		socket, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			<-handshakeSlots
+			n.logger.Warn("accepting a sync connection failed", "error", err)
+			if concurrent.Sleep(n.lifetime, shortRedialDelay) != nil {
+				return
+			}
+			continue
+		}
+		n.workers.Go(func() {
+			defer func() { <-handshakeSlots }()
+			if err := n.accept(socket); err != nil && n.lifetime.Err() == nil && !errors.Is(err, io.EOF) {
+				n.logger.Warn("rejected a sync connection", "address", socket.RemoteAddr().String(), "error", err)
+			}
+		})
+	}
+}
+
+func (n *Network) accept(socket net.Conn) error {
+	isAwaitedAtStartup := n.isWithinStartup()
+	if isAwaitedAtStartup {
+		n.step(func(time.Duration) { n.startupHandshakeCount++ })
+		defer n.step(func(time.Duration) { n.startupHandshakeCount-- })
+	}
+	opened, err := openChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
+	if err != nil {
+		return err
+	}
+	if opened.peer.getStage() == stageAccepted {
+		return n.enrol(opened)
+	}
+	_, err = n.startConnection(&connection{channel: opened, address: socket.RemoteAddr().String(), isAwaitedAtStartup: isAwaitedAtStartup})
+	return err
+}
+
+func (n *Network) dialOneShot(ctx context.Context, address string, waitsForHistory bool) (*connection, error) {
+	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
+	if err != nil {
+		return nil, err
+	}
+	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: true, waitsForHistory: waitsForHistory})
+}
+
+// startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
+func (n *Network) startConnection(c *connection) (*connection, error) {
+	c.member, c.closed, c.wakeup = c.peer.getLeaf().name, make(chan struct{}), make(chan struct{}, 1)
+	var err error
+	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
+		return nil, c.refuse(err)
+	}
+	c.buffered.isAuthorized = true
+	n.logPartialItemFailure(n.restorePartialItem(c.member))
+	n.publishInheritedAccounts()
+	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
+	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
+	n.mutex.Lock()
+	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
+	n.mutex.Unlock()
+	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
+	if err == nil {
+		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
+	}
+	if err != nil {
+		c.socket.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
+	if n.isClosed {
+		return ErrClosed
+	}
+	if len(n.connections) >= maxConnectionCount {
+		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
+	}
+	known := n.getContactLocked(c.member)
+	c.link = n.machine.Connect(now, replication.LinkOptions{
+		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: slices.Concat(known.confirmed, known.lost),
+		IsSiteFallback: n.isFallback(c) && n.enforced.addresses[c.member] != "",
+	})
+	n.lastConnectionID++
+	c.id, n.connections[c.link] = n.lastConnectionID, c
+	// A revocation can have been enforced since the authorization.
+	n.enforceMembershipLocked(c)
+	n.workers.Go(func() {
+		var halves sync.WaitGroup
+		halves.Go(func() {
+			// After a reset the reader ends the link, once it has delivered the messages that had already arrived.
+			if err := c.writeMessages(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+				n.disconnect(c, err)
+			}
+		})
+		n.disconnect(c, n.readMessages(c))
+		c.drain()
+		halves.Wait()
+		if c.socket.Close(); c.member == n.identity.GetName() && !n.isTemporary {
+			n.withdrawConfirmations() // a copy of this node can have brought commits that no member holds
+		}
+	})
+	return nil
+}
+
+// disconnect ends a link whose connection failed, unless it has ended.
+func (n *Network) disconnect(c *connection, cause error) {
+	if errors.Is(cause, io.EOF) {
+		cause = fmt.Errorf("the connection to %s was cut: %w", c.member, cause)
+	}
+	if cause != nil {
+		n.step(func(time.Duration) { n.machine.Abort(c.link, cause) })
+	}
+}
+
+func (n *Network) readMessages(c *connection) error {
+	received, err := c.readGreeting()
+	if err != nil {
+		return err
+	}
+	n.step(func(time.Duration) {
+		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
+		n.recordSiteLocked(c, received)
+		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
+			c.link.SetPeerProvisional()
+		}
+		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
+		n.recordGreetingLocked(c.member, received)
+	})
+	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	if !c.isOutbound && !received.IsOneShot {
+		n.recordInboundLink()
+	}
+	reportChunk := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
+	for {
+		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportChunk)
+		if err != nil {
+			return err
+		}
+		message, err := replication.DecodeMessage(encoded)
+		if err != nil {
+			return err
+		}
+		// The start or end of a Loss is durable before the sync goes on. saveStateInBackground reports a failure.
+		_ = n.saveLoss()
+		hasFoundLoss := false
+		n.step(func(now time.Duration) {
+			c.lastReceivedAt = now
+			wasCompared, hadLoss := c.link.IsCompared(), len(c.link.ListLostByPeer()) > 0
+			n.machine.Receive(now, c.link, message)
+			hasFoundLoss = !hadLoss && len(c.link.ListLostByPeer()) > 0
+			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() {
+				n.receiveNoticeLocked(c, notice)
+			} else if !wasCompared && c.link.IsCompared() && c.site.Site != "" {
+				n.sendReferralsLocked()
+			}
+		})
+		// The peer's next messages can confirm the commits again.
+		if hasFoundLoss {
+			n.withdrawConfirmations()
+		}
+	}
+}
+
+func (n *Network) receiveNoticeLocked(c *connection, notice replication.Notice) {
+	switch notice := notice.(type) {
+	case *replication.ContactReports:
+		n.receiveReportsLocked(c, notice.Reports)
+	case *replication.Referral:
+		n.receiveReferralLocked(c, notice)
+	case *replication.RelayStatus:
+		c.peerRelayStatus = *notice
+		n.updateDialersLocked()
+	}
+}
+
+// enqueue never blocks. It closes the socket of a peer that does not read.
+func (c *connection) enqueue(message replication.Message) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if len(c.queue) >= maxQueuedMessageCount {
+		c.socket.Close()
+		return
+	}
+	c.queue = append(c.queue, message)
+	concurrent.Signal(c.wakeup)
+}
+
+// writeMessages sends the queue until the link has ended and its last messages are out.
+func (c *connection) writeMessages() error {
+	for isLast := false; !isLast; {
+		select {
+		case <-c.wakeup:
+		case <-c.closed:
+			isLast = true
+		}
+		c.queueMutex.Lock()
+		messages := c.queue
+		c.queue = nil
+		c.queueMutex.Unlock()
+		for group := range slices.Chunk(messages, maxGroupedMessageCount) {
+			if err := c.writeGroup(group); err != nil {
+				return err
+			}
+		}
+		if err := c.writer.Flush(); err != nil {
+			return err
+		}
+	}
+	return c.stream.CloseWrite()
+}
+
+func (c *connection) writeGroup(messages []replication.Message) error {
+	if len(messages) >= minBulkMessageCount {
+		defer concurrent.AcquireTransferCore(bulkWriteTimeout)()
+	}
+	for _, message := range messages {
+		c.encoded = replication.AppendMessage(c.encoded[:0], message)
+		err := writeFrame(c.writer, c.encoded)
+		// The peer can read nothing of a TLS record until all of it has crossed the link.
+		if err == nil && c.writer.Buffered() >= minFlushedBytes {
+			err = c.writer.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeConnectionLocked is called when the machine has ended c's link.
+func (n *Network) removeConnectionLocked(c *connection) {
+	n.recordContactLocked(c)
+	n.store.RecordPeerDisconnect(c.member, n.contacts[c.member].confirmed)
+	concurrent.Signal(n.stateChanged)
+	delete(n.connections, c.link)
+	timeout := lingerTimeout
+	if c.link.GetError() == nil {
+		timeout = completionTimeout
+	}
+	_ = c.socket.SetDeadline(time.Now().Add(timeout)) // fails only on a closed socket
+	close(c.closed)
+	// Whoever dialled reports an outbound connection's end.
+	if err := c.link.GetError(); err != nil && !c.isOutbound && !n.isClosed {
+		n.logDisconnection(c.member, c.address, err)
+	}
+}

@@ -1,0 +1,178 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/replication"
+)
+
+// This file spreads each node's contacts to the others, as a link-state routing protocol does. A report is sent only
+// when a link opens or ends or a lag changes, so an idle cluster sends none.
+
+// reportsKey is the local key of the reports.
+const reportsKey = "peer/reports"
+
+// contactReport is a ContactReport whose AgeSeconds is replaced by a time on this node's wall clock.
+type contactReport struct {
+	replication.ContactReport
+	ContactedAt time.Time
+
+	number      uint64        // in the order of arrival here
+	sourceID    uint64        // of the connection that delivered it, or zero
+	confirmedAt time.Duration // of the contact, in this process's own reports
+}
+
+type reportKey struct{ observer, member string }
+
+// reportTable has the newest report of each observer on each member. The reports are immutable.
+type reportTable struct {
+	newest     map[reportKey]*contactReport
+	lastNumber uint64
+}
+
+func (t *reportTable) put(report *contactReport) {
+	if t.newest == nil {
+		t.newest = map[reportKey]*contactReport{}
+	}
+	t.lastNumber++
+	report.number, t.newest[reportKey{report.Observer, report.Member}] = t.lastNumber, report
+}
+
+// listAfter returns the reports whose numbers are above number, in order.
+func (t *reportTable) listAfter(number uint64) (reports []*contactReport) {
+	for _, report := range t.newest {
+		if report.number > number {
+			reports = append(reports, report)
+		}
+	}
+	slices.SortFunc(reports, func(left, right *contactReport) int { return cmp.Compare(left.number, right.number) })
+	return reports
+}
+
+func (n *Network) receiveReportsLocked(source *connection, reports []replication.ContactReport) {
+	const maxAgeSeconds = 100 * 365 * 24 * 3600
+	for _, received := range reports {
+		known := n.reports.newest[reportKey{received.Observer, received.Member}]
+		if known == nil && len(n.reports.newest) < maxReportCount || known != nil && received.Sequence > known.Sequence {
+			age := time.Duration(min(received.AgeSeconds, maxAgeSeconds)) * time.Second
+			n.reports.put(&contactReport{ContactReport: received, ContactedAt: n.getWallTime().Add(-age).Round(0), sourceID: source.id})
+		}
+	}
+}
+
+func (n *Network) exchangeReportsLocked() {
+	n.correctFutureTimesLocked()
+	n.updateOwnReportsLocked()
+	n.updateReachabilityLocked()
+	for link, c := range n.connections {
+		isLaptop := !c.isOutbound && n.enforced.addresses[c.member] == "" && !n.isSmallClusterLocked()
+		if c.sentReportNumber == n.reports.lastNumber || c.isOneShot || isLaptop || !link.IsCompared() || !link.IsResponsive() {
+			continue
+		}
+		var batch []replication.ContactReport
+		for _, report := range n.reports.listAfter(c.sentReportNumber) {
+			if len(batch) == maxReportBatchCount {
+				break
+			}
+			if c.sentReportNumber = report.number; report.sourceID != c.id {
+				sent := report.ContactReport
+				sent.AgeSeconds = uint64(max(0, n.getWallTime().Sub(report.getLastContact(n.reachability)).Round(time.Second).Seconds()))
+				batch = append(batch, sent)
+			}
+		}
+		if len(batch) > 0 {
+			link.SendNotice(&replication.ContactReports{Reports: batch})
+		}
+	}
+}
+
+func (n *Network) isSmallClusterLocked() bool { return len(n.enforced.newest) <= maxSmallClusterSize }
+
+// findWorkingLinksLocked returns a compared and responsive link to each member that has one.
+func (n *Network) findWorkingLinksLocked(includesOneShot bool) map[string]*replication.Link {
+	links := map[string]*replication.Link{}
+	for link, c := range n.connections {
+		if link.IsCompared() && link.IsResponsive() && (includesOneShot || !c.isOneShot) {
+			links[c.member] = link
+		}
+	}
+	return links
+}
+
+// updateOwnReportsLocked supersedes the reports in this node's name that differ from its contacts, including those of
+// an earlier process that peers have sent back.
+func (n *Network) updateOwnReportsLocked() {
+	// A one-shot link carries no reports, so it is reported as a contact, and not as open.
+	self, links := n.identity.GetName(), n.findWorkingLinksLocked(false)
+	for _, c := range n.connections {
+		if links[c.member] == nil {
+			n.recordContactLocked(c)
+		}
+	}
+	for key, previous := range n.reports.newest {
+		if _, hasContact := n.contacts[key.member]; key.observer == self && previous.IsConnected && !hasContact {
+			ended := &contactReport{ContactReport: previous.ContactReport, ContactedAt: previous.ContactedAt}
+			ended.Sequence, ended.IsConnected = previous.Sequence+1, false
+			n.reports.put(ended)
+		}
+	}
+	for member, known := range n.contacts {
+		// In a large cluster, a server reports its links with laptops, and is itself reported by other servers.
+		previous := n.reports.newest[reportKey{self, member}]
+		if n.advertisedAddress != "" || n.enforced.addresses[member] == "" || n.isSmallClusterLocked() || previous != nil && previous.IsConnected {
+			n.updateOwnReportLocked(member, known, links[member])
+		}
+	}
+}
+
+// updateOwnReportLocked reports on member, whose link is nil unless it is connected.
+func (n *Network) updateOwnReportLocked(member string, known contact, link *replication.Link) {
+	self, now := n.identity.GetName(), n.getWallTime().Round(0)
+	previous := cmp.Or(n.reports.newest[reportKey{self, member}], new(contactReport))
+	next := &contactReport{ContactedAt: known.contactedAt, ContactReport: replication.ContactReport{
+		Observer: self, Member: member, Sequence: max(previous.Sequence+1, uint64(max(0, now.UnixMilli()))),
+		IsConnected: link != nil, Version: known.version,
+	}}
+	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
+	countConfirmed := func() uint64 { return uint64(countCommits(n.store.GetGraph().Expand(known.confirmed))) }
+	if link != nil {
+		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
+		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
+	} else if known.confirmedAt != previous.confirmedAt {
+		isOutdated = true
+	} else if !known.isReported { // the previous process can have stopped between a confirmation and its report
+		isOutdated, known.isReported = isOutdated || countConfirmed() > previous.CommitCount, true
+		n.contacts[member] = known
+	}
+	if isOutdated || next.IsConnected != previous.IsConnected || next.Version != previous.Version {
+		next.confirmedAt, next.CommitCount = known.confirmedAt, countConfirmed()
+		n.reports.put(next)
+	}
+}
+
+func countCommits(coverage causal.Coverage) int64 {
+	return causal.CountCommits(coverage.ListMissing(nil))
+}
+
+func (n *Network) saveReports() error {
+	n.saveMutex.Lock()
+	defer n.saveMutex.Unlock()
+	n.mutex.Lock()
+	reports, lastNumber, reached := n.reports.listAfter(0), n.reports.lastNumber, maps.Clone(n.reachability)
+	hasReachabilityChanged := n.isReachabilityUnsaved
+	n.isReachabilityUnsaved = false
+	n.mutex.Unlock()
+	var err error
+	if hasReachabilityChanged {
+		err = saveLocal(n.store.Store, reachabilityKey, reached)
+	}
+	if lastNumber != n.savedReportNumber {
+		n.savedReportNumber, err = lastNumber, errors.Join(err, saveLocal(n.store.Store, reportsKey, reports))
+	}
+	return err
+}

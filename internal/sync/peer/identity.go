@@ -1,0 +1,162 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode"
+
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/model/causal"
+)
+
+// IdentityFileName is the file, in a data directory, that holds the node's keys. Its mode is 0600.
+const IdentityFileName = "identity"
+
+const identityVersion = 1
+
+// Identity is a member's name, keys and certificate chain.
+type Identity struct {
+	key   ed25519.PrivateKey
+	chain *chain
+	// endorsementSeed is the cluster's endorsement key, which every member receives at enrolment.
+	endorsementSeed []byte
+	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
+	firstCopy []causal.Dot
+	// earlierFirstCopies has the firstCopy of each earlier join in the same directory. Any one of them is as good.
+	earlierFirstCopies [][]causal.Dot
+	// wasOrdinaryMember is true if an earlier identity in the same directory was not an administrator's.
+	wasOrdinaryMember bool
+}
+
+type identityFile struct {
+	Version            int            `json:"version"`
+	Seed               []byte         `json:"seed"`
+	Chain              []byte         `json:"chain"`
+	EndorsementSeed    []byte         `json:"endorsement_seed"`
+	FirstCopy          []causal.Dot   `json:"first_copy,omitempty"`
+	EarlierFirstCopies [][]causal.Dot `json:"earlier_first_copies,omitempty"`
+	WasOrdinaryMember  bool           `json:"was_ordinary_member,omitzero"`
+}
+
+// GetName returns the member's name, which is store.Options.Node.
+func (i *Identity) GetName() string { return i.chain.getLeaf().name }
+
+// IsAdministrator reports whether the member can invite and revoke.
+func (i *Identity) IsAdministrator() bool { return i.chain.getLeaf().isAdministrator }
+
+// GetClusterID returns a text that is equal on all members of one cluster.
+func (i *Identity) GetClusterID() string { return i.chain.getClusterID() }
+
+// ValidateName returns an error unless name can name a member.
+func ValidateName(name string) error {
+	isForbidden := func(character rune) bool {
+		return !unicode.In(character, unicode.Letter, unicode.Mark, unicode.Digit) && !strings.ContainsRune("._-", character)
+	}
+	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, isForbidden) {
+		return fmt.Errorf("%w %q: expected 1 to %d bytes of letters, digits, '.', '_' and '-'", ErrInvalidName, name, maxNameBytes)
+	}
+	return nil
+}
+
+// ValidateNewName is ValidateName for a member that does not exist yet. It also refuses the names that the path of a
+// request cannot hold, which an existing certificate can have.
+func ValidateNewName(name string) error {
+	if name == "." || name == ".." {
+		return fmt.Errorf("%w %q: it cannot be a segment of a URL path", ErrInvalidName, name)
+	}
+	return ValidateName(name)
+}
+
+func generateKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	_, _ = rand.Read(seed) // documented never to fail
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+// CreateCluster writes the identity of a new cluster's first administrator to an existing directory.
+func CreateCluster(directory, name string) (*Identity, error) {
+	if err := ValidateNewName(name); err != nil {
+		return nil, err
+	}
+	if _, err := LoadIdentity(directory); !errors.Is(err, ErrNotEnrolled) {
+		return nil, errors.Join(fmt.Errorf("%s already belongs to a cluster", directory), err)
+	}
+	key, endorsementKey := generateKey(), generateKey()
+	identity := &Identity{
+		key:             key,
+		chain:           &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
+		endorsementSeed: endorsementKey.Seed(),
+	}
+	return identity, identity.Save(directory)
+}
+
+// LoadIdentity reads the identity in directory, or fails with ErrNotEnrolled.
+func LoadIdentity(directory string) (*Identity, error) {
+	path := filepath.Join(directory, IdentityFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s does not exist", ErrNotEnrolled, path)
+	} else if err != nil {
+		return nil, err
+	}
+	identity, err := decodeIdentity(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return identity, nil
+}
+
+func decodeIdentity(encoded []byte) (*Identity, error) {
+	var stored identityFile
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, err
+	}
+	if stored.Version != identityVersion {
+		return nil, fmt.Errorf("the file has format version %d, and this build reads version %d", stored.Version, identityVersion)
+	}
+	decoded, err := decodeChain(stored.Chain)
+	if err != nil {
+		return nil, err
+	}
+	key, err := restoreKey(stored.Seed, decoded.getLeaf().nodeKey)
+	if err != nil {
+		return nil, err
+	}
+	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy, stored.EarlierFirstCopies, stored.WasOrdinaryMember}
+	return identity, identity.validate()
+}
+
+// restoreKey returns the private key of seed, which must belong to publicKey.
+func restoreKey(seed, publicKey []byte) (ed25519.PrivateKey, error) {
+	if len(seed) == ed25519.SeedSize {
+		if key := ed25519.NewKeyFromSeed(seed); getPublicKey(key).Equal(ed25519.PublicKey(publicKey)) {
+			return key, nil
+		}
+	}
+	return nil, errors.New("a private key does not match its certificate")
+}
+
+func (i *Identity) validate() error {
+	_, endorsementErr := restoreKey(i.endorsementSeed, i.chain.endorsementKey)
+	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr)
+}
+
+// Save replaces the identity file atomically and durably.
+func (i *Identity) Save(directory string) error {
+	encoded, err := json.MarshalIndent(identityFile{
+		identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies, i.wasOrdinaryMember,
+	}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, IdentityFileName), encoded)
+}

@@ -1,0 +1,115 @@
+package peer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// loadLocal decodes the JSON under a local key into target, which an absent key leaves unchanged.
+func loadLocal(source *store.Store, key string, target any) error {
+	encoded, err := source.GetLocal(key)
+	if err != nil || encoded == nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, target); err != nil {
+		return fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
+	}
+	return nil
+}
+
+// saveLocal durably stores value as JSON under a local key.
+func saveLocal(target *store.Store, key string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		err = target.SetLocal(key, encoded, true)
+	}
+	if err != nil {
+		return fmt.Errorf("saving %s: %w", key, err)
+	}
+	return nil
+}
+
+// loadState reads what saveState wrote.
+func (n *Network) loadState() (err error) {
+	var loss *Loss
+	var reports []*contactReport
+	source := n.store.Store
+	n.contacts, err = loadContacts(source)
+	for member, known := range n.contacts {
+		source.RecordPeerDisconnect(member, known.confirmed)
+	}
+	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
+	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited))
+	n.savedAwaited = maps.Clone(n.awaited)
+	n.syncStatus.markDisconnected()
+	n.savedSyncStatus = n.syncStatus
+	if n.loss.Store(loss); loss != nil {
+		n.logLoss(loss)
+	}
+	n.savedLoss.Store(loss)
+	for _, report := range reports {
+		n.reports.put(report)
+	}
+	n.savedReportNumber = n.reports.lastNumber
+	return err
+}
+
+// saveState stores what has changed of the network's state, except the reports.
+func (n *Network) saveState() error {
+	return errors.Join(n.saveLoss(), n.saveSyncStatus(), n.saveAwaited(), n.saveContacts())
+}
+
+// saveStateInBackground calls saveState after each signal of stateChanged, and saves everything periodically.
+func (n *Network) saveStateInBackground() {
+	ticker := time.NewTicker(stateSaveInterval)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case <-ticker.C:
+			n.logPartialItemFailure(n.removeOldPartialItems())
+			err = n.saveReports()
+		case <-n.stateChanged:
+		case <-n.lifetime.Done():
+			return
+		}
+		if err := errors.Join(err, n.saveState()); err != nil {
+			n.logger.Warn("saving the sync state failed", "error", err)
+		}
+	}
+}
+
+// sampleState updates what depends on elapsed time rather than on a message.
+func (n *Network) sampleState() {
+	for sampledAt := time.Now(); concurrent.Sleep(n.lifetime, sampleInterval) == nil; sampledAt = time.Now() {
+		n.step(func(time.Duration) {
+			// Round drops the monotonic reading, which stops while the computer sleeps.
+			if time.Since(sampledAt.Round(0)) > 3*sampleInterval {
+				n.machine.ProbeLinks()
+			}
+			if n.referral.address != "" {
+				n.updateDialersLocked()
+			}
+		})
+		diskFault := n.findDiskFault()
+		n.step(func(now time.Duration) {
+			n.sendRelayStatusLocked(diskFault)
+			n.updateSyncStatusLocked()
+			n.sendingRate.addSample(now, n.syncStatus.Sending.DoneBytes)
+			n.receivingRate.addSample(now, n.syncStatus.Receiving.DoneBytes)
+			n.exchangeReportsLocked()
+		})
+	}
+}
+
+// convertToWallTime returns the wall time of an instant that is measured from Network.startedAt.
+func (n *Network) convertToWallTime(instant time.Duration) time.Time {
+	return n.getWallTime().Add(instant - time.Since(n.startedAt)).Round(0)
+}

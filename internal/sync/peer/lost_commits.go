@@ -1,0 +1,155 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+)
+
+// lossKey is the local key of a Loss.
+const lossKey = "peer/lost-commits"
+
+// acceptedLossKey is the local key of the Commits of every Loss that AcceptLoss has ended.
+const acceptedLossKey = "peer/accepted-lost-commits"
+
+// lostToPeerReason follows the name of the member that reported a Loss.
+const lostToPeerReason = " holds commits that this node once had"
+
+// Loss is a node's knowledge that it lacks commits that it once had. It ends when the node holds the commits that peers
+// have named, and has also caught up with some peer, since a peer knows of only a part of what the node had.
+type Loss struct {
+	Reason string `json:"reason"`
+	// Commits has the last lost commit of each epoch that a peer or a repair has named.
+	Commits   []causal.Dot `json:"commits,omitempty"`
+	NeedsSync bool         `json:"needs_sync"`
+	// RecordedAt is when the node last learned of a loss.
+	RecordedAt time.Time `json:"recorded_at,omitzero"`
+}
+
+// RecordLostCommits durably records a Loss in a store whose Network has not started. commits are those that it is known to lack.
+func RecordLostCommits(target *store.Store, reason string, commits ...causal.Dot) error {
+	var loss Loss
+	if err := loadLocal(target, lossKey, &loss); err != nil {
+		return err
+	}
+	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
+	loss.Commits = append(loss.Commits, commits...)
+	return saveLocal(target, lossKey, loss)
+}
+
+// WithdrawLostCommits undoes RecordLostCommits with reason, unless the Loss has another cause too.
+func WithdrawLostCommits(target *store.Store, reason string) error {
+	var loss Loss
+	if err := loadLocal(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 {
+		return err
+	}
+	return target.SetLocal(lossKey, nil, true)
+}
+
+// AcceptLoss is the operator's override. It ends the Loss, and returns it, or nil if there was none.
+func (n *Network) AcceptLoss() (*Loss, error) {
+	var accepted *Loss
+	n.step(func(time.Duration) {
+		if accepted = n.loss.Swap(nil); accepted != nil {
+			n.acceptedCommits = append(n.acceptedCommits, accepted.Commits...)
+		}
+	})
+	if accepted == nil {
+		return nil, n.saveLoss()
+	}
+	n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
+	var commits []causal.Dot
+	err := loadLocal(n.store.Store, acceptedLossKey, &commits)
+	if err == nil {
+		err = saveLocal(n.store.Store, acceptedLossKey, append(commits, accepted.Commits...))
+	}
+	return accepted, errors.Join(err, n.saveLoss())
+}
+
+// isLossAccepted reports whether an operator has accepted the loss of each of commits that this node lacks.
+func (n *Network) isLossAccepted(commits []causal.Dot) (bool, error) {
+	var acceptedTips []causal.Dot
+	err := loadLocal(n.store.Store, acceptedLossKey, &acceptedTips)
+	graph := n.store.GetGraph()
+	accepted := graph.Expand(acceptedTips)
+	return !slices.ContainsFunc(commits, func(dot causal.Dot) bool { return !graph.Covers(dot) && !accepted.Covers(dot) }), err
+}
+
+// GetLoss returns the current Loss, or nil.
+func (n *Network) GetLoss() *Loss { return n.loss.Load() }
+
+func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
+	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true, RecordedAt: n.getWallTime().Round(0)}
+	if previous := n.loss.Load(); previous != nil {
+		added.Reason, added.Commits = previous.Reason, slices.Concat(previous.Commits, commits)
+		slices.SortFunc(added.Commits, causal.Dot.Compare)
+		added.Commits = slices.Compact(added.Commits)
+	} else {
+		n.logLoss(added)
+	}
+	n.loss.Store(added)
+}
+
+func (n *Network) logLoss(loss *Loss) {
+	n.logger.Warn("this node has lost commits, and answers no SQL until it has them back", "reason", loss.Reason)
+}
+
+// updateLossLocked starts or ends the Loss according to the links.
+func (n *Network) updateLossLocked() {
+	hasCaughtUp := false
+	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.acceptedCommits, dot) }
+	for link, c := range n.connections {
+		if !c.isLossRecorded && slices.ContainsFunc(link.ListLost(), isUnaccepted) {
+			c.isLossRecorded = true
+			n.addLossLocked(c.member+lostToPeerReason, link.ListLost())
+		}
+		hasCaughtUp = hasCaughtUp || link.HasCaughtUp()
+	}
+	n.reduceLossLocked(hasCaughtUp)
+}
+
+// reduceLossLocked ends the Loss if nothing is left of it. hasCaughtUp means that this node shows all that some peer did.
+func (n *Network) reduceLossLocked(hasCaughtUp bool) {
+	loss := n.loss.Load()
+	if loss == nil || loss.NeedsSync && !hasCaughtUp {
+		return
+	}
+	for link := range n.connections {
+		if len(link.ListLost()) > 0 && !link.HasCaughtUp() && link.IsResponsive() {
+			return
+		}
+	}
+	if n.holdsAll(loss.Commits) {
+		n.logger.Info("this node has its lost commits back")
+		n.loss.Store(nil)
+	} else if loss.NeedsSync {
+		n.loss.Store(&Loss{Reason: loss.Reason, Commits: loss.Commits, RecordedAt: loss.RecordedAt})
+	}
+}
+
+// saveLoss makes the current Loss, or its absence, durable. It costs nothing if that is unchanged.
+func (n *Network) saveLoss() error {
+	if n.loss.Load() == n.savedLoss.Load() {
+		return nil
+	}
+	n.saveMutex.Lock()
+	defer n.saveMutex.Unlock()
+	loss := n.loss.Load()
+	if err := saveLocal(n.store.Store, lossKey, loss); err != nil {
+		return err
+	}
+	n.savedLoss.Store(loss)
+	return nil
+}
+
+// HasOtherMembers reports whether a store knows of an enrolment, so that a peer can hold what it has lost.
+func HasOtherMembers(source *store.Store) (bool, error) {
+	view := source.AcquireView()
+	defer view.Release()
+	enrolments, err := view.ListSettings(enrolmentPrefix)
+	return len(enrolments) > 0, err
+}

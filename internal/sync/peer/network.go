@@ -1,0 +1,321 @@
+// Package peer connects a store to the other members of its cluster: identity and membership, TLS, the
+// choice of links, the goroutines that drive a replication.Machine, and sync by file.
+//
+// Creating a cluster is CreateCluster, store.Open and Start. Joining one is Enrol, store.Open, Start and
+// Network.Sync with the same address; every step can be repeated after a failure.
+//
+// Invariants:
+//   - No data crosses a connection before the peer's chain is verified. Only enrolment reads a clock.
+//   - Network.mutex guards the machine. Nothing waits for a socket or the disk while holding it.
+//   - A node dials only its configured peers, advertised addresses and the address given to Sync.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/snapshot"
+	"meshdb/internal/sync/statesync"
+)
+
+// Options configures a Network. The wall clock and the logger are those of the store.
+type Options struct {
+	Store    *store.Store
+	Identity *Identity
+	// Listener accepts other members' connections, and is closed by Network.Close. Without one, the
+	// network dials only in Sync, and ignores Peers and AdvertisedAddress.
+	Listener net.Listener
+	// Peers are addresses to sync with continuously.
+	Peers []string
+	// AdvertisedAddress, if set, is published for other members to dial.
+	AdvertisedAddress string
+	// Version is the release of this program, which other members list.
+	Version string
+	// IsTemporary tells the peers that Store can be discarded, so that they count it as no copy of a commit.
+	IsTemporary bool
+	// Restore is set if Store is a backup that has not been served. The network updates it until Close.
+	Restore *RestoreProgress
+}
+
+// Network syncs one store with other members. It is safe for concurrent use.
+type Network struct {
+	store             *statesync.Replica
+	identity          *Identity
+	listener          net.Listener
+	advertisedAddress string
+	version           string
+	isTemporary       bool
+	tlsConfig         *tls.Config
+	logger            *slog.Logger
+	getWallTime       func() time.Time
+	startedAt         time.Time
+
+	lifetime     context.Context
+	stop         context.CancelFunc
+	workers      sync.WaitGroup
+	stateChanged chan struct{}
+	byteTotals   byteCounts
+	membership   atomic.Pointer[membership]
+	wasDialled   atomic.Bool // see dialledKey
+	hasStarted   atomic.Bool // see guardStartup
+	// loss changes under mutex. It is nil unless the node has lost commits.
+	loss atomic.Pointer[Loss]
+
+	// saveMutex orders the writes of local state, and guards the record of what they wrote.
+	saveMutex         sync.Mutex
+	savedLoss         atomic.Pointer[Loss]
+	savedSyncStatus   SyncStatus
+	savedAwaited      map[string][]causal.Dot
+	savedReportNumber uint64
+	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
+	enrolmentMutex sync.Mutex
+	inheritance    inheritance
+
+	mutex       sync.Mutex
+	isClosed    bool
+	machine     *replication.Machine
+	timer       *time.Timer
+	deadline    time.Duration // of timer, or zero
+	connections map[*replication.Link]*connection
+	contacts    map[string]contact
+	waiters     []*waiter
+	// enforced is the membership by which the connections and dialers were last checked.
+	enforced *membership
+	topology
+	syncTracker
+	reports               reportTable
+	reachability          map[string]reachability // by member
+	isReachabilityUnsaved bool
+	lastConnectionID      uint64
+	relayFault            string // see sendRelayStatusLocked
+	// restore is Options.Restore.
+	restore *RestoreProgress
+	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
+	acceptedCommits []causal.Dot
+	// storedFirstCopy is the value of initialSyncHeadsKey. It does not change after Start.
+	storedFirstCopy []causal.Dot
+	// startupHandshakeCount counts the inbound handshakes that guardStartup waits for.
+	startupHandshakeCount int
+}
+
+// Start returns a running network without waiting for any peer.
+func Start(options Options) (*Network, error) {
+	for _, address := range append([]string{options.AdvertisedAddress}, options.Peers...) {
+		if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
+			return nil, fmt.Errorf("expected HOST:PORT: %w", err)
+		}
+	}
+	replica, err := statesync.OpenReplica(options.Store)
+	if err != nil {
+		return nil, err
+	}
+	storeOptions := options.Store.GetOptions()
+	n := &Network{
+		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
+		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
+		version: options.Version, isTemporary: options.IsTemporary, restore: options.Restore, stateChanged: make(chan struct{}, 1),
+		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
+		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
+		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
+	}
+	n.awaited = map[string][]causal.Dot{}
+	n.machine.AllowBlockingTasks()
+	var tlsErr, stateErr, membershipErr error
+	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
+	stateErr = errors.Join(n.loadState(), n.loadFirstCopy())
+	members, membershipErr := n.getMembership()
+	dialled, dialledErr := n.store.GetLocal(dialledKey)
+	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {
+		return nil, err
+	}
+	n.wasDialled.Store(dialled != nil)
+	n.lifetime, n.stop = context.WithCancel(context.Background())
+	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
+	n.step(func(time.Duration) { n.setMembershipLocked(members) })
+	n.workers.Go(func() { n.watchCommits(members) })
+	n.workers.Go(n.saveStateInBackground)
+	n.workers.Go(n.sampleState)
+	n.workers.Go(func() { n.guardStartup(dialled != nil && n.listener != nil) })
+	if n.listener != nil {
+		n.workers.Go(n.acceptConnections)
+	}
+	return n, nil
+}
+
+// Close ends every connection. It must precede closing the store, and does nothing when called again.
+func (n *Network) Close() (err error) {
+	wasClosed := false
+	n.step(func(time.Duration) {
+		wasClosed, n.isClosed = n.isClosed, true
+		n.stop()
+		n.machine.Shutdown(ErrClosed)
+	})
+	if wasClosed {
+		return nil
+	}
+	if n.listener != nil {
+		err = n.listener.Close()
+	}
+	n.workers.Wait()
+	n.timer.Stop()
+	return errors.Join(err, n.saveState(), n.saveReports())
+}
+
+// step passes inputs to the machine, and carries out its output.
+func (n *Network) step(giveInputs func(now time.Duration)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := time.Since(n.startedAt)
+	giveInputs(now)
+	output := n.machine.Advance(now)
+	for _, envelope := range output.Messages {
+		n.connections[envelope.Link].enqueue(envelope.Message)
+	}
+	if output.HasLinkChanged || n.loss.Load() != nil {
+		n.updateLossLocked()
+		if n.loss.Load() != n.savedLoss.Load() && output.HasLinkChanged {
+			concurrent.Signal(n.stateChanged)
+		}
+	}
+	if output.HasLinkChanged {
+		n.updateSyncStatusLocked()
+	}
+	for _, link := range output.Closed {
+		n.removeConnectionLocked(n.connections[link])
+	}
+	for _, item := range output.ExpiredItems {
+		n.workers.Go(func() { n.logPartialItemFailure(n.savePartialItem(item)) })
+	}
+	for _, task := range output.Tasks {
+		n.workers.Go(func() {
+			task.Run(n.lifetime)
+			n.step(func(time.Duration) { n.machine.Complete(task) })
+		})
+	}
+	// A timer that fires early costs one idle step, which is cheaper than moving it for every message.
+	if output.Deadline != 0 && (n.deadline == 0 || output.Deadline < n.deadline) && !n.isClosed {
+		n.deadline = output.Deadline
+		n.timer.Reset(output.Deadline - now)
+	}
+	if output.HasLinkChanged {
+		n.updateDialersLocked()
+	}
+	n.waiters = slices.DeleteFunc(n.waiters, (*waiter).notifyIfSatisfied)
+}
+
+// waiter is a condition on the state that Network.mutex guards.
+type waiter struct {
+	isSatisfied func() bool
+	done        chan struct{}
+}
+
+func (w *waiter) notifyIfSatisfied() bool {
+	if !w.isSatisfied() {
+		return false
+	}
+	close(w.done)
+	return true
+}
+
+// waitUntil returns once isSatisfied, which is called under the mutex after every step, returns true.
+func (n *Network) waitUntil(ctx context.Context, isSatisfied func() bool) (err error) {
+	added := &waiter{isSatisfied, make(chan struct{})}
+	n.step(func(time.Duration) { n.waiters = append(n.waiters, added) })
+	select {
+	case <-added.done:
+		return nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.lifetime.Done():
+		err = ErrClosed
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.waiters = slices.DeleteFunc(n.waiters, func(other *waiter) bool { return other == added })
+	return err
+}
+
+// watchCommits tells the machine of every new view, and enforces changes of the membership.
+func (n *Network) watchCommits(members *membership) {
+	for {
+		view := n.store.AcquireView()
+		superseded := view.GetSuperseded()
+		view.Release()
+		if latest, err := n.getMembership(); err != nil {
+			n.logger.Error("membership changes are not enforced", "error", err)
+		} else {
+			if latest != members && latest.countRevocations() != members.countRevocations() {
+				n.withdrawConfirmations()
+			}
+			members = latest
+		}
+		n.step(func(time.Duration) {
+			n.machine.NotifyCommit()
+			n.setMembershipLocked(members)
+		})
+		select {
+		case <-superseded:
+		case <-n.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (n *Network) setMembershipLocked(members *membership) {
+	if members == n.enforced {
+		return
+	}
+	n.enforced = members
+	for _, c := range n.connections {
+		n.enforceMembershipLocked(c)
+	}
+	n.rankServers(n.identity.GetName(), members)
+	n.updateDialersLocked()
+}
+
+func (n *Network) enforceMembershipLocked(c *connection) {
+	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.addresses[c.member] != "")
+	// The connection can have been authorized by a newer membership than the watcher has seen.
+	if n.enforced.settingsGeneration < c.authorizedGeneration {
+		return
+	}
+	if err := n.enforced.checkCredentials(c.peer); err != nil {
+		n.machine.Abort(c.link, fmt.Errorf("%w: %w", ErrRefused, err))
+	}
+}
+
+// getLogLevel rates the cause of a link's end: links come and go, but bad data needs a person.
+func getLogLevel(cause error) slog.Level {
+	level := slog.LevelInfo
+	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
+		if errors.Is(cause, serious) {
+			level = slog.LevelWarn
+		}
+	}
+	for _, corruption := range []error{commit.ErrHashMismatch, derive.ErrInvalidCommit, snapshot.ErrInvalid, kv.ErrCorrupt, commit.ErrInvalidSegment} {
+		if errors.Is(cause, corruption) {
+			level = slog.LevelError
+		}
+	}
+	return level
+}
+
+func (n *Network) logDisconnection(member, address string, cause error) {
+	n.logger.Log(n.lifetime, getLogLevel(cause), "sync link is down", "member", member, "address", address, "error", cause)
+}

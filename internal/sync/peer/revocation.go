@@ -1,0 +1,117 @@
+package peer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/model/causal"
+)
+
+// revocation invalidates the credentials of Name below MinGeneration, and the certificates that they issued.
+type revocation struct {
+	// ID is random. It is empty in a record of formats 1 and 2; see raiseConcurrentRevocations.
+	ID            string `json:"id,omitempty"`
+	Name          string `json:"name"`
+	MinGeneration uint64 `json:"min_generation"`
+	// KeptKeys is the sorted node keys that Name had admitted as far as the revoker knew. They stay valid. Any
+	// other can have been admitted by whoever took Name's key, through a member that the revocation had not reached.
+	KeptKeys [][]byte `json:"kept_keys,omitempty"`
+	// KeptAccountChanges is the sorted IDs of the account changes that Name had signed as far as the revoker knew.
+	KeptAccountChanges []string `json:"kept_account_changes,omitempty"`
+}
+
+// verifyRevocation decodes a signed record. A revocation outlasts that of its signer.
+func verifyRevocation(verifier recordVerifier, value []byte) (*revocation, error) {
+	verified := new(revocation)
+	if _, _, err := verifier.verifyRecord(categoryRevocation, value, verified); err != nil {
+		return nil, err
+	}
+	return verified, nil
+}
+
+// raiseConcurrentRevocations takes those of one name, and gives each that has an ID a MinGeneration of its own. A credential
+// is then valid only if its issuer knew them all, whichever came first by the clocks.
+func raiseConcurrentRevocations(revocations []*revocation) (raised []*revocation) {
+	slices.SortFunc(revocations, func(left, right *revocation) int {
+		return cmp.Or(cmp.Compare(min(1, len(left.ID)), min(1, len(right.ID))), cmp.Compare(left.MinGeneration, right.MinGeneration), cmp.Compare(left.ID, right.ID))
+	})
+	var previous revocation
+	for _, revoked := range revocations {
+		copied := *revoked
+		if copied.ID != "" && copied.ID == previous.ID { // any member can commit a record again under another key
+			continue
+		} else if copied.ID != "" {
+			copied.MinGeneration = max(copied.MinGeneration, previous.MinGeneration+1)
+		}
+		raised, previous = append(raised, &copied), copied
+	}
+	return raised
+}
+
+// getMinGeneration returns the lowest generation of name that is not revoked.
+func (m *membership) getMinGeneration(name string) (generation uint64) {
+	for _, revoked := range m.revocations[name] {
+		generation = max(generation, revoked.MinGeneration)
+	}
+	return generation
+}
+
+// listIssuedKeys returns the sorted node keys of the enrolments that issuerName granted.
+func (m *membership) listIssuedKeys(issuerName string) (keys [][]byte) {
+	for _, enrolled := range m.enrolments {
+		if len(enrolled.certificates) > 0 && enrolled.getIssuer().name == issuerName {
+			keys = append(keys, enrolled.getLeaf().nodeKey)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
+}
+
+// checkRevocations refuses a chain whose leaf is revoked, or with a certificate that the revocation of its
+// issuer did not keep.
+func (m *membership) checkRevocations(checked *chain) error {
+	if leaf := checked.getLeaf(); leaf.generation < m.getMinGeneration(leaf.name) {
+		return fmt.Errorf("the credentials of %s were revoked; an administrator can invite it again", leaf.name)
+	}
+	return m.checkIssuers(checked)
+}
+
+func (m *membership) checkIssuers(checked *chain) error {
+	for index := range checked.certificates {
+		issuer, issued := checked.getCertificate(index-1), checked.getCertificate(index)
+		for _, revoked := range m.revocations[issuer.name] {
+			if _, isKept := slices.BinarySearchFunc(revoked.KeptKeys, issued.nodeKey, bytes.Compare); issuer.generation < revoked.MinGeneration && !isKept {
+				return fmt.Errorf("%s was invited by %s, which is revoked; another administrator can invite it again", issued.name, issuer.name)
+			}
+		}
+	}
+	return nil
+}
+
+// Revoke commits the revocation of every credential and invitation issued so far for a member. author is
+// recorded in the commit.
+func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
+	members, err := n.getMembershipAsAdministrator()
+	if err != nil {
+		return causal.Dot{}, err
+	}
+	if name == n.identity.GetName() {
+		return causal.Dot{}, fmt.Errorf("%w: %s is this node, and cannot revoke itself; revoke it on another administrator", ErrInvalidName, name)
+	}
+	invited, err := n.store.GetLocal(invitedKeyPrefix + name)
+	if err != nil {
+		return causal.Dot{}, err
+	}
+	if _, isMember := members.newest[name]; !isMember && invited == nil {
+		return causal.Dot{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
+	}
+	setting := signRecord(n.identity, categoryRevocation, revocation{
+		ID: rand.Text(), Name: name, MinGeneration: members.getGeneration(name) + 1,
+		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
+	})
+	return n.commitSettings(ctx, author, "Revoke "+name, setting)
+}

@@ -1,0 +1,128 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/replication"
+)
+
+// dialledKey is a local key that is set once a member has kept a lasting link to this node.
+const dialledKey = "peer/dialled"
+
+// CheckReady returns nil if the node may answer SQL, and otherwise the reason.
+func (n *Network) CheckReady() error {
+	if loss := n.loss.Load(); loss != nil {
+		return fmt.Errorf("it has lost commits (%s); sync it with a member that holds them, or run `meshdb accept-loss` to serve without them", loss.Reason)
+	}
+	if !n.hasStarted.Load() {
+		return errors.New("it is catching up with its peers; retry shortly")
+	}
+	return nil
+}
+
+// WaitUntilReady returns when CheckReady returns nil, no link can make it so, or ctx ends.
+func (n *Network) WaitUntilReady(ctx context.Context) {
+	_ = n.waitUntil(ctx, func() bool { return n.hasStarted.Load() && (n.loss.Load() == nil || len(n.connections) == 0) })
+}
+
+// recordInboundLink lets the next start know that peers dial this node.
+func (n *Network) recordInboundLink() {
+	if !n.wasDialled.Swap(true) {
+		if err := n.store.SetLocal(dialledKey, []byte{1}, true); err != nil {
+			n.wasDialled.Store(false)
+			n.logger.Warn("recording an inbound link failed", "error", err)
+		}
+	}
+}
+
+// guardStartup sets n.hasStarted once every peer in reach has said whether this node has lost commits. A peer is in
+// reach if a TCP connection with it opens within startupConnectTimeout. If expectsInboundLink is set and no dialled
+// peer answers, it waits that long for a peer to dial.
+func (n *Network) guardStartup(expectsInboundLink bool) {
+	ctx, cancel := context.WithTimeout(n.lifetime, startupConnectTimeout)
+	defer cancel()
+	_ = n.waitUntil(ctx, func() bool {
+		for _, d := range n.dialers {
+			if !d.isStartupResolved {
+				return false
+			}
+		}
+		return !n.isAwaitingAnswerLocked() && (len(n.connections) > 0 || !expectsInboundLink)
+	})
+	if n.waitUntil(n.lifetime, func() bool { return !n.isAwaitingAnswerLocked() && n.hasFirstCopy() }) != nil {
+		return
+	}
+	markStarted := func(time.Duration) { n.hasStarted.Store(true) }
+	if n.loss.Load() != nil {
+		n.step(markStarted)
+	}
+	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return n.loss.Load() == nil }) == nil {
+		if _, err := n.publishAddress(nil); err != nil {
+			n.logger.Error("publishing the advertised address failed", "error", err)
+		}
+		n.workers.Go(n.maintainAddress)
+	}
+	n.step(markStarted)
+}
+
+// isWithinStartup reports whether a connection that opens now delays the start until its peer has answered.
+func (n *Network) isWithinStartup() bool { return time.Since(n.startedAt) < startupConnectTimeout }
+
+func (n *Network) isAwaitingAnswerLocked() bool {
+	for _, d := range n.dialers {
+		if d.isAwaitedAtStartup && !d.isStartupResolved {
+			return true
+		}
+	}
+	for _, c := range n.connections {
+		if c.isAwaitedAtStartup && !c.link.IsCompared() {
+			return true
+		}
+	}
+	return n.startupHandshakeCount > 0
+}
+
+// startupAttempts is the part of a dialer that guardStartup waits for.
+type startupAttempts struct {
+	isAwaitedAtStartup bool
+	// isStartupResolved is set once the peer has answered, or is known to be out of reach.
+	isStartupResolved bool
+	cutCount          int
+}
+
+// recordFailure takes the end of an attempt. A peer that accepts connections is out of reach only when several were
+// cut, as they are by a proxy whose target is down.
+func (a *startupAttempts) recordFailure(wasConnected bool, cause error) {
+	a.cutCount++
+	isTimeout := errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, replication.ErrTimeout)
+	a.isStartupResolved = a.isStartupResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
+}
+
+// initialSyncHeadsKey is the local key of the Identity.firstCopy with which the store first had a Network.
+const initialSyncHeadsKey = "peer/first-copy"
+
+// loadFirstCopy sets n.storedFirstCopy, which stays complete when the identity of a later join replaces a damaged one.
+func (n *Network) loadFirstCopy() error {
+	var stored *[]causal.Dot
+	if err := loadLocal(n.store.Store, initialSyncHeadsKey, &stored); err != nil {
+		return err
+	} else if stored != nil {
+		n.storedFirstCopy = *stored
+		return nil
+	}
+	n.storedFirstCopy = append([]causal.Dot{}, n.identity.firstCopy...) // a founder's is empty, and not null
+	if err := saveLocal(n.store.Store, initialSyncHeadsKey, n.storedFirstCopy); err != nil {
+		n.logger.Warn("recording the heads of the first copy failed", "error", err)
+	}
+	return nil
+}
+
+func (n *Network) hasFirstCopy() bool {
+	return n.holdsAll(n.identity.firstCopy) || n.holdsAll(n.storedFirstCopy) || slices.ContainsFunc(n.identity.earlierFirstCopies, n.holdsAll)
+}

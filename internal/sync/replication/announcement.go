@@ -1,0 +1,227 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+)
+
+// announcer paces announcements for the whole node. Neighbours thus hear the same sets, and tend to
+// request the same ranges.
+type announcer struct {
+	isStale            bool // the graph may be ahead of Machine.local
+	graphCursor        uint64
+	hasUnannounced     bool
+	nextAnnouncementAt time.Duration
+	// addedCommitCount counts the commits since wideAreaAnnouncementAt, when wide-area links were last included.
+	addedCommitCount                                   uint64
+	wideAreaAnnouncementAt, nextWideAreaAnnouncementAt time.Duration
+}
+
+// tipDictionary numbers the epochs of a link's announcements, and has the last commit announced of each.
+type tipDictionary struct {
+	sentIndexes            map[causal.Epoch]int
+	sentDots, receivedDots []causal.Dot
+}
+
+func getFingerprint(record causal.EpochRecord) uint64 { return binary.BigEndian.Uint64(record.Hash[:]) }
+
+func getTip(record causal.EpochRecord) Tip { return Tip{record.GetTip(), getFingerprint(record)} }
+
+// refresh brings m.local up to the graph, in time proportional to the change.
+func (m *Machine) refresh() {
+	var records []causal.EpochRecord
+	records, m.graphCursor = m.graph.ListUpdates(m.graphCursor)
+	m.isStale = false
+	m.refreshGaps()
+	for _, record := range records {
+		if !m.local.Covers(record.GetTip()) {
+			m.addLocal(getTip(record))
+		}
+	}
+}
+
+// refreshAndScheduleAnnouncement is refresh for a caller that runs after announce in Advance.
+func (m *Machine) refreshAndScheduleAnnouncement() {
+	m.refresh()
+	m.isDue(m.now + announcementInterval)
+}
+
+func (m *Machine) addLocal(tip Tip) {
+	for _, link := range m.links {
+		if link.hasHello {
+			link.unannounced[tip.Epoch] = tip
+		}
+		if link.held != nil {
+			link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
+		}
+	}
+	m.addedCommitCount += tip.Sequence - m.local[tip.Epoch]
+	m.local[tip.Epoch], m.hasUnannounced = tip.Sequence, true
+	m.mayApply = m.mayApply || m.requested[tip.Epoch] != 0
+	m.mayAcceptOffer = true
+	if m.requested[tip.Epoch] <= tip.Sequence {
+		delete(m.requested, tip.Epoch)
+	}
+}
+
+func (l *Link) setHeld(epoch causal.Epoch, peerLast, localLast uint64) {
+	if peerLast == localLast {
+		delete(l.held, epoch)
+	} else {
+		l.held[epoch] = peerLast
+	}
+}
+
+func (m *Machine) announce() {
+	if m.isStale && m.isDue(m.nextAnnouncementAt) {
+		m.refresh()
+	}
+	if m.hasUnannounced {
+		if !m.isDue(m.nextAnnouncementAt) {
+			return
+		}
+		m.hasUnannounced, m.nextAnnouncementAt = false, m.now+announcementInterval
+	}
+	includesWideArea := m.isWideAreaAnnouncementDue()
+	for _, link := range m.links {
+		if includesWideArea || !link.isBetweenServers && link.roundTrip < minWideAreaRoundTrip || !link.hasCompleted {
+			link.flushAnnouncement()
+		}
+	}
+}
+
+// SetBetweenServers says whether the link joins two clinics, and so is a wide-area link whatever its round trip.
+func (l *Link) SetBetweenServers(isBetweenServers bool) { l.isBetweenServers = isBetweenServers }
+
+// isWideAreaAnnouncementDue paces the announcements on wide-area links, whose bytes are scarce. Under load, longer
+// intervals give segments that are large enough to compress.
+func (m *Machine) isWideAreaAnnouncementDue() bool {
+	if m.addedCommitCount == 0 {
+		return true
+	}
+	if !m.isDue(m.nextWideAreaAnnouncementAt) || m.isAnnouncementAwaitingApply() {
+		return false
+	}
+	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {
+		m.nextWideAreaAnnouncementAt = m.now + loadedAnnouncementInterval
+	}
+	m.addedCommitCount, m.wideAreaAnnouncementAt = 0, m.now
+	return true
+}
+
+func (l *Link) flushAnnouncement() {
+	// An unresponsive peer gets one announcement when it answers, instead of a queue of them.
+	if len(l.unannounced) > 0 && l.IsCompared() && l.IsResponsive() {
+		l.flushAvailability() // or the peer would conclude that it needs the log
+		l.send(l.abbreviateTips(sortTips(l.unannounced)))
+		l.unannounced = map[causal.Epoch]Tip{}
+	}
+}
+
+func (d *tipDictionary) abbreviateTips(tips []Tip) *Announcement {
+	announcement := new(Announcement)
+	for _, tip := range tips {
+		if index, isKnown := d.sentIndexes[tip.Epoch]; isKnown {
+			advance := Advance{uint64(index), tip.Sequence - d.sentDots[index].Sequence, [1]byte{byte(tip.Fingerprint)}}
+			announcement.Advances, d.sentDots[index] = append(announcement.Advances, advance), tip.Dot
+		} else if announcement.Tips = append(announcement.Tips, tip); len(d.sentDots) < maxDictionaryEpochCount {
+			d.sentIndexes[tip.Epoch], d.sentDots = len(d.sentDots), append(d.sentDots, tip.Dot)
+		}
+	}
+	return announcement
+}
+
+// expandTips returns the tips of an announcement. Those of its advances have one byte of fingerprint.
+func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
+	tips := slices.Clone(announcement.Tips)
+	l.receivedDots = append(l.receivedDots, getVector(tips[:min(len(tips), maxDictionaryEpochCount-len(l.receivedDots))])...)
+	for _, advance := range announcement.Advances {
+		if advance.Index >= uint64(len(l.receivedDots)) || l.receivedDots[advance.Index].Sequence+advance.CommitCount > causal.MaxSequence {
+			return nil, fmt.Errorf("%w: an advance of %d commits at index %d continues no announced epoch", ErrProtocol, advance.CommitCount, advance.Index)
+		}
+		dot := &l.receivedDots[advance.Index]
+		dot.Sequence += advance.CommitCount
+		tips = append(tips, Tip{*dot, uint64(advance.Fingerprint[0])})
+	}
+	return tips, nil
+}
+
+func (l *Link) receiveAnnouncement(announcement *Announcement) error {
+	m := l.machine
+	tips, err := l.expandTips(announcement)
+	if err := cmp.Or(err, m.checkFingerprints(l, announcement.Tips, math.MaxUint64), m.checkFingerprints(l, tips, math.MaxUint8)); err != nil {
+		return err
+	}
+	confirmed := causal.Coverage{}
+	for _, tip := range tips {
+		l.setHeld(tip.Epoch, max(l.getHeld(tip.Epoch), tip.Sequence), m.local[tip.Epoch])
+		if m.graph.Covers(causal.Dot{Epoch: tip.Epoch, Sequence: 1}) {
+			confirmed.Add(tip.Dot)
+		}
+	}
+	l.mayOffer = true
+	m.queueConfirmation(l, confirmed)
+	return checkEpochCount(len(l.held))
+}
+
+// checkFingerprints compares the bits in mask of the chain hashes of equal tips. Where one side is ahead, applying its next
+// commit compares them.
+func (m *Machine) checkFingerprints(link *Link, tips []Tip, mask uint64) error {
+	for _, tip := range tips {
+		record, _ := m.graph.GetRecord(tip.Epoch)
+		if record.Last == tip.Sequence && (tip.Fingerprint^getFingerprint(record))&mask != 0 {
+			return fmt.Errorf("%w: %s and its peer hold different histories under commit ID %s; run verify on both",
+				commit.ErrHashMismatch, link.options.Member, tip.Dot)
+		}
+	}
+	return nil
+}
+
+// confirmer passes what peers hold to Replica.Confirm, in one task at a time.
+type confirmer struct {
+	queuedConfirmation causal.Coverage
+	// The counts number those tasks, so that a link can wait for the one that carries its confirmations.
+	startedConfirmationCount, finishedConfirmationCount uint64
+}
+
+// queueConfirmation takes ownership of coverage.
+func (m *Machine) queueConfirmation(link *Link, coverage causal.Coverage) {
+	if link.removePeerGaps(coverage); len(coverage) == 0 || link.isPeerProvisional {
+		return
+	}
+	for epoch, last := range m.queuedConfirmation {
+		coverage.Add(causal.Dot{Epoch: epoch, Sequence: last})
+	}
+	m.queuedConfirmation, link.confirmationNumber = coverage, m.startedConfirmationCount+1
+}
+
+func (m *Machine) isConfirmed(link *Link) bool {
+	return m.finishedConfirmationCount >= link.confirmationNumber
+}
+
+func (m *Machine) scheduleConfirmation() {
+	coverage := m.queuedConfirmation
+	if coverage == nil || m.finishedConfirmationCount < m.startedConfirmationCount {
+		return
+	}
+	m.queuedConfirmation = nil
+	m.startedConfirmationCount++
+	var err error
+	m.startTask(func(context.Context) { err = m.replica.Confirm(coverage) }, func() {
+		m.finishedConfirmationCount++
+		for _, link := range m.links {
+			// Reconnecting confirms everything again.
+			if err != nil && link.confirmationNumber >= m.finishedConfirmationCount {
+				m.Abort(link, fmt.Errorf("recording confirmations: %w", err))
+			}
+		}
+	})
+}

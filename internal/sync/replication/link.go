@@ -1,0 +1,203 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+)
+
+// ErrClosedByPeer reports a link that the other side ended, and is followed by its reason.
+var ErrClosedByPeer = errors.New("the peer closed the connection")
+
+// LinkOptions describes a connection.
+type LinkOptions struct {
+	// Member is the authenticated name of the other side.
+	Member string
+	// IsOutbound is set on the side that dialled.
+	IsOutbound bool
+	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
+	// the other held at the start.
+	IsOneShot bool
+	// IsSiteFallback is set on a laptop's link to another clinic's server, if that server may refer laptops of the same site to
+	// this one. They can already hold its backlog, so the first request waits penaltyDelay for their links.
+	IsSiteFallback bool
+	// Confirmed is the last Link.GetConfirmed and Link.ListLostByPeer of earlier links to the member.
+	Confirmed []causal.Dot
+}
+
+// Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
+type Link struct {
+	machine  *Machine
+	options  LinkOptions
+	openedAt time.Duration
+	counts   Counts
+	isClosed bool
+	err      error
+	// These are GetConfirmed and GetProgress at the end of the link, after which held is no longer maintained.
+	finalConfirmed causal.Vector
+	finalProgress  Progress
+
+	comparison
+	// held is the peer's commit set as a difference: for an epoch that is absent, the peer holds what
+	// Machine.local does. It is nil until the vectors are compared.
+	held        causal.Coverage
+	unannounced map[causal.Epoch]Tip
+	// confirmationNumber names the last task that carries what the peer has confirmed.
+	confirmationNumber uint64
+
+	tipDictionary
+	checkpoint
+	liveness
+	requester
+	receiver
+	window
+	responder
+	blockExchange
+	holderTracker
+	peerHistory
+	drain
+	isBetweenServers, isFinishSent, isFinishRequested bool
+	peerWaitsForHistory, isPeerProvisional            bool
+}
+
+// SetPeerProvisional records, before the comparison, that what the peer holds confirms nothing: it is a copy of this node, or
+// a store that can be discarded.
+func (l *Link) SetPeerProvisional() { l.isPeerProvisional = true }
+
+// SetPeerWaitsForHistory records whether the peer's sync ends only with the history. Such a peer is not sent rows
+// instead of retained commits, nor rows without their history records, because it would merge the commits afterwards.
+func (l *Link) SetPeerWaitsForHistory(waitsForHistory bool) { l.peerWaitsForHistory = waitsForHistory }
+
+// GetError returns why the link ended, which is nil for a completed one-shot sync.
+func (l *Link) GetError() error { return l.err }
+
+// GetCounts returns the commits that crossed the link.
+func (l *Link) GetCounts() Counts { return l.counts }
+
+// IsCompared reports whether both sides know each other's commit set.
+func (l *Link) IsCompared() bool { return l.held != nil && l.isComparedByPeer }
+
+// IsResponsive reports whether the link is open and has answered recently.
+func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
+
+// ListLost returns commits that this node once had according to the peer, and lacked at the comparison.
+func (l *Link) ListLost() []causal.Dot { return l.lost }
+
+// ListLostByPeer returns the commits that the peer has lost, unless it is known to have learned of that.
+func (l *Link) ListLostByPeer() []causal.Dot { return l.lostByPeer }
+
+// holds reports whether the peer has confirmed dot, which this node holds.
+func (l *Link) holds(dot causal.Dot) bool {
+	return l.held != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
+}
+
+// HoldsAll reports whether the peer has confirmed every commit in coverage, all of which this node holds.
+func (l *Link) HoldsAll(coverage causal.Coverage) bool {
+	for epoch, last := range coverage {
+		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) || slices.ContainsFunc(l.peerGaps[epoch], causal.Range{Epoch: epoch, First: 1, Last: last}.Overlaps) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Link) getHeld(epoch causal.Epoch) uint64 {
+	if last, differs := l.held[epoch]; differs {
+		return last
+	}
+	return l.machine.local[epoch]
+}
+
+// getPeerCoverage returns a copy of the commit set that the peer has announced.
+func (l *Link) getPeerCoverage() causal.Coverage {
+	peer := maps.Clone(l.machine.local)
+	maps.Copy(peer, l.held)
+	maps.DeleteFunc(peer, func(_ causal.Epoch, last uint64) bool { return last == 0 })
+	return peer
+}
+
+// GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
+func (l *Link) GetConfirmed() causal.Vector {
+	if l.held == nil || l.isClosed {
+		return l.finalConfirmed
+	}
+	vector := causal.Vector{}
+	for _, dot := range l.machine.graph.GetVector() {
+		for !dot.IsZero() && l.getHeld(dot.Epoch) == 0 {
+			dot = l.machine.getContinued(dot.Epoch)
+		}
+		if !dot.IsZero() {
+			vector = append(vector, causal.Dot{Epoch: dot.Epoch, Sequence: min(dot.Sequence, l.getHeld(dot.Epoch))})
+		}
+	}
+	return vector
+}
+
+func (l *Link) send(message Message) {
+	if !l.isClosed {
+		l.observeSent(message)
+		l.machine.output.Messages = append(l.machine.output.Messages, Envelope{l, message})
+	}
+}
+
+func (l *Link) addCounts(added Counts) {
+	for _, counts := range []*Counts{&l.counts, &l.machine.totals} {
+		counts.Sent += added.Sent
+		counts.Received += added.Received
+		counts.Duplicates += added.Duplicates
+	}
+}
+
+// isExpected reports whether the link's state allows the peer to send message.
+func (l *Link) isExpected(message Message) bool {
+	switch message.(type) {
+	case *Close, *Ping, *Pong, *Credit:
+		return true
+	case *Hello:
+		return !l.hasHello
+	case *PendingHistory:
+		return l.hasHello
+	case *Summary:
+		return l.hasHello && !l.hasSummary
+	case *AncestryQuery:
+		return l.hasSummary && !l.isQueryAnswered
+	case *Ancestry:
+		return l.hasSummary && l.held == nil
+	case *Comparison:
+		return l.hasSummary && !l.isComparedByPeer
+	case *Offer:
+		return l.hasSummary
+	default:
+		return l.IsCompared()
+	}
+}
+
+// finish ends a one-shot sync after its first checkpoint.
+func (l *Link) finish() {
+	m := l.machine
+	if !l.IsCompared() || l.isClosed || l.receiveErr != nil {
+		return
+	}
+	l.advanceCheckpoint()
+	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
+	if l.options.IsOneShot && !l.isFinishSent && l.hasCompleted && m.isConfirmed(l) && !isJoining && !l.isNeededForHistory() {
+		l.flushAnnouncement()
+		l.send(&Finish{})
+		l.isFinishSent = true
+	}
+	if l.isFinishRequested && m.isConfirmed(l) && !l.isNeededForHistory() {
+		l.send(&Close{})
+		m.Disconnect(l, nil)
+	}
+}
+
+func (l *Link) getCloseError(message *Close) error {
+	if message.Reason == "" && l.isFinishSent {
+		return nil
+	}
+	return fmt.Errorf("%w: %q", ErrClosedByPeer, message.Reason)
+}

@@ -1,0 +1,294 @@
+// Package replication is the sync protocol as a state machine. It does no I/O, reads no clock and starts
+// no goroutine, and equal inputs give equal outputs. A driver feeds it messages, local commits and
+// finished tasks, and after each batch of inputs calls Advance and carries out the Output.
+//
+// Two nodes first compare version vectors (comparison.go). From then on each announces what becomes durable
+// (announcement.go), and requests what a neighbour has announced and no other was asked for (request.go).
+// Large segments spread as a swarm instead, before they are merged (relay.go).
+//
+// Invariants:
+//   - What is held or requested is causally closed: a request covers all of a neighbour's announced set that was
+//     neither, or an offered segment whose dependencies were. A request thus depends only on older requests, the
+//     oldest can always be applied, and bounded buffers cannot deadlock (apply.go). A request that moves to another
+//     link keeps its position (reassignment.go), and abandoning one abandons those that may depend on it.
+//   - Only durable commits are announced, so an announcement is also a confirmation.
+//   - A sender has at most the receiver's window in flight (window.go), so a slow peer grows no queue, and a cut
+//     loses a fraction of a second of data.
+package replication
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/commitlog"
+)
+
+// Machine is one node's protocol state. It is not safe for concurrent use.
+type Machine struct {
+	replica      Replica
+	graph        *causal.Graph
+	decoderCount int
+	now          time.Duration
+	output       Output
+	links        []*Link
+	totals       Counts
+
+	// local is the durable commit set as of the last refresh.
+	local causal.Coverage
+	announcer
+	confirmer
+	baselines []*baseline // least recently used first
+
+	// requests holds the log requests that are not wholly applied, oldest first. requested is the last
+	// commit in them of each epoch.
+	requests                 []*request
+	requested                causal.Coverage
+	lastRequestID, lastOrder uint64
+	partialItems             []*partialItem // oldest first
+	applier
+	reassigner
+	splitter
+	relay
+	random *rand.Rand
+
+	abbreviations abbreviationCache
+	abbreviationRequester
+	segmentStaging
+
+	sharedReads    []*sharedRead // oldest first
+	exports        []*export
+	snapshotImport *snapshotImport // nil unless a snapshot is being received
+	// gaps is the replica's gaps as last sent to the peers.
+	gaps     commitlog.Gaps
+	backfill *backfill // nil unless history is being received
+	// historyStoppedAt is when a response with history was last interrupted. Its peer is likely to return.
+	historyStoppedAt time.Duration
+}
+
+// Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
+// held, or were dropped and must cross again.
+type Counts struct{ Sent, Received, Duplicates int64 }
+
+// Envelope is a message for a link.
+type Envelope struct {
+	Link    *Link
+	Message Message
+}
+
+// Output is what the driver must do.
+type Output struct {
+	// Messages must be delivered in order on each link, or the link disconnected.
+	Messages []Envelope
+	Tasks    []*Task
+	// Closed lists the links that ended. The driver sends their last messages and closes the connections.
+	Closed []*Link
+	// ExpiredItems lists the interrupted items that the machine no longer keeps; see RestorePartialItem.
+	ExpiredItems []PartialItem
+	// Deadline is the time by which Advance must be called again, or zero if there is none.
+	Deadline time.Duration
+	// HasLinkChanged is set when a link's IsCompared, IsResponsive, ListLost or HasCaughtUp may have changed, and when
+	// it completes its first checkpoint.
+	HasLinkChanged bool
+}
+
+// NewMachine returns a machine without links. decoderCount bounds its concurrent decoding tasks.
+func NewMachine(replica Replica, decoderCount int) *Machine {
+	m := &Machine{
+		replica: replica, graph: replica.GetGraph(), decoderCount: decoderCount, random: rand.New(rand.NewPCG(0, 0)),
+		local: causal.Coverage{}, requested: causal.Coverage{}, relay: relay{relayed: map[uint64]*relayedSegment{}},
+	}
+	m.refresh()
+	m.recoverStagedSegments()
+	return m
+}
+
+// GetTotals returns the counts of all links so far.
+func (m *Machine) GetTotals() Counts { return m.totals }
+
+// Connect adds a link to an authenticated member. Times are on any monotonic scale that starts at or above zero.
+func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
+	m.now = now
+	link := &Link{machine: m, options: options, openedAt: now, unannounced: map[causal.Epoch]Tip{}}
+	link.lastReceivedAt, link.checkpointAt, link.pingInterval = now, now, minPingInterval
+	link.grantedLimit, link.sendLimit, link.windowBytes, link.peerWindowBytes = initialWindowBytes, initialWindowBytes, initialWindowBytes, initialWindowBytes
+	// Nodes must choose different blocks, and equal inputs give equal outputs, so the inputs are the seed.
+	m.random = rand.New(rand.NewPCG(m.random.Uint64()+uint64(now), xxhash.Sum64String(options.Member)))
+	link.sentIndexes, link.queriedEpochs, link.reportedHolders = map[causal.Epoch]int{}, map[causal.Epoch]bool{}, map[causal.Epoch][]Holder{}
+	m.links = append(m.links, link)
+	link.sendHello()
+	return link
+}
+
+// Disconnect ends a link whose connection failed with cause. What it delivered is still applied. It does
+// nothing if the link has ended.
+func (m *Machine) Disconnect(link *Link, cause error) {
+	if link.isClosed {
+		return
+	}
+	link.finalConfirmed, link.finalProgress = link.GetConfirmed(), link.GetProgress()
+	link.isClosed, link.err = true, cause
+	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
+	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true
+	if m.stopTransfers(link); cause == nil && len(m.requests) == 0 {
+		m.dropPartialItem(link.options.Member) // a completed sync has left nothing to resume
+	}
+	link.releaseOverdueBlocks()
+	link.dropResponses()
+}
+
+// Abort is Disconnect, and tells the peer the cause first.
+func (m *Machine) Abort(link *Link, cause error) {
+	link.send(&Close{Reason: cause.Error()})
+	m.Disconnect(link, cause)
+}
+
+// Shutdown ends every link and releases every snapshot. The driver goes on until no task is left.
+func (m *Machine) Shutdown(cause error) {
+	for _, link := range m.links {
+		m.Abort(link, cause)
+	}
+	for _, open := range m.exports {
+		open.isReleased = true
+	}
+	m.expirePartialItems(true)
+}
+
+// HasUnstoredData reports whether segments or snapshot chunks have arrived whole, and will be stored without further data.
+func (m *Machine) HasUnstoredData() bool {
+	return m.backfill != nil || m.snapshotImport != nil || m.applying != nil || len(m.requests) > 0 && len(m.requests[0].segments) > 0
+}
+
+// NotifyCommit tells the machine that the replica's graph may have changed.
+func (m *Machine) NotifyCommit() { m.isStale = true }
+
+// Complete takes the result of a task that has run.
+func (m *Machine) Complete(task *Task) { task.finish() }
+
+// Receive takes a message from a link. An invalid message ends the link and changes nothing else.
+func (m *Machine) Receive(now time.Duration, link *Link, message Message) {
+	m.now = now
+	if link.isClosed {
+		return
+	}
+	link.observeMessage(message)
+	if err := m.dispatch(link, message); err != nil {
+		m.Abort(link, err)
+	}
+}
+
+func (m *Machine) dispatch(link *Link, message Message) error {
+	if !link.isExpected(message) {
+		return fmt.Errorf("%w: unexpected %s message", ErrProtocol, getMessageType(message).Name())
+	}
+	switch message := message.(type) {
+	case *Hello:
+		return link.receiveHello(message)
+	case *Summary:
+		return link.receiveSummary(message)
+	case *AncestryQuery:
+		link.receiveAncestryQuery(message)
+	case *Ancestry:
+		return link.compare(message.Dots)
+	case *Comparison:
+		link.receiveComparison(message)
+	case *Announcement:
+		return link.receiveAnnouncement(message)
+	case *LogRequest:
+		return link.receiveLogRequest(message)
+	case *SnapshotRequest:
+		return link.receiveSnapshotRequest(message)
+	case *AbbreviationRequest:
+		link.receiveAbbreviationRequest(message)
+	case *Cancel:
+		link.receiveCancel(message)
+	case *Data:
+		return link.receiveData(message)
+	case *Pruned:
+		link.receivePruned(message)
+	case *PendingHistory:
+		link.receivePendingHistory(message)
+	case *Credit:
+		link.receiveCredit(message)
+	case *Offer:
+		link.receiveOffer(message)
+	case *RebuildRequest:
+		return link.receiveRebuildRequest(message)
+	case *Availability:
+		link.receiveAvailability(message)
+	case *BlockRequest:
+		link.receiveBlockRequest(message)
+	case *Block:
+		return link.receiveBlock(message)
+	case *HolderQuery:
+		return link.receiveHolderQuery(message)
+	case *Holders:
+		link.receiveHolders(message)
+	case *Ping:
+		link.send(&Pong{})
+	case *Finish:
+		link.isFinishRequested = true
+	case *Close:
+		m.Disconnect(link, link.getCloseError(message))
+	}
+	return nil
+}
+
+// Advance makes the decisions that the inputs and the time call for, and returns all output since its last call.
+func (m *Machine) Advance(now time.Duration) Output {
+	m.now = now
+	m.scheduleBackfill() // its end can let a link finish
+	for _, link := range m.links {
+		link.detectFailure()
+		link.finish()
+		link.finishDraining()
+	}
+	for _, link := range m.links {
+		m.moveSlowTransfers(link)
+		link.releaseOverdueBlocks()
+	}
+	m.reassignRequests()
+	m.releaseStagedSegments()
+	m.scheduleApply()
+	m.scheduleDecoding()
+	m.scheduleSplit()
+	m.announce()
+	m.scheduleStaging()
+	m.scheduleBackfill()
+	m.trimCache()
+	m.abbreviateResponses()
+	for _, link := range m.links {
+		m.acceptOffers()
+		m.requestOffered(link)
+	}
+	m.acceptOffers()
+	for _, link := range m.links {
+		link.requestBlocks()
+		link.sendAvailability()
+		link.exchangeHolders()
+		link.grantCredit()
+		link.respond()
+		link.keepActiveWhileRelaying()
+		link.sendKeepalive()
+	}
+	m.limitApplyWait()
+	m.scheduleConfirmation()
+	m.closeExports()
+	m.expirePartialItems(false)
+
+	output := m.output
+	m.output = Output{}
+	return output
+}
+
+// isDue reports whether deadline has passed, and otherwise makes sure that Advance is called by then.
+func (m *Machine) isDue(deadline time.Duration) bool {
+	if deadline > m.now && (m.output.Deadline == 0 || deadline < m.output.Deadline) {
+		m.output.Deadline = deadline
+	}
+	return deadline <= m.now
+}

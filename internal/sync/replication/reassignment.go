@@ -1,0 +1,294 @@
+package replication
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+)
+
+// This file moves transfers to other links by one rule: one that has lasted for a ratePeriod, at less than fastRate, moves to a
+// link that can serve it and may be faster. A request keeps its position in the order, so that nothing that has arrived is dropped.
+
+// transfer is a log request, the request for history or the snapshot, while one link delivers it.
+type transfer interface {
+	// getWaitStart returns from when the link, and not the start of its work, has delayed the transfer.
+	getWaitStart() time.Duration
+	canMoveTo(other *Link) bool
+	stopReceiving()
+}
+
+func (l *Link) listTransfers() (transfers []transfer) {
+	for _, pending := range l.unanswered {
+		transfers = append(transfers, pending)
+	}
+	if l.machine.backfill.isReceivingFrom(l) {
+		transfers = append(transfers, l.machine.backfill)
+	}
+	if l.machine.snapshotImport.isReceivingFrom(l) {
+		transfers = append(transfers, l.machine.snapshotImport)
+	}
+	return transfers
+}
+
+func (l *Link) hasTransfer() bool {
+	return len(l.unanswered) > 0 || l.machine.backfill.isReceivingFrom(l) || l.machine.snapshotImport.isReceivingFrom(l)
+}
+
+func (r *request) getWaitStart() time.Duration { return r.link.unanswered[0].sentAt }
+func (r *request) canMoveTo(other *Link) bool {
+	return other.machine.canRequest(other) && other.holdsMissing(r)
+}
+func (r *request) stopReceiving() { r.unassign() }
+
+// rateMonitor measures a link's rate, over periods in which it has a transfer and enough credit.
+type rateMonitor struct {
+	periodStartedAt time.Duration
+	periodStartByte uint64
+	// slowRate is the rate, in bytes per ratePeriod, at which requests were last moved off the link.
+	// isSlow is cleared when it answers a request within one period.
+	isSlow        bool
+	slowRate      uint64
+	penaltyEndsAt time.Duration
+	// slowRateExpiresAt is when a slow snapshot or history may try the link again. They send no request that would clear isSlow.
+	// slowRateLifetime grows with each expiry, because a move can lose the item that is arriving.
+	slowRateExpiresAt, slowRateLifetime time.Duration
+	// delayEndsAt, if not zero, is when a penalized link's announcement is accepted.
+	delayEndsAt time.Duration
+}
+
+// reassigner paces the search for requests that no link is answering.
+type reassigner struct {
+	mayHaveUnassigned  bool
+	nextReassignmentAt time.Duration
+	// oldestHeld caches findOldestHeld during one search.
+	oldestHeld map[*Link]*request
+	// relayRate is the bytes of the blocks that all links delivered in the last period, and relayPeriodBytes in the current one.
+	relayRate, relayPeriodBytes uint64
+	relayPeriodStartedAt        time.Duration
+}
+
+// mayBeFaster reports whether the link is not known to deliver less than twice rate.
+func (l *Link) mayBeFaster(rate uint64) bool {
+	return rate < fastRate && (!l.isSlow || l.slowRate > 2*rate)
+}
+
+func (l *Link) expireSlowRate() {
+	if l.isSlow && l.machine.now >= l.slowRateExpiresAt {
+		l.isSlow, l.slowRateLifetime = false, slowRateBackoffFactor*l.slowRateLifetime
+	}
+}
+
+func (l *Link) isOverdue(waitStart time.Duration) bool {
+	return l.machine.now >= waitStart+ratePeriod+2*l.roundTrip
+}
+
+// startTransfer precedes the start of a transfer on the link.
+func (l *Link) startTransfer() {
+	if !l.hasTransfer() {
+		l.startRatePeriod()
+	}
+}
+
+func (m *Machine) scheduleReassignment() { m.mayHaveUnassigned, m.nextReassignmentAt = true, 0 }
+
+func (l *Link) startRatePeriod() {
+	l.periodStartedAt, l.periodStartByte = l.machine.now, l.receivedBytes
+	l.machine.isDue(l.machine.now + ratePeriod)
+}
+
+// stopTransfers ends what is arriving from link.
+func (m *Machine) stopTransfers(link *Link) {
+	for _, stopped := range slices.Backward(link.listTransfers()) {
+		stopped.stopReceiving()
+	}
+}
+
+// moveSlowTransfers stops the transfers of a stalled or slow link that another link may serve faster.
+func (m *Machine) moveSlowTransfers(link *Link) {
+	if len(link.unanswered) == 0 && link.isUnresponsive && len(m.links) > 1 {
+		m.stopTransfers(link)
+	}
+	if !link.hasTransfer() {
+		return
+	}
+	if link.bufferedBytes > maxBufferedBytes/2 {
+		link.startRatePeriod()
+	}
+	if !m.isDue(link.periodStartedAt + ratePeriod) {
+		return
+	}
+	rate := link.receivedBytes - link.periodStartByte
+	link.startRatePeriod()
+	overdue := slices.DeleteFunc(link.listTransfers(), func(running transfer) bool { return !link.isOverdue(running.getWaitStart()) })
+	for _, other := range m.links {
+		if other != link && len(link.unanswered) == 0 {
+			other.expireSlowRate()
+		}
+		if other == link || !link.isUnresponsive && (!other.mayBeFaster(rate) || other.options.Member == link.options.Member) {
+			continue
+		}
+		if moved := slices.DeleteFunc(slices.Clone(overdue), func(running transfer) bool { return !running.canMoveTo(other) }); len(moved) > 0 {
+			link.isSlow, link.slowRate, link.penaltyEndsAt, other.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
+			link.slowRateLifetime = max(link.slowRateLifetime, other.slowRateLifetime, penaltyDuration)
+			link.slowRateExpiresAt = m.now + link.slowRateLifetime
+			for _, stopped := range moved {
+				stopped.stopReceiving()
+			}
+			return
+		}
+	}
+}
+
+func (m *Machine) startRelayPeriod(rate uint64) {
+	m.relayRate, m.relayPeriodBytes, m.relayPeriodStartedAt = rate, 0, m.now
+}
+
+// canTakeOver reports whether link may be asked for the missing commits of pending, if it holds them. The blocks of all relayed
+// segments count as one link.
+func (l *Link) canTakeOver(pending *request) bool {
+	segment := pending.relayed
+	return segment == nil || !segment.isAdvancing || l.isOverdue(pending.sentAt) && l.mayBeFaster(l.machine.relayRate) &&
+		!slices.ContainsFunc(segment.peers, func(peer *segmentPeer) bool {
+			return peer.link.options.Member == l.options.Member && peer.canSupplyBlock()
+		})
+}
+
+// holdsMissing reports whether the peer has announced a commit of pending that has not arrived.
+func (l *Link) holdsMissing(pending *request) bool {
+	for epoch, missing := range pending.missing {
+		if l.held[epoch] >= missing.First {
+			return true
+		}
+	}
+	return false
+}
+
+// reassignRequests finds links for unassigned requests and stalled or slow relayed segments, and abandons those that have none.
+func (m *Machine) reassignRequests() {
+	if !m.mayHaveUnassigned && m.fetchingBytes == 0 || !m.isDue(m.nextReassignmentAt) {
+		return
+	}
+	if m.isBufferFull() {
+		m.startRelayPeriod(fastRate) // this node is the bottleneck
+	} else if m.now >= m.relayPeriodStartedAt+ratePeriod {
+		m.startRelayPeriod(m.relayPeriodBytes)
+	}
+	m.mayHaveUnassigned, m.oldestHeld = false, map[*Link]*request{}
+	abandoned := map[*request]bool{}
+	for _, pending := range m.listUnassigned() {
+		if !m.reassignRequest(pending) {
+			abandoned[pending] = true
+		}
+	}
+	if len(abandoned) > 0 {
+		m.abandonRequests(func(pending *request) bool { return abandoned[pending] }, false)
+	}
+	m.nextReassignmentAt = m.now + reassignmentInterval
+	m.isDue(m.nextReassignmentAt)
+}
+
+// listUnassigned returns the requests whose missing commits are not on their way, or only as slow blocks. The relayed segments are
+// shuffled in groups, so that the servers which a dead server's laptops fall back to read different ones first.
+func (m *Machine) listUnassigned() (unassigned []*request) {
+	var stalled, slow []*request
+	for _, pending := range m.requests {
+		if pending.id != 0 || len(pending.missing) == 0 {
+			continue
+		}
+		if pending.relayed != nil {
+			pending.relayed.isAdvancing = !m.isStalled(pending.relayed)
+		}
+		switch {
+		case pending.relayed == nil || pending.relayed.isWithdrawn:
+			unassigned = append(unassigned, pending)
+		case !pending.relayed.isAdvancing:
+			stalled = append(stalled, pending)
+		case m.relayRate < fastRate:
+			slow = append(slow, pending)
+		}
+	}
+	for group := range slices.Chunk(stalled, stalledGroupCount) {
+		m.random.Shuffle(len(group), reflect.Swapper(group))
+	}
+	return slices.Concat(unassigned, stalled, slow)
+}
+
+// reassignRequest assigns what the best link holds of pending, as a new request before the rest. It returns
+// false if the request should be abandoned.
+func (m *Machine) reassignRequest(pending *request) bool {
+	for epoch, missing := range pending.missing {
+		if m.local[epoch] >= missing.First {
+			return false // a bundle or a snapshot has brought some of it
+		}
+	}
+	if pending.relayed != nil && m.requestRebuild(pending.relayed) {
+		return true
+	}
+	best, hasHolder := m.selectLink(pending)
+	if best == nil {
+		m.mayHaveUnassigned = m.mayHaveUnassigned || hasHolder
+		return hasHolder || pending.relayed != nil && (pending.relayed.isAdvancing || !m.shouldAbandonStalled(pending))
+	}
+	m.withdrawRelayed(pending.relayed)
+	part := &request{order: pending.order, isBulk: pending.isBulk, missing: map[causal.Epoch]causal.Range{}}
+	for epoch, missing := range pending.missing {
+		if missing.Last = min(missing.Last, best.held[epoch]); missing.First <= missing.Last {
+			part.missing[epoch] = missing
+			pending.removeMissing(epoch, missing.Last)
+		}
+	}
+	part.assign(best)
+	rest, index := *pending, slices.Index(m.requests, pending)
+	pending.missing, rest.segments = nil, nil
+	m.requests = slices.Replace(m.requests, index, index+1, slices.DeleteFunc([]*request{pending, part, &rest}, (*request).isFinished)...)
+	m.mayHaveUnassigned = true
+	return true
+}
+
+// selectLink returns the link to ask for pending, which is nil if all that hold a part of it are busy.
+func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
+	getCost := func(link *Link) int {
+		if m.now < link.penaltyEndsAt {
+			return maxRequestCount + len(link.unanswered)
+		}
+		return len(link.unanswered)
+	}
+	for _, link := range m.links {
+		if !link.holdsMissing(pending) || link.needsSnapshot || !link.canTakeOver(pending) {
+			continue
+		}
+		hasHolder = true
+		if link.hasFreeSlot(pending) && link.isUsable() && (best == nil || getCost(link) < getCost(best)) {
+			best = link
+		}
+	}
+	return best, hasHolder
+}
+
+func (l *Link) hasFreeSlot(pending *request) bool {
+	m := l.machine
+	if len(l.unanswered) >= maxRequestCount || m.isBufferFull() {
+		// The oldest request that the peer can answer has a reserved slot, since all the others can be waiting for it.
+		return pending == m.requests[0] ||
+			len(l.unanswered) <= maxRequestCount && m.applying == nil && pending == l.findOldestHeld()
+	}
+	bulkCount := 0
+	for _, other := range l.unanswered {
+		if other.isBulk {
+			bulkCount++
+		}
+	}
+	// Few at a time spread the segments over the neighbours' logs.
+	return !pending.isBulk || bulkCount <= l.windowBytes/minBulkApplyBytes
+}
+
+// findOldestHeld returns the first request of which the peer holds a missing commit. There is one.
+func (l *Link) findOldestHeld() *request {
+	m := l.machine
+	if m.oldestHeld[l] == nil {
+		m.oldestHeld[l] = m.requests[slices.IndexFunc(m.requests, l.holdsMissing)]
+	}
+	return m.oldestHeld[l]
+}

@@ -1,0 +1,168 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/snapshot"
+)
+
+const (
+	// A peer shares an export if it holds at most one in maxRedundancyDivisor of the export's operations.
+	maxRedundancyDivisor = 4
+	// maxSharedAge ends the sharing of an export, whose view keeps old data on disk.
+	maxSharedAge = 10 * time.Minute
+)
+
+// sharedExports lists the open exports that defer their log, which are the large ones.
+type sharedExports struct {
+	mutex   sync.Mutex // also guards each readerCount
+	exports []*sharedExport
+}
+
+// sharedExport is an export with several readers. It keeps the chunks in a temporary file, so each is encoded once.
+type sharedExport struct {
+	owner       *sharedExports
+	openedAt    time.Duration
+	readerCount int
+	// waitsForHistory is equal in the requests of all readers.
+	waitsForHistory bool
+
+	mutex    sync.Mutex
+	exporter *Exporter
+	path     string
+	file     vfs.File // nil if it could not be created
+	// offsets has the start of each chunk in file, and the end of the last.
+	offsets    []int64
+	isComplete bool
+}
+
+// exportReader is one peer's reference to a sharedExport.
+type exportReader struct {
+	*sharedExport
+	isClosed bool
+}
+
+// NewSnapshotExporter returns an exporter of a recent view, for any store that holds at least the commits in
+// request.Base. Without request.CanBackfill, the view is the latest.
+func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error) {
+	r.exports.mutex.Lock()
+	defer r.exports.mutex.Unlock()
+	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
+	for _, open := range r.exports.exports {
+		if isShareable && now < open.openedAt+maxSharedAge && open.waitsForHistory == request.WaitsForHistory &&
+			isFittingBase(open.exporter.view, open.exporter.coverage, open.exporter.base, request.Base) {
+			open.readerCount++
+			return &exportReader{sharedExport: open}, nil
+		}
+	}
+	view := r.AcquireView()
+	if isShareable && len(r.exports.exports) > 0 {
+		request.Base = reduceBase(view, request.Base)
+	}
+	exporter, err := newExporter(view, request)
+	if err != nil {
+		return nil, err
+	} else if !isShareable || exporter.manifest.Deferral == snapshot.DeferNothing {
+		return exporter, nil
+	}
+	opened := &sharedExport{
+		owner: &r.exports, openedAt: now, readerCount: 1, exporter: exporter, path: r.GetDatabase().NewStagingPath("export"), offsets: []int64{0},
+		waitsForHistory: request.WaitsForHistory,
+	}
+	if file, err := r.GetOptions().FileSystem.Create(opened.path, vfs.WriteCategoryUnspecified); err == nil {
+		opened.file = file
+	}
+	r.exports.exports = append(r.exports.exports, opened)
+	return &exportReader{sharedExport: opened}, nil
+}
+
+// isFittingBase reports whether a peer can join an export of view for base, and receives little that it holds.
+func isFittingBase(view *store.View, coverage, base, peer causal.Coverage) bool {
+	common := maps.Clone(coverage)
+	common.Truncate(coverage.ListMissing(peer))
+	exported := coverage.ListMissing(base)
+	for index, missing := range exported {
+		record, _ := view.Store.GetGraph().GetRecord(missing.Epoch)
+		exported[index].First = max(missing.First, record.Pruned+1)
+	}
+	total, totalErr := view.MeasureRanges(slices.DeleteFunc(exported, func(retained causal.Range) bool { return retained.First > retained.Last }))
+	redundant, redundantErr := view.MeasureRanges(common.ListMissing(base))
+	return len(base.ListMissing(peer)) == 0 && errors.Join(totalErr, redundantErr) == nil && redundant.Weight*maxRedundancyDivisor <= total.Weight
+}
+
+// reduceBase returns a subset of peer that other returning peers are likely to hold too: it omits the end of the log,
+// which has the peer's own commits and the last ones that it received.
+func reduceBase(view *store.View, peer causal.Coverage) causal.Coverage {
+	vector, vectorErr := view.GetVector()
+	coverage, base := view.Store.GetGraph().Expand(vector), maps.Clone(peer)
+	missing, err := view.MeasureRanges(coverage.ListMissing(peer))
+	if len(peer) == 0 || errors.Join(vectorErr, err) != nil {
+		return peer
+	}
+	remainingWeight := missing.Weight + missing.Weight/(2*maxRedundancyDivisor)
+	// Wherever the scan ends, base is a subset of peer.
+	_ = view.ScanLog(true, func(block *commitlog.Block) error {
+		if remainingWeight -= block.GetWeight(); remainingWeight < 0 {
+			return errStopScan
+		}
+		ranges, err := block.GetRanges()
+		base.Truncate(ranges)
+		return err
+	})
+	if isFittingBase(view, coverage, base, peer) {
+		return base
+	}
+	return peer
+}
+
+func (s *sharedExport) GetID() snapshot.ID           { return s.exporter.GetID() }
+func (s *sharedExport) GetCoverage() causal.Coverage { return s.exporter.GetCoverage() }
+
+func (s *sharedExport) ReadChunk(ctx context.Context, index uint64) (chunk []byte, isLast bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	storedCount := uint64(len(s.offsets) - 1)
+	if index < storedCount {
+		chunk = make([]byte, s.offsets[index+1]-s.offsets[index])
+		_, err = s.file.ReadAt(chunk, s.offsets[index])
+		return chunk, s.isComplete && index == storedCount-1, err
+	}
+	if chunk, isLast, err = s.exporter.ReadChunk(ctx, index); err == nil && index == storedCount && s.file != nil &&
+		s.exporter.view.Store.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(chunk)) == nil {
+		// Without room on the disk, each reader has the remaining chunks encoded again.
+		if _, err := s.file.WriteAt(chunk, s.offsets[index]); err == nil {
+			s.offsets, s.isComplete = append(s.offsets, s.offsets[index]+int64(len(chunk))), isLast
+		}
+	}
+	return chunk, isLast, err
+}
+
+func (r *exportReader) Close() {
+	r.owner.mutex.Lock()
+	defer r.owner.mutex.Unlock()
+	if r.isClosed {
+		return
+	}
+	r.isClosed = true
+	if r.readerCount--; r.readerCount > 0 {
+		return
+	}
+	r.owner.exports = slices.DeleteFunc(r.owner.exports, func(open *sharedExport) bool { return open == r.sharedExport })
+	if r.file != nil {
+		// The store's next start removes a file that this leaves.
+		_ = r.file.Close()
+		_ = r.exporter.view.Store.GetOptions().FileSystem.Remove(r.path)
+	}
+	r.exporter.Close()
+}

@@ -1,0 +1,92 @@
+// Package statesync transfers rows instead of commits: it exports what a peer lacks of a view, stages the received
+// chunks durably, and joins them into a store as one merge job. A long log follows the join (backfill.go).
+package statesync
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/keyprefix"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/snapshot"
+)
+
+func markInvalidSnapshot(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", snapshot.ErrInvalid, err)
+}
+
+// Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
+type Replica struct {
+	*store.Store
+	staging                       snapshotStaging
+	stagedSegments, stagedHistory segmentFile
+	expander                      keyprefix.Expander
+	exports                       sharedExports
+	lastEstimate                  backlogEstimate
+	needsFullKeys                 atomic.Bool
+	// lastJoinedID is guarded by the merge lock.
+	lastJoinedID snapshot.ID
+}
+
+// OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.
+func OpenReplica(source *store.Store) (*Replica, error) {
+	r := &Replica{Store: source}
+	r.stagedSegments, r.stagedHistory = r.newSegmentFile("staged-segments"), r.newSegmentFile("staged-history")
+	if err := r.loadStagedSnapshots(); err != nil {
+		return nil, fmt.Errorf("reading the staged snapshots of %s: %w", source.GetOptions().Directory, err)
+	}
+	source.SetCleanup(r.discardAbandonedSnapshots)
+	return r, nil
+}
+
+// ReadHistory is ReadSegments, except that it first visits the commits that precede, in the log, the first gap that ranges overlap.
+// None of them depends on a commit in that gap. Before a commitlog.SkippedError, it visits those that depend on no skipped one.
+func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	return r.StreamHistory(ranges, visit, nil)
+}
+
+// StreamHistory is to ReadHistory what StreamSegments is to ReadSegments.
+func (r *Replica) StreamHistory(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
+	view := r.AcquireView()
+	defer view.Release()
+	available, isComplete, err := view.SelectBeforeGaps(ranges)
+	var skipped *commitlog.SkippedError
+	if err == nil {
+		available, skipped, err = view.SelectKept(available)
+	}
+	if err == nil && len(available) > 0 {
+		err = r.StreamSegments(available, visit, visitParts)
+	}
+	if err == nil && skipped != nil {
+		return skipped
+	}
+	if err == nil && !isComplete {
+		return fmt.Errorf("%w: %w", commitlog.ErrPruned, commitlog.ErrHistoryPending)
+	}
+	return err
+}
+
+// ReadSegments reads from the latest view, which holds every commit in the graph.
+func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	return r.StreamSegments(ranges, visit, nil)
+}
+
+// StreamSegments is ReadSegments with the visitParts of commitlog.Reader.StreamSegments.
+func (r *Replica) StreamSegments(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
+	view := r.AcquireView()
+	defer view.Release()
+	err := view.StreamSegments(ranges, visit, visitParts)
+	if errors.Is(err, commitlog.ErrHistoryPending) || kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
+		// The peer then asks for a state sync, which sends the rows and whatever the log holds.
+		return fmt.Errorf("%w: %w", commitlog.ErrPruned, err)
+	}
+	return err
+}

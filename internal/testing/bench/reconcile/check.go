@@ -1,0 +1,74 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/app/api"
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/client"
+	"meshdb/internal/testing/bench/oracle"
+)
+
+const checkConnectionCount = 8
+
+// checkConflictCounts runs as soon as the sync returns, to catch a node that answers before it shows the
+// merge. Of several laptops, none need have the others' edits yet.
+func (r *run) checkConflictCounts(ctx context.Context) error {
+	var expectedCount int64
+	for _, count := range r.result.CheckedConflicts {
+		expectedCount += int64(count)
+	}
+	completeNodes := r.nodes
+	if len(r.nodes) > 2 {
+		completeNodes = r.nodes[:1]
+	}
+	return cluster.ForEach(ctx, completeNodes, func(ctx context.Context, node *cluster.Node) error {
+		status, err := node.GetClient().GetStatus(ctx)
+		if err == nil && status.OpenConflicts != expectedCount {
+			return fmt.Errorf("%w: %d open conflicts after the sync, expected %d", oracle.ErrWrongAnswer, status.OpenConflicts, expectedCount)
+		}
+		return err
+	})
+}
+
+// checkNodes compares every node with the expectation. A single laptop is checked as the timed sync left
+// it. Several need another sync first, because each may have finished before the others' edits arrived.
+func (r *run) checkNodes(ctx context.Context, edits *EditLoad) error {
+	defer logDuration("checked the nodes")()
+	server, laptops := r.nodes[0], r.nodes[1:]
+	syncLaptop := func(ctx context.Context, laptop *cluster.Node) error {
+		_, err := laptop.GetClient().SyncWith(ctx, server.SyncAddress)
+		return err
+	}
+	if len(laptops) > 1 {
+		if err := cluster.ForEach(ctx, laptops, syncLaptop); err != nil {
+			return err
+		}
+	}
+	err := cluster.ForEach(ctx, r.nodes, func(ctx context.Context, node *cluster.Node) error {
+		database, err := client.Open(node.GetSQLConfig(client.DatabaseName), checkConnectionCount)
+		if err != nil {
+			return err
+		}
+		defer database.Close()
+		return r.fixture.Expectation.Check(ctx, database, edits.ListEdits(node == server))
+	})
+	if err != nil {
+		return err
+	}
+	// The laptops now get the edits that were made after their sync began.
+	if err := cluster.ForEach(ctx, laptops, syncLaptop); err != nil {
+		return err
+	}
+	digests := make([]api.Digest, len(r.nodes))
+	err = cluster.ForEach(ctx, r.nodes, func(ctx context.Context, node *cluster.Node) (err error) {
+		digests[slices.Index(r.nodes, node)], err = node.GetClient().GetDigest(ctx)
+		return err
+	})
+	if err == nil && len(slices.Compact(slices.Clone(digests))) > 1 {
+		return fmt.Errorf("%w: the digests of the server and the laptops differ: %+v", oracle.ErrWrongAnswer, digests)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package reconcile
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"meshdb/internal/testing/bench/link"
+	"meshdb/internal/testing/bench/measure"
+)
+
+// NodeResult is the resource use of one node in a run.
+type NodeResult struct {
+	Name string `json:"name"`
+	// CPUSeconds covers the sync, and TailCPUSeconds the compactions and edits after it.
+	CPUSeconds     float64 `json:"cpu_seconds"`
+	TailCPUSeconds float64 `json:"tail_cpu_seconds"`
+	PeakMegabytes  float64 `json:"peak_memory_mb"`
+	// ReadMegabytes covers the sync, and WrittenMegabytes the tail too.
+	ReadMegabytes    float64 `json:"read_mb"`
+	WrittenMegabytes float64 `json:"written_mb"`
+}
+
+// Result holds the figures of a run whose answer was right.
+type Result struct {
+	Seconds float64 `json:"seconds"`
+	// OperationsUp is the total of the laptops' backlogs; each laptop receives OperationsDown.
+	OperationsUp      int     `json:"operations_up"`
+	OperationsDown    int     `json:"operations_down"`
+	BytesUp           int64   `json:"bytes_up"`
+	BytesDown         int64   `json:"bytes_down"`
+	BytesPerOperation float64 `json:"bytes_per_operation"`
+	// LinkUtilization is the share of the downlinks' bandwidth that was used.
+	LinkUtilization float64 `json:"link_utilization,omitempty"`
+	CutCount        int     `json:"cuts,omitempty"`
+	// RepeatedByteShare is the traffic beyond that of an uncut run, as a share of the latter.
+	RepeatedByteShare float64 `json:"repeated_byte_share,omitempty"`
+
+	// Acknowledgement covers the sync and the tail.
+	Acknowledgement           measure.Latency `json:"acknowledgement"`
+	AcknowledgementDuringSync measure.Latency `json:"acknowledgement_during_sync"`
+	Nodes                     []NodeResult    `json:"nodes"`
+
+	CheckedRows      int            `json:"checked_rows"`
+	CheckedConflicts map[string]int `json:"checked_conflicts"`
+}
+
+func (r *Result) addTransfers(transfers []transfer, duration time.Duration, conditions link.Conditions) {
+	r.Seconds = duration.Seconds()
+	for _, transfer := range transfers {
+		r.BytesUp += transfer.bytesUp
+		r.BytesDown += transfer.bytesDown
+		r.CutCount += transfer.cutCount
+	}
+	r.BytesPerOperation = float64(r.BytesUp+r.BytesDown) / float64(r.OperationsUp+len(transfers)*r.OperationsDown)
+	if conditions.BitsPerSecond > 0 {
+		r.LinkUtilization = float64(8*r.BytesDown) / (conditions.BitsPerSecond * r.Seconds * float64(len(transfers)))
+	}
+}
+
+// CompareWithUncut sets RepeatedByteShare from a run of the same fixture without cuts.
+func (r *Result) CompareWithUncut(uncut Result) {
+	r.RepeatedByteShare = float64(r.BytesUp+r.BytesDown)/float64(uncut.BytesUp+uncut.BytesDown) - 1
+}
+
+func (r Result) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "reconciled in %.2f s: %d operations up, %d down\n", r.Seconds, r.OperationsUp, r.OperationsDown)
+	fmt.Fprintf(&text, "  bytes            %d up, %d down, %.1f per operation\n", r.BytesUp, r.BytesDown, r.BytesPerOperation)
+	if r.LinkUtilization > 0 {
+		fmt.Fprintf(&text, "  link             %.1f%% busy\n", 100*r.LinkUtilization)
+	}
+	if r.CutCount > 0 {
+		fmt.Fprintf(&text, "  cuts             %d, %.1f%% more bytes than without\n", r.CutCount, 100*r.RepeatedByteShare)
+	}
+	fmt.Fprintf(&text, "  acknowledgement  %v\n    during sync    %v\n", r.Acknowledgement, r.AcknowledgementDuringSync)
+	for _, node := range r.Nodes {
+		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB, read %.0f MB, wrote %.0f MB\n",
+			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes, node.ReadMegabytes, node.WrittenMegabytes)
+	}
+	fmt.Fprintf(&text, "  correct          %d rows, conflicts %v\n", r.CheckedRows, r.CheckedConflicts)
+	return text.String()
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+)
+
+// runAgainstFullHistory runs request on the node. If the node lacks a commit's history and accepts the request, a store
+// that has all of that history must give the same result.
+func (u *user) runAgainstFullHistory(request func(*store.Store) error) {
+	held := u.selectCommits(getCoverage(u.node.Store))
+	hasPruned := slices.ContainsFunc(u.node.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 })
+	if u.node.isRefusal(request(u.node.Store)) || !hasPruned {
+		return
+	}
+	u.paths["request after collection"]++
+	complete := storetest.NewNode(u.t, fmt.Sprint("complete", u.paths["request after collection"]), func(options *store.Options) {
+		options.Now = u.node.GetOptions().Now
+	})
+	var batch commit.Batch
+	for _, applied := range held {
+		batch.Commits = append(batch.Commits, *applied)
+	}
+	_, err := complete.Apply(context.Background(), []commit.Batch{batch})
+	require.NoError(u.t, err)
+	require.Equal(u.t, len(held), len(u.selectCommits(getCoverage(complete.Store))))
+	u.node.checkState()
+	require.NoError(u.t, request(complete.Store), "node %s accepts a request that full history refuses", u.node.label)
+	require.Equal(u.t, describeOutcome(u.observeStore(complete.Store)), describeOutcome(u.observeStore(u.node.Store)),
+		"node %s gives another result than full history", u.node.label)
+}
+
+// describeOutcome returns a sorted line for each cell, reference, conflict and value in a conflict.
+func describeOutcome(shown *observation) (lines []string) {
+	for _, cell := range shown.Cells {
+		lines = append(lines, fmt.Sprintf("%s in row %d", cell.Value, cell.Key))
+	}
+	for _, reference := range shown.References {
+		lines = append(lines, fmt.Sprintf("%s row %d refers to %d", reference.Child.Table, reference.Child.Key, reference.ParentKey))
+	}
+	for _, open := range shown.Conflicts {
+		name := fmt.Sprintf("%s conflict of %s row %d", open.Kind, open.Table, open.Key)
+		lines = append(lines, name)
+		for _, held := range open.Values {
+			lines = append(lines, fmt.Sprintf("%s holds %s", name, held))
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines)
+}

@@ -1,0 +1,65 @@
+package reference
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// A mark of copySubject holds a table's hash, and a role in its three low bits. Table zero stands for every table.
+const (
+	copySubject                                                                   = 1<<32 - 4
+	roleCopy, roleSeenTarget, roleSeenCopy, roleRenamedCopy, roleSourceGeneration = 0, 1, 2, 3, 4
+)
+
+func hasCopyRole(version Version, role uint32) bool {
+	return slices.ContainsFunc(listIdentities(version, copySubject), func(identity uint32) bool { return identity&7 == role })
+}
+
+func hasCopyMark(version Version, role uint32, table commit.TableID) bool {
+	return slices.ContainsFunc([]commit.TableID{table, 0}, func(marked commit.TableID) bool {
+		return slices.Contains(listIdentities(version, copySubject), hashMark(binary.BigEndian.AppendUint64(nil, uint64(marked)), "")&^7|role)
+	})
+}
+
+// isStaleCopy reports whether each insert of the row id has the mark of one dropped table, in which a deletion had not seen a copy.
+func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
+	inserts := slices.DeleteFunc(slices.Clone(rows[id][commit.PresenceColumn]), func(version Version) bool {
+		return isPending(version) && version.Writer.Kind == commit.KindRevert && version.Origin.IsZero() && !IsDeletion(version.Write)
+	})
+	if len(inserts) == 0 || !hasCopyRole(inserts[0], roleCopy) {
+		return false
+	}
+	table := catalog.Tables[id.Table]
+	followsCopy := func(deletion Version) bool {
+		return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool { return insert.ID.Dot == deletion.ID.Dot })
+	}
+	mayHaveCopied := func(generation uint32) bool {
+		return slices.ContainsFunc(inserts, func(insert Version) bool {
+			return !slices.ContainsFunc(listIdentities(insert, copySubject), func(identity uint32) bool { return identity&7 == roleSourceGeneration && identity>>3 > generation })
+		})
+	}
+	return slices.ContainsFunc(catalog.ListCopySources(table), func(source commit.TableID) bool {
+		original, generation := rows[RowID{source, id.Key}][commit.PresenceColumn], uint32(0)
+		for _, version := range original {
+			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) &&
+				version.Writer.Kind != commit.KindRevert && version.Writer.Kind != commit.KindResolution {
+				return false
+			}
+		}
+		deletions := slices.DeleteFunc(slices.Clone(original), func(version Version) bool {
+			departure, isMove := decodeMove(version)
+			return !IsEffectiveDeletion(version.Write) || catalog.Tables[source].Drop.Accepted.Covers(version.ID.Dot) ||
+				isMove && !departure.isCopied && (departure.generation == version.Generation || mayHaveCopied(departure.generation)) || version.Generation < generation
+		})
+		return !slices.ContainsFunc(inserts, func(insert Version) bool {
+			return !hasCopyMark(insert, roleCopy, source) || insert.Writer.Kind == commit.KindRevert || insert.Writer.Kind == commit.KindResolution
+		}) && slices.ContainsFunc(deletions, func(deletion Version) bool {
+			mayBeOfMigration := hasCopyMark(deletion, roleSeenTarget, id.Table) || hasCopyRole(deletion, roleSeenCopy) ||
+				slices.ContainsFunc(inserts, func(insert Version) bool { return hasCopyRole(insert, roleRenamedCopy) })
+			return !followsCopy(deletion) && (!mayBeOfMigration || !slices.ContainsFunc(deletions, followsCopy))
+		})
+	})
+}

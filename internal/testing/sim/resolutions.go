@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history"
+	"meshdb/internal/history/conflict"
+)
+
+func (r *replica) listConflicts() []conflict.Conflict {
+	view := r.AcquireView()
+	defer view.Release()
+	listing, err := conflict.List(context.Background(), view, conflict.Filter{}, history.Page{})
+	require.NoError(r.t, err)
+	return listing.Conflicts
+}
+
+// conflictDetail is the part of a conflict's detail that histories and scenarios read.
+type conflictDetail struct {
+	Constraint, Statement, Reason string
+	Versions                      []struct {
+		ID, Column, Node, Priority string
+		Value                      json.RawMessage
+	}
+	Deletions []struct {
+		Node    string
+		Pending bool
+	}
+}
+
+func (c *cluster) decodeDetail(open conflict.Conflict) (detail conflictDetail) {
+	require.NoError(c.t, json.Unmarshal(open.Detail, &detail))
+	return detail
+}
+
+// resolveRandomConflict requires that a resolution is refused, or closes its conflict.
+func (r *replica) resolveRandomConflict() {
+	open := r.listConflicts()
+	if len(open) == 0 {
+		return
+	}
+	resolved, held := chooseItem(r.random, open...), r.durable
+	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
+	if request.Action == conflict.ActionChoose {
+		request.Version = chooseItem(r.random, r.decodeDetail(resolved).Versions...).ID
+	}
+	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
+	r.logStep("%s %s of %s conflict of %s%s %s: %v",
+		request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
+	r.checkState()
+	if r.isRefusal(err) {
+		r.paths["refused resolution"]++
+		return
+	}
+	r.paths["resolution of "+resolved.Kind+" by "+string(request.Action)]++
+	if !r.recordRace(result.Commit, held) {
+		r.requireClosed([]conflict.Conflict{resolved})
+	}
+}
+
+// resolveConflictsInBulk requires that resolving all conflicts of a kind is refused, or closes them all.
+func (r *replica) resolveConflictsInBulk() {
+	open, held := r.listConflicts(), r.durable
+	if len(open) == 0 {
+		return
+	}
+	sample := chooseItem(r.random, open...)
+	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool {
+		return action == conflict.ActionChoose
+	})...)
+	result, err := conflict.ResolveAll(context.Background(), r.Store, conflict.Filter{Kind: sample.Kind}, conflict.Request{Action: action})
+	r.logStep("%s of all %s conflicts: %v", action, sample.Kind, err)
+	r.checkState()
+	if !r.isRefusal(err) && !r.recordRace(result.Commit, held) {
+		r.paths["resolution in bulk"]++
+		r.requireClosed(slices.DeleteFunc(open, func(other conflict.Conflict) bool { return other.Kind != sample.Kind }))
+	}
+}
+
+// requireClosed allows a new reason under a resolved ID: a value of a restored column may not fit its type.
+func (r *replica) requireClosed(resolved []conflict.Conflict) {
+	for _, remaining := range r.listConflicts() {
+		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool {
+			return other.ID == remaining.ID && r.decodeDetail(other).Reason == r.decodeDetail(remaining).Reason
+		})
+		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s",
+			remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
+	}
+}

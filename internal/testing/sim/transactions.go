@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/testing/sim/reference"
+	"meshdb/internal/testing/sim/workload"
+)
+
+// transaction is a store transaction with what the reference needs to predict its commit.
+type transaction struct {
+	*store.Transaction
+	base   *reference.State
+	writes reference.WriteSet
+}
+
+func writeRows(target *store.Transaction, writes reference.WriteSet) (err error) {
+	for id, values := range writes {
+		if table := target.GetCatalog().Tables[id.Table]; values == nil {
+			err = errors.Join(err, target.Delete(table, []byte(id.Key)))
+		} else {
+			err = errors.Join(err, target.Put(table, values))
+		}
+	}
+	return err
+}
+
+func (r *replica) beginTransaction(editCount int) *transaction {
+	base := r.getCurrentState()
+	begun := &transaction{r.Begin(), base, workload.GenerateWrites(r.random, base.Snapshot, editCount)}
+	require.NoError(r.t, writeRows(begun.Transaction, begun.writes))
+	return begun
+}
+
+// countAdoptableChildren returns an upper bound on the acceptances that the store adds to the transaction's commit.
+func (t *transaction) countAdoptableChildren() (childCount int) {
+	for parentID, after := range t.writes {
+		for _, key := range t.base.Catalog.Tables[parentID.Table].ReferencedBy {
+			lost, gained := cascade.EncodeReferenced(key, t.base.Rows[parentID]), cascade.EncodeReferenced(key, after)
+			for childID, child := range t.base.Rows {
+				if childID.Table != key.Child.ID || lost == gained || !key.RefersToUniqueKey() {
+					continue
+				}
+				if referenced := cascade.EncodeReference(key, child); referenced != "" && (referenced == gained || referenced == lost && key.RefersToUniqueIndex()) {
+					childCount++
+				}
+			}
+		}
+	}
+	return childCount
+}
+
+// writeRandomRows commits a transaction at once.
+func (r *replica) writeRandomRows() {
+	r.commitTransaction(r.beginTransaction(chooseItem(r.random, 1, 1, 2, 3, 6)))
+}
+
+// commitTransaction commits, and checks the outcome against the reference, be it a commit or a refusal.
+func (r *replica) commitTransaction(begun *transaction) {
+	var options store.CommitOptions
+	if r.drawChance(25) {
+		options.AllowedConflicts = store.AllConstraintConflicts
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(begun.writes), reference.CompareRowIDs) {
+		r.logStep("  write %s = %v", begun.base.DescribeRow(id), begun.writes[id])
+	}
+	result, err := begun.Commit(context.Background(), options)
+	r.logStep("commit, allowing %v: %v", options.AllowedConflicts, err)
+	r.checkState()
+
+	operations := begun.base.BuildOperations(begun.writes)
+	var broken *store.ConstraintError
+	switch {
+	case errors.Is(err, store.ErrSerialization):
+		r.paths["serialization failure"]++
+		require.True(r.t, begun.base != r.getCurrentState(), "a transaction lost a race against no commit")
+	case errors.As(err, &broken):
+		r.paths["refused "+broken.Conflict.Kind.String()+" break"]++
+		require.True(r.t, len(listOpenedBreaks(r.getCurrentState(), r.predictState(operations))) > 0 || r.hasOtherParent(begun, &broken.Conflict),
+			"refused for %+v, which the reference does not open", broken.Conflict)
+	case result.Commit.IsZero():
+		require.NoError(r.t, err)
+		require.Empty(r.t, operations, "%s: a transaction with changes made no commit", promiseDurability)
+	default:
+		r.checkOperations(begun.base, r.getCommit(result.Commit), operations)
+		r.checkIsolation(begun, result.Commit)
+		if options.AllowedConflicts == nil {
+			require.Empty(r.t, listOpenedBreaks(r.getStatesAround(result.Commit)), "commit %s breaks a constraint", result.Commit)
+		}
+	}
+}
+
+// hasOtherParent reports whether begun writes the reference of broken, whose value has passed to other rows since
+// the snapshot. predictState has no marks, and so cannot show that.
+func (r *replica) hasOtherParent(begun *transaction, broken *store.Conflict) bool {
+	table, keyID, referenced := broken.Table.ID, schema.ID(broken.Subject), string(broken.ConstraintValue)
+	id := reference.RowID{Table: table, Key: string(broken.RowKey)}
+	if begun.writes[id] == nil || !slices.ContainsFunc(begun.base.Catalog.Tables[table].ForeignKeys, func(key *schema.ForeignKey) bool {
+		return key.ID == keyID && cascade.EncodeReference(key, begun.base.Rows[id]) != referenced
+	}) {
+		return false
+	}
+	seen := begun.base.ListParentIdentities(table, keyID, referenced)
+	return len(seen) > 0 && !slices.ContainsFunc(r.getCurrentState().ListParentIdentities(table, keyID, referenced), func(identity uint32) bool {
+		return slices.Contains(seen, identity)
+	})
+}
+
+// predictState returns the replica's state if it committed operations now.
+func (r *replica) predictState(operations []commit.Operation) *reference.State {
+	predicted := &commit.Commit{Header: commit.Header{Dot: causal.Dot{Epoch: 1, Sequence: 1}, Clock: math.MaxUint64}}
+	for index := range operations {
+		predicted.Body = commit.AppendOperation(predicted.Body, &operations[index])
+	}
+	return r.computeState(append(r.selectCommits(r.durable), predicted))
+}
+
+func (r *replica) checkOperations(base *reference.State, made *commit.Commit, expected []commit.Operation) {
+	var actual []commit.Operation
+	for operation, err := range commit.ReadOperations(made.Body) {
+		require.NoError(r.t, err)
+		// The reference predicts neither marks nor acceptances. A wrong one shows as a conflict, or to package intent.
+		written, stored := commit.Operation{Table: operation.Table, Key: operation.Key}, base.Versions[reference.RowID{Table: operation.Table, Key: string(operation.Key)}]
+		for _, superseded := range operation.Supersedes {
+			if operation.Writes[0].Priority == commit.Direct || !slices.ContainsFunc(stored[superseded.Column], func(version reference.Version) bool {
+				return version.ID == superseded.ID && reference.IsAcceptance(version.Write)
+			}) {
+				written.Supersedes = append(written.Supersedes, superseded)
+			}
+		}
+		for _, write := range operation.Writes {
+			if !reference.IsAcceptance(write) {
+				write.Marks = commit.Marks{}
+				written.Writes = append(written.Writes, write)
+			}
+		}
+		if reference.SortOperation(&written); len(written.Writes) > 0 {
+			actual = append(actual, written)
+		}
+	}
+	require.Equal(r.t, expected, actual, "the operations of commit %s", made.Dot)
+}
+
+// checkIsolation requires that a commit overwrote no change after its snapshot, and that its writes are shown.
+func (r *replica) checkIsolation(begun *transaction, dot causal.Dot) {
+	before, after := r.getStatesAround(dot)
+	for id, values := range begun.writes {
+		require.Equal(r.t, begun.base.Versions[id], before.Versions[id], "commit %s overwrote a change of %s after its snapshot",
+			dot, before.DescribeRow(id))
+		if begun.base.Catalog == after.Catalog {
+			require.Equal(r.t, values, after.Rows[id], "row %s after commit %s", after.DescribeRow(id), dot)
+		}
+	}
+}
+
+// changeSchema runs a random migration, which the replica may refuse.
+func (r *replica) changeSchema() {
+	if len(r.durable) == 0 {
+		return
+	}
+	ddl, held := workload.ChooseMigration(r.random), r.durable
+	dot, err := r.TryChangeSchema(ddl)
+	r.logStep("%s: %v", ddl, err)
+	require.NotErrorIs(r.t, err, kv.ErrCorrupt)
+	r.checkState()
+	if !dot.IsZero() {
+		r.paths["schema change"]++
+		before, after := r.getStatesAround(dot)
+		for _, opened := range listOpenedBreaks(before, after) {
+			// A drop takes over the conflicts that were open in what it drops.
+			isDropped := opened.Kind == reference.KindSchema && after.Catalog.Tables[opened.Row.Table].GetPosition(commit.ColumnID(opened.Subject)) < 0
+			wasInConflict := slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool {
+				holdsValue := open.Kind == reference.KindUpdate || open.Kind == reference.KindSchema
+				return open.Row == opened.Row && (open.Kind == reference.KindDelete || holdsValue && (opened.Subject == 0 || open.Subject == opened.Subject))
+			})
+			// It has not seen a local write that committed while it ran.
+			isUnseen := false
+			for column, register := range before.Versions[opened.Row] {
+				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
+					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
+			}
+			require.True(r.t, isDropped && (wasInConflict || isUnseen), "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
+		}
+	}
+}
+
+// writeSetting commits a replicated setting. A large one makes its segment span several messages, and
+// exceed a new link's credit.
+func (r *replica) writeSetting() {
+	if len(r.durable) == 0 {
+		return
+	}
+	setting := commit.Setting{Key: chooseItem(r.random, "first", "second"), Value: make([]byte, chooseItem(r.random, 0, 8, 70<<10))}
+	_, err := r.drawStream().Read(setting.Value)
+	require.NoError(r.t, err)
+	_, err = r.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{setting}})
+	require.NoError(r.t, err)
+	r.checkState()
+}

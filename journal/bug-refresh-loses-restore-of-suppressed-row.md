@@ -1,11 +1,0 @@
-# A refresh lost a branch's `restore` of a hidden row
-
-The history tester, a model, found it on running nodes, in a fix of this round. The branch showed the row, and the node did not after the merge.
-
-**Cause.** The merge delivered the decision at the old key as a pending presence, and kept the deletion that suppressed the row.
-
-**Fix.** `mergeEndOfSuppression` supersedes the suppressing versions that the branch had superseded.
-
-**Test.** `internal/sim/testdata/suppression_limits`.
-
-**Cost.** None known.

@@ -1,13 +1,0 @@
-# The drop of an unrelated table hid a new table's rows
-
-The history tester, a model, found it on running nodes, in a fix of this round. Two nodes created `wards` and dropped `old_codes`, which had similar columns. Rows that one inserted into `wards` in between
-were hidden, because the other had deleted those keys from `old_codes`, and `keep` deleted them. In a migration of two similar tables, the copy of one table's row was hidden for a deletion in the other.
-
-**Cause.** Any insert between the clocks of the two statements counted as a copy.
-
-**Fix.** That rule is removed. Only a row that `INSERT ... SELECT` [marked with its source](bug-sync-before-drop-returns-deleted-row.md) is hidden, and `keep` deletes only the copies of its own row.
-
-**Test.** `internal/sim/testdata/marked_copies`.
-
-**Cost.** As in format 2, a deleted row that an application copied by plain inserts is shown, beside the old table's conflict. Nothing tells it from a new row, and hiding a new row is worse.
-`application_copy_shows_deleted_row.py` is expected to fail.
