@@ -17,7 +17,11 @@ import (
 
 // runOnEachVersion runs test with each directory of fixtures.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, fixtures string)) {
-	directories, err := filepath.Glob("testdata/version*")
+	runOnEachDirectory(t, "testdata/version*", test)
+}
+
+func runOnEachDirectory(t *testing.T, pattern string, test func(t *testing.T, fixtures string)) {
+	directories, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, directories)
 	t.Parallel()

@@ -13,16 +13,18 @@ import (
 )
 
 const (
-	transferFixtures = "testdata/transfers2"
 	dosesQuery       = "SELECT * FROM doses ORDER BY id"
 	notesQuery       = "SELECT id, note FROM doses WHERE note NOT LIKE 'row %' ORDER BY id"
 )
 
 func TestUnfinishedTransfersFinishAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
+	runOnEachDirectory(t, "testdata/transfers*", testUnfinishedTransfers)
+}
+
+func testUnfinishedTransfers(t *testing.T, fixtures string) {
 	for id, name := range receiverNames {
 		t.Run(name, func(t *testing.T) {
-			clinic, member := openCopy(t, transferFixtures, "clinic"), openCopy(t, transferFixtures, name)
+			clinic, member := openCopy(t, fixtures, "clinic"), openCopy(t, fixtures, name)
 			require.Equal(t, name, member.execute(fmt.Sprintf("SELECT note FROM doses WHERE id = %d", id)))
 			require.Equal(t, name == "pending-history", len(member.Store.GetGaps()) > 0)
 
@@ -43,9 +45,12 @@ func TestUnfinishedTransfersFinishAfterTheUpgrade(t *testing.T) {
 }
 
 func TestRestoredBackupMergesOnlyItsUnmergedBranchWork(t *testing.T) {
-	t.Parallel()
-	member, restored := openCopy(t, transferFixtures, "staged-segments"), openCopy(t, transferFixtures, "backup")
-	member.syncWith(openCopy(t, transferFixtures, "clinic"))
+	runOnEachDirectory(t, "testdata/transfers*", testRestoredBackupMerge)
+}
+
+func testRestoredBackupMerge(t *testing.T, fixtures string) {
+	member, restored := openCopy(t, fixtures, "staged-segments"), openCopy(t, fixtures, "backup")
+	member.syncWith(openCopy(t, fixtures, "clinic"))
 	restored.syncWith(member)
 	restored.execute("CALL mesh_merge('trial')")
 	require.Equal(t, "3 | staged-segments\n100 | edited after the merge\n101 | before the refresh\n102 | after the refresh\n103 | after the backup",
@@ -67,7 +72,8 @@ func TestServedBackupOfEachFormatWaitsForItsLostCommits(t *testing.T) {
 	require.NoError(t, os.CopyFS(repaired, os.DirFS(format1)))
 	require.NoError(t, node.Repair(t.Context(), node.Options{Directory: repaired}, node.RepairOptions{}, func(node.RepairReport) error { return nil }))
 
-	for _, directory := range []string{format1, repaired, copyDirectory(t, transferFixtures, "backup")} {
+	format2, format3 := copyDirectory(t, "testdata/transfers2", "backup"), copyDirectory(t, "testdata/transfers3", "backup")
+	for _, directory := range []string{format1, repaired, format2, format3} {
 		require.ErrorContains(t, startNode(t, directory, node.Open).CheckReady(), "it started from a backup")
 	}
 }

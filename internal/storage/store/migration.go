@@ -22,12 +22,15 @@ type migrationStep struct {
 }
 
 // migrationSteps leads from format 1 to kv.FormatVersion. A store records how many it has completed, so steps are
-// only appended. Indexes, conflicts and counts need no step; see rebuildDerivedData.
+// only appended. The store of a branch or backup runs them when it is opened. Indexes, conflicts and counts need no step; see
+// rebuildDerivedData.
 var migrationSteps = []migrationStep{
+	// To format 2:
 	{"add wall times to the arrival records", func(s *Store, batch *pebble.Batch) error {
 		return retentionclock.AddArrivalTimes(s.database, batch, s.options.Now())
 	}},
 	{"split the long parts of row histories", splitLongArchiveParts},
+	// To format 4:
 }
 
 // formatRecord is the value of kv.FormatKey: its fields as varints, in order. Format 1 has only the first.

@@ -22,6 +22,7 @@ func TestMigrationSurvivesPowerLossAtEachSync(t *testing.T) {
 	t.Parallel()
 	t.Run("format 1", func(t *testing.T) { testMigrationUnderPowerLoss(t, 1, 7) })
 	t.Run("format 2", func(t *testing.T) { testMigrationUnderPowerLoss(t, 2, 11) })
+	t.Run("format 3", func(t *testing.T) { testMigrationUnderPowerLoss(t, 3, 13) })
 }
 
 func testMigrationUnderPowerLoss(t *testing.T, version, conflictCount int) {

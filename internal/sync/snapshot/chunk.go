@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	// MaxChunkBytes bounds an encoded chunk: four seconds of a 2 Mbit/s link.
 	MaxChunkBytes   = 1 << 20
 	maxPayloadBytes = MaxChunkBytes - 32

@@ -109,7 +109,7 @@ func TestChunkOfAnotherVersionIsRefused(t *testing.T) {
 	encoded := (&Chunk{}).Encode()
 	encoded[0]++
 	_, err := DecodeChunk(encoded)
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 5")
 }
 
 var exampleManifest = &Manifest{
