@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	dosesQuery       = "SELECT * FROM doses ORDER BY id"
-	notesQuery       = "SELECT id, note FROM doses WHERE note NOT LIKE 'row %' ORDER BY id"
+	dosesQuery = "SELECT * FROM doses ORDER BY id"
+	notesQuery = "SELECT id, note FROM doses WHERE note NOT LIKE 'row %' ORDER BY id"
 )
 
 func TestUnfinishedTransfersFinishAfterTheUpgrade(t *testing.T) {
