@@ -27,7 +27,7 @@ type ConflictScan struct {
 // still remove one, so it counts as shown only once its ID or detail is in a value that leaves the statement.
 type pendingListing struct {
 	view *store.View
-	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read.
+	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read and not yet shown.
 	isShown     map[string]bool
 	idsByDetail map[uint64][]string
 	// firstCommits lists the commits that the detail of the first conflict names.
@@ -58,11 +58,13 @@ func (t *Transaction) NoteOutput(values ...any) {
 					listing.isShown[id] = true
 				}
 			}
-			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[xxhash.Sum64String(text)]) {
+			hash := xxhash.Sum64String(text)
+			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[hash]) {
 				if _, isRead := listing.isShown[id]; isRead {
 					listing.isShown[id] = true
 				}
 			}
+			delete(listing.idsByDetail, hash) // a bulk update gives many conflicts one detail
 		}
 	}
 }
