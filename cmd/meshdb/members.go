@@ -17,7 +17,7 @@ func newMembersCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "members --data DIR",
 		Short: "List or revoke the cluster's members",
-		Long:  "List the members, with each one's last contact with any member, the commits that it lacks, and its version.",
+		Long:  "List the members, with each one's last contact with any member, the commits that it lacks,\nthose that it held then and this node has not received, and its version.",
 		Example: `  meshdb members --data north
   meshdb members revoke --data north laptop-7`,
 	}, listMembers)
@@ -37,11 +37,11 @@ The member keeps the data that it has. A new invitation lets it join again with 
 
 func listMembers(i *invocation) error {
 	return readAPI(i, "/members", nil, func(list api.MemberList) {
-		table := terminal.NewTable(i.output, "NAME", "ROLE", "LAST CONTACT", "WITH", "COMMITS BEHIND", "VERSION", "ADDRESS")
+		table := terminal.NewTable(i.output, "NAME", "ROLE", "LAST CONTACT", "WITH", "COMMITS BEHIND", "NOT RECEIVED", "VERSION", "ADDRESS")
 		defer table.Flush()
 		for _, member := range list.Members {
 			table.AddRow(member.Name, describeRole(member), describeContact(member), cmp.Or(member.LastContactWith, "-"),
-				member.CommitsBehind, cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
+				member.CommitsBehind, member.CommitsAhead, cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
 		}
 	})
 }

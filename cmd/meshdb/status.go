@@ -142,7 +142,11 @@ func printPeers(i *invocation, report statusReport) {
 	for _, member := range report.Peers {
 		index := slices.IndexFunc(report.Links, func(link peer.Link) bool { return link.Member == member.Name })
 		if index < 0 {
-			table.AddRow(member.Name, terminal.FormatTime(member.LastDirectContact), member.CommitsBehind, "unknown")
+			toReceive := "unknown"
+			if member.CommitsAhead > 0 {
+				toReceive = fmt.Sprint("at least ", member.CommitsAhead)
+			}
+			table.AddRow(member.Name, terminal.FormatTime(member.LastDirectContact), member.CommitsBehind, toReceive)
 		} else {
 			table.AddRow(member.Name, "connected", report.Links[index].CommitsToSend, report.Links[index].CommitsToReceive)
 		}

@@ -46,6 +46,7 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"member": member.Name}
 		sendGauge("member_last_contact_timestamp_seconds", "The member's last contact with any member, or 0.", max(0, member.LastContact.Unix()), labels)
 		sendGauge("member_commits_behind", "Commits of this node that the member lacked at that contact.", member.CommitsBehind, labels)
+		sendGauge("member_commits_ahead", "Commits that the member held at that contact and this node still lacks.", member.CommitsAhead, labels)
 		sendGauge("member_info", "1, with the member's version as a label.", 1, prometheus.Labels{"member": member.Name, "version": member.Version})
 	}
 }

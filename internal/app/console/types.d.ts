@@ -51,6 +51,7 @@ interface Member {
   last_contact_with?: string;
   version?: string;
   commits_behind: number;
+  commits_ahead: number;
 }
 
 interface Commit {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type contact struct {
 	confirmedAt time.Duration
 	// lost is what the member had confirmed earlier and lacks. The link that told it so can have been cut. It is not stored.
 	lost []causal.Dot
+	// unreceived is Link.ListUnreceived of the last link. It is stored under unreceivedKeyPrefix.
+	unreceived []causal.Dot
 	// linkedAt is when a link last showed confirmed in this process, or zero. It is stored under linkTimeKeyPrefix.
 	linkedAt time.Time
 	// isReported is true once this process has compared confirmed with its report on the member. It is not stored.
@@ -80,6 +83,7 @@ func (n *Network) recordContactLocked(c *connection) {
 		n.recordConfirmedLocked(c.member, c.lastReceivedAt, confirmed)
 		recorded := n.contacts[c.member]
 		recorded.lost, recorded.linkedAt = c.link.ListLostByPeer(), recorded.contactedAt
+		recorded.unreceived = c.link.ListUnreceived()
 		n.contacts[c.member] = recorded
 	}
 }
@@ -117,7 +121,7 @@ func (n *Network) saveContacts() error {
 	n.mutex.Unlock()
 	for member, recorded := range unsaved {
 		delete(unsaved, member)
-		if err := n.saveLinkTime(member, recorded.linkedAt); err != nil {
+		if err := errors.Join(n.saveLinkTime(member, recorded.linkedAt), n.saveUnreceived(member, recorded.unreceived)); err != nil {
 			return err
 		}
 		if err := n.store.SetLocal(contactKeyPrefix+member, recorded.encode(), len(unsaved) == 0); err != nil {

@@ -136,13 +136,16 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 	previous := cmp.Or(n.reports.newest[reportKey{self, member}], new(contactReport))
 	next := &contactReport{ContactedAt: known.contactedAt, ContactReport: replication.ContactReport{
 		Observer: self, Member: member, Sequence: max(previous.Sequence+1, uint64(max(0, now.UnixMilli()))),
-		IsConnected: link != nil, Version: known.version,
+		IsConnected: link != nil, Version: known.version, Unreceived: known.unreceived,
 	}}
 	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
 	countConfirmed := func() uint64 { return uint64(countCommits(n.store.GetGraph().Expand(known.confirmed))) }
 	if link != nil {
 		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
 		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
+		if next.Unreceived = nil; link.GetProgress().Receiving.CommitCount > 0 {
+			next.Unreceived, isOutdated = link.ListUnreceived(), isOutdated || countUnreceived(n.store.GetGraph(), previous.Unreceived) == 0
+		}
 	} else if known.confirmedAt != previous.confirmedAt {
 		isOutdated = true
 	} else if !known.isReported { // the previous process can have stopped between a confirmation and its report

@@ -46,7 +46,7 @@ func (n *Network) loadState() (err error) {
 		source.RecordPeerDisconnect(member, known.confirmed)
 	}
 	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
-	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited))
+	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"meshdb/internal/model/causal"
 )
 
 // Member describes a member as this node knows it.
@@ -20,8 +22,10 @@ type Member struct {
 	LastDirectContact time.Time `json:"last_direct_contact,omitzero"` // with this node
 	// CommitsBehind counts this node's commits that the member lacked at that contact. It is an estimate unless the
 	// contact was with this node.
-	CommitsBehind int64  `json:"commits_behind"`
-	Version       string `json:"version,omitempty"`
+	CommitsBehind int64 `json:"commits_behind"`
+	// CommitsAhead counts the commits that the member held at that contact and this node still lacks, as after a cut upload.
+	CommitsAhead int64  `json:"commits_ahead"`
+	Version      string `json:"version,omitempty"`
 }
 
 // ListMembers returns the members, ordered by name.
@@ -54,6 +58,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		}
 		byName[name] = member
 		member.LastContact, member.Version, member.CommitsBehind = contacts[name].contactedAt, contacts[name].version, commitCount
+		member.CommitsAhead = countUnreceived(graph, contacts[name].unreceived)
 		if !member.LastContact.IsZero() {
 			member.LastContactWith, member.LastDirectContact = self, member.LastContact
 		}
@@ -61,17 +66,18 @@ func (n *Network) ListMembers() ([]Member, error) {
 			member.CommitsBehind -= int64(min(last, local[epoch]))
 		}
 	}
-	applyReports(byName, reports, reached, commitCount)
+	applyReports(graph, byName, reports, reached, commitCount)
 	return listed, nil
 }
 
 // applyReports replaces the members' contacts by later ones in reports.
-func applyReports(members map[string]*Member, reports []*contactReport, reached map[string]reachability, commitCount int64) {
+func applyReports(graph *causal.Graph, members map[string]*Member, reports []*contactReport, reached map[string]reachability, commitCount int64) {
 	for _, report := range reports {
 		member, contactedAt := members[report.Member], report.getLastContact(reached)
 		if members[report.Observer] != nil && member != nil && !member.IsConnected && contactedAt.After(member.LastContact) {
 			member.LastContact, member.LastContactWith, member.Version = contactedAt, report.Observer, report.Version
 			member.CommitsBehind = max(0, commitCount-report.estimateCommitCount(reached))
+			member.CommitsAhead = max(member.CommitsAhead, countUnreceived(graph, report.Unreceived))
 		}
 	}
 }

@@ -32,7 +32,7 @@ var (
 		&Ping{}, &Pong{}, &Finish{},
 		&HolderQuery{exampleTip.Dot},
 		&Holders{7, []Holder{{"clinic", 3}}},
-		&ContactReports{[]ContactReport{{"clinic", "laptop", 1, 2, true, 3, 4, "v2"}}},
+		&ContactReports{[]ContactReport{{"clinic", "laptop", 1, 2, true, 3, 4, "v2", []causal.Dot{{Epoch: 5, Sequence: 6}}}}},
 		&Offer{5, 100, 1, []causal.Range{{Epoch: 9, First: 1, Last: 1}}, []causal.Dot{{Epoch: 1, Sequence: 1}}},
 		&Availability{[]SegmentBlocks{{5, 1}}},
 		&BlockRequest{BlockID{5, 0}, true},

@@ -1,5 +1,7 @@
 package replication
 
+import "meshdb/internal/model/causal"
+
 // Notice is a message between two drivers. The machine only carries it.
 type Notice interface {
 	Message
@@ -24,6 +26,8 @@ type ContactReport struct {
 	// Member held CommitCount commits at the contact, and lacked CommitsBehind of Observer's.
 	CommitCount, CommitsBehind uint64
 	Version                    string
+	// Unreceived is Link.ListUnreceived of the contact.
+	Unreceived []causal.Dot
 }
 
 func (*ContactReports) markNotice() {}
@@ -38,6 +42,7 @@ func (m *ContactReports) code(c *coder) {
 		c.codeNumber(&report.CommitCount)
 		c.codeNumber(&report.CommitsBehind)
 		c.codeText(&report.Version, maxTextBytes)
+		codeBoundedList(c, &report.Unreceived, maxUnreceivedEpochCount, c.codeDot)
 	})
 }
 

@@ -94,6 +94,22 @@ func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
 	return onlyHere, onlyThere
 }
 
+// maxUnreceivedEpochCount bounds ListUnreceived. A node that joins lacks every epoch.
+const maxUnreceivedEpochCount = 256
+
+// ListUnreceived returns the peer's last commit of each epoch of which this node lacks some, also after the link has ended.
+func (l *Link) ListUnreceived() []causal.Dot {
+	unreceived := causal.Coverage{}
+	for epoch, last := range l.held {
+		if last > l.machine.local[epoch] {
+			if unreceived[epoch] = last; len(unreceived) == maxUnreceivedEpochCount {
+				break
+			}
+		}
+	}
+	return listDots(unreceived)
+}
+
 // GetProgress returns the link's progress, now or when it ended.
 func (l *Link) GetProgress() Progress {
 	if l.isClosed {

@@ -25,27 +25,32 @@ function renderState(member) {
   return isSilent(member) ? renderBadge('Silent', 'warning') : renderBadge('Not connected here');
 }
 
-/** @param {Member} member @param {Link | undefined} link */
-function renderMember(member, link) {
-  const { name, last_contact: lastContact, last_contact_with: contactName, commits_behind: commitsBehind, version } = member;
+/** @param {Member} member */
+function renderLag({ commits_behind: commitsBehind, commits_ahead: commitsAhead, connected }) {
+  const behind = commitsBehind > 0 && `${formatCount(commitsBehind, 'commit')} behind`;
+  if (commitsAhead > 0) return [renderBadge(`${formatCount(commitsAhead, 'commit')} not received`, 'warning'), behind && ` ${behind}`];
+  return behind || (connected ? 'None' : 'None at that contact');
+}
+
+/** @param {Member} member */
+function renderMember(member) {
+  const { name, last_contact: lastContact, last_contact_with: contactName, version } = member;
   if (!lastContact) return [name, renderState(member), createElement('span', 'muted', 'not known on this node'), null, version];
   return [
     name, renderState(member),
     [createElement('time', { title: formatTime(lastContact) }, formatAge(lastContact)), contactName && `, with ${contactName}`],
-    [commitsBehind > 0 ? `${formatCount(commitsBehind, 'commit')} behind` : 'None',
-      link && link.commits_to_receive > 0 && `; has ${link.commits_to_receive.toLocaleString()} to send here`],
+    renderLag(member),
     version,
   ];
 }
 
-/** @param {Member[]} members @param {Link[]} links */
-export function renderFleet(members, links) {
+/** @param {Member[]} members */
+export function renderFleet(members) {
   const others = members.filter(({ self }) => !self).sort((left, right) => getSortKey(left) - getSortKey(right));
   if (others.length === 0) return renderEmptyState('No other nodes', ['An administrator adds one with ', createElement('code', '', 'meshdb invite'), '.']);
   const silentCount = others.filter(isSilent).length;
   return [
     silentCount > 0 && renderNotice('warning', `No contact for over a week is known for ${formatCount(silentCount, 'member')}.`),
-    renderTable(['Member', 'State', 'Last contact', 'Lag', 'Version'],
-      others.map((member) => renderMember(member, links.find((link) => link.member === member.name)))),
+    renderTable(['Member', 'State', 'Last contact', 'Lag', 'Version'], others.map(renderMember)),
   ];
 }

@@ -48,11 +48,16 @@ function renderSummary(variant, title, ...content) {
   return createElement('section', `notice durability stack compact ${variant}`, createElement('h2', '', title), content);
 }
 
-/** @param {NodeStatus} status */
-function renderSyncState(status) {
+/** @param {NodeStatus} status @param {Member[]} members */
+function renderSyncState(status, members) {
   const { sync } = status;
   const [variant, title] = summarizeSync(sync);
-  return renderSummary(`sync-state ${variant}`, title, renderTransfers(status),
+  const incomplete = members.filter((member) => member.commits_ahead > 0 && !member.connected && !member.revoked);
+  const isPartial = incomplete.length > 0 && ['success', 'info'].includes(variant);
+  return renderSummary(`sync-state ${isPartial ? 'warning' : variant}`,
+    isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title, renderTransfers(status),
+    incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
+      'some commits may be saved only there.'),
     sync.complete_as_of && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
 }
 
@@ -99,7 +104,7 @@ async function loadSections(status, signal) {
     status.ready ? listBranches(signal) : [],
   ]);
   /** @type {Content[]} */
-  const sections = [renderSyncState(status), renderDurability(status, commits, branches), renderFleet(members, status.links), renderTotals(status)];
+  const sections = [renderSyncState(status, members), renderDurability(status, commits, branches), renderFleet(members), renderTotals(status)];
   // A damaged node counts only what it can still read.
   if (status.damage.length > 0) sections.fill(null)[0] = renderSummary('warning', 'The sync state is unknown until this node is repaired');
   return { members, sections };
