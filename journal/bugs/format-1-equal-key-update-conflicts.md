@@ -7,4 +7,4 @@ The row is shown under its new key, beside a `delete` conflict for the old one.
 
 **No fix was tried.**
 
-[`format_1_equal_key_update_conflicts.py`](../../test/knownbugs/testdata/format_1_equal_key_update_conflicts.py) shows it.
+`format_1_equal_key_update_conflicts.py` (now an upgrade note in the changelog) shows it.

@@ -15,11 +15,7 @@ type requirements struct {
 }
 
 var requirementsByScript = map[string]requirements{
-	"django_autofield_key_out_of_range":       {variable: "CASE_DJANGO_PYTHON", purpose: "a Python interpreter with Django 5 and PyMySQL"},
-	"format_1_key_update_returns_deleted_row": {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
-	"merge_hides_format_1_insert":             {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
-	"format_1_equal_key_update_conflicts":     {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
-	"upgrade_shows_reverted_value":            {variable: "MESHDB_FORMAT_2", purpose: "the path of a binary of commit be1e750"},
+	"django_autofield_key_out_of_range": {variable: "CASE_DJANGO_PYTHON", purpose: "a Python interpreter with Django 5 and PyMySQL"},
 }
 
 func (r requirements) skipUnlessMet(t *testing.T) {

@@ -17,7 +17,7 @@ type CopyRole uint32
 const (
 	// RoleCopy is on an insert that copied the row with the same key in the table.
 	RoleCopy CopyRole = iota
-	// RoleSeenTarget is on a deletion whose author had the table, but no copy of the row in it.
+	// RoleSeenTarget is on a deletion whose author had the table without a copy of the row, and had copied other rows or deleted all.
 	RoleSeenTarget
 	// RoleSeenCopy is on a deletion whose author had a copy of the row in the table.
 	RoleSeenCopy

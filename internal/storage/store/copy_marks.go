@@ -57,11 +57,25 @@ func (m *copyMarker) selectSource(id commit.TableID) {
 	// The columns of either table can have changed since the copy, so copyTables does not depend on them.
 	m.source, m.copyTables = id, catalog.ListTablesWithKeyOf(catalog.Tables[id], hasCopies)
 	m.targets = catalog.ListCopyTargets(catalog.Tables[id], func(id commit.TableID) bool {
-		return !isCreated(id) && (hasCopies(id) || m.view.GetTableCounts(id).Rows == 0 && catalog.Tables[id].Drop == nil)
+		return !isCreated(id) && (hasCopies(id) || m.view.GetTableCounts(id).Rows == 0 && catalog.Tables[id].Drop == nil && m.deletesAllRows(m.source))
 	})
 	if m.rows == nil && len(m.copyTables) > 0 {
 		m.rows = m.view.NewRowReaders()
 	}
+}
+
+// deletesAllRows reports whether the transaction empties table, as a migration does that has no row to copy.
+func (t *Transaction) deletesAllRows(table commit.TableID) bool {
+	if !t.pending.writes.HasEntries(kv.GetRowSpace(table)) {
+		return false
+	}
+	deletionCount := int64(0)
+	for _, values := range t.pending.writes.Iterate(kv.GetRowSpace(table)) {
+		if values == nil {
+			deletionCount++
+		}
+	}
+	return deletionCount >= t.view.GetTableCounts(table).Rows
 }
 
 // findCopySource returns the source that MarkCopied has recorded for the row of table at key, or zero.
