@@ -173,7 +173,7 @@ Sixteen further seeds were traced. Five are fixed: [53714](bugs/bulk-delete-show
 | 62446 | product | A deleted row [is shown under a key that two rows got](bugs/shared-new-key-shows-deleted-row.md), without its child. |
 | 30185 | product | Two reverts of different commits put back one value. Undoing one removes both, so the edit that returns is in no conflict with the value that it had replaced. |
 | 36791, 50817, 60799 | product | `gc` removed a deleted row before a concurrent insert of its key arrived. `restore` shows the insert, without the `update` conflicts with the deleted values that full history opens. |
-| 45031, 52847, 60574 | product | A resolution repeated a deletion whose record `gc` removed, concurrently with the row's return. `restore` shows a later value, where full history shows the one before the first deletion. |
+| 45031, 52847, 60574 | product | A resolution repeated a deletion whose record `gc` removed, concurrently with the row's return. `restore` shows a later value, where full history shows the one before the first deletion. The first two seeds no longer reach this, since a missing parent returns with its edit. |
 | 53277 | product | After `gc`, `restore` opens a needless conflict between a revert's value and the value that it had replaced. |
 | 53476 | oracle | A `restore` returned the row while its table was dropped, as in the next paragraph. |
 | 36384 | oracle | One commit reverts a deletion and drops the table again. The oracle saw the row in a `delete` conflict before it, and does not see that the commit ended that conflict. |

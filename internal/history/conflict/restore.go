@@ -28,7 +28,7 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row,
 		row = r.addDraft(table, key, merge.Row{Versions: slices.Clone(stored.Versions), History: stored.History})
 	}
 	restore := row.draft.RestoreWithoutEdits
-	if r.ShowsEdits(table, key) {
+	if r.ShowsEdits(table, key) || r.restoration.IsMissingParent(table, key) && hasEditUnderDeletion(&row.stored) {
 		restore = row.draft.Restore
 	}
 	if restore(tombstone) != nil {
@@ -48,6 +48,12 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row,
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}
 	return [][]value.Value{values}, err
+}
+
+// hasEditUnderDeletion reports whether the deletion of row hides an edit, and is no key update, which needs its own decision.
+func hasEditUnderDeletion(row *merge.Row) bool {
+	presence := row.GetPresence()
+	return len(row.Versions) > len(presence) && !slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetOwnMove() != nil })
 }
 
 // keepOrphans keeps the rows whose foreign_key conflicts the return of parent, which then shows values, closes.

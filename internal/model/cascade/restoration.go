@@ -71,6 +71,8 @@ type Restoration struct {
 	// references holds the results of listReferences.
 	references map[*schema.Table][]*schema.ForeignKey
 	visited    map[rowID]bool
+	// parents holds the rows that return because a row refers to them.
+	parents map[rowID]bool
 	// restored is true for a UNIQUE value that a restored row holds, and false for a value that it had, whose children follow it.
 	restored map[restoredValue]bool
 	// departures holds the results of indexDepartures.
@@ -110,7 +112,7 @@ func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, proposed: map[proposalID]bool{}, references: map[*schema.Table][]*schema.ForeignKey{},
 		departures: map[*schema.Table]map[uint32][]byte{}, visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
-		undisplaced: map[removalID]bool{},
+		undisplaced: map[removalID]bool{}, parents: map[rowID]bool{},
 	}
 }
 
@@ -223,6 +225,11 @@ func (r *Restoration) AddParent(key *schema.ForeignKey, reference string, childK
 	})
 }
 
+// IsMissingParent reports whether the row at key returns because a row refers to it.
+func (r *Restoration) IsMissingParent(table *schema.Table, key []byte) bool {
+	return r.parents[rowID{table.ID, string(key)}]
+}
+
 // addParents adds the parents of the row in progress, which can show each of contents.
 func (r *Restoration) addParents(table *schema.Table, contents [][]value.Value) {
 	marks := append(listMarks(r.row.Versions), listMarks(r.tombstone.Last.Versions)...)
@@ -286,7 +293,7 @@ func (r *Restoration) visitParentRow(key *schema.ForeignKey, reference string) e
 	case len(r.row.Versions) == 0 || r.tombstone.IsAmbiguous:
 		return r.visitor.ReportMissingParent(key)
 	}
-	r.visited[id] = true
+	r.visited[id], r.parents[id] = true, true
 	return r.restoreRow(key.Parent, rowKey)
 }
 
@@ -399,6 +406,7 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, mark
 	if parent.isSuppressed {
 		return r.visitParentRow(key, string(parent.key))
 	}
+	r.parents[rowID{key.Parent.ID, string(parent.key)}] = true
 	r.AddRow(key.Parent, parent.key)
 	return nil
 }

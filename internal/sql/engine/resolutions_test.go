@@ -72,7 +72,7 @@ func TestRestoreShowsOnlyDecidedEdits(t *testing.T) {
 		shown       string
 		conflicts   []string
 	}{
-		"undecided": {[][2]string{{"kind = 'foreign_key'", "restore"}}, "111 5", []string{"update [1] dose", "update [1] phone"}},
+		"undecided": {[][2]string{{"kind = 'foreign_key'", "restore"}}, "222 5", []string{"update [1] dose"}},
 		"restored":  {[][2]string{{"table_name = 'p'", "restore"}}, "222 5", []string{"update [1] dose"}},
 		"discarded": {[][2]string{{"table_name = 'p'", "keep"}, {"kind = 'delete'", "keep"}, {"TRUE", "restore"}}, "111 5", nil},
 	} {
