@@ -19,8 +19,8 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// defaultDatabase holds the table that an unqualified name means, if several databases have one.
-const defaultDatabase = "main"
+// DefaultDatabase holds the table that an unqualified name means, if several databases have one.
+const DefaultDatabase = "main"
 
 // ParseCommitID parses a commit ID. Text that is no commit ID names no commit, so the error is ErrNotFound.
 func ParseCommitID(text string) (causal.Dot, error) {
@@ -43,7 +43,7 @@ func FindTable(catalog *schema.Catalog, name string) (*schema.Table, error) {
 	})
 	for _, isPreferred := range []func(*schema.Table) bool{
 		func(table *schema.Table) bool { return table.Drop == nil },
-		func(table *schema.Table) bool { return table.DatabaseName == defaultDatabase },
+		func(table *schema.Table) bool { return table.DatabaseName == DefaultDatabase },
 	} {
 		if slices.ContainsFunc(tables, isPreferred) {
 			tables = slices.DeleteFunc(tables, func(table *schema.Table) bool { return !isPreferred(table) })

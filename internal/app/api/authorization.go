@@ -32,16 +32,8 @@ func (s *Server) allowReader(c *call) error {
 		return err
 	}
 	defer release()
-	view := source.AcquireView()
-	defer view.Release()
-	databases := map[string]bool{node.DefaultDatabase: true}
-	for _, table := range view.GetCatalog().Tables {
-		databases[table.DatabaseName] = true
-	}
-	for database := range databases {
-		if name := (Target{database, branchName}).getSQLName(); !c.privileges.HasPrivilege(sql.PrivilegeType_Select, name, "") {
-			return classForbidden.newError("account %s needs SELECT ON `%s`.* to read history and conflicts", c.account.Name, name)
-		}
+	if database := c.privileges.FindDatabaseWithout(sql.PrivilegeType_Select, source); database != "" {
+		return classForbidden.newError("account %s needs SELECT ON `%s`.* to read history and conflicts", c.account.Name, database)
 	}
 	return nil
 }

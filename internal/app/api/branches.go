@@ -1,7 +1,6 @@
 package api
 
 import (
-	"meshdb/internal/app/node"
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 )
@@ -13,12 +12,24 @@ type BranchName struct {
 
 // BranchList is the response of GET /branches.
 type BranchList struct {
-	Branches []branch.Info `json:"branches"`
+	Branches []ListedBranch `json:"branches"`
 }
 
-func (s *Server) listBranches(*call) (BranchList, error) {
+// ListedBranch is a branch with what the caller may do to it, if it may call the procedure.
+type ListedBranch struct {
+	branch.Info
+	CanMerge bool `json:"can_merge"`
+	// CanReplace covers a refresh and a deletion.
+	CanReplace bool `json:"can_replace"`
+}
+
+func (s *Server) listBranches(c *call) (BranchList, error) {
 	branches, err := s.node.Branches.List()
-	return BranchList{Branches: append([]branch.Info{}, branches...)}, err
+	listed := make([]ListedBranch, len(branches))
+	for index, info := range branches {
+		listed[index] = ListedBranch{info, c.privileges.CheckBranchMerge(info.Name) == nil, c.privileges.CheckBranchReplacement(info.Name) == nil}
+	}
+	return BranchList{listed}, err
 }
 
 func (s *Server) createBranch(c *call, request BranchName) (branch.Info, error) {
@@ -26,6 +37,9 @@ func (s *Server) createBranch(c *call, request BranchName) (branch.Info, error) 
 }
 
 func (s *Server) refreshBranch(c *call) (branch.Info, error) {
+	if err := c.privileges.CheckBranchReplacement(c.request.PathValue("name")); err != nil {
+		return branch.Info{}, err
+	}
 	return s.node.Branches.Refresh(c.getContext(), c.request.PathValue("name"))
 }
 
@@ -34,8 +48,8 @@ func (s *Server) deleteBranch(c *call) (BranchName, error) {
 	discardsUnmerged := query.getBoolean("force")
 	if query.err != nil {
 		return BranchName{}, query.err
-	} else if discardsUnmerged && !c.privileges.CanDiscardBranch(node.DefaultDatabase, name) {
-		return BranchName{}, classForbidden.newError("account %s has not created the branch, so force needs DROP on `%s@%s`.*", c.account.Name, node.DefaultDatabase, name)
+	} else if err := c.privileges.CheckBranchReplacement(name); err != nil {
+		return BranchName{}, err
 	}
 	return BranchName{Name: name}, s.node.Branches.Delete(c.getContext(), name, discardsUnmerged)
 }
@@ -50,6 +64,9 @@ func (s *Server) diffBranch(c *call) (history.Changes, error) {
 }
 
 func (s *Server) mergeBranch(c *call, options history.CommitOptions) (history.CommitResult, error) {
+	if err := c.privileges.CheckBranchMerge(c.request.PathValue("name")); err != nil {
+		return history.CommitResult{}, err
+	}
 	options.Author = c.account.Name
 	return s.node.Branches.Merge(c.getContext(), c.request.PathValue("name"), options)
 }

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sql/engine"
@@ -28,7 +29,7 @@ import (
 )
 
 // DefaultDatabase is the database that Init creates.
-const DefaultDatabase = "main"
+const DefaultDatabase = history.DefaultDatabase
 
 // Options configures a node. Only Directory is required.
 type Options struct {

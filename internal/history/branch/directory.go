@@ -46,6 +46,9 @@ func validateName(name string) error {
 		return history.NewError(history.ErrInvalidInput,
 			"invalid branch name %.80q: expected 1 to %d ASCII letters, digits, '_', '.' or '-', not starting with '.' or '-'", name, maxNameLength)
 	}
+	if strings.EqualFold(name, "main") {
+		return history.NewError(history.ErrInvalidInput, "invalid branch name %q: it is reserved for the node's own data, which syncs", name)
+	}
 	return nil
 }
 

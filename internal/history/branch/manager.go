@@ -58,6 +58,8 @@ type branch struct {
 // Info describes a branch.
 type Info struct {
 	Name string `json:"name"`
+	// Creator is the user name of the account that created the branch, if one did.
+	Creator string `json:"creator,omitempty"`
 	// BaseTime and Base are the time and the node's heads when the branch was created or last refreshed.
 	BaseTime time.Time    `json:"base_time"`
 	Base     []causal.Dot `json:"base"`
@@ -65,8 +67,12 @@ type Info struct {
 	UnmergedCommitCount int `json:"unmerged_commit_count"`
 }
 
+// CreatorSeparator ends the user name in the creator of CreateAs. The rest tells apart the accounts that have had that name.
+const CreatorSeparator = "\x00"
+
 func newInfo(described manifest, unmergedCommitCount int) Info {
-	return Info{described.Name, described.BaseTime, described.Base, unmergedCommitCount}
+	creator, _, _ := strings.Cut(described.Creator, CreatorSeparator)
+	return Info{described.Name, creator, described.BaseTime, described.Base, unmergedCommitCount}
 }
 
 // OpenManager opens or creates path, on the file system of node, and removes what a crash left in it.

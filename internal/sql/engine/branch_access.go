@@ -1,13 +1,19 @@
 package engine
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/history"
+	"meshdb/internal/history/branch"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/storage/store"
 )
 
 // ConfineToBranch makes the session refuse every statement that changes anything but the named branch: the
@@ -73,7 +79,7 @@ func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter ui
 
 // getBranchCreator returns the name under which the branches of client are listed. That of a reused user name has its generation.
 func (a *accounts) getBranchCreator(client sql.Client) string {
-	return strings.TrimSuffix(client.User+"\x00"+a.loadedSettings.Load().getGeneration(getClientAccount(client)), "\x00")
+	return strings.TrimSuffix(client.User+branch.CreatorSeparator+a.loadedSettings.Load().getGeneration(getClientAccount(client)), branch.CreatorSeparator)
 }
 
 // GetBranchCreator returns the creator to give to branch.Manager.CreateAs.
@@ -85,10 +91,51 @@ func (p Privileges) HasCreatedBranch(branchName string) bool {
 	return slices.Contains(branches.ListCreatedBy(p.GetBranchCreator()), strings.ToLower(branchName))
 }
 
-// CanDiscardBranch reports whether the account may delete a branch with its unmerged changes: its own, or one on whose
-// copy of database it has DROP.
-func (p Privileges) CanDiscardBranch(database, branchName string) bool {
-	return p.HasCreatedBranch(branchName) || p.HasPrivilege(sql.PrivilegeType_Drop, database+"@"+branchName, "")
+// CheckBranchMerge refuses the merge, or its preview, of another account's branch unless this one can read all of it.
+func (p Privileges) CheckBranchMerge(branchName string) error {
+	return p.checkBranchPrivilege(branchName, sql.PrivilegeType_Select, "merging")
+}
+
+// CheckBranchReplacement refuses the refresh or deletion of another account's branch unless this one can drop all of it.
+// Both discard the branch's base and commits.
+func (p Privileges) CheckBranchReplacement(branchName string) error {
+	return p.checkBranchPrivilege(branchName, sql.PrivilegeType_Drop, "refreshing or deleting")
+}
+
+func (p Privileges) checkBranchPrivilege(branchName string, privilege sql.PrivilegeType, operation string) error {
+	if p.HasPrivilege(privilege, "", "") || p.HasCreatedBranch(branchName) {
+		return nil
+	}
+	options := p.ctx.Session.(*accountSession).engine.options
+	source := options.Store // it stands in for a damaged branch, which can still be deleted
+	if handle, err := options.Branches.Acquire(branchName); err == nil {
+		defer handle.Release()
+		source = handle.GetStore()
+	} else if errors.Is(err, history.ErrNotFound) || privilege != sql.PrivilegeType_Drop {
+		return err
+	}
+	if database := p.FindDatabaseWithout(privilege, source); database != "" {
+		return mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "%s has not created branch %s, so %s it needs %s on `%s`.*",
+			p.GetName(), branchName, operation, privilege, database)
+	}
+	return nil
+}
+
+// FindDatabaseWithout returns the SQL name of a database of source on which the account lacks privilege, or an empty string.
+// It covers the default database, and each that has or had a table.
+func (p Privileges) FindDatabaseWithout(privilege sql.PrivilegeType, source *store.Store) string {
+	view := source.AcquireView()
+	defer view.Release()
+	databases := map[string]bool{history.DefaultDatabase: true}
+	for _, table := range view.GetCatalog().Tables {
+		databases[table.DatabaseName] = true
+	}
+	for _, database := range slices.Sorted(maps.Keys(databases)) {
+		if name := strings.TrimSuffix(database+"@"+source.GetOptions().BranchName, "@"); !p.HasPrivilege(privilege, name, "") {
+			return name
+		}
+	}
+	return ""
 }
 
 func copyPrivileges(target mysql_db.PrivilegeSet, source sql.PrivilegeSetDatabase, databaseName string) {

@@ -269,19 +269,24 @@ func (c *procedureCall) createBranch() ([]sql.Row, error) {
 }
 
 func (c *procedureCall) refreshBranch() ([]sql.Row, error) {
+	if err := c.session.state.getActivePrivileges().CheckBranchReplacement(c.arguments[0]); err != nil {
+		return nil, err
+	}
 	refreshed, err := c.getBranches().Refresh(c.ctx, c.arguments[0])
 	return []sql.Row{{refreshed.Name}}, err
 }
 
 func (c *procedureCall) deleteBranch() ([]sql.Row, error) {
-	if privileges := c.session.state.getActivePrivileges(); c.isForced && !privileges.CanDiscardBranch(c.databaseName, c.arguments[0]) {
-		return nil, mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "%s has not created the branch, so --force needs DROP on `%s@%s`.*",
-			privileges.GetName(), c.databaseName, c.arguments[0])
+	if err := c.session.state.getActivePrivileges().CheckBranchReplacement(c.arguments[0]); err != nil {
+		return nil, err
 	}
 	return []sql.Row{{c.arguments[0]}}, c.getBranches().Delete(c.ctx, c.arguments[0], c.isForced)
 }
 
 func (c *procedureCall) mergeBranch() ([]sql.Row, error) {
+	if err := c.session.state.getActivePrivileges().CheckBranchMerge(c.arguments[0]); err != nil {
+		return nil, err
+	}
 	result, err := c.getBranches().Merge(c.ctx, c.arguments[0], c.options)
 	if err != nil {
 		return nil, err
