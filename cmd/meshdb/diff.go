@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -49,7 +51,7 @@ func printChanges(i *invocation, changes history.Changes) {
 		i.printLine("%s", statement)
 	}
 	for _, row := range changes.Rows {
-		i.printLine("%s %s%s%s", row.Action, formatRowName(row.RowName), describePending(row.IsPending), describeIncomplete(row.IsIncomplete))
+		i.printLine("%s %s%s%s", describeAction(row.Action, row.Outcome), formatRowName(row.RowName), describePending(row.IsPending), describeIncomplete(row.IsIncomplete))
 		printColumnChanges(i, row.Columns)
 	}
 	printPageEnd(i, len(changes.Rows), changes.RowCount, "changed row")
@@ -63,8 +65,21 @@ func printColumnChanges(i *invocation, columns []history.ColumnChange) {
 		if column.Before != nil && column.After != nil {
 			change = string(column.Before) + " -> " + string(column.After)
 		}
+		if len(column.Discarded) > 0 && bytes.Equal(column.Before, column.After) {
+			change = string(column.After)
+		}
+		for _, discarded := range column.Discarded {
+			change += " (discarded " + string(discarded) + ")"
+		}
 		table.AddRow("  "+column.Column, change+describePending(column.IsPending))
 	}
+}
+
+func describeAction(action, outcome string) string {
+	if outcome == "" {
+		return action
+	}
+	return action + " (" + strings.ReplaceAll(outcome, "_", " ") + ")"
 }
 
 func describePending(isPending bool) string {

@@ -44,7 +44,7 @@ func printRowHistory(i *invocation, row history.RowHistory) {
 			vector = append(vector, name+"="+event.VersionVector[name].String())
 		}
 		i.printLine("")
-		i.printLine("%s in %s %s%s%s", event.Action, event.Commit.ID, describeWriter(event.Commit),
+		i.printLine("%s in %s %s%s%s", describeAction(event.Action, event.Outcome), event.Commit.ID, describeWriter(event.Commit),
 			describePending(event.IsPending), describeIncomplete(event.IsIncomplete))
 		i.printLine("version vector: %s", strings.Join(vector, " "))
 		printColumnChanges(i, event.Columns)

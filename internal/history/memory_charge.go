@@ -39,6 +39,9 @@ func (c *RowChange) measureText() int {
 	byteCount := len(c.Key)
 	for _, column := range c.Columns {
 		byteCount += columnOverheadBytes + len(column.Before) + len(column.After)
+		for _, discarded := range column.Discarded {
+			byteCount += len(discarded)
+		}
 	}
 	return byteCount
 }

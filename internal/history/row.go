@@ -26,6 +26,7 @@ type RowHistory struct {
 type RowEvent struct {
 	Commit    Commit         `json:"commit"`
 	Action    string         `json:"action"`
+	Outcome   string         `json:"outcome,omitempty"`
 	Columns   []ColumnChange `json:"columns"`
 	IsPending bool           `json:"pending,omitzero"`
 	// IsIncomplete is as in RowChange.
@@ -63,7 +64,7 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 					}
 				}
 				change := describeEffect(index.table, effect)
-				event := RowEvent{commits[0], change.Action, change.Columns, change.IsPending, change.IsIncomplete, nil, vectors.takeVector(commits[0].Node)}
+				event := RowEvent{commits[0], change.Action, change.Outcome, change.Columns, change.IsPending, change.IsIncomplete, nil, vectors.takeVector(commits[0].Node)}
 				if event.MovedTo, err = readMovedKey(view, index.table, effect); err != nil {
 					return err
 				}
@@ -129,10 +130,11 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 			isCarried := column.Drop != nil && change.Action != ActionUpdate // a row takes its dropped values along
 			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried && !isRestoredEdit(effect, &after[0])
 		}
-		if cell.Before != nil || cell.After != nil {
+		if cell.Discarded = listDiscardedValues(column, effect); cell.Before != nil || cell.After != nil {
 			change.Columns = append(change.Columns, cell)
 		}
 	}
+	change.Outcome = describeOutcome(&change, effect)
 	return change
 }
 

@@ -67,6 +67,7 @@ const (
 type RowChange struct {
 	RowName
 	Action  string         `json:"action"`
+	Outcome string         `json:"outcome,omitempty"`
 	Columns []ColumnChange `json:"columns"`
 	// IsPending is true for a deletion that only opened a conflict.
 	IsPending bool `json:"pending,omitzero"`
@@ -80,6 +81,8 @@ type ColumnChange struct {
 	Column string          `json:"column"`
 	Before json.RawMessage `json:"before,omitempty"`
 	After  json.RawMessage `json:"after,omitempty"`
+	// Discarded holds the values that a resolution decided against.
+	Discarded []json.RawMessage `json:"discarded,omitempty"`
 	// IsPending is true for a value that only opened a conflict.
 	IsPending bool `json:"pending,omitzero"`
 	// IsNameReused is true if the column was dropped, and a live column has its name.

@@ -76,9 +76,9 @@ func TestConsolePagesMatchesOfEqualRowsOnABranch(t *testing.T) {
 	b.requireText(".pagination", "Matches 1–50")
 	clinic.runSQL("DELETE FROM `main@trial`.doses LIMIT 7")
 	b.clickElement(".pagination a", "Next")
-	b.requireText(".pagination", "Matches 51–100")
+	b.requireText(".pagination", "Matches 44–93")
 	b.clickElement(".pagination a", "Next")
-	b.requireText(".pagination", "Matches 101–110")
+	b.requireText(".pagination", "Matches 94–103")
 	require.Equal(t, "\ufeffdrug,amount\r\n"+strings.Repeat("aspirin,5\r\n", 103), b.downloadFile("Download CSV", "doses-matches.csv"))
 }
 

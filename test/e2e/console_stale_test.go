@@ -163,3 +163,30 @@ func TestConsoleNamesAMissingParentOfAReorderedReference(t *testing.T) {
 	b.clickElement("button", "Restore the row of beds for bed 2, ward 1")
 	b.confirmDialog("Restores 1 row of beds beds #1, 2")
 }
+
+func TestConsolePagesFollowTheCurrentRowCount(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL("CREATE TABLE beds (id INT PRIMARY KEY, label TEXT); INSERT INTO beds" + numberedRows + "SELECT n, CONCAT('<', n, '>') FROM numbers")
+	b := clinic.openConsoleAsRoot()
+	b.openTable("beds")
+	for _, step := range []struct{ change, link, expectedRange, expectedLastRow string }{
+		{"INSERT INTO beds SELECT id + 120, CONCAT('<', id + 120, '>') FROM beds", "Last", "191–240 of 240", "<240>"},
+		{"DELETE FROM beds WHERE id <= 10", "Previous", "131–180 of 230", "<190>"},
+		{"DELETE FROM beds WHERE id > 230", "First", "1–50 of 220", "<60>"},
+		{"DELETE FROM beds WHERE id <= 20", "Next", "41–90 of 210", "<110>"},
+		{"DELETE FROM beds WHERE id > 130", "Last", "61–110 of 110", "<130>"},
+		{"DELETE FROM beds WHERE id > 120", "First", "1–50 of 100", "<70>"},
+		{"DELETE FROM beds WHERE id > 60", "Next", "1–40 of 40", "<60>"},
+	} {
+		clinic.runSQL(step.change)
+		b.clickElement(".pagination a", step.link)
+		b.requireText(".pagination", step.expectedRange)
+		b.requireText("tbody tr:last-child", step.expectedLastRow)
+	}
+	clinic.runSQL("INSERT INTO beds SELECT id + 40, CONCAT('<', id + 40, '>') FROM beds")
+	b.typeText("search", "<\n")
+	b.requireText(".pagination", "Matches 1–50")
+	clinic.runSQL("DELETE FROM beds WHERE id <= 25")
+	b.clickElement(".pagination a", "Next")
+	b.requireText(".pagination", "Matches 46–75")
+}

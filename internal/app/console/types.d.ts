@@ -83,8 +83,15 @@ interface TablePreview extends OperationCounts { restored_count: number; deleted
 interface TableName { database: string; table_name: string }
 interface RowName extends TableName { row_key: Scalar[] }
 interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
-interface ColumnChange { column: string; before?: Scalar; after?: Scalar; pending?: boolean; name_reused?: boolean }
-interface RowEffect { action: 'insert' | 'update' | 'delete' | 'replace'; columns: ColumnChange[]; pending?: boolean; incomplete?: boolean; moved_to?: Scalar[] }
+interface ColumnChange { column: string; before?: Scalar; after?: Scalar; discarded?: Scalar[]; pending?: boolean; name_reused?: boolean }
+interface RowEffect {
+  action: 'insert' | 'update' | 'delete' | 'replace';
+  outcome?: 'restored' | 'kept' | 'kept_deleted';
+  columns: ColumnChange[];
+  pending?: boolean;
+  incomplete?: boolean;
+  moved_to?: Scalar[];
+}
 interface Changes { schema_changes: string[]; row_count: number; rows: (RowName & RowEffect)[] }
 interface CommitDetail extends Changes { commit: Commit; reverted_by?: string }
 
@@ -100,6 +107,7 @@ interface Version extends Origin {
   id: string;
   column: string;
   value: Scalar;
+  priority: string;
   shown: boolean;
   computed?: boolean;
   group_values?: Record<string, Scalar>;
@@ -131,7 +139,7 @@ interface Conflict extends RowName {
 
 interface ConflictListing { conflicts: Conflict[]; conflict_count: number }
 
-interface Branch { name: string; base_time: string; unmerged_commit_count: number }
+interface Branch { name: string; creator?: string; base_time: string; unmerged_commit_count: number; can_merge: boolean; can_replace: boolean }
 
 interface TableColumn { name: string; type: string }
 

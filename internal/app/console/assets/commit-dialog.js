@@ -63,13 +63,14 @@ function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts
  * @property {string} path
  * @property {object} [body]
  * @property {Content} [introduction]
+ * @property {string} [conflictNote] Says what the tables show of the conflicts that the commit opens.
  * @property {(dryRun: any, loadRow: RowLoader) => Content} [renderWarning]
  * @property {(preview: Preview) => string} formatOutcome
  * @property {string} [nextURL] By default, the current view is loaded again.
  */
 
 /** @param {CommitConfirmation} confirmation */
-export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, renderWarning, formatOutcome, nextURL }) {
+export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, conflictNote, renderWarning, formatOutcome, nextURL }) {
   /** @type {Preview} */
   let shownPreview;
   confirmAction({
@@ -90,7 +91,7 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
         introduction,
         createElement('div', 'stack compact', renderPreview(preview, loadRow),
           openedCount > 0 && renderNotice('warning', createElement('strong', '', `Opens ${formatCount(openedCount, 'conflict')}. `),
-            'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.'),
+            conflictNote ?? 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.'),
           renderWarning?.(dryRun, loadRow)),
         createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.'),
       ];

@@ -80,9 +80,10 @@ export function renderSelect(name, options, selected = '') {
     completeOptions.map(([value, label]) => createElement('option', { value, selected: value === selected }, label)));
 }
 
-/** @param {Branch[]} branches @param {string} [selected] */
+/** A branch of an earlier release can be named main. @param {Branch[]} branches @param {string} [selected] */
 export function renderBranchField(branches, selected) {
-  return renderField('Branch', renderSelect('branch', [['', 'main'], ...branches.map(({ name }) => [name, name])], selected));
+  return renderField('Branch', renderSelect('branch', [['', 'main'],
+    ...branches.map(({ name }) => [name, name.toLowerCase() === 'main' ? `${name} (private branch, does not sync)` : name])], selected));
 }
 
 /**
@@ -106,7 +107,7 @@ export function renderForm(className, handleSubmit, ...content) {
 export function renderFilterForm(...content) {
   const form = renderForm('filters', (values) => {
     const trimmedValues = Object.fromEntries(Object.entries(values).map(([name, value]) => [name, value.trim()]));
-    navigateTo(modifyURL({ ...trimmedValues, offset: 0, before: '', after_key: '', before_key: '' }));
+    navigateTo(modifyURL({ ...trimmedValues, offset: 0, before: '', after_key: '', before_key: '', last: false }));
   }, content);
   form.addEventListener('change', (event) => event.target instanceof HTMLSelectElement && form.requestSubmit());
   return form;

@@ -10,6 +10,7 @@ import { buildURL } from './navigation.js';
 const maxInlineLength = 240;
 
 const actionBadges = { insert: ['Added', 'success'], update: ['Changed', 'info'], delete: ['Deleted', 'danger'], replace: ['Replaced', 'warning'] };
+const outcomeLabels = { restored: 'Restored', kept: 'Kept', kept_deleted: 'Left deleted' };
 
 /**
  * The bdi element keeps a value's direction marks from reordering the text around it.
@@ -74,21 +75,31 @@ export function renderAttribution({ author, node, time }) {
 }
 
 /** @param {RowEffect} effect */
-export function renderActionBadge({ action, pending, moved_to: newKey }) {
+export function renderActionBadge({ action, outcome, pending, moved_to: newKey }) {
   if (newKey && action === 'delete' && !pending) return renderBadge('Key changed', 'info');
   const [label, variant] = pending ? [action === 'delete' ? 'Deletion became a conflict' : 'Became a conflict', 'warning'] : actionBadges[action];
-  return renderBadge(label, variant);
+  return renderBadge(outcome ? outcomeLabels[outcome] : label, variant);
+}
+
+/** @param {ColumnChange} cell @param {string} action @param {RowEffect['outcome']} outcome */
+function renderCellChange({ before, after, discarded = [], pending }, action, outcome) {
+  const showsBefore = action !== 'insert' && !outcome && (before !== after || discarded.length === 0);
+  return [
+    showsBefore && createElement('del', '', renderValue(before)),
+    showsBefore && action === 'update' && createElement('span', 'muted', ' → '),
+    (action !== 'delete' || (outcome && after !== undefined)) && createElement('ins', '', renderValue(after)),
+    pending && [' ', renderBadge('Became a conflict', 'warning')],
+    discarded.filter((value) => !showsBefore || value !== before)
+      .map((value) => [createElement('span', 'muted', ' discarded '), createElement('del', '', renderValue(value))]),
+  ];
 }
 
 /** @param {RowEffect} effect */
-export function renderColumnChanges({ action: rowAction, columns, incomplete }) {
+export function renderColumnChanges({ action: rowAction, outcome, columns, incomplete }) {
   const action = rowAction === 'replace' ? 'update' : rowAction;
-  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending, name_reused: isNameReused }) => [isNameReused ? `${column} (dropped)` : column, [
-    action !== 'insert' && createElement('del', '', renderValue(before)),
-    action === 'update' && createElement('span', 'muted', ' → '),
-    action !== 'delete' && createElement('ins', '', renderValue(after)),
-    pending && [' ', renderBadge('Became a conflict', 'warning')],
-  ]])), incomplete && createElement('p', 'muted', 'This node no longer has the values from before this change.'));
+  return createElement('div', `column-changes ${action}`,
+    renderProperties(columns.map((cell) => [cell.name_reused ? `${cell.column} (dropped)` : cell.column, renderCellChange(cell, action, outcome)])),
+    incomplete && createElement('p', 'muted', 'This node no longer has the values from before this change.'));
 }
 
 /** @param {Changes} changes @param {string} [branch] */

@@ -22,17 +22,27 @@ export function findTable(tables, tableName) {
 }
 
 /**
- * The label is taken from the text columns that are called a name, or else from the first text column.
+ * Returns the values that the deletion of a row removed. A later deletion that only confirms it has just the edits that it discards.
+ * @param {RowHistory} row
+ */
+function collectLastValues({ versions }) {
+  const deletion = versions.find(({ action, outcome, pending }) => action === 'delete' && !outcome && !pending);
+  return new Map(deletion?.columns.filter((cell) => !cell.name_reused).map(({ column, before }) => [column, before ?? null]));
+}
+
+/**
+ * The label is taken from the text columns that are called a name, or else from the first text column. If those are empty or
+ * not retained, no other column stands in for them.
  * @param {RowHistory} row @param {Table[]} tables
  * @returns {DescribedRow}
  */
 export function describeRow(row, tables) {
   const { columns = [], primary_key: keyColumns = [] } = findTable(tables, row) ?? {};
-  const deletedCells = row.versions.find(({ action }) => action === 'delete')?.columns.filter((cell) => !cell.name_reused) ?? [];
-  const cells = new Map(row.values ? Object.entries(row.values) : deletedCells.map(({ column, before }) => [column, before ?? null]));
-  const textColumns = columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && cells.get(name) && !keyColumns.includes(name));
+  const cells = row.values ? new Map(Object.entries(row.values)) : collectLastValues(row);
+  const textColumns = columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && !keyColumns.includes(name));
   const nameColumns = textColumns.filter(({ name }) => /name|label|title/i.test(name));
-  const text = (nameColumns.length > 0 ? nameColumns.slice(0, maxLabelColumnCount) : textColumns.slice(0, 1)).map(({ name }) => cells.get(name)).join(' ');
+  const text = (nameColumns.length > 0 ? nameColumns : textColumns.slice(0, 1))
+    .map(({ name }) => cells.get(name)).filter(Boolean).slice(0, maxLabelColumnCount).join(' ');
   const label = text.length > maxLabelLength ? `${text.slice(0, maxLabelLength)}…` : text;
   return {
     database: row.database, table_name: row.table_name, row_key: row.row_key, label,

@@ -1,6 +1,6 @@
 // One branch: its unmerged changes, and the dialogs that merge, refresh and delete it.
 
-import { canCall } from '../account.js';
+import { account, canCall } from '../account.js';
 import { callAPI, listBranches, recoverFromStatus } from '../api.js';
 import { confirmCommit } from '../commit-dialog.js';
 import {
@@ -42,12 +42,12 @@ function summarizeChanges({ row_count: rowCount, schema_changes: { length: schem
     .filter(Boolean).join(' and ');
 }
 
-/** @param {string} name */
-function confirmMerge(name) {
+/** @param {Branch} branch */
+function confirmMerge({ name, creator }) {
   confirmCommit({
     title: `Merge ${name} into main?`,
     verb: 'Merge',
-    defaultMessage: `Merge branch ${name}`,
+    defaultMessage: creator && creator !== account.account ? `Merge branch ${name} of ${creator}` : `Merge branch ${name}`,
     path: `${getBranchPath(name)}/merge`,
     formatOutcome: () => `Branch ${name} was merged.`,
     nextURL: buildURL('branch', { name }),
@@ -102,16 +102,17 @@ function confirmDeletion(name) {
 export async function renderBranchView({ parameters, signal }) {
   const { name } = parameters;
   const offset = parseOffset(parameters);
-  await loadAndWatch(() => loadBranch(name, signal), signal, true);
+  const branch = await loadAndWatch(() => loadBranch(name, signal), signal, true);
   const changes = await loadChanges(name, { offset, limit: pageSize }, signal);
   const summary = changes && summarizeChanges(changes);
   /** @param {string} view @param {string} label */
   const renderViewLink = (view, label) => renderLink(buildURL(view, { branch: name }), label, 'button small');
   return [
-    renderHeader(`Branch ${name}`, summary ? `${summary}, saved only on this node until merged.` : 'A private copy of the data on this node.',
-      canCall('mesh_branch_delete') && renderButton('Delete…', () => confirmDeletion(name), 'caution'),
-      canCall('mesh_branch_refresh') && renderButton('Refresh…', () => confirmRefresh(name)),
-      canCall('mesh_merge') && summary !== '' && renderButton('Merge into main…', () => confirmMerge(name), 'primary')),
+    renderHeader(`Branch ${name}`,
+      [summary ? `${summary}, saved only on this node until merged.` : 'A private copy of the data on this node.', branch?.creator && ` Created by ${branch.creator}.`],
+      canCall('mesh_branch_delete') && branch?.can_replace && renderButton('Delete…', () => confirmDeletion(name), 'caution'),
+      canCall('mesh_branch_refresh') && branch?.can_replace && renderButton('Refresh…', () => confirmRefresh(name)),
+      canCall('mesh_merge') && branch?.can_merge && summary !== '' && renderButton('Merge into main…', () => confirmMerge(branch), 'primary')),
     createElement('div', 'actions',
       renderViewLink('tables', 'Browse its tables'), renderViewLink('query', 'Query or edit it'), changes && renderViewLink('history', 'View its history')),
     !changes ? renderNotice('info', 'Its changes are listed only for an account that can read all of its tables.') : [

@@ -33,8 +33,9 @@ export async function renderBranchesView({ signal }) {
       canCall('mesh_branch') && renderButton('New branch…', confirmCreation, 'primary')),
     branches.length === 0
       ? renderEmptyState('No branches', 'Create one to prepare a large correction or an analysis without changing main.')
-      : renderTable(['Branch', 'Copied from main', 'State'], branches.map(({ name, base_time: baseTime, unmerged_commit_count: commitCount }) => [
+      : renderTable(['Branch', 'Created by', 'Copied from main', 'State'], branches.map(({ name, creator, base_time: baseTime, unmerged_commit_count: commitCount }) => [
         renderLink(buildURL('branch', { name }), name),
+        creator,
         renderTime(baseTime),
         commitCount > 0 ? renderBadge(formatCount(commitCount, 'unmerged commit'), 'warning') : renderBadge('Nothing to merge'),
       ])),

@@ -95,6 +95,13 @@ function describeUpdate(conflict) {
     ];
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
+  const [{ priority, rewritten_by: rewriter }] = versions;
+  if (priority === 'derived' && conflict.commits?.some(({ id, kind }) => id === rewriter && kind === 'resolution')) {
+    return {
+      explanation: `This row was restored with its ${conflict.column_name} from before the deletion. An edit that was made meanwhile is not applied yet. Choose the right value.`,
+      sides, resolutions: [],
+    };
+  }
   const explanation = versions.some(({ computed }) => computed)
     ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits. If none is right, correct it in your application first.`
     : `Separate edits gave ${conflict.column_name} different values. Choose the right one.`;
@@ -279,7 +286,7 @@ function describeForeignKey(conflict) {
     };
   }
   const newKey = deletions?.every((origin) => origin.moved_to) && deletions[0].moved_to;
-  const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with the rows that were deleted along with it.`;
+  const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with any edit that its deletion hid, and the rows that were deleted along with it.`;
   const removal = newKey ? `whose key was changed to ${formatKey(newKey)}` : 'which was deleted';
   return {
     explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, `, ${removal}.`] : `${parent}, which is missing.`,

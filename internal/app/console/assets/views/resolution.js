@@ -27,6 +27,7 @@ function openDialog({ action, version, label, effect }, defaultMessage, target) 
     path: '/conflicts/resolve',
     body: { ...target, action, version },
     introduction: createElement('div', 'stack compact', effect),
+    conflictNote: 'Each is listed under Conflicts. An edit that it holds stays hidden until somebody chooses it.',
     formatOutcome: (preview) => `${formatCount(preview.closed_conflict_count, 'conflict')} closed.`,
   });
 }

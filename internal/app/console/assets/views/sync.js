@@ -58,7 +58,8 @@ function renderSyncState(status, members) {
     isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title, renderTransfers(status),
     incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
       'some commits may be saved only there.'),
-    sync.complete_as_of && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
+    incomplete.length === 0 && sync.complete_as_of
+      && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
 }
 
 /**

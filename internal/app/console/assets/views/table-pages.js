@@ -1,6 +1,6 @@
 // Divides a table's rows into pages. A page continues at a key, since an insertion or deletion moves every later offset.
 
-import { getLastOffset, parseOffset } from '../components.js';
+import { parseOffset } from '../components.js';
 import { modifyURL } from '../navigation.js';
 import { quoteIdentifier, quoteStoredValue } from '../sql.js';
 
@@ -27,43 +27,54 @@ function buildKeyCondition([column, ...laterColumns], operator, [value, ...later
 }
 
 /**
- * Returns the clauses that select a page and one more row. A page that ends at a key is read backwards.
+ * Returns the clauses that select a page and one more row. The last page, and one that ends at a key, is read backwards.
  * `keyExpressions` must follow the table's columns in the select list.
  * @param {Table} table @param {Record<string, string>} parameters
  */
 export function buildPageClauses(table, parameters) {
   const columns = listKeyColumns(table);
   const boundKey = parameters.after_key || parameters.before_key;
-  const isReversed = Boolean(boundKey) && !parameters.after_key;
+  const isReversed = Boolean(boundKey || parameters.last) && !parameters.after_key;
   return {
     isReversed,
     keyExpressions: columns.map((column) => (isSortedByOrdinal(column) ? `CAST(${quoteIdentifier(column.name)} AS UNSIGNED)` : quoteIdentifier(column.name))),
     condition: boundKey && buildKeyCondition(columns, isReversed ? '<' : '>', JSON.parse(boundKey)),
     order: columns.map(({ name }) => quoteIdentifier(name) + (isReversed ? ' DESC' : '')),
-    limit: `LIMIT ${pageSize + 1} OFFSET ${boundKey ? 0 : parseOffset(parameters)}`,
+    limit: `LIMIT ${pageSize + 1} OFFSET ${boundKey || isReversed ? 0 : parseOffset(parameters)}`,
   };
+}
+
+/**
+ * Returns the condition for the rows before or after a row of a page.
+ * @param {Table} table @param {'<' | '>'} operator @param {(string | null)[]} row
+ */
+export function buildPositionCondition(table, operator, row) {
+  return buildKeyCondition(listKeyColumns(table), operator, row.slice(table.columns.length));
+}
+
+/** @param {import('../navigation.js').Parameters} changes */
+export function buildPageURL(changes) {
+  return modifyURL({ after_key: '', before_key: '', last: false, offset: 0, ...changes });
 }
 
 /**
  * @param {Table} table @param {Record<string, string>} parameters @param {(string | null)[][]} rows In the order of their keys.
  * @param {boolean} hasMoreRows In the direction in which the page was read.
+ * @param {number} offset Of the first row.
  * @returns {[string, string | false][]}
  */
-export function listPageLinks(table, parameters, rows, hasMoreRows) {
-  const offset = parseOffset(parameters);
+export function listPageLinks(table, parameters, rows, hasMoreRows, offset) {
   /** @param {(string | null)[] | undefined} row */
   const encodeKey = (row) => row && JSON.stringify(row.slice(table.columns.length));
-  /** @param {import('../navigation.js').Parameters} changes */
-  const buildPageURL = (changes) => modifyURL({ after_key: '', before_key: '', ...changes });
   const { isReversed, condition } = buildPageClauses(table, parameters);
   const hasPrevious = isReversed ? hasMoreRows : Boolean(condition) || offset > 0;
-  const hasNext = isReversed || hasMoreRows;
+  const hasNext = isReversed ? Boolean(condition) : hasMoreRows;
   /** @type {[string, string | false][]} */
   const links = [
-    ['First', hasPrevious && buildPageURL({ offset: 0 })],
+    ['First', hasPrevious && buildPageURL({})],
     ['Previous', hasPrevious && buildPageURL({ offset: Math.max(0, offset - pageSize), before_key: encodeKey(rows[0]) })],
     ['Next', hasNext && buildPageURL({ offset: offset + rows.length, after_key: encodeKey(rows.at(-1)) })],
   ];
   // Counting the matches of a search would scan the whole table.
-  return parameters.search ? links : [...links, ['Last', hasNext && buildPageURL({ offset: getLastOffset(pageSize, table.row_count) })]];
+  return parameters.search ? links : [...links, ['Last', hasNext && buildPageURL({ last: true })]];
 }

@@ -13,23 +13,47 @@ import { buildURL } from '../navigation.js';
 import { getRowParameters, renderResultSet } from '../records.js';
 import { findTable } from '../row-loader.js';
 import { buildSearchCondition, quoteIdentifier } from '../sql.js';
-import { buildPageClauses, listPageLinks, pageSize } from './table-pages.js';
+import { buildPageClauses, buildPageURL, buildPositionCondition, listPageLinks, pageSize } from './table-pages.js';
 
 const maxSearchLength = 200;
+
+/** @param {Table} table @param {Record<string, string>} parameters @param {string} [keyCondition] */
+function buildSourceClauses(table, { search, column }, keyCondition) {
+  const conditions = [search && buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search), keyCondition].filter(Boolean);
+  return `FROM ${quoteIdentifier(table.name)}${conditions.length > 0 ? ` WHERE ${conditions.join(' AND ')}` : ''}`;
+}
 
 /**
  * @param {Table} table @param {Record<string, string>} parameters
  * @param {ReturnType<typeof buildPageClauses>} [page] Without it, the statement selects all pages.
  */
-function buildSelectStatement(table, { search, column }, page) {
-  const conditions = [search && buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search), page?.condition].filter(Boolean);
+function buildSelectStatement(table, parameters, page) {
   const order = page?.order ?? table.primary_key.map(quoteIdentifier);
   return [
-    `SELECT ${[...table.columns.map(({ name }) => quoteIdentifier(name)), ...(page?.keyExpressions ?? [])].join(', ')} FROM ${quoteIdentifier(table.name)}`,
-    conditions.length > 0 && `WHERE ${conditions.join(' AND ')}`,
+    `SELECT ${[...table.columns.map(({ name }) => quoteIdentifier(name)), ...(page?.keyExpressions ?? [])].join(', ')}`,
+    buildSourceClauses(table, parameters, page?.condition),
     order.length > 0 && `ORDER BY ${order.join(', ')}`,
     page?.limit,
   ].filter(Boolean).join(' ');
+}
+
+/** @param {Record<string, string>} parameters @param {string} sql @param {AbortSignal} signal @returns {Promise<StatementResult>} */
+async function runQuery({ database, branch }, sql, signal) {
+  return (await callAPI('POST', '/query', { body: { database, branch, sql, limit: pageSize, read_only: true, hidden_keys: true }, signal })).results[0];
+}
+
+/**
+ * Counts the rows before a page. The offset in the address can be outdated, and only says from which end counting is shorter.
+ * @param {Table} table @param {import('../navigation.js').ViewContext} context @param {(string | null)[][]} rows
+ */
+async function loadOffset(table, { parameters, signal }, rows) {
+  const offsetAtEnd = Math.max(0, table.row_count - rows.length);
+  if (parameters.last && !parameters.search) return offsetAtEnd;
+  if (rows.length === 0 || !(parameters.after_key || parameters.before_key || parameters.last)) return parseOffset(parameters);
+  const isNearEnd = !parameters.search && parseOffset(parameters) > table.row_count / 2;
+  const condition = isNearEnd ? buildPositionCondition(table, '>', rows[rows.length - 1]) : buildPositionCondition(table, '<', rows[0]);
+  const rowCount = Number((await runQuery(parameters, `SELECT COUNT(*) ${buildSourceClauses(table, parameters, condition)}`, signal)).rows?.[0][0]);
+  return isNearEnd ? Math.max(0, offsetAtEnd - rowCount) : rowCount;
 }
 
 /** @param {Table} table @param {StatementResult} result @param {string} [branch] */
@@ -46,16 +70,15 @@ function renderRows(table, result, branch) {
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderTableView({ parameters, signal }) {
   const { database, name, branch, search, column } = parameters;
-  const offset = parseOffset(parameters);
   markStaleAfterCommit({ parameters, signal });
   const table = findTable(await listTables(branch, signal), { database, table_name: name });
   if (!table) throw new Error(`Table ${name} does not exist, or your account may not read it.`);
   const [sql, page] = [buildSelectStatement(table, parameters), buildPageClauses(table, parameters)];
-  /** @type {{results: StatementResult[]}} */
-  const { results: [result] } = await callAPI('POST', '/query', {
-    body: { database, branch, sql: buildSelectStatement(table, parameters, page), limit: pageSize, read_only: true, hidden_keys: true }, signal,
-  });
+  const result = await runQuery(parameters, buildSelectStatement(table, parameters, page), signal);
   const rows = (page.isReversed ? result.rows?.reverse() : result.rows) ?? [];
+  // The rows of this page were deleted since its link was shown.
+  if (rows.length === 0 && (page.condition || parseOffset(parameters) > 0)) location.replace(buildPageURL({ last: !page.isReversed }));
+  const offset = await loadOffset(table, { parameters, signal }, rows);
   const columnCount = table.columns.length;
   const range = `${(offset + 1).toLocaleString()}–${(offset + rows.length).toLocaleString()}`;
   return [
@@ -71,7 +94,7 @@ export async function renderTableView({ parameters, signal }) {
     rows.length === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
       renderRows(table, { ...result, columns: result.columns?.slice(0, columnCount), rows: rows.map((row) => row.slice(0, columnCount)) }, branch),
       renderPagination(search ? `Matches ${range}` : `${range} of ${table.row_count.toLocaleString()}`,
-        listPageLinks(table, parameters, rows, result.truncated ?? false)),
+        listPageLinks(table, parameters, rows, result.truncated ?? false, offset)),
     ],
   ];
 }
