@@ -29,6 +29,7 @@ known-bugs:
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
+	GOOS=darwin go vet ./cmd/...
 	golangci-lint run
 	cd internal/app/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint

@@ -30,6 +30,8 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 
 ## Storage
 
+- [Windows and other file systems](platforms.md)
+- [When a restored node may answer](restore-witness.md)
 - [Storage engine: Pebble, not SQLite](storage-engine.md)
 - [Splitting the store](store-split.md)
 - [The size of tables](table-layout.md)

@@ -16,8 +16,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Write a consistent copy of the node, with its branches, keys and token, to a new or empty directory.
 It first verifies all checksums, and fails if a file is damaged.
 Writers do not wait for it. To restore, serve the copy; the node gets newer commits back from its peers.`,
-		Example: `  meshdb backup --data north /backups/north-monday
-  meshdb serve --data /backups/north-monday --peer south.example:7470`,
+		Example: `  meshdb backup --data north /var/lib/meshdb-backups/monday
+  meshdb serve --data /var/lib/meshdb-backups/monday --peer south.example:7470`,
 		Args: acceptArguments(1, 1),
 	}, func(i *invocation) error {
 		destination, err := filepath.Abs(i.arguments[0])

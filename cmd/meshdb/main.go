@@ -53,7 +53,7 @@ Run "meshdb demo" for a tour.`,
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
 		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newBranchCommand(), newMergeCommand())
-	addGroup(root, "Maintenance", newBackupCommand(), newVerifyCommand(), newRepairCommand(), newAcceptLossCommand(), newGCCommand())
+	addGroup(root, "Maintenance", newBackupCommand(), newVerifyCommand(), newRepairCommand(), newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -1,4 +1,4 @@
-# `repair` fails if only the manifest of a store remains (open)
+# `repair` fails if only the manifest of a store remains
 
 The operator tester, a model, found it on running nodes. The error is "database already exists and is not pristine".
 
@@ -6,4 +6,4 @@ The operator tester, a model, found it on running nodes. The error is "database 
 
 There was no time for an attempt.
 
-**Test.** `repair_fails_with_only_manifest.py`, expected to fail.
+**Fixed** in format 4; see [When a restored node may answer](../restore-witness.md).

@@ -1,4 +1,4 @@
-# A stale laptop ends a restored server's wait for lost commits (open)
+# A stale laptop ends a restored server's wait for lost commits
 
 The operator tester, a model, noted it as a lead, and it repeated on running nodes.
 The server answers without its last row, until it syncs with a peer that holds it. No edit is lost.
@@ -9,4 +9,4 @@ The server answers without its last row, until it syncs with a peer that holds i
 commits back refused SQL while one laptop was away, and `TestRestoredBackupMergesOnlyItsUnmergedBranchWork` needed `accept-loss`. A stale server still ended the wait.
 For `repair`, the rule failed `TestRepairKeepsTheAccountsOfFormat1`.
 
-[`stale_peer_ends_lost_commits.py`](../../test/knownbugs/testdata/stale_peer_ends_lost_commits.py) shows it.
+**Fixed** in format 4; see [When a restored node may answer](../restore-witness.md).

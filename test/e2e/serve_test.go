@@ -122,6 +122,16 @@ func TestConfigFileMetricsAndLogs(t *testing.T) {
 	metrics, err := laptop.readText("/metrics")
 	require.NoError(t, err)
 	require.Contains(t, metrics, "\nmeshdb_rows 4\n")
+	metricsToken := strings.TrimSpace(laptop.runCommand("metrics-token"))
+	for path, expected := range map[string]int{"/metrics": http.StatusOK, "/api/v1/status": http.StatusUnauthorized, "/debug/pprof/heap": http.StatusUnauthorized} {
+		request, err := http.NewRequestWithContext(nodes.ctx, http.MethodGet, laptop.GetURL()+path, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+metricsToken)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, path)
+	}
 	_, err = laptop.readText("/debug/pprof/heap")
 	require.NoError(t, err)
 

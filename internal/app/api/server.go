@@ -102,6 +102,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/bundles", allowAdministrator, s.requireStore(respond(s.applyBundle))},
 		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
 		{"POST", "/verify", allowAdministrator, respondWithoutBody(s.verifyStore)},
+		{"GET", "/metrics-token", allowAdministrator, respond(s.getMetricsToken)},
 		{"POST", "/backup", allowAdministrator, s.requireReady(respondToBody(s.writeBackup))},
 	} {
 		s.addRoute(route.method+" "+Prefix+route.path, route.authorize, route.handle)
@@ -149,7 +150,7 @@ func (s *Server) dispatch(c *call) error {
 	case "POST " + Prefix + "/login":
 		return respondToBody(s.logIn)(c)
 	}
-	if err := s.authenticate(c); err != nil {
+	if err := s.authenticate(c); err != nil && !s.isAuthorizedScrape(c) {
 		c.Header().Set("WWW-Authenticate", "Bearer")
 		return err
 	}

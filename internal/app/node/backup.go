@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
+	"syscall"
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/history"
@@ -24,11 +24,13 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 		return history.NewError(history.ErrInvalidInput, "%s is reserved for the files of a node; name another directory", destination)
 	}
 	removeIfEmpty, err := createEmptyDirectory(destination)
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) {
+		return history.NewError(history.ErrInvalidInput, "%v; under systemd, add the destination to ReadWritePaths= of the unit", err)
+	} else if err != nil {
 		return history.NewError(history.ErrInvalidInput, "%v", err)
 	}
 	defer removeIfEmpty()
-	lock, err := lockDirectory(destination)
+	lock, err := lockAndRestrictDirectory(destination, true)
 	if err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 // removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
 func removeIncompleteBackup(destination string) (err error) {
 	for _, name := range []string{peer.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(destination, name)))
+		err = errors.Join(err, atomicfile.OperatingSystem.RemoveAll(filepath.Join(destination, name)))
 	}
 	return err
 }

@@ -50,3 +50,28 @@ func TestNodeOpensWhicheverPartOfItsAccountsTableIsDamaged(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreWithOnlyItsManifestIsReportedAndRepaired(t *testing.T) {
+	for _, isOpenedFirst := range []bool{false, true} {
+		options := Options{Directory: filepath.Join(t.TempDir(), "clinic"), Logger: slog.New(slog.DiscardHandler)}
+		created, err := Init(t.Context(), options, "clinic")
+		require.NoError(t, err)
+		require.NoError(t, created.Close())
+		for _, pattern := range []string{"*.sst", "*.log", "marker.format-version.*"} {
+			paths, err := filepath.Glob(filepath.Join(options.Directory, storeDirectoryName, pattern))
+			require.NoError(t, err)
+			for _, path := range paths {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+		if isOpenedFirst {
+			opened, err := Open(options)
+			require.NoError(t, err)
+			require.Error(t, opened.CheckReady())
+			require.NoError(t, opened.Close())
+		}
+		var report RepairReport
+		require.NoError(t, Repair(t.Context(), options, RepairOptions{}, func(shown RepairReport) error { report = shown; return nil }))
+		require.True(t, report.MayOmitLostCommits)
+	}
+}

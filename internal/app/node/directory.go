@@ -61,6 +61,12 @@ func readOrCreateToken(directory string) (string, error) {
 // lockDirectory takes the lock that makes this process the directory's only user, or fails with ErrLocked.
 // It also restores the directory's mode, which a copy loses, and removes temporary files.
 func lockDirectory(directory string) (*flock.Flock, error) {
+	return lockAndRestrictDirectory(directory, hasBackupMark(directory))
+}
+
+// lockAndRestrictDirectory is lockDirectory. If isBackup is set, another user can own directory, as on a removable
+// medium: Backup gives each entry a private mode.
+func lockAndRestrictDirectory(directory string, isBackup bool) (*flock.Flock, error) {
 	lock := flock.New(filepath.Join(directory, lockFileName))
 	isLocked, err := lock.TryLock()
 	if err != nil {
@@ -69,7 +75,10 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("%s: %w", directory, ErrLocked)
 	}
-	if err := errors.Join(os.Chmod(directory, 0o700), removeTemporaryFiles(directory)); err != nil {
+	if err = os.Chmod(directory, 0o700); isBackup && errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	if err := errors.Join(err, removeTemporaryFiles(directory)); err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
 	return lock, nil
@@ -89,7 +98,7 @@ func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
 	return func() {
 		_, seedErr := os.Stat(filepath.Join(directory, peer.JoinSeedFileName))
 		if isNew && checkEmpty(directory) == nil && errors.Is(seedErr, fs.ErrNotExist) {
-			_ = os.RemoveAll(directory)
+			_ = atomicfile.OperatingSystem.RemoveAll(directory)
 		}
 	}, atomicfile.SyncParent(directory)
 }

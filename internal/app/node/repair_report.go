@@ -56,7 +56,7 @@ func loadRepairReport(directory string) (RepairReport, error) {
 
 func removeRepairReport(directory string) error {
 	path := filepath.Join(directory, repairReportFileName)
-	return errors.Join(os.RemoveAll(path), atomicfile.SyncParent(path))
+	return errors.Join(atomicfile.OperatingSystem.RemoveAll(path), atomicfile.SyncParent(path))
 }
 
 // listRepairFindings returns a finding if a repair was interrupted before it showed its report.

@@ -6,14 +6,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/sync/peer"
 )
 
-// backupFileName marks a directory that Backup wrote, and that has been neither served nor synced. It is empty, or holds
-// peer.RestoreProgress.StartedAt.
+// backupFileName marks a directory that Backup wrote, and that has neither been served nor caught up. It is empty, or holds
+// the StartedAt and AskedMembers of a peer.RestoreProgress, one value on each line.
 const backupFileName = "backup"
 
 const backupReason = "it started from a backup"
@@ -41,15 +42,17 @@ func (n *Node) checkRestore() error {
 		return err
 	}
 	if n.options.SyncListener == nil {
-		startedAt, _ := time.Parse(time.RFC3339Nano, string(encoded)) // zero for an empty or damaged mark
-		n.restoreProgress = &peer.RestoreProgress{StartedAt: startedAt}
-		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(startedAt) })
+		lines := strings.Split(string(encoded), "\n")
+		startedAt, _ := time.Parse(time.RFC3339Nano, lines[0]) // zero for an empty or damaged mark
+		loaded := peer.RestoreProgress{StartedAt: startedAt, AskedMembers: lines[1:]}
+		n.restoreProgress = new(loaded)
+		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(loaded) })
 		return nil
 	}
 	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
-		err = peer.RecordLostCommits(n.Store, backupReason)
+		err = peer.RecordRestore(n.Store, backupReason)
 	}
 	if err != nil {
 		return err
@@ -57,14 +60,15 @@ func (n *Node) checkRestore() error {
 	return n.removeBackupMark()
 }
 
-// saveRestoreProgress removes the mark of a backup that has caught up, or replaces loadedStart in it. The network is closed.
-func (n *Node) saveRestoreProgress(loadedStart time.Time) error {
+// saveRestoreProgress removes the mark of a backup that has caught up, or replaces loaded in it. The network is closed.
+func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
 	switch progress := n.restoreProgress; {
 	case n.Network == nil || !hasBackupMark(n.options.Directory):
-	case n.Network.HasSynced() || progress.HasCaughtUp:
+	case progress.HasCaughtUp:
 		return n.removeBackupMark()
-	case !progress.StartedAt.Equal(loadedStart):
-		return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), []byte(progress.StartedAt.Format(time.RFC3339Nano)))
+	case !progress.StartedAt.Equal(loaded.StartedAt) || len(progress.AskedMembers) > len(loaded.AskedMembers):
+		lines := append([]string{progress.StartedAt.Format(time.RFC3339Nano)}, progress.AskedMembers...)
+		return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), []byte(strings.Join(lines, "\n")))
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 	if err := errors.Join(produce(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := OperatingSystem.Rename(file.Name(), path); err != nil {
 		return err
 	}
 	return SyncParent(path)

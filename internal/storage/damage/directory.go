@@ -19,11 +19,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/base/oserror"
 )
 
 const (
@@ -85,7 +85,7 @@ func readSectors(file io.ReaderAt, buffer []byte, offset int) error {
 	switch {
 	case count == len(buffer):
 		return nil
-	case !IsMediaError(err):
+	case !oserror.IsMediaError(err):
 		return err
 	case len(buffer) <= sectorBytes:
 		clear(buffer)
@@ -94,9 +94,6 @@ func readSectors(file io.ReaderAt, buffer []byte, offset int) error {
 	half := max(1, len(buffer)/sectorBytes/2) * sectorBytes
 	return errors.Join(readSectors(file, buffer[:half], offset), readSectors(file, buffer[half:], offset+half))
 }
-
-// IsMediaError reports whether a read failed because the device could not return the data.
-func IsMediaError(err error) bool { return errors.Is(err, syscall.EIO) }
 
 func (d Directory) writeFile(name string, content []byte) error {
 	return atomicfile.Replace(d.FileSystem, d.GetPath(name), content)

@@ -29,10 +29,22 @@ const (
 // a Finding. It returns the size of the records that Pebble will replay.
 func Recover(registry *Registry, options *pebble.Options) (replayBytes int, _ error) {
 	plan, err := planRecovery(registry.directory)
-	if err != nil || plan.isNew {
+	if err != nil {
 		return 0, err
+	} else if plan.isNew {
+		return 0, plan.removeManifests()
 	}
 	return plan.replayBytes, plan.apply(registry, options)
+}
+
+// removeManifests lets Pebble create a database in a directory that has none of the files which its manifests list.
+func (p *recoveryPlan) removeManifests() (err error) {
+	for _, name := range p.names {
+		if strings.HasPrefix(name, manifestMarkerPrefix) || strings.HasPrefix(name, manifestPrefix) {
+			err = errors.Join(err, p.directory.FileSystem.Remove(p.directory.GetPath(name)))
+		}
+	}
+	return err
 }
 
 func (p *recoveryPlan) apply(registry *Registry, options *pebble.Options) error {

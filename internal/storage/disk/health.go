@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/base/oserror"
 	"meshdb/internal/storage/damage"
 )
 
@@ -55,7 +56,7 @@ func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	} else if count == len(buffer) && count >= minCheckedBlockBytes && !damage.IsBlockIntact(buffer) {
 		err = fmt.Errorf("%w: the block at offset %d has a wrong checksum", ErrUnreadableTable, offset)
 	}
-	if errors.Is(err, damage.ErrDamaged) || err != nil && damage.IsMediaError(err) {
+	if errors.Is(err, damage.ErrDamaged) || err != nil && oserror.IsMediaError(err) {
 		f.guard.options.ReportMediaError(f.name)
 	}
 	return count, err

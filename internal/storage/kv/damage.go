@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/base/oserror"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/disk"
 )
@@ -25,13 +25,13 @@ func (o Options) getDirectory() damage.Directory {
 
 // IsDamage reports whether a read has failed because of a damaged table.
 func IsDamage(err error) bool {
-	return err != nil && (pebble.IsCorruptionError(err) || damage.IsMediaError(err) || errors.Is(err, damage.ErrDamaged))
+	return err != nil && (pebble.IsCorruptionError(err) || oserror.IsMediaError(err) || errors.Is(err, damage.ErrDamaged))
 }
 
 // IsResourceError reports whether an operation has failed for lack of file descriptors, memory or disk space, and so
 // says nothing of the files.
 func IsResourceError(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(disk.MarkFull(err), disk.ErrFull)
+	return oserror.IsResourceError(err) || errors.Is(disk.MarkFull(err), disk.ErrFull)
 }
 
 // ExplainDamage replaces the error of a read of a damaged table, which names no remedy and can quote keys. It returns any other err as it is.

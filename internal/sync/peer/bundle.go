@@ -145,7 +145,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	header, graph := reader.header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.writer.getLeaf().name, header.Recipient, header.IsSnapshot
 	loss := n.loss.Load()
-	lackedNamedCommits := loss != nil && !n.holdsAll(loss.Commits)
+	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
 	case !n.holdsAll(header.Base):
 		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
@@ -190,10 +190,13 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
 		}
 		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
+		hasReturnedCommits := !slices.Equal(ownTips, n.listOwnTips())
 		if err == nil && n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt) {
-			n.restore.HasCaughtUp = true
+			n.recordRestoreCatchUpLocked(report.Writer, hasReturnedCommits)
 		}
-		n.reduceLossLocked(err == nil && isAfterLoss)
+		if err == nil && isAfterLoss {
+			n.recordCatchUpLocked(report.Writer, hasReturnedCommits)
+		}
 	})
 	concurrent.Signal(n.stateChanged)
 	if isLatest && !isOutdated {
@@ -205,6 +208,15 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	confirmed := graph.Expand(header.Vector)
 	confirmed.Truncate(header.PendingHistory)
 	return report, n.store.Confirm(confirmed)
+}
+
+// listOwnTips returns the entries of the version vector that this member wrote.
+func (n *Network) listOwnTips() []causal.Dot {
+	graph := n.store.GetGraph()
+	return slices.DeleteFunc(slices.Clone(graph.GetVector()), func(tip causal.Dot) bool {
+		record, _ := graph.GetRecord(tip.Epoch)
+		return record.Node != n.identity.GetName()
+	})
 }
 
 func (n *Network) holdsAll(dots []causal.Dot) bool {

@@ -9,10 +9,10 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/base/oserror"
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/sync/replication"
 )
@@ -148,7 +148,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 		var halves sync.WaitGroup
 		halves.Go(func() {
 			// After a reset the reader ends the link, once it has delivered the messages that had already arrived.
-			if err := c.writeMessages(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+			if err := c.writeMessages(); !oserror.IsConnectionReset(err) {
 				n.disconnect(c, err)
 			}
 		})

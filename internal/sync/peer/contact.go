@@ -91,7 +91,7 @@ func (n *Network) recordContactLocked(c *connection) {
 func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration, confirmed causal.Vector) {
 	recorded := n.contacts[member]
 	if confirmedAt != recorded.confirmedAt {
-		recorded.contactedAt = n.convertToWallTime(confirmedAt)
+		recorded.contactedAt = n.wallClock.convertInstant(confirmedAt)
 	}
 	recorded.isReported = recorded.isReported && slices.Equal(recorded.confirmed, confirmed)
 	recorded.confirmed, recorded.confirmedAt, recorded.isUnsaved = confirmed, confirmedAt, true

@@ -38,5 +38,5 @@ func (s joinSeed) deriveNodeKey(granted *certificate) ed25519.PrivateKey {
 }
 
 func removeJoinSeed(directory string) error {
-	return os.RemoveAll(filepath.Join(directory, JoinSeedFileName))
+	return atomicfile.OperatingSystem.RemoveAll(filepath.Join(directory, JoinSeedFileName))
 }

@@ -108,8 +108,3 @@ func (n *Network) sampleState() {
 		})
 	}
 }
-
-// convertToWallTime returns the wall time of an instant that is measured from Network.startedAt.
-func (n *Network) convertToWallTime(instant time.Duration) time.Time {
-	return n.getWallTime().Add(instant - time.Since(n.startedAt)).Round(0)
-}

@@ -20,24 +20,37 @@ const acceptedLossKey = "peer/accepted-lost-commits"
 const lostToPeerReason = " holds commits that this node once had"
 
 // Loss is a node's knowledge that it lacks commits that it once had. It ends when the node holds the commits that peers
-// have named, and has also caught up with some peer, since a peer knows of only a part of what the node had.
+// have named, has caught up with some peer, and has asked every server in reach, since a peer knows of only a part of what the node had.
 type Loss struct {
 	Reason string `json:"reason"`
 	// Commits has the last lost commit of each epoch that a peer or a repair has named.
 	Commits   []causal.Dot `json:"commits,omitempty"`
 	NeedsSync bool         `json:"needs_sync"`
+	// NeedsWitness is set for a backup, which cannot name what it lacks. Only a witness then ends NeedsSync; see hasWitnessLocked.
+	NeedsWitness bool `json:"needs_witness,omitempty"`
+	// AskedMembers are those that the node has caught up with since RecordedAt.
+	AskedMembers []string `json:"asked_members,omitempty"`
 	// RecordedAt is when the node last learned of a loss.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
 }
 
 // RecordLostCommits durably records a Loss in a store whose Network has not started. commits are those that it is known to lack.
 func RecordLostCommits(target *store.Store, reason string, commits ...causal.Dot) error {
+	return recordLoss(target, Loss{Reason: reason, Commits: commits})
+}
+
+// RecordRestore is RecordLostCommits for a backup.
+func RecordRestore(target *store.Store, reason string) error {
+	return recordLoss(target, Loss{Reason: reason, NeedsWitness: true})
+}
+
+func recordLoss(target *store.Store, added Loss) error {
 	var loss Loss
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
-	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
-	loss.Commits = append(loss.Commits, commits...)
+	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, added.Reason), true, target.GetOptions().Now().Round(0)
+	loss.Commits, loss.NeedsWitness, loss.AskedMembers = append(loss.Commits, added.Commits...), loss.NeedsWitness || added.NeedsWitness, nil
 	return saveLocal(target, lossKey, loss)
 }
 
@@ -85,7 +98,7 @@ func (n *Network) GetLoss() *Loss { return n.loss.Load() }
 func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
 	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true, RecordedAt: n.getWallTime().Round(0)}
 	if previous := n.loss.Load(); previous != nil {
-		added.Reason, added.Commits = previous.Reason, slices.Concat(previous.Commits, commits)
+		added.Reason, added.NeedsWitness, added.Commits = previous.Reason, previous.NeedsWitness, slices.Concat(previous.Commits, commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
 	} else {
@@ -96,39 +109,6 @@ func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
 
 func (n *Network) logLoss(loss *Loss) {
 	n.logger.Warn("this node has lost commits, and answers no SQL until it has them back", "reason", loss.Reason)
-}
-
-// updateLossLocked starts or ends the Loss according to the links.
-func (n *Network) updateLossLocked() {
-	hasCaughtUp := false
-	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.acceptedCommits, dot) }
-	for link, c := range n.connections {
-		if !c.isLossRecorded && slices.ContainsFunc(link.ListLost(), isUnaccepted) {
-			c.isLossRecorded = true
-			n.addLossLocked(c.member+lostToPeerReason, link.ListLost())
-		}
-		hasCaughtUp = hasCaughtUp || link.HasCaughtUp()
-	}
-	n.reduceLossLocked(hasCaughtUp)
-}
-
-// reduceLossLocked ends the Loss if nothing is left of it. hasCaughtUp means that this node shows all that some peer did.
-func (n *Network) reduceLossLocked(hasCaughtUp bool) {
-	loss := n.loss.Load()
-	if loss == nil || loss.NeedsSync && !hasCaughtUp {
-		return
-	}
-	for link := range n.connections {
-		if len(link.ListLost()) > 0 && !link.HasCaughtUp() && link.IsResponsive() {
-			return
-		}
-	}
-	if n.holdsAll(loss.Commits) {
-		n.logger.Info("this node has its lost commits back")
-		n.loss.Store(nil)
-	} else if loss.NeedsSync {
-		n.loss.Store(&Loss{Reason: loss.Reason, Commits: loss.Commits, RecordedAt: loss.RecordedAt})
-	}
 }
 
 // saveLoss makes the current Loss, or its absence, durable. It costs nothing if that is unchanged.

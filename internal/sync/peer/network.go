@@ -95,6 +95,7 @@ type Network struct {
 	connections map[*replication.Link]*connection
 	contacts    map[string]contact
 	waiters     []*waiter
+	wallClock   wallClockHistory
 	// enforced is the membership by which the connections and dialers were last checked.
 	enforced *membership
 	topology
@@ -182,6 +183,7 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Since(n.startedAt)
+	n.wallClock.recordReading(now, n.getWallTime())
 	giveInputs(now)
 	output := n.machine.Advance(now)
 	for _, envelope := range output.Messages {

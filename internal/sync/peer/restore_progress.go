@@ -2,12 +2,22 @@ package peer
 
 import "time"
 
-// RestoreProgress is how far bundles have caught up a backup that has not been served. It has no Loss yet, so that commands can read it.
+// RestoreProgress is how far a backup that has not been served has caught up. It has no Loss yet, so that commands can read it.
 type RestoreProgress struct {
 	// StartedAt is when the backup first wrote a bundle, or zero. It was restored by then.
 	StartedAt time.Time
-	// HasCaughtUp is true once it has applied a bundle that was written after StartedAt.
+	// AskedMembers are those that it has caught up with: over a link, or by a bundle that was written after StartedAt.
+	AskedMembers []string
+	// HasCaughtUp is true once they include a witness.
 	HasCaughtUp bool
+}
+
+// recordRestoreCatchUpLocked is recordCatchUpLocked for a backup that has not been served.
+func (n *Network) recordRestoreCatchUpLocked(member string, hasReturnedCommits bool) {
+	if n.restore != nil && !n.restore.HasCaughtUp {
+		n.restore.AskedMembers = addMember(n.restore.AskedMembers, member)
+		n.restore.HasCaughtUp = hasReturnedCommits || n.hasWitnessLocked(n.restore.AskedMembers)
+	}
 }
 
 // recordRestoreStart sets RestoreProgress.StartedAt, unless it is set.

@@ -18,7 +18,7 @@ const dialledKey = "peer/dialled"
 // CheckReady returns nil if the node may answer SQL, and otherwise the reason.
 func (n *Network) CheckReady() error {
 	if loss := n.loss.Load(); loss != nil {
-		return fmt.Errorf("it has lost commits (%s); sync it with a member that holds them, or run `meshdb accept-loss` to serve without them", loss.Reason)
+		return fmt.Errorf("it has lost commits (%s); sync it with a server or a member that holds them, or run `meshdb accept-loss` to serve without them", loss.Reason)
 	}
 	if !n.hasStarted.Load() {
 		return errors.New("it is catching up with its peers; retry shortly")

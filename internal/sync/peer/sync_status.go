@@ -115,13 +115,6 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	return status
 }
 
-// HasSynced reports whether a sync has completed since Start.
-func (n *Network) HasSynced() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.completeAsOf > 0
-}
-
 // updateSyncStatusLocked must be called before an ended link leaves n.connections.
 func (n *Network) updateSyncStatusLocked() {
 	var working, failed []replication.Progress
@@ -177,7 +170,7 @@ func (n *Network) summarizeLinksLocked(links []replication.Progress) {
 	status.Sending, status.Receiving = summarizeBacklogs(sending, n.sendingRate), summarizeBacklogs(receiving, n.receivingRate)
 	// Converting once keeps a later sleep, during which the monotonic clock stops, from moving the time.
 	if completeAsOf > n.completeAsOf {
-		n.completeAsOf, status.CompleteAsOf = completeAsOf, n.convertToWallTime(completeAsOf)
+		n.completeAsOf, status.CompleteAsOf = completeAsOf, n.wallClock.convertInstant(completeAsOf)
 	}
 }
 

@@ -69,6 +69,9 @@ func (n *Network) updateDialersLocked() {
 	} else if !n.followReferralLocked(kept) {
 		n.linkServersLocked(n.randomOrder, 1, visited, kept)
 	}
+	if n.loss.Load() != nil {
+		n.linkServersLocked(n.randomOrder, len(n.randomOrder), visited, kept)
+	}
 	for address, unneeded := range n.dialers {
 		if !kept[address] {
 			unneeded.stop()

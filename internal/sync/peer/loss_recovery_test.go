@@ -1,0 +1,84 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// serveBackup starts a node with the identity of original and the commits of source, as a backup of that time has them.
+func serveBackup(original, source *testNode, options Options) *testNode {
+	original.t.Helper()
+	original.stop()
+	restored := newTestNode(original.t, original.name)
+	restored.directory = original.directory
+	restored.Pull(source.Node)
+	require.NoError(original.t, RecordRestore(restored.Store, "it started from a backup"))
+	restored.start(options)
+	return restored
+}
+
+func (n *testNode) waitUntilLossEnds() {
+	n.t.Helper()
+	waitUntil(n.t, "the loss ends", func() bool { return n.network.GetLoss() == nil })
+}
+
+func TestBackupWaitsForAWitness(t *testing.T) {
+	t.Parallel()
+	for transport, exchange := range map[string]func(restored, peer *testNode){
+		"link":   func(restored, peer *testNode) { restored.syncWith(peer) },
+		"bundle": func(restored, peer *testNode) { restored.sendBundle(peer); peer.sendBundle(restored) },
+	} {
+		t.Run("a peer with later commits, by "+transport, func(t *testing.T) {
+			clinic := createFounder(t, "clinic")
+			holder, _, stale := clinic.addMember("holder"), clinic.addMember("absent"), clinic.addMember("stale")
+			lost := clinic.writeNote(1)
+			holder.syncWith(clinic)
+			restored := serveBackup(clinic, stale, Options{})
+			exchange(restored, stale)
+			require.NotNil(t, restored.network.GetLoss())
+			exchange(restored, holder)
+			restored.waitUntilLossEnds()
+			require.True(t, restored.GetGraph().Covers(lost))
+		})
+		t.Run("all members, across a restart, by "+transport, func(t *testing.T) {
+			clinic := createFounder(t, "clinic")
+			first, second := clinic.addMember("first"), clinic.addMember("second")
+			restored := serveBackup(clinic, second, Options{})
+			exchange(restored, first)
+			require.NotNil(t, restored.network.GetLoss())
+			restored.start(Options{})
+			exchange(restored, second)
+			restored.waitUntilLossEnds()
+		})
+	}
+}
+
+func TestBackupAsksEveryServerInReach(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	names, servers := []string{"east", "north", "south", "west"}, map[string]*testNode{}
+	for _, name := range names {
+		server := clinic.addMember(name)
+		server.start(Options{AdvertisedAddress: "self"})
+		server.network.WaitUntilReady(server.getContext())
+		server.syncWith(clinic)
+		server.stop()
+		servers[name] = server
+	}
+	stale := clinic.addMember("stale")
+	stale.stop()
+	// The restored node would otherwise dial no server while its configured peer works.
+	holder, early := servers["west"], clinic.writeNote(1)
+	holder.Pull(clinic.Node)
+	restored := serveBackup(clinic, stale, Options{})
+	restored.stop()
+	stale.Pull(clinic.Node)
+	late := clinic.writeNote(2)
+	holder.Pull(clinic.Node)
+	holder.start(Options{AdvertisedAddress: "self"})
+	restored.start(Options{Peers: []string{stale.address}})
+	stale.start(Options{Peers: []string{restored.address}})
+	restored.waitUntilLossEnds()
+	require.True(t, restored.GetGraph().Covers(early) && restored.GetGraph().Covers(late))
+}
