@@ -5,12 +5,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
@@ -34,16 +36,22 @@ func TestRandomHistories(t *testing.T) {
 	for seed := range *historyCount {
 		seeds = append(seeds, seed)
 	}
+	// Package testing keeps each parallel subtest until its parent ends, and with it the stores that its cleanup functions refer to.
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			h := newRandomHistory(t, uint64(seed))
-			for range 120 {
-				h.runStep()
-			}
-			ht.Sync(t, h.nodes...)
+		group.Go(func() error {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				h := newRandomHistory(t, uint64(seed))
+				for range 120 {
+					h.runStep()
+				}
+				ht.Sync(t, h.nodes...)
+			})
+			return nil
 		})
 	}
+	require.NoError(t, group.Wait())
 }
 
 type randomHistory struct {
