@@ -29,7 +29,9 @@ type PathCounts map[string]int
 // cluster is the state of one history.
 type cluster struct {
 	*checker
+	// random draws from source.
 	random *rand.Rand
+	source *rand.PCG
 	now    time.Duration
 	nodes  []*node
 	paths  PathCounts
@@ -38,11 +40,14 @@ type cluster struct {
 	racedCommits map[causal.Dot]bool
 	// connections holds those of which at least one end is open.
 	connections []*connection
+	// skipsReference turns off the comparison with package reference, which implements one version of the merge rules.
+	skipsReference bool
 }
 
 // newEmptyCluster returns a cluster without nodes. If the test fails, it logs the steps.
 func newEmptyCluster(t testing.TB, seed uint64) *cluster {
-	c := &cluster{checker: newChecker(t), random: rand.New(rand.NewPCG(seed, seed)), paths: PathCounts{}, racedCommits: map[causal.Dot]bool{}}
+	source := rand.NewPCG(seed, seed)
+	c := &cluster{checker: newChecker(t), random: rand.New(source), source: source, paths: PathCounts{}, racedCommits: map[causal.Dot]bool{}}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("steps of seed %d:\n%s", seed, strings.Join(c.trace, "\n"))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
@@ -16,6 +17,10 @@ import (
 // runAgainstFullHistory runs request on the node. If the node lacks a commit's history and accepts the request, a store
 // that has all of that history must give the same result.
 func (u *user) runAgainstFullHistory(request func(*store.Store) error) {
+	if u.skipsReference {
+		u.node.isRefusal(request(u.node.Store))
+		return
+	}
 	held := u.selectCommits(getCoverage(u.node.Store))
 	hasPruned := slices.ContainsFunc(u.node.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 })
 	if u.node.isRefusal(request(u.node.Store)) || !hasPruned {
@@ -34,17 +39,23 @@ func (u *user) runAgainstFullHistory(request func(*store.Store) error) {
 	require.Equal(u.t, len(held), len(u.selectCommits(getCoverage(complete.Store))))
 	u.node.checkState()
 	require.NoError(u.t, request(complete.Store), "node %s accepts a request that full history refuses", u.node.label)
-	require.Equal(u.t, describeOutcome(u.observeStore(complete.Store)), describeOutcome(u.observeStore(u.node.Store)),
+	branches, err := branch.OpenManager(complete.Store, "branches")
+	require.NoError(u.t, err)
+	defer branches.Close()
+	client := openClient(u.t, complete.Store, branches)
+	defer client.close()
+	require.Equal(u.t, u.describeOutcome(readListing(u.t, client.reader, complete.Store)), u.describeOutcome(u.listNode()),
 		"node %s gives another result than full history", u.node.label)
 }
 
 // describeOutcome returns a sorted line for each cell, reference, conflict and value in a conflict.
-func describeOutcome(shown *observation) (lines []string) {
+func (h *intentHistory) describeOutcome(listed *listing) (lines []string) {
+	shown := h.observeListing(listed)
 	for _, cell := range shown.Cells {
 		lines = append(lines, fmt.Sprintf("%s in row %d", cell.Value, cell.Key))
 	}
 	for _, reference := range shown.References {
-		lines = append(lines, fmt.Sprintf("%s row %d refers to %d", reference.Child.Table, reference.Child.Key, reference.ParentKey))
+		lines = append(lines, fmt.Sprintf("%s row %d refers to %s %d", reference.Child.Table, reference.Child.Key, reference.ParentTable, reference.ParentKey))
 	}
 	for _, open := range shown.Conflicts {
 		name := fmt.Sprintf("%s conflict of %s row %d", open.Kind, open.Table, open.Key)

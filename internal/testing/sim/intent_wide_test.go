@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"meshdb/internal/testing/sim/intent"
 )
 
 // TestWideIntentHistories is TestIntentHistories with the schemas of wideGenerator, retypes, frequent collection, restored
@@ -37,29 +35,12 @@ func runWideIntentHistory(t testing.TB, seed uint64) PathCounts {
 	h := newIntentHistory(t, seed)
 	generator := newWideGenerator(h.random)
 	h.paths["reference to "+generator.parentColumns]++
-	h.trace = append(h.trace, generator.getSchema())
-	h.addUsers(generator, 2+int(seed%2))
-	choices := slices.Repeat([]func(*user){(*user).writeRows, (*user).writeRows, (*user).pullFromPeer}, 4)
-	addChoice := func(choice func(*user), weights ...int) {
-		choices = append(choices, slices.Repeat([]func(*user){choice}, chooseItem(h.random, weights...))...)
-	}
-	addChoice((*user).resolveConflicts, 2, 5, 8)
-	addChoice((*user).revertCommit, 0, 2, 4)
-	addChoice((*user).revertRevert, 0, 2)
-	addChoice((*user).revertSeveralCommits, 0, 0, 1)
-	addChoice((*user).advanceBranch, 0, 4, 10)
-	addChoice((*user).collectGarbage, 0, 1, 4)
-	addChoice((*user).advanceBackup, 0, 0, 3)
-	addChoice((*user).dropOrErase, 0, 0, 0, 1)
-	if generator.hasRetypes {
-		addChoice(func(u *user) { u.changeSchema("retype", generator.generateRetype()) }, 3)
-	}
-	return h.runSteps(choices)
+	return h.runWorkload(generator)
 }
 
 // revertRevert reverts one of the last reverts that the node holds.
 func (u *user) revertRevert() {
-	reverts := slices.DeleteFunc(u.listKnownRequests(), func(request *intent.Request) bool { return !request.IsRevert() })
+	reverts := slices.DeleteFunc(u.listKnownRequests(), func(id eventID) bool { return u.events[id].Kind != eventRevert })
 	if len(reverts) > 0 && u.revertRequests(chooseItem(u.random, reverts[max(0, len(reverts)-2):]...)) {
 		u.paths["revert of a revert"]++
 	}
@@ -76,13 +57,13 @@ func (u *user) revertSeveralCommits() {
 // advanceBackup takes a backup, or restores it with the branch that it holds.
 func (u *user) advanceBackup() {
 	if u.node.backup == nil {
-		u.backupBranchWork = slices.Clone(u.branchWork)
+		u.backup = u.listDisk()
 		u.node.advanceBackup()
 		return
 	}
 	u.closeSession()
 	u.node.advanceBackup()
-	u.branchWork = u.backupBranchWork
+	u.branchWork = u.backup.BranchWork
 	u.openSession()
 	u.checkNode()
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 )
 
@@ -27,9 +28,9 @@ func newWideGenerator(random *rand.Rand) *wideGenerator {
 func (g *wideGenerator) isComposite() bool { return g.parentColumns == compositeColumns }
 
 func (g *wideGenerator) getSchema() string {
-	uniqueColumns, childColumns := "code", "patient"
+	uniqueColumns := "code"
 	if g.isComposite() {
-		uniqueColumns, childColumns = compositeColumns, "ward, patient"
+		uniqueColumns = compositeColumns
 	}
 	return fmt.Sprintf(`
 CREATE TABLE patients (id INT PRIMARY KEY, ward INT, code INT, tag INT, note INT, stock INT,
@@ -37,11 +38,36 @@ CREATE TABLE patients (id INT PRIMARY KEY, ward INT, code INT, tag INT, note INT
 CREATE TABLE visits (id INT PRIMARY KEY, ward INT, patient INT, tag INT, note INT,
 	FOREIGN KEY (%s) REFERENCES patients (%s) ON DELETE %s ON UPDATE CASCADE);
 CREATE TABLE samples (id INT PRIMARY KEY, visit INT, tag INT, note INT,
-	FOREIGN KEY (visit) REFERENCES visits (id) ON DELETE CASCADE ON UPDATE CASCADE)`, uniqueColumns, childColumns, g.parentColumns, g.deleteAction)
+	FOREIGN KEY (visit) REFERENCES visits (id) ON DELETE CASCADE ON UPDATE CASCADE)`, uniqueColumns, g.getChildColumns(), g.parentColumns, g.deleteAction)
 }
 
-func (g *wideGenerator) getReferencedColumn() string {
-	return strings.TrimPrefix(g.parentColumns, "ward, ")
+func (g *wideGenerator) getChildColumns() string {
+	if g.isComposite() {
+		return "ward, patient"
+	}
+	return "patient"
+}
+
+func (g *wideGenerator) listForeignKeys() []foreignKey {
+	return []foreignKey{newForeignKey("visits", g.getChildColumns(), "patients", g.parentColumns), newForeignKey("samples", "visit", "visits", "id")}
+}
+
+func (g *wideGenerator) drawSteps() []func(*user) {
+	steps := slices.Concat(
+		slices.Repeat(basicSteps, 4),
+		g.repeatStep((*user).resolveConflicts, 2, 5, 8),
+		g.repeatStep((*user).revertCommit, 0, 2, 4),
+		g.repeatStep((*user).revertRevert, 0, 2),
+		g.repeatStep((*user).revertSeveralCommits, 0, 0, 1),
+		g.repeatStep((*user).advanceBranch, 0, 4, 10),
+		g.repeatStep((*user).collectGarbage, 0, 1, 4),
+		g.repeatStep((*user).advanceBackup, 0, 0, 3),
+		g.repeatStep((*user).dropOrErase, 0, 0, 0, 1),
+	)
+	if g.hasRetypes {
+		steps = append(steps, g.repeatStep(func(u *user) { u.changeSchema("retype", g.generateRetype()) }, 3)...)
+	}
+	return steps
 }
 
 func (g *wideGenerator) getLeafTable() string { return "samples" }
@@ -94,7 +120,7 @@ func (g *wideGenerator) generateDeletion(table string, key int) string {
 		return deletion
 	}
 	return fmt.Sprintf("DELETE visits FROM visits JOIN patients ON visits.patient = patients.%s AND visits.ward <=> patients.ward WHERE patients.id = %d; %s",
-		g.getReferencedColumn(), key, deletion)
+		strings.TrimPrefix(g.parentColumns, "ward, "), key, deletion)
 }
 
 func (g *wideGenerator) generateWrite() (script, computedColumn string) {

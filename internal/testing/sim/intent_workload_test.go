@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 )
 
 // intentSchema has a tag in each row, which no statement changes. The oracle follows every column but the keys.
@@ -15,13 +17,26 @@ CREATE TABLE visits (id INT PRIMARY KEY, patient INT, tag INT, note INT,
 // intentWorkload generates the SQL of a history.
 type intentWorkload interface {
 	getSchema() string
-	// getReferencedColumn returns the column of patients that visits.patient refers to.
-	getReferencedColumn() string
+	listForeignKeys() []foreignKey
 	// getLeafTable returns the table that no foreign key refers to.
 	getLeafTable() string
 	// generateInitialRow returns what follows INSERT for the row with index, or "" after the last.
 	generateInitialRow(index int) string
 	generateWrite() (script, computedColumn string)
+	// drawSteps returns the kinds of step of one history, each as often as its weight.
+	drawSteps() []func(*user)
+	// getLastValue returns the counter of written values.
+	getLastValue() *int
+}
+
+type foreignKey struct {
+	childTable, parentTable     string
+	childColumns, parentColumns []string
+}
+
+// newForeignKey takes lists of columns as SQL has them.
+func newForeignKey(childTable, childColumns, parentTable, parentColumns string) foreignKey {
+	return foreignKey{childTable, parentTable, strings.Split(childColumns, ", "), strings.Split(parentColumns, ", ")}
 }
 
 // statementGenerator generates SQL over few keys, in which no value occurs twice.
@@ -30,9 +45,28 @@ type statementGenerator struct {
 	lastValue int
 }
 
-func (g *statementGenerator) getSchema() string           { return intentSchema }
-func (g *statementGenerator) getReferencedColumn() string { return "id" }
-func (g *statementGenerator) getLeafTable() string        { return "visits" }
+func (g *statementGenerator) getSchema() string    { return intentSchema }
+func (g *statementGenerator) getLastValue() *int   { return &g.lastValue }
+func (g *statementGenerator) getLeafTable() string { return "visits" }
+
+func (g *statementGenerator) listForeignKeys() []foreignKey {
+	return []foreignKey{newForeignKey("visits", "patient", "patients", "id")}
+}
+
+// repeatStep returns step as often as one of weights says.
+func (g *statementGenerator) repeatStep(step func(*user), weights ...int) []func(*user) {
+	return slices.Repeat([]func(*user){step}, chooseItem(g.random, weights...))
+}
+
+var basicSteps = []func(*user){(*user).writeRows, (*user).writeRows, (*user).pullFromPeer}
+
+func (g *statementGenerator) drawSteps() []func(*user) {
+	steps := slices.Repeat(basicSteps, 3)
+	for _, step := range []func(*user){(*user).resolveConflicts, (*user).resolveConflicts, (*user).revertCommit, (*user).advanceBranch} {
+		steps = append(steps, g.repeatStep(step, 0, 2, 5)...)
+	}
+	return append(steps, []func(*user){(*user).collectGarbage, (*user).dropOrErase}[g.random.IntN(2):1+g.random.IntN(2)]...)
+}
 
 func (g *statementGenerator) generateInitialRow(index int) string {
 	if tables := []string{"patients", "visits"}; index < 2*len(tables) {

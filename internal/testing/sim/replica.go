@@ -28,6 +28,10 @@ func (r *replica) logStep(format string, arguments ...any) {
 
 // checkState records the replica's new commits, and checks the promises.
 func (r *replica) checkState() {
+	if r.skipsReference {
+		r.durable = getCoverage(r.Store)
+		return
+	}
 	for _, made := range r.recordCommits(r.Store) {
 		r.logStep("made %s commit %s%s", made.Kind, made.Dot, r.describeOperations(made))
 		r.checkNewCommit(made, r.durable)

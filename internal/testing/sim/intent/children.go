@@ -1,9 +1,6 @@
 package intent
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // cascadeFact says that a transaction deleted or detached a child only together with its parent. The child must be back
 // whenever the parent is, and under no other.
@@ -26,12 +23,11 @@ type rowDecision struct {
 // child decides nothing about it.
 func (s Step) recordCascades() {
 	for _, before := range s.Before.References {
-		if !s.After.Columns[before.Child.Column] || slices.ContainsFunc(s.After.References, func(after Reference) bool {
-			return after.Child == before.Child && after.ParentKey == before.ParentKey
-		}) {
+		if !s.After.Columns[before.Child.Column] || s.hasParentKey(s.After, before) && slices.Contains(s.After.Cells, before.Child) {
 			continue
 		}
-		if s.Request.isWrite && before.ParentTag != 0 && len(s.After.listKeys(before.ParentTag)) == 0 && !s.Before.isOrphan(before.Child) {
+		isAttached := slices.ContainsFunc(s.After.References, func(after Reference) bool { return after.ParentKey != 0 && s.isSameForeignKey(after, before) })
+		if s.Request.isWrite && !isAttached && before.ParentTag != 0 && len(s.After.listKeys(before.ParentTag)) == 0 && !s.Before.isOrphan(before.Child) {
 			s.cascades = append(s.cascades, cascadeFact{Reference: before, author: s.Request, parentKeys: s.Before.listKeys(before.ParentTag)})
 		} else if s.Request.isWrite || s.Request.isRevert || before.ParentKey != 0 || len(s.After.listKeys(before.Child.Tag)) == 0 {
 			s.decisions = append(s.decisions, rowDecision{before.Child.Tag, s.Request})
@@ -43,7 +39,7 @@ func (s Step) recordCascades() {
 // Choosing a tag gives it to the key's present row.
 func (s Step) recordDecisions(resolved []Conflict) {
 	for _, after := range s.After.References {
-		if after.ParentKey != 0 && slices.Contains(s.Before.References, Reference{Child: after.Child}) {
+		if after.ParentKey != 0 && slices.Contains(s.Before.References, Reference{Child: after.Child, ParentTable: after.ParentTable}) {
 			s.reattachments = append(s.reattachments, referenceFact{Reference: after, author: s.Request})
 		}
 	}
@@ -67,6 +63,7 @@ func (s Step) recordRevertedRows(target *Request) {
 	for _, inserted := range target.values {
 		if inserted.Name == tagColumn {
 			s.decisions = append(s.decisions, rowDecision{inserted.Number, s.Request})
+			s.revertedInsertions = append(s.revertedInsertions, rowDecision{inserted.Number, s.Request})
 		}
 	}
 	for _, move := range s.departures {
@@ -95,12 +92,12 @@ func (o *Oracle) isShownDespiteDeletion(cascade *cascadeFact, shown *Observation
 		})
 }
 
-// checkCascades describes each child that is missing although its parent is shown, or that a resolution attached to another row,
+// checkCascades returns each child that is missing although its parent is shown, or that a resolution attached to another row,
 // unless somebody has decided about it.
-func (o *Oracle) checkCascades(shown *Observation, knows Knowledge) (losses []string) {
+func (o *Oracle) checkCascades(shown *Observation, knows Knowledge) (losses []Loss) {
 	o.recordNodeRows(shown)
-	isDecided := func(decisions []rowDecision, tag int) bool {
-		return slices.ContainsFunc(decisions, func(made rowDecision) bool { return o.getRow(made.tag) == o.getRow(tag) && knows(made.author) })
+	isDecided := func(decisions []rowDecision, tag int, isCounted Knowledge) bool {
+		return slices.ContainsFunc(decisions, func(made rowDecision) bool { return o.getRow(made.tag) == o.getRow(tag) && isCounted(made.author) })
 	}
 	for index := range o.cascades {
 		cascade := &o.cascades[index]
@@ -111,16 +108,17 @@ func (o *Oracle) checkCascades(shown *Observation, knows Knowledge) (losses []st
 			continue
 		}
 		cascade.isUntraced = cascade.isUntraced || isParentShown && o.isShownDespiteDeletion(cascade, shown)
-		if cascade.isUntraced || !shown.Columns[child.Column] || shown.hasConflict(child) || isDecided(o.decisions, child.Tag) {
+		isUnseen := func(other *Request) bool { return knows(other) && !cascade.author.hasSeen(other) }
+		if cascade.isUntraced || !shown.Columns[child.Column] || o.hasRowConflict(shown.Conflicts, child) || isDecided(o.decisions, child.Tag, isUnseen) {
 			continue
 		}
 		attached := slices.IndexFunc(shown.References, func(actual Reference) bool {
-			return o.getRow(actual.Child.Tag) == o.getRow(child.Tag) && actual.ParentKey != 0
+			return o.getRow(actual.Child.Tag) == o.getRow(child.Tag) && actual.ParentTable == cascade.ParentTable && actual.ParentKey != 0
 		})
-		if attached < 0 && isParentShown && !isDecided(o.returnsWithoutChildren, cascade.ParentTag) {
-			losses = append(losses, fmt.Sprintf("row %d is shown without its child %d, which was removed only with it", cascade.ParentTag, child.Tag))
+		if attached < 0 && isParentShown && !isDecided(o.returnsWithoutChildren, cascade.ParentTag, knows) {
+			losses = append(losses, newLoss(MissingChild, "row %d is shown without its child %d, which was removed only with it", cascade.ParentTag, child.Tag))
 		} else if attached >= 0 && o.isMisattached(shown.References[attached], knows) {
-			losses = append(losses, fmt.Sprintf("row %d was detached from row %d, and refers to row %d", child.Tag, cascade.ParentTag, shown.References[attached].ParentTag))
+			losses = append(losses, newLoss(WrongParent, "row %d was detached from row %d, and refers to row %d", child.Tag, cascade.ParentTag, shown.References[attached].ParentTag))
 		}
 	}
 	return losses

@@ -5,7 +5,10 @@
 // request. Every written value is unique, and every row has a tag that never changes, so both are recognized under any key.
 package intent
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // tagColumn holds a row's identity.
 const tagColumn = "tag"
@@ -32,6 +35,17 @@ type Conflict struct {
 	Kind, Table string
 	Key         int
 	Values      []Value
+	// IsDuplicateKey is true for a unique conflict on the primary key, which hides all but one of the rows with Key.
+	IsDuplicateKey bool
+	// IsAboutKey is true for an update conflict between primary keys of one row.
+	IsAboutKey bool
+	// Destinations lists the distinct keys to which the conflict says that rows moved from Key.
+	Destinations []int
+}
+
+// isAboutPresence reports whether the conflict decides if a row is shown, or under which key.
+func (c Conflict) isAboutPresence() bool {
+	return c.Kind == "delete" || c.Kind == "schema" || c.IsDuplicateKey || c.IsAboutKey
 }
 
 // Observation is all that a node or branch shows.
@@ -41,6 +55,8 @@ type Observation struct {
 	Cells      []Cell
 	Conflicts  []Conflict
 	References []Reference
+	// Rows holds the text of all columns of each row, by its tag cell.
+	Rows map[Cell]string
 }
 
 func (o *Observation) countShown(written Value) (count int) {
@@ -62,6 +78,13 @@ func (o *Observation) countHeld(written Value) (count int) {
 		}
 	}
 	return count
+}
+
+// hasDuplicateKey reports whether one of keys hides a row of table.
+func (o *Observation) hasDuplicateKey(table string, keys []int) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool {
+		return open.IsDuplicateKey && open.Table == table && slices.Contains(keys, open.Key)
+	})
 }
 
 // listKeys returns the keys under which the row with tag is shown.

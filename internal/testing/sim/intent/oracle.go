@@ -15,10 +15,10 @@ type Request struct {
 	priors []Cell
 	// heldFacts lists, for a revert, the facts that conflicts held before it. Undoing it does not end them.
 	heldFacts []*fact
+	// step is the request's own, and changedKeys holds each key whose row or conflicts it changed.
+	step        Step
+	changedKeys map[rowKey]bool
 }
-
-// IsRevert reports whether the request was recorded by RecordRevert.
-func (r *Request) IsRevert() bool { return r.isRevert }
 
 // Knowledge reports whether a node or branch holds the commit of a request.
 type Knowledge func(*Request) bool
@@ -58,9 +58,22 @@ func (f *fact) String() string {
 	}
 }
 
+func (f *fact) getLossKind() LossKind {
+	switch {
+	case f.kind == factValue:
+		return LostWrite
+	case f.kind == factKept:
+		return LostDecision
+	case f.Key == 0:
+		return UndoneDeletion
+	}
+	return LostKeyUpdate
+}
+
 // Oracle holds the facts of one history. Its zero value is ready.
 type Oracle struct {
-	facts []*fact
+	requests []*Request
+	facts    []*fact
 	// keys lists each key that a row has been shown under, and tables holds its table.
 	keys   map[int][]int
 	tables map[int]string
@@ -73,7 +86,9 @@ type Oracle struct {
 	copies []keyChange
 	// departures holds the tag cells whose row left their key for another.
 	departures []keyChange
-	references []*referenceFact
+	// isDuplicated holds the tags that were shown under two keys at once.
+	isDuplicated map[int]bool
+	references   []*referenceFact
 	// writtenReferences holds each reference that a transaction or a resolution gave a child.
 	writtenReferences []Reference
 	// nodeReferences holds each that a node has shown.
@@ -84,6 +99,7 @@ type Oracle struct {
 	// decisions holds the children that a request changed apart from their parent. returnsWithoutChildren holds the rows that
 	// returned although their deletion stands.
 	decisions, returnsWithoutChildren []rowDecision
+	revertedInsertions                []rowDecision
 }
 
 func (o *Oracle) getRow(tag int) int {
@@ -95,14 +111,21 @@ func (o *Oracle) getRow(tag int) int {
 
 func (o *Oracle) learnRows(shown *Observation) {
 	if o.keys == nil {
-		o.keys, o.tables, o.sameRows = map[int][]int{}, map[int]string{}, map[int]int{}
+		o.keys, o.tables, o.sameRows, o.isDuplicated = map[int][]int{}, map[int]string{}, map[int]int{}, map[int]bool{}
 	}
 	for _, cell := range shown.Cells {
 		if !slices.Contains(o.keys[cell.Tag], cell.Key) {
 			o.keys[cell.Tag], o.tables[cell.Tag] = append(o.keys[cell.Tag], cell.Key), cell.Table
 		}
+		if cell.Name == tagColumn && len(shown.listKeys(cell.Tag)) > 1 {
+			o.isDuplicated[cell.Tag] = true
+		}
 	}
 	for _, open := range shown.Conflicts {
+		if open.IsDuplicateKey {
+			o.learnHiddenKeys(open)
+			continue
+		}
 		// A merge or revert that moves an edited row shows it under both keys, and says so in a conflict.
 		for _, cell := range shown.Cells {
 			if open.Kind == "delete" && cell.Name == tagColumn && slices.Contains(open.Values, cell.Value) && len(shown.listKeys(cell.Tag)) > 1 {
@@ -120,8 +143,32 @@ func (o *Oracle) learnRows(shown *Observation) {
 	}
 }
 
-// Check returns a description of each fact that shown has lost.
-func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
+// learnHiddenKeys adds the key of a conflict to those of the rows that it lists.
+func (o *Oracle) learnHiddenKeys(open Conflict) {
+	for _, held := range open.Values {
+		if held.Name == tagColumn && !slices.Contains(o.keys[held.Number], open.Key) {
+			o.keys[held.Number] = append(o.keys[held.Number], open.Key)
+		}
+	}
+}
+
+// isSameRow reports whether two tag cells are one row, which can have changed its key. Only its key identifies a copy.
+func (o *Oracle) isSameRow(first, second Cell) bool {
+	return first == second || first.Value == second.Value && !o.isDuplicated[first.Tag] &&
+		!slices.ContainsFunc(o.copies, func(copied keyChange) bool { return copied.Tag == first.Tag })
+}
+
+// hasRowConflict reports whether one of conflicts is about the row of a tag cell: it has that key or tag, or decides the presence of
+// a row under another key that the row had.
+func (o *Oracle) hasRowConflict(conflicts []Conflict, row Cell) bool {
+	return slices.ContainsFunc(conflicts, func(open Conflict) bool {
+		return open.Table == row.Table &&
+			(open.Key == row.Key || slices.Contains(open.Values, row.Value) || open.isAboutPresence() && slices.Contains(o.keys[row.Tag], open.Key))
+	})
+}
+
+// Check returns each fact that shown has lost.
+func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []Loss) {
 	o.learnRows(shown)
 	computedCounts := map[Value]int{}
 	for _, current := range o.facts {
@@ -131,10 +178,10 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
 			continue
 		}
 		if !o.isShown(current, shown) {
-			losses = append(losses, current.String()+" is neither in effect nor in a conflict")
+			losses = append(losses, newLoss(current.getLossKind(), "%s is neither in effect nor in a conflict", current))
 		} else if current.isComputed {
 			if computedCounts[current.Value]++; computedCounts[current.Value] > shown.countShown(current.Value) {
-				losses = append(losses, current.String()+" was computed twice and counts once")
+				losses = append(losses, newLoss(LostWrite, "%s was computed twice and counts once", current))
 			}
 		}
 	}
@@ -185,7 +232,9 @@ func (o *Oracle) isHeldBy(current *fact, open Conflict, knows Knowledge) bool {
 		return slices.ContainsFunc(current.erasedBy, knows)
 	case current.kind == factValue:
 		return slices.Contains(open.Values, current.Value)
+	case open.IsAboutKey && current.getLossKind() != LostKeyUpdate:
+		return false
 	}
-	return (open.Kind == "delete" || open.Kind == "schema") && slices.Contains(o.keys[current.Tag], open.Key) ||
+	return open.isAboutPresence() && slices.Contains(o.keys[current.Tag], open.Key) ||
 		slices.ContainsFunc(open.Values, func(held Value) bool { return held.Name == tagColumn && o.getRow(held.Number) == o.getRow(current.Tag) })
 }

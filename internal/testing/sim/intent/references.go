@@ -1,14 +1,36 @@
 package intent
 
 import (
-	"fmt"
 	"slices"
 )
 
-// Reference is a shown child, by its tag cell, with its parent's key and the tag of the only row that has that key, or zero.
+// Reference is one foreign key of a shown child, by its tag cell, with its parent's key and the tag of the only row that has that key,
+// or zero. A child has at most one foreign key to ParentTable.
 type Reference struct {
 	Child                Cell
+	ParentTable          string
 	ParentKey, ParentTag int
+}
+
+// isSameForeignKey reports whether two references are the same foreign key of one row.
+func (o *Oracle) isSameForeignKey(first, second Reference) bool {
+	return first.ParentTable == second.ParentTable && o.isSameRow(first.Child, second.Child)
+}
+
+// hasParentKey reports whether shown has the child of reference with its ParentKey.
+func (o *Oracle) hasParentKey(shown *Observation, reference Reference) bool {
+	return slices.ContainsFunc(shown.References, func(other Reference) bool {
+		return other.ParentKey == reference.ParentKey && o.isSameForeignKey(other, reference)
+	})
+}
+
+// hasParent is hasParentKey, and also compares ParentTag.
+func (o *Oracle) hasParent(shown *Observation, reference Reference) bool {
+	return slices.ContainsFunc(shown.References, func(other Reference) bool { return o.isSameReference(other, reference) })
+}
+
+func (o *Oracle) isSameReference(first, second Reference) bool {
+	return first.ParentKey == second.ParentKey && first.ParentTag == second.ParentTag && o.isSameForeignKey(first, second)
 }
 
 // referenceFact says that the author of a reference meant the row with ParentTag.
@@ -26,45 +48,41 @@ type referenceFact struct {
 // Only a transaction chooses a parent by giving a referenced key to another row.
 func (s Step) recordReferences(isWrite bool) {
 	for _, before := range s.Before.References {
-		if !slices.ContainsFunc(s.After.References, func(after Reference) bool {
-			return after == before || !isWrite && after.Child == before.Child && after.ParentKey == before.ParentKey
-		}) {
-			s.replaceReferences(before.Child.Tag)
+		if !s.hasParentKey(s.After, before) || isWrite && !s.hasParent(s.After, before) {
+			s.replaceReferences(before)
 		}
 	}
 	for _, after := range s.After.References {
-		if isWrite && after.ParentTag != 0 && !slices.Contains(s.Before.References, after) {
-			s.references = append(s.references, &referenceFact{Reference: after, author: s.Request, isWritten: s.isWritten(after)})
+		if isWrite && after.ParentTag != 0 && !s.hasParent(s.Before, after) {
+			s.references = append(s.references, &referenceFact{Reference: after, author: s.Request, isWritten: !s.hasParentKey(s.Before, after)})
 		}
 	}
 }
 
-// isWritten reports whether the child of after had no reference with that key before the request.
-func (s Step) isWritten(after Reference) bool {
-	return !slices.ContainsFunc(s.Before.References, func(before Reference) bool { return before.Child == after.Child && before.ParentKey == after.ParentKey })
-}
-
-// addWrittenReferences records the references that the request changed.
+// addWrittenReferences records the references that the request changed, or whose child it gave another key.
 func (s Step) addWrittenReferences() {
 	for _, after := range s.After.References {
-		if s.isWritten(after) {
+		if !slices.ContainsFunc(s.Before.References, func(before Reference) bool {
+			return before.Child == after.Child && before.ParentTable == after.ParentTable && before.ParentKey == after.ParentKey
+		}) {
 			s.writtenReferences = append(s.writtenReferences, after)
 		}
 	}
 }
 
-func (s Step) replaceReferences(childTag int) {
+func (s Step) replaceReferences(replaced Reference) {
 	for _, known := range s.references {
-		if known.author != s.Request && s.Knows(known.author) && s.getRow(known.Child.Tag) == s.getRow(childTag) {
+		if known.author != s.Request && s.Knows(known.author) && known.ParentTable == replaced.ParentTable && s.getRow(known.Child.Tag) == s.getRow(replaced.Child.Tag) {
 			known.replacedBy = append(known.replacedBy, s.Request)
 		}
 	}
 }
 
-// discardHiddenReferences ends the references that the resolved conflicts held for rows that stay deleted.
+// discardHiddenReferences ends the references that the resolved conflicts held, and that stay hidden.
 func (s Step) discardHiddenReferences(resolved []Conflict) {
 	for _, known := range s.references {
-		if (&Observation{Conflicts: resolved}).hasConflict(known.Child) && s.Knows(known.author) && len(s.After.listKeys(known.Child.Tag)) == 0 {
+		if s.hasRowConflict(resolved, known.Child) && s.Knows(known.author) && !slices.Contains(s.After.Cells, known.Child) &&
+			!s.hasParent(s.After, known.Reference) {
 			known.replacedBy = append(known.replacedBy, s.Request)
 		}
 	}
@@ -75,8 +93,8 @@ func (s Step) discardHiddenReferences(resolved []Conflict) {
 func (s Step) recordDuplicateDeletion() {
 	for _, after := range s.After.References {
 		if after.ParentTag != 0 && slices.Equal(s.Before.listKeys(after.ParentTag), s.After.listKeys(after.ParentTag)) &&
-			slices.Contains(s.Before.References, Reference{after.Child, after.ParentKey, 0}) {
-			s.replaceReferences(after.Child.Tag)
+			slices.Contains(s.Before.References, Reference{after.Child, after.ParentTable, after.ParentKey, 0}) {
+			s.replaceReferences(after)
 		}
 	}
 }
@@ -89,7 +107,7 @@ func (s Step) recordAcceptances(resolved []Conflict) {
 			continue
 		}
 		for _, known := range s.references {
-			if known.Child == after.Child && s.Knows(known.author) && s.Before.isOrphan(after.Child) && !s.After.isOrphan(after.Child) {
+			if s.isSameForeignKey(known.Reference, after) && s.Knows(known.author) && s.Before.isOrphan(after.Child) && !s.After.isOrphan(after.Child) {
 				known.acceptances = append(known.acceptances, referenceFact{Reference: after, author: s.Request})
 			}
 		}
@@ -100,8 +118,10 @@ func (s Step) recordAcceptances(resolved []Conflict) {
 // update write the same reference, and seeing either is seeing both.
 func (o *Oracle) isAccepted(meant, actual Reference, knows Knowledge) bool {
 	return slices.ContainsFunc(o.references, func(equal *referenceFact) bool {
-		return equal.Reference == meant &&
-			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool { return accepted.Reference == actual && knows(accepted.author) })
+		return o.isSameReference(equal.Reference, meant) &&
+			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool {
+				return o.isSameReference(accepted.Reference, actual) && knows(accepted.author)
+			})
 	})
 }
 
@@ -115,13 +135,20 @@ func (o *Observation) hasConflict(row Cell) bool {
 	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return open.Table == row.Table && open.Key == row.Key })
 }
 
-// checkReferences describes each child that is shown with the key which its author wrote, but under another parent.
-func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []string) {
+// wasWritten reports whether a request gave the child of actual that key or that parent.
+func (o *Oracle) wasWritten(actual Reference) bool {
+	return slices.ContainsFunc(o.writtenReferences, func(written Reference) bool {
+		return written.ParentTable == actual.ParentTable &&
+			(written.ParentKey == actual.ParentKey || actual.ParentTag != 0 && o.getRow(written.ParentTag) == o.getRow(actual.ParentTag)) &&
+			(o.getRow(written.Child.Tag) == o.getRow(actual.Child.Tag) || written.Child.getKey() == actual.Child.getKey())
+	})
+}
+
+// checkReferences returns each child that is shown under another parent than its author meant.
+func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []Loss) {
 	for _, actual := range shown.References {
-		if actual.ParentKey != 0 && !slices.ContainsFunc(o.writtenReferences, func(written Reference) bool {
-			return written.ParentKey == actual.ParentKey && (o.getRow(written.Child.Tag) == o.getRow(actual.Child.Tag) || written.Child.Table == actual.Child.Table && written.Child.Key == actual.Child.Key)
-		}) {
-			losses = append(losses, fmt.Sprintf("row %d has the reference %d, which nobody wrote", actual.Child.Tag, actual.ParentKey))
+		if actual.ParentKey != 0 && !o.wasWritten(actual) {
+			losses = append(losses, newLoss(WrongParent, "row %d has the reference %d, which nobody wrote", actual.Child.Tag, actual.ParentKey))
 		}
 	}
 	for _, meant := range o.references {
@@ -129,12 +156,15 @@ func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []
 			continue
 		}
 		for _, actual := range shown.References {
-			if meant.isWritten && actual.Child == meant.Child && actual.ParentKey != meant.ParentKey && !shown.hasConflict(actual.Child) && len(shown.listKeys(meant.Child.Tag)) == 1 && actual.ParentTag != meant.ParentTag {
-				losses = append(losses, fmt.Sprintf("the reference %d of row %d is neither in effect nor in a conflict", meant.ParentKey, meant.Child.Tag))
-			}
-			if actual.Child == meant.Child && actual.ParentKey == meant.ParentKey && actual.ParentTag != 0 &&
-				o.getRow(actual.ParentTag) != o.getRow(meant.ParentTag) && !shown.hasConflict(actual.Child) && !o.isAccepted(meant.Reference, actual, knows) {
-				losses = append(losses, fmt.Sprintf("row %d was written for row %d, and refers to row %d", meant.Child.Tag, meant.ParentTag, actual.ParentTag))
+			switch {
+			case !o.isSameForeignKey(actual, meant.Reference) || shown.hasConflict(actual.Child) || o.getRow(actual.ParentTag) == o.getRow(meant.ParentTag):
+			case actual.Child != meant.Child && o.hasRowConflict(shown.Conflicts, meant.Child):
+			case actual.ParentKey != meant.ParentKey:
+				if meant.isWritten && len(shown.listKeys(meant.Child.Tag)) == 1 {
+					losses = append(losses, newLoss(LostReference, "the reference %d of row %d is neither in effect nor in a conflict", meant.ParentKey, meant.Child.Tag))
+				}
+			case actual.ParentTag != 0 && !o.isAccepted(meant.Reference, actual, knows):
+				losses = append(losses, newLoss(WrongParent, "row %d was written for row %d, and refers to row %d", meant.Child.Tag, meant.ParentTag, actual.ParentTag))
 			}
 		}
 	}

@@ -1,8 +1,12 @@
 package intent
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// Step is a request with what its node showed before and after it. Knows is the node's knowledge before it.
+// Step is a request with what its node showed before and after it. Knows is the node's knowledge at that time, and must not
+// change afterwards.
 type Step struct {
 	*Oracle
 	Request       *Request
@@ -95,6 +99,7 @@ func (s Step) isUnfitValueAssigned(known *fact) bool {
 // RecordAny notes what every kind of request can do: change the key of a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
+	s.recordChangedKeys()
 	s.addPriors()
 	s.recordReferences(false)
 	s.addDepartures()
@@ -116,14 +121,18 @@ func (s Step) RecordAny() {
 // RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
 func (s Step) RecordWrite(computedColumn string) {
 	s.Request.isWrite = true
+	s.recordChangedKeys()
 	s.learnRows(s.After)
 	s.recordAcceptances(nil)
 	s.recordReferences(true)
 	s.addDepartures()
+	newCells := s.listNewCells()
 	s.replaceFacts(func(known *fact) bool {
-		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isSwappedWithCopy(known) || s.isUnfitValueAssigned(known)
+		isAdopted := s.Before.countHeld(known.Value) > 0 && known.Name != computedColumn &&
+			slices.ContainsFunc(newCells, func(cell Cell) bool { return cell.Value == known.Value })
+		return known.kind == factValue && s.isRemoved(known.Value) || isAdopted || s.isRelocated(known) || s.isSwappedWithCopy(known) || s.isUnfitValueAssigned(known)
 	})
-	for _, cell := range s.listNewCells() {
+	for _, cell := range newCells {
 		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
 	}
 	s.recordCascades()
@@ -159,13 +168,17 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	}
 	for _, reference := range s.Before.References {
 		if (&Observation{Conflicts: resolved}).hasConflict(reference.Child) {
-			s.replaceReferences(reference.Child.Tag)
+			s.replaceReferences(reference)
 		}
 	}
 	s.discardHiddenReferences(resolved)
 	s.recordDuplicateDeletion()
 	for _, cell := range kept {
-		s.replaceReferences(cell.Tag)
+		for _, reference := range s.After.References {
+			if reference.Child.Tag == cell.Tag {
+				s.replaceReferences(reference)
+			}
+		}
 		s.addFact(factKept, cell)
 	}
 	s.addLocations(false)
@@ -180,8 +193,10 @@ func (s Step) isErasureAccepted(known *fact) bool {
 // overwrote on the node.
 func (s Step) RecordRevert(targets ...*Request) {
 	s.Request.isRevert = true
+	s.recordChangedKeys()
 	s.recordCascades()
 	for _, target := range targets {
+		maps.Copy(s.Request.changedKeys, target.changedKeys)
 		s.recordRevertedRows(target)
 		for _, reference := range s.references {
 			if reference.author == target {

@@ -1,0 +1,35 @@
+package intent
+
+import "slices"
+
+// CheckSeparation judges a resolution that gave the insert with the value tag, which collision held, the new key. Each insert must
+// keep a row, and the children whose authors had seen only that insert.
+func (s Step) CheckSeparation(collision Conflict, tag Value, key int) (losses []Loss) {
+	separated, remaining := s.After.getTag(rowKey{tag.Table, key}), s.After.getTag(collision.getKey())
+	if separated != tag.Number || remaining == tag.Number {
+		return []Loss{newLoss(IncompleteSeparation, "%s keys %d and %d show rows %d and %d; expected row %d under only the first",
+			tag.Table, key, collision.Key, separated, remaining, tag.Number)}
+	}
+	for _, actual := range s.After.References {
+		if actual.ParentTag == 0 || actual.ParentTag != separated && actual.ParentTag != remaining || s.After.hasConflict(actual.Child) {
+			continue
+		}
+		var meantTags []int
+		for _, meant := range s.references {
+			if s.Knows(meant.author) && !slices.ContainsFunc(meant.replacedBy, s.Knows) && len(meant.acceptances) == 0 && s.isSameForeignKey(meant.Reference, actual) {
+				meantTags = append(meantTags, meant.ParentTag)
+			}
+		}
+		if len(meantTags) > 0 && !slices.ContainsFunc(meantTags, func(meant int) bool { return (meant == separated) == (actual.ParentTag == separated) }) {
+			losses = append(losses, newLoss(IncompleteSeparation, "row %d was written for row %d, and refers to row %d", actual.Child.Tag, meantTags[0], actual.ParentTag))
+		}
+	}
+	return losses
+}
+
+// RecordSeparation records a separation. It decides the keys of the rows that it moves, and discards no value.
+func (s Step) RecordSeparation() {
+	s.replaceFacts(func(known *fact) bool { return known.kind == factLocation && s.isRelocated(known) })
+	s.recordCascades()
+	s.addWrittenReferences()
+}

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/storage/kv"
+)
+
+var (
+	savingDirectory = flag.String("save-stores", "", "the `directory` to which TestSaveStores writes")
+	savedDirectory  = flag.String("saved-stores", "../../../test/compatibility/testdata/histories3", "the `directory` that TestSavedStores reads")
+)
+
+// The kinds of failure of an upgrade.
+const (
+	kindChangedTables    = "upgrade changed tables"
+	kindLostHeldValue    = "upgrade lost a value of a conflict"
+	kindChangedConflicts = "upgrade changed the conflict list"
+)
+
+const continuedStepCount = 25
+
+// savedHistory is an unfinished history of the mixed workload.
+type savedHistory struct {
+	FormatVersion uint64
+	Now           time.Duration
+	LastValue     int
+	Events        []*event
+	Requests      []eventID
+	Nodes         []savedNode
+	Trace         []string
+}
+
+type savedNode struct {
+	Disk savedDisk
+	// Backup is nil if the node has none.
+	Backup *savedDisk
+}
+
+type savedDisk struct {
+	Content diskContent
+	Files   map[string][]byte
+}
+
+func getSavedPath(directory string, seed uint64) string {
+	return filepath.Join(directory, fmt.Sprint(seed, ".json.gz"))
+}
+
+// TestSaveStores writes the disks of unfinished histories, for a later build's TestSavedStores.
+func TestSaveStores(t *testing.T) {
+	if *savingDirectory == "" {
+		t.Skip("runs only with -save-stores")
+	}
+	require.NoError(t, os.MkdirAll(*savingDirectory, 0o755))
+	runSurvey(t, cmp.Or(*seedCount, 2000), func(seed uint64, _ []int) historyResult { return recordHistory(t, seed, saveHistory) })
+}
+
+func saveHistory(h *intentHistory) {
+	h.ignoresLosses = true
+	surveyed := newSurveyedHistory(h, "mixed", nil)
+	surveyed.steps = append(surveyed.steps, (*user).advanceBranch, (*user).advanceBranch, (*user).advanceBranch, (*user).advanceBackup)
+	surveyed.runFromStart()
+	saved := savedHistory{FormatVersion: kv.FormatVersion, Now: h.now, LastValue: *h.workload.getLastValue(), Events: h.events, Requests: h.requests, Trace: h.trace}
+	for _, u := range h.users {
+		added := savedNode{Disk: savedDisk{u.listDisk(), readFiles(h.t, u.node.CopyDisk(), "")}}
+		if u.node.backup != nil {
+			added.Backup = &savedDisk{u.backup, readFiles(h.t, u.node.backup.disk, "")}
+		}
+		saved.Nodes = append(saved.Nodes, added)
+	}
+	file, err := os.Create(getSavedPath(*savingDirectory, h.seed))
+	require.NoError(h.t, err)
+	compressor := gzip.NewWriter(file)
+	require.NoError(h.t, errors.Join(json.NewEncoder(compressor).Encode(saved), compressor.Close(), file.Close()))
+}
+
+// TestSavedStores upgrades the disks that TestSaveStores wrote. Each store must show what it showed before, and the
+// continued history must lose nothing and converge.
+func TestSavedStores(t *testing.T) {
+	t.Parallel()
+	names, err := filepath.Glob(filepath.Join(*savedDirectory, "*.json.gz"))
+	require.NoError(t, err)
+	require.NotEmpty(t, names, "-saved-stores %s holds no history", *savedDirectory)
+	runSurvey(t, cmp.Or(*seedCount, len(names)), func(seed uint64, omittedSteps []int) historyResult {
+		return recordHistory(t, seed, func(h *intentHistory) {
+			continued := newSurveyedHistory(h, "mixed", omittedSteps)
+			h.loadHistory(getSavedPath(*savedDirectory, seed))
+			continued.continueHistory()
+		})
+	})
+}
+
+func (h *intentHistory) loadHistory(savedPath string) {
+	file, err := os.Open(savedPath)
+	require.NoError(h.t, err)
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	require.NoError(h.t, err)
+	var saved savedHistory
+	require.NoError(h.t, json.NewDecoder(decompressor).Decode(&saved))
+
+	h.now, *h.workload.getLastValue(), h.events, h.requests = saved.Now, saved.LastValue, saved.Events, saved.Requests
+	h.trace = append(saved.Trace, fmt.Sprintf("upgrade from format %d", saved.FormatVersion))
+	for _, replayed := range h.events {
+		// The oracle cannot tell a new loss from the consequences of an earlier one.
+		h.ignoresLosses = len(h.judgeEvent(replayed)) > 0 || h.ignoresLosses
+	}
+	if h.ignoresLosses {
+		h.paths["loss before the upgrade, so no oracle after it"]++
+	}
+	h.selectStream(streamUpgradedNodes)
+	for index, loaded := range saved.Nodes {
+		name := fmt.Sprint("n", index)
+		u := h.addUser(h.addNode(name, writeFiles(h.t, loaded.Disk.Files)))
+		u.checkUpgrade(loaded.Disk.Content)
+		require.Equal(h.t, saved.FormatVersion, u.node.GetInitialFormatVersion())
+		if loaded.Backup != nil {
+			h.paths["saved backup"]++
+			u.backup, u.node.backup = loaded.Backup.Content, &diskImage{disk: writeFiles(h.t, loaded.Backup.Files)}
+			h.addUser(h.addNode(name, writeFiles(h.t, loaded.Backup.Files))).checkUpgrade(u.backup)
+			h.users, h.nodes = h.users[:index+1], h.nodes[:index+1]
+		}
+		if !maps.Equal(getCoverage(u.node.Store), getCoverage(h.nodes[0].Store)) {
+			h.paths["saved unsent commits"]++
+		}
+	}
+}
+
+// checkUpgrade compares the node and its branch with what they showed before the upgrade.
+func (u *user) checkUpgrade(expected diskContent) {
+	u.branchWork = slices.Clone(expected.BranchWork)
+	actual := u.listDisk()
+	u.compareListings(u.node.label, expected.Node, actual.Node)
+	if expected.Branch != nil {
+		u.paths["saved branch"]++
+		u.compareListings("the branch of "+u.node.label, expected.Branch, actual.Branch)
+	}
+}
+
+func (h *intentHistory) compareListings(label string, before, after *listing) {
+	held, kind := after.listHeldValues(h.t), ""
+	switch {
+	case fmt.Sprintf("%q", before.Tables) != fmt.Sprintf("%q", after.Tables):
+		kind = kindChangedTables
+	case slices.ContainsFunc(before.listHeldValues(h.t), func(expected string) bool { return !slices.Contains(held, expected) }):
+		kind = kindLostHeldValue
+	case !slices.Equal(before.listConflictNames(), after.listConflictNames()):
+		kind = kindChangedConflicts
+	default:
+		return
+	}
+	reportFailure(h.t, kind, fmt.Sprintf("%s: %s showed:\n%sIt shows:\n%s", kind, label, h.describeListing(before), h.describeListing(after)))
+}
+
+// listHeldValues returns the text of every value in a conflict, including keys, references and NULLs.
+func (l *listing) listHeldValues(t testing.TB) (values []string) {
+	for _, open := range l.Conflicts {
+		for _, version := range open.decodeDetail(t).Versions {
+			values = append(values, fmt.Sprintf("%s %s %s=%s", open.Table, open.Key, version.Column, version.Value))
+		}
+	}
+	return values
+}
+
+func (l *listing) listConflictNames() (names []string) {
+	for _, open := range l.Conflicts {
+		names = append(names, fmt.Sprintf("%s %s %s %s %s", open.ID, open.Kind, open.Table, open.Key, open.Column))
+	}
+	slices.Sort(names)
+	return names
+}
+
+// continueHistory uses the old backups and branches, does more random work, and ends with all branches merged and all nodes synced.
+func (h surveyedHistory) continueHistory() {
+	index := intentStepCount
+	runOnUsers := func(percent int, run func(*user)) {
+		for _, u := range h.users {
+			h.runStep(index, func() {
+				if h.drawChance(percent) {
+					run(u)
+				}
+			})
+			index++
+		}
+	}
+	runOnUsers(40, (*user).advanceBackup)
+	runOnUsers(50, (*user).pullFromPeer)
+	runOnUsers(30, (*user).refreshBranch)
+	runOnUsers(70, (*user).mergeBranch)
+	h.runRandomSteps(index, continuedStepCount)
+	index += continuedStepCount
+	runOnUsers(100, (*user).mergeBranch)
+	h.requireConvergence()
+}
+
+// readFiles returns the content of each file below directory, by path.
+func readFiles(t testing.TB, disk *vfs.MemFS, directory string) map[string][]byte {
+	names, err := disk.List(directory)
+	require.NoError(t, err)
+	files := map[string][]byte{}
+	for _, name := range names {
+		filePath := path.Join(directory, name)
+		file, err := disk.Open(filePath)
+		require.NoError(t, err)
+		status, err := file.Stat()
+		if require.NoError(t, err); status.IsDir() {
+			maps.Copy(files, readFiles(t, disk, filePath))
+		} else {
+			files[filePath], err = io.ReadAll(file)
+		}
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return files
+}
+
+// writeFiles returns a disk on which files are synced.
+func writeFiles(t testing.TB, files map[string][]byte) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	for filePath, content := range files {
+		require.NoError(t, disk.MkdirAll(path.Dir(filePath), 0o755))
+		file, err := disk.Create(filePath, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(slices.Clone(content))
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
