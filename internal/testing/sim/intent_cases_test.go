@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +75,19 @@ func TestIntentCases(t *testing.T) {
 	}
 }
 
-func requireFailureKind(t *testing.T, expected intent.LossKind, result historyResult) {
+// TestLinkIntentHistories replays the first histories of the survey's links workload, and one for each kind of loss that is still open.
+func TestLinkIntentHistories(t *testing.T) {
+	t.Parallel()
+	for seed, expectedKind := range map[uint64]intent.LossKind{
+		1: "", 2: "", 3: "", 4: "",
+		30: intent.IncompleteRevert, 79: intent.MissingChild, 88: intent.MissingMovedChild, 114: intent.UnlistedDeletion,
+		289: intent.RevealedRow, 509: intent.InexactUndo,
+	} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireFailureKind(t, expectedKind, surveyHistory(t, "links", seed, nil)) })
+	}
+}
+
+func requireFailureKind(t testing.TB, expected intent.LossKind, result historyResult) {
 	require.Equal(t, string(expected), strings.Join(result.FailureKinds, ", "), "seed %d: %s", result.Seed, result.output)
 }
 

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +52,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 		options.MaxGroupedRowCount = chooseItem(c.random, smallCommitRowCount, 0)
 		options.MinDeferredWeight = minDeferredWeight
 		options.StepBytes = stepBytes
+		options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 		options.BeforeInstall = n.runInsideMergeJob
 	})
 	c.t.Cleanup(n.stopProcess)
@@ -70,6 +73,9 @@ func (n *node) advancePendingTransaction() {
 
 // runInsideMergeJob makes the local commits that the job must replay on top of its result.
 func (n *node) runInsideMergeJob() {
+	if n.Node == nil { // the store is rebuilding its derived data while it opens
+		return
+	}
 	options := n.GetOptions()
 	if names, _ := n.Disk.List(n.Disk.PathJoin(options.Directory, "staging")); slices.ContainsFunc(names, func(name string) bool {
 		return strings.HasSuffix(name, ".sst")
