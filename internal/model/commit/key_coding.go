@@ -24,7 +24,10 @@ type keyLayout struct {
 
 // uuidCollationNames lists the case-insensitive collations that MySQL dumps usually give a CHAR(36)
 // key. Such a key is not reversible in general, but a UUID's is. The order is part of the format.
-var uuidCollationNames = [...]string{"utf8mb4_0900_ai_ci", "utf8mb4_general_ci", "utf8mb4_unicode_ci"}
+var uuidCollationNames = [...]string{"utf8mb4_0900_ai_ci", "utf8mb4_general_ci", "utf8mb4_unicode_ci", "utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci"}
+
+// legacyCollationCount is the number of leading uuidCollationNames that stand for version 1 of their collation.
+const legacyCollationCount = 3
 
 type uuidCollation struct {
 	keyType                 *value.Type
@@ -36,15 +39,14 @@ type uuidCollation struct {
 var getUUIDCollations = sync.OnceValue(func() []uuidCollation {
 	collations := make([]uuidCollation, len(uuidCollationNames))
 	for index, name := range uuidCollationNames {
-		collations[index] = newUUIDCollation(name)
+		collations[index] = newUUIDCollation(value.MustParseType("char(36) collate " + name).WithLegacyCollation(index < legacyCollationCount))
 	}
 	return collations
 })
 
-func newUUIDCollation(name string) uuidCollation {
-	keyType, err := value.ParseType("char(36) collate " + name)
-	if err != nil {
-		panic(err)
+func newUUIDCollation(keyType *value.Type) uuidCollation {
+	if keyType.HasExpansions() {
+		return uuidCollation{keyType: keyType}
 	}
 	emptyLength := len(keyType.AppendKey(nil, value.FromText("")))
 	encodeWeight := func(character rune) []byte {
@@ -109,7 +111,9 @@ func (s *keySplitter) decodeComponents(key []byte) bool {
 // decodeUUID appends the only UUID that component can be the key of. A collated component is a tag, a
 // weight per character and a fixed suffix.
 func (c *uuidCollation) decodeUUID(buffer, component []byte) ([]byte, bool) {
-	if len(component) != c.emptyLength+32*c.digitLength+4*c.dashLength {
+	if c.keyType.HasExpansions() {
+		return value.DecodeExpandedUUID(buffer, component)
+	} else if len(component) != c.emptyLength+32*c.digitLength+4*c.dashLength {
 		return buffer, false
 	}
 	buffer = append(buffer, value.TagUUID)

@@ -68,7 +68,7 @@ func compileForTest(t testing.TB, text string, resultType *value.Type) (program 
 			}
 		}
 	}
-	program, err = Compile(template, inputTypes, resultType)
+	program, err = Compile(template, inputTypes, resultType, false)
 	return program, values, positions, err
 }
 

@@ -54,10 +54,11 @@ func releaseContext(ctx *sql.Context) {
 
 // Program is a compiled deterministic expression. It is safe for concurrent use.
 type Program struct {
-	text       string // with the references named by getInputName
-	canDivide  bool
-	inputTypes []*value.Type
-	resultType *value.Type
+	text                  string // with the references named by getInputName
+	canDivide             bool
+	namesLegacyCollations bool
+	inputTypes            []*value.Type
+	resultType            *value.Type
 	// instances holds idle *instance values. Some go-mysql-server expressions, such as REGEXP, keep
 	// state while they evaluate, so goroutines cannot share one.
 	instances sync.Pool
@@ -84,14 +85,15 @@ var programs sync.Map
 
 func getInputName(index int) string { return "input_" + strconv.Itoa(index) }
 
-// Compile compiles a template whose references have inputTypes. resultType is nil for a condition.
-func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type) (*Program, error) {
+// Compile compiles a template whose references have inputTypes. resultType is nil for a condition. isLegacy gives version 1
+// to each collation that the expression names itself.
+func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type, isLegacy bool) (*Program, error) {
 	names := make([]string, len(inputTypes))
 	for i := range names {
 		names[i] = getInputName(i)
 	}
-	program := &Program{text: template.Render(names), inputTypes: inputTypes, resultType: resultType}
-	cacheKey := fmt.Sprintf("%q %q %v", program.text, inputTypes, resultType)
+	program := &Program{text: template.Render(names), inputTypes: inputTypes, resultType: resultType, namesLegacyCollations: isLegacy}
+	cacheKey := fmt.Sprintf("%q %q %v %t", program.text, inputTypes, resultType, isLegacy)
 	if cached, ok := programs.Load(cacheKey); ok {
 		return cached.(*Program), nil
 	}
@@ -117,6 +119,9 @@ func (p *Program) validate() (err error) {
 // build builds the expression as the generated column of a table of its inputs. It panics if
 // the expression is invalid.
 func (p *Program) build(ctx *sql.Context) sql.Expression {
+	if p.namesLegacyCollations {
+		ctx = typing.WithLegacyCollations(ctx)
+	}
 	var columns sql.Schema
 	for i, inputType := range p.inputTypes {
 		columns = append(columns, &sql.Column{Name: getInputName(i), Type: inputType.GetOperandType(), Nullable: true})
@@ -235,6 +240,11 @@ func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
 	_, _ = p.evaluate(context.Background(), state, values, positions) // IsSatisfied reports an error
 	return state.hasDividedByZero
 }
+
+// NamesCollation reports whether text can have COLLATE, or a character set, which stands for its default collation.
+func NamesCollation(text string) bool { return collationPattern.MatchString(text) }
+
+var collationPattern = regexp.MustCompile(`(?i)\bcollate\b|utf8mb4`)
 
 var divisionPattern = regexp.MustCompile(`(?i)[/%]|\b(div|mod)\b`)
 

@@ -28,7 +28,8 @@ func (c *columnState) addWrittenType(writtenType *value.Type) {
 func (c *columnState) compareCreation(definition *ColumnDefinition) error {
 	c.addWrittenType(definition.Type)
 	other := *definition
-	other.Name = c.created.Name // the names can differ only in case
+	other.Name = c.created.Name                                                      // the names can differ only in case
+	other.Type = other.Type.WithLegacyCollation(c.created.Type.HasLegacyCollation()) // one statement can run under two formats
 	if !other.isEquivalent(c.created) {
 		return newError(ErrConcurrentChange, "column %s was created as %s", c.Name, c.created.describe())
 	}
@@ -47,7 +48,9 @@ func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) 
 	var merge attributeMerge
 	previous := *d
 	mergeAttribute(&merge, "name", &d.Name, expected.Name, desired.Name)
-	mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
+	if isRepeated := !d.Type.Equals(expected.Type) && d.Type.Equals(desired.Type.WithLegacyCollation(d.Type.HasLegacyCollation())); !isRepeated {
+		mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
+	}
 	mergeAttribute(&merge, "nullability", &d.NotNull, expected.NotNull, desired.NotNull)
 	mergeAttribute(&merge, "AUTO_INCREMENT", &d.AutoIncrement, expected.AutoIncrement, desired.AutoIncrement)
 	mergeAttributeFunc(&merge, "default", &d.Default, expected.Default, desired.Default, Expression.isEquivalent)

@@ -199,7 +199,7 @@ func (b *builtTable) compileExpression(e Expression, resultType *value.Type, use
 	}
 	template, err := e.parse()
 	if err == nil {
-		bound.program, err = expression.Compile(template, inputTypes, resultType)
+		bound.program, err = expression.Compile(template, inputTypes, resultType, !e.NamesCurrentCollation)
 	}
 	if err != nil {
 		return bound, fmt.Errorf("%w: %s: %w", ErrInvalidExpression, user, err)

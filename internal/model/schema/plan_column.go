@@ -104,7 +104,7 @@ func evaluateConstant(e Expression, resultType *value.Type) (value.Value, error)
 	if err != nil {
 		return nil, err
 	}
-	program, err := expression.Compile(template, nil, resultType)
+	program, err := expression.Compile(template, nil, resultType, !e.NamesCurrentCollation)
 	if err != nil {
 		return nil, err
 	}

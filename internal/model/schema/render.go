@@ -17,12 +17,13 @@ func (e Expression) render(getName func(commit.ColumnID) string) Expression {
 		names[i] = getName(id)
 	}
 	template, _ := e.parse()
-	return Expression{Text: template.Render(names), Columns: e.Columns}
+	e.Text = template.Render(names)
+	return e
 }
 
 // getCanonicalText returns text that does not depend on the names of e's columns.
 func (e Expression) getCanonicalText() string {
-	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text
+	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text + formatFlag(e.NamesCurrentCollation, " VERSION 2")
 }
 
 func (e Expression) isEquivalent(other Expression) bool {

@@ -14,6 +14,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/model/value"
 )
 
 // ConvertAssigned returns assigned in the form in which a column of columnType takes it, or nil if that is its own.
@@ -23,8 +25,8 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 	switch sourceClass, columnClass := getClass(source), getClass(columnType); {
 	case columnClass == classBinary && HasOtherEncoding(GetCollatedType(ctx, assigned)):
 		return encodeText(ctx, assigned)
-	case columnClass == classText && sourceClass == classBinary && HasOtherEncoding(columnType) && getCollation(columnType).CharacterSet().MaxLength() == 1:
-		return newCharacterSetConversion(assigned, getCollation(columnType).CharacterSet())
+	case columnClass == classText && sourceClass == classBinary && HasOtherEncoding(columnType) && value.GetCollation(columnType).CharacterSet().MaxLength() == 1:
+		return newCharacterSetConversion(assigned, value.GetCollation(columnType).CharacterSet())
 	case columnClass == classText && source == types.Float32 && !IsLiteral(assigned):
 		return &assignedFloat{Conversion{assigned, types.LongText}}
 	case columnClass.isString() && (sourceClass.isTemporal() || sourceClass == classLabels && !source.Equals(columnType)),

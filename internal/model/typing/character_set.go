@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/value"
 )
 
 // This file converts between character sets. A text value is UTF-8 whichever character set its type has; only a binary
@@ -27,7 +29,7 @@ func HasOtherEncoding(sqlType sql.Type) bool {
 	if typeClass := getClass(sqlType); typeClass != classText && typeClass != classLabels {
 		return false
 	}
-	characterSet := getCollation(sqlType).CharacterSet()
+	characterSet := value.GetCollation(sqlType).CharacterSet()
 	return !isUTF8(characterSet) && characterSet != sql.CharacterSet_ascii && characterSet != sql.CharacterSet_binary && characterSet.Encoder() != nil
 }
 
@@ -57,7 +59,7 @@ func encodeCharacters(text string, characterSet sql.CharacterSetID) []byte {
 
 // IsEncodedAsUTF8 reports whether text has the same bytes in UTF-8 and in the character set of textType, which satisfies HasOtherEncoding.
 func IsEncodedAsUTF8(text string, textType sql.Type) bool {
-	return string(encodeCharacters(text, getCollation(textType).CharacterSet())) == text
+	return string(encodeCharacters(text, value.GetCollation(textType).CharacterSet())) == text
 }
 
 // decodeCharacters returns false if encoded is not valid in characterSet. As in MySQL, leading zeros complete the first
@@ -120,7 +122,7 @@ func (c *characterSetConversion) String() string {
 
 // CollationCoercibility implements sql.CollationCoercible.
 func (c *characterSetConversion) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
-	return getCollation(c.Target), columnCoercibility
+	return value.GetCollation(c.Target).CollationID, columnCoercibility
 }
 
 func (c *characterSetConversion) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {

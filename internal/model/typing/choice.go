@@ -39,7 +39,7 @@ func newChoice(ctx *sql.Context, original sql.Expression) sql.Expression {
 		c.originalResults = operands
 	}
 	if c.resultType = MergeTypes(ctx, c.originalResults...); hasLabels(c.resultType) {
-		c.resultType = types.CreateLongText(getCollation(c.resultType))
+		c.resultType = value.GetCollation(c.resultType).GetTextType()
 	}
 	for _, result := range c.originalResults {
 		c.results = append(c.results, Coerce(ctx, result, c.resultType))
@@ -134,7 +134,7 @@ func getExtremumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 	case types.IsBit(merged):
 		return types.Uint64
 	case hasLabels(merged):
-		return types.CreateLongText(getCollation(merged))
+		return value.GetCollation(merged).GetTextType()
 	default:
 		return merged
 	}
@@ -145,7 +145,7 @@ func newExtremum(sign int) *definition {
 	return &definition{parameters: "cc", isAdded: true, isVariadic: true, optionalCount: 1, getType: getExtremumType, compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
 		result, comparisonType := arguments[0], call.resultType
 		if getClass(comparisonType) == classText {
-			comparisonType = value.GetComparisonType(getCollation(comparisonType))
+			comparisonType = value.GetCollation(comparisonType).GetComparisonType()
 		}
 		for _, argument := range arguments[1:] {
 			if order, err := comparisonType.Compare(ctx, argument, result); err != nil {

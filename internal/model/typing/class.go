@@ -107,13 +107,17 @@ func GetCommonType(left, right sql.Type) sql.Type {
 	switch {
 	case IsNumeric(left) && IsNumeric(right), types.IsTime(left) && types.IsTime(right):
 		return getComparisonType(getClass(left), getClass(right))
-	case types.IsTextOnly(left) && types.IsTextOnly(right) && IsCollated(left):
-		return value.GetComparisonType(getCollation(left))
+	case types.IsTextOnly(left) && types.IsTextOnly(right) && IsCollated(left) && !isLegacyVersion(value.GetCollation(left), value.GetCollation(right)):
+		return value.GetCollation(left).GetComparisonType()
 	case types.IsTextOnly(left) && types.IsTextOnly(right):
-		return value.GetComparisonType(getCollation(right))
+		return value.GetCollation(right).GetComparisonType()
 	default:
 		return nil
 	}
+}
+
+func isLegacyVersion(collation, other value.Collation) bool {
+	return collation.IsLegacy && collation.CollationID == other.CollationID
 }
 
 // getComparisonType returns the type in which values of two classes are compared, apart from its collation.
@@ -140,8 +144,8 @@ func MergeTypes(ctx *sql.Context, results ...sql.Expression) sql.Type {
 	for _, result := range results {
 		merged = mergeTypePair(merged, result.Type(ctx))
 	}
-	if collation, _ := deriveCollation(ctx, results...); getClass(merged) == classText && collation != getCollation(merged) {
-		return types.CreateLongText(collation)
+	if collation, _ := deriveCollation(ctx, results...); getClass(merged) == classText && collation != value.GetCollation(merged) {
+		return collation.GetTextType()
 	}
 	return merged
 }

@@ -14,5 +14,6 @@ func (*CoercibleText) WithChildren(_ *sql.Context, children ...sql.Expression) (
 
 // CollationCoercibility implements sql.CollationCoercible, for LIKE.
 func (c *CoercibleText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return deriveCollation(ctx, c)
+	collation, coercibility := deriveCollation(ctx, c)
+	return collation.CollationID, coercibility
 }

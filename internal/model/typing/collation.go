@@ -2,6 +2,7 @@ package typing
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,33 +31,49 @@ const (
 
 // IsCollated reports whether values of a type can be equal without having equal bytes.
 func IsCollated(sqlType sql.Type) bool {
-	return types.IsTextOnly(sqlType) && getCollation(sqlType) != sql.Collation_Default
+	return types.IsTextOnly(sqlType) && value.GetCollation(sqlType) != value.DefaultCollation
 }
 
-func getCollation(sqlType sql.Type) sql.CollationID {
-	if text, ok := sqlType.(sql.TypeWithCollation); ok && text.Collation() != sql.Collation_Unspecified {
-		return text.Collation()
+type legacyCollationsKey struct{}
+
+// WithLegacyCollations returns a context in which COLLATE, CONVERT and a literal give version 1 of their collation, as they do in the
+// stored expressions of formats 1 to 3.
+func WithLegacyCollations(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, legacyCollationsKey{}, true))
+}
+
+// getNamedCollation returns the version of id for text that does not take its collation from a column.
+func getNamedCollation(ctx *sql.Context, id sql.CollationID) value.Collation {
+	if id != sql.Collation_Default && ctx.Value(legacyCollationsKey{}) != nil {
+		return value.GetLegacyCollation(id)
 	}
-	return sql.Collation_Default
+	return value.Collation{CollationID: id}
 }
 
 // deriveCollation returns the collation in which operands are compared or combined. The type that
 // go-mysql-server gives to the result of a function mostly lacks the collation of its arguments.
-func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sql.CollationID, coercibility byte) {
-	collation, coercibility = sql.Collation_Default, noCoercibility
+func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation value.Collation, coercibility byte) {
+	collation, coercibility = value.DefaultCollation, noCoercibility
 	for _, operand := range operands {
 		if operand == nil {
 			continue
 		}
 		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
-			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollation(operandType))
-			resolved, lowest := sql.ResolveCoercibility(collation, coercibility, next, nextCoercibility)
-			if coercibility == nextCoercibility && collation == ctx.GetCollation() &&
+			next, nextCoercibility := deriveOwnCollation(ctx, operand, value.GetCollation(operandType))
+			resolved, lowest := sql.ResolveCoercibility(collation.CollationID, coercibility, next.CollationID, nextCoercibility)
+			if coercibility == nextCoercibility && collation.CollationID == ctx.GetCollation() &&
 				collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 {
-				resolved, lowest = next, nextCoercibility // a derived table's text in the connection's utf8mb3 is converted to the superset
+				resolved, lowest = next.CollationID, nextCoercibility // a derived table's text in the connection's utf8mb3 is converted to the superset
 			}
-			if resolved != sql.Collation_binary { // which stands for no rule between two character sets
-				collation, coercibility = resolved, lowest
+			isKept, isNext := resolved == collation.CollationID && lowest == coercibility, resolved == next.CollationID && lowest == nextCoercibility
+			switch {
+			case resolved == sql.Collation_binary: // which stands for no rule between two character sets
+			case isKept && isNext: // of two versions, the current one applies
+				collation.IsLegacy = collation.IsLegacy && next.IsLegacy
+			case isNext:
+				collation, coercibility = next, lowest
+			case !isKept:
+				collation, coercibility = getNamedCollation(ctx, resolved), lowest
 			}
 		}
 	}
@@ -90,34 +107,37 @@ func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 	return coercibility == derivedCoercibility || coercibility == literalCoercibility
 }
 
-func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
+func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value.Collation) (value.Collation, byte) {
 	if isFormattingCall(operand) {
-		return ctx.GetCollation(), literalCoercibility
+		return getNamedCollation(ctx, ctx.GetCollation()), literalCoercibility
 	}
 	arguments := operand.Children()
 	if isDateFormatCall(operand) {
 		_, coercibility := deriveCollation(ctx, arguments[1])
-		return ctx.GetCollation(), min(coercibility, literalCoercibility)
+		return getNamedCollation(ctx, ctx.GetCollation()), min(coercibility, literalCoercibility)
 	}
 	switch operand := operand.(type) {
 	case *expression.CollatedExpression:
-		return declared, explicitCoercibility
+		return getNamedCollation(ctx, declared.CollationID), explicitCoercibility
 	case *CoercibleText:
 		return declared, derivedCoercibility
 	case *expression.Literal:
+		if !declared.IsLegacy {
+			declared = getNamedCollation(ctx, declared.CollationID)
+		}
 		return declared, literalCoercibility
 	case *Variable:
-		if declared == sql.Collation_Default { // like its constant
+		if declared == value.DefaultCollation { // like its constant
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility
 	case *expression.Convert, *cast:
-		return ctx.GetCollation(), columnCoercibility
+		return getNamedCollation(ctx, ctx.GetCollation()), columnCoercibility
 	case *Conversion:
 		_, coercibility := deriveCollation(ctx, arguments...)
 		return declared, min(coercibility, literalCoercibility)
 	case *characterSetConversion:
-		return declared, columnCoercibility
+		return getNamedCollation(ctx, declared.CollationID), columnCoercibility
 	case *plan.Subquery:
 		if SelectsLiteral(ctx, operand.Query, 0) {
 			return declared, literalCoercibility
@@ -146,8 +166,8 @@ func GetCollatedType(ctx *sql.Context, operand sql.Expression) sql.Type {
 		return declared
 	}
 	collation, coercibility := deriveCollation(ctx, operand)
-	if collation != getCollation(declared) && (coercibility <= columnCoercibility || isFormattedText(ctx, operand)) {
-		return types.CreateLongText(collation)
+	if collation != value.GetCollation(declared) && (coercibility <= columnCoercibility || isFormattedText(ctx, operand)) {
+		return collation.GetTextType()
 	}
 	return declared
 }
@@ -159,13 +179,13 @@ func needsCollating(ctx *sql.Context, operands ...sql.Expression) bool {
 		return false
 	}
 	collation, _ := deriveCollation(ctx, operands...)
-	return collation != sql.Collation_Default ||
+	return collation != value.DefaultCollation ||
 		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !IsLiteral(operand) && IsCollated(operand.Type(ctx)) })
 }
 
 // collateOperand gives operand the comparison type of collation. An index remains usable only in its own.
-func collateOperand(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) sql.Expression {
-	target := value.GetComparisonType(collation)
+func collateOperand(ctx *sql.Context, operand sql.Expression, collation value.Collation) sql.Expression {
+	target := collation.GetComparisonType()
 	if target.Equals(operand.Type(ctx)) {
 		return operand
 	}
@@ -175,11 +195,19 @@ func collateOperand(ctx *sql.Context, operand sql.Expression, collation sql.Coll
 	case *CoercibleText:
 		return collateOperand(ctx, operand.Expression, collation)
 	case *expression.GetField:
-		if getCollation(operand.Type(ctx)) == collation {
+		if value.GetCollation(operand.Type(ctx)) == collation {
 			return RetypeField(ctx, operand, target)
 		}
 	}
 	return &Conversion{operand, target}
+}
+
+// LacksComparisonType reports whether an operand of comparison is text whose type does not compare as its collation does.
+func LacksComparisonType(ctx *sql.Context, comparison expression.Comparer) bool {
+	return slices.ContainsFunc(comparison.Children(), func(operand sql.Expression) bool {
+		operandType := GetCollatedType(ctx, operand)
+		return IsCollated(operandType) && !value.GetCollation(operandType).GetComparisonType().Equals(operand.Type(ctx))
+	})
 }
 
 // CollateComparison gives the text operands of comparison the collation in which MySQL compares them.
@@ -193,14 +221,14 @@ func CollateComparison(ctx *sql.Context, comparison expression.Comparer) express
 }
 
 // comparisonGroup is the operands of an operator such as =, IN or CASE, whose strings are all compared in one collation.
-type comparisonGroup struct{ collation sql.CollationID }
+type comparisonGroup struct{ collation value.Collation }
 
 func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparisonGroup {
 	collation, coercibility := deriveCollation(ctx, operands...)
 	if slices.ContainsFunc(operands, func(operand sql.Expression) bool {
 		return getClass(operand.Type(ctx)) == classBinary && (coercibility > columnCoercibility || !isCoercibleBinary(operand))
 	}) {
-		collation = sql.Collation_binary
+		collation = value.BinaryCollation
 	}
 	return comparisonGroup{collation}
 }
@@ -212,7 +240,7 @@ func isCoercibleBinary(operand sql.Expression) bool {
 
 // convertOperand gives a string the group's collation.
 func (g comparisonGroup) convertOperand(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if g.collation == sql.Collation_binary {
+	if g.collation == value.BinaryCollation {
 		return Coerce(ctx, operand, types.LongBlob)
 	} else if isBinaryLiteral(operand) {
 		operand = expression.NewLiteral(fmt.Sprintf("%s", operand.(*expression.Literal).Value()), types.LongText)
@@ -231,7 +259,7 @@ func (g comparisonGroup) alignMember(ctx *sql.Context, comparison expression.Com
 
 // alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
 func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
-	isBinary := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation == sql.Collation_binary
+	isBinary := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation == value.BinaryCollation
 	return convertChildren(ctx, match, func(index int, operand sql.Expression) sql.Expression {
 		if isEscape := index == 2; isBinary && !isEscape && getClass(operand.Type(ctx)) != classBinary && !IsLiteral(operand) {
 			return Coerce(ctx, operand, types.LongBlob)
@@ -277,7 +305,7 @@ func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
 
 // AppendCollatedKey appends bytes that are equal exactly for the texts that are equal in textType.
 func AppendCollatedKey(key []byte, textType sql.Type, text string) []byte {
-	return value.AppendCollatedKey(key, getCollation(textType), text)
+	return value.GetCollation(textType).AppendKey(key, text)
 }
 
 // CollationCoercibility implements sql.CollationCoercible, for LIKE.
@@ -285,7 +313,8 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 	if !types.IsTextOnly(c.Target) {
 		return c.Target.CollationCoercibility(ctx)
 	}
-	return deriveCollation(ctx, c)
+	collation, coercibility := deriveCollation(ctx, c)
+	return collation.CollationID, coercibility
 }
 
 // SelectsLiteral reports whether each select list of query has a literal at index, or an expression whose text is as coercible.
@@ -359,9 +388,9 @@ func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func
 	first := sql.Collation_Unspecified
 	for _, operand := range operands {
 		collation, coercibility := deriveCollation(ctx, operand)
-		if coercibility != lowest || collation.CharacterSet() != common.CharacterSet() || lowest == columnCoercibility && isIgnored(operand, collation) {
+		if coercibility != lowest || collation.CharacterSet() != common.CharacterSet() || lowest == columnCoercibility && isIgnored(operand, collation.CollationID) {
 			continue
-		} else if first = cmp.Or(first, collation); first != collation {
+		} else if first = cmp.Or(first, collation.CollationID); first != collation.CollationID {
 			return fmt.Errorf("%w %s and %s in a comparison; write COLLATE after one operand", ErrIllegalCollationMix, first.Name(), collation.Name())
 		}
 	}

@@ -82,8 +82,10 @@ const maxExpandedRowCount = 256
 // alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
 func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	list, ok := test.Right().(expression.Tuple)
-	_, isRow := test.Left().(expression.Tuple)
-	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) && (!isRow || len(list) > maxExpandedRowCount) {
+	row, isRow := test.Left().(expression.Tuple)
+	isHashed := len(list) > maxExpandedRowCount && // the hash of a row ignores collations
+		!slices.ContainsFunc(row, func(operand sql.Expression) bool { return IsCollated(GetCollatedType(ctx, operand)) })
+	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) && (!isRow || isHashed) {
 		return nil
 	}
 	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))

@@ -90,7 +90,7 @@ func CoerceToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	case classText, classBinary, classNull:
 		return operand
 	default:
-		return Coerce(ctx, operand, types.CreateLongText(getCollation(source)))
+		return Coerce(ctx, operand, value.GetCollation(source).GetTextType())
 	}
 }
 
@@ -125,7 +125,7 @@ func convertValue(ctx *sql.Context, original any, source, target sql.Type) (conv
 	case classBinary:
 		text, err := formatText(ctx, original, source)
 		if HasOtherEncoding(source) && utf8.ValidString(text) {
-			return encodeCharacters(text, getCollation(source).CharacterSet()), err
+			return encodeCharacters(text, value.GetCollation(source).CharacterSet()), err
 		}
 		return []byte(text), err
 	case classInteger, classDecimal, classDouble:

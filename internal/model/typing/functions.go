@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/value"
 )
 
 // definition says how a function converts its arguments, and replaces its evaluation if go-mysql-server's is wrong.
@@ -213,7 +215,7 @@ type correctedCall struct {
 	*definition
 	arguments  []sql.Expression // converted
 	resultType sql.Type
-	collation  sql.CollationID // of the string arguments
+	collation  value.Collation // of the string arguments
 }
 
 func (d *definition) newCall(ctx *sql.Context, original sql.Expression) sql.Expression {
@@ -225,7 +227,7 @@ func (d *definition) newCall(ctx *sql.Context, original sql.Expression) sql.Expr
 		call.resultType = original.Type(ctx)
 	}
 	for i, argument := range original.Children() {
-		if call.collation == sql.Collation_binary && getParameter(d.parameters, i) == 's' {
+		if call.collation == value.BinaryCollation && getParameter(d.parameters, i) == 's' {
 			argument = encodeText(ctx, argument)
 		}
 		call.arguments = append(call.arguments, d.convertArgument(ctx, i, argument, call.resultType))

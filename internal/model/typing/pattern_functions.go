@@ -12,6 +12,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"meshdb/internal/model/value"
 )
 
 // patternFunctions holds the functions of regular expressions. go-mysql-server's count bytes, and have character
@@ -97,7 +99,7 @@ func (c textCall) startSearch(position, matchTypeIndex int) (search patternSearc
 		return search, fmt.Errorf("%w: the position %d is outside the text", ErrInvalidPattern, position)
 	}
 	offset := c.findOffset(text, position-1)
-	if search.skipped, search.text = text[:offset], text[offset:]; c.collation == sql.Collation_binary {
+	if search.skipped, search.text = text[:offset], text[offset:]; c.collation == value.BinaryCollation {
 		search.text, pattern = string(c.splitText(search.text)), string(c.splitText(pattern))
 	}
 	search.compiledPattern, err = compilePattern(flags + pattern)

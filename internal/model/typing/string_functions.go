@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/value"
 )
 
 // stringFunctions holds those in which go-mysql-server counts bytes, ignores the collation or mistakes a bound.
@@ -48,17 +50,17 @@ var ErrValueTooLong = fmt.Errorf("the result of a string or JSON function exceed
 type textCall struct {
 	ctx       *sql.Context
 	arguments []any
-	collation sql.CollationID
+	collation value.Collation
 }
 
 // getTextCollation returns the collation of the arguments that parameters declares as strings.
-func getTextCollation(ctx *sql.Context, parameters string, arguments []sql.Expression) sql.CollationID {
+func getTextCollation(ctx *sql.Context, parameters string, arguments []sql.Expression) value.Collation {
 	var texts []sql.Expression
 	for i, argument := range arguments {
 		if letter := getParameter(parameters, i); letter != 's' && letter != 'e' {
 			continue
 		} else if getClass(argument.Type(ctx)) == classBinary {
-			return sql.Collation_binary
+			return value.BinaryCollation
 		}
 		texts = append(texts, argument)
 	}
@@ -70,11 +72,11 @@ func newTextFunction(parameters string, compute func(textCall) (any, error)) *de
 	return &definition{
 		parameters: parameters,
 		getType: func(ctx *sql.Context, arguments []sql.Expression) sql.Type {
-			return types.CreateLongText(getTextCollation(ctx, parameters, arguments))
+			return getTextCollation(ctx, parameters, arguments).GetTextType()
 		},
 		compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
 			result, err := compute(textCall{ctx, arguments, call.collation})
-			if text, isText := result.(string); isText && call.collation == sql.Collation_binary {
+			if text, isText := result.(string); isText && call.collation == value.BinaryCollation {
 				return []byte(text), err
 			}
 			return result, err
@@ -92,7 +94,7 @@ func (c textCall) getText(index int) string { return c.arguments[index].(string)
 func (c textCall) getCount(index int) int   { return getCount(c.arguments[index]) }
 
 func (c textCall) splitText(text string) []rune {
-	if c.collation != sql.Collation_binary {
+	if c.collation != value.BinaryCollation {
 		return []rune(text)
 	}
 	characters := make([]rune, len(text))
@@ -103,7 +105,7 @@ func (c textCall) splitText(text string) []rune {
 }
 
 func (c textCall) joinCharacters(characters []rune) string {
-	if c.collation != sql.Collation_binary {
+	if c.collation != value.BinaryCollation {
 		return string(characters)
 	}
 	data := make([]byte, len(characters))
@@ -114,7 +116,7 @@ func (c textCall) joinCharacters(characters []rune) string {
 }
 
 func (c textCall) countCharacters(text string) int {
-	if c.collation == sql.Collation_binary {
+	if c.collation == value.BinaryCollation {
 		return len(text)
 	}
 	return utf8.RuneCountInString(text)
@@ -122,7 +124,7 @@ func (c textCall) countCharacters(text string) int {
 
 // findOffset returns the number of bytes in the first characterCount characters of text.
 func (c textCall) findOffset(text string, characterCount int) int {
-	if c.collation == sql.Collation_binary {
+	if c.collation == value.BinaryCollation {
 		return min(max(characterCount, 0), len(text))
 	}
 	for offset := range text {
@@ -142,7 +144,7 @@ func (c textCall) sliceText(start, count int) string {
 // getWeights returns the weight of each character of text under the collation of the call.
 func (c textCall) getWeights(text string) []rune {
 	weights := c.splitText(text)
-	if c.collation != sql.Collation_binary && c.collation != sql.Collation_Default {
+	if c.collation != value.BinaryCollation && c.collation != value.DefaultCollation {
 		for i, character := range weights {
 			weights[i] = c.collation.Sorter()(character)
 		}
@@ -229,10 +231,21 @@ func (c textCall) locateText(patternIndex, textIndex int) int64 {
 		start = c.getCount(2)
 	}
 	pattern, text := c.getWeights(c.getText(patternIndex)), c.getWeights(c.getText(textIndex))
-	for position := start; position >= 1 && position <= len(text)-len(pattern)+1 && c.ctx.Err() == nil; position++ {
-		if slices.Equal(text[position-1:][:len(pattern)], pattern) {
+	sought, rest := c.getText(patternIndex), "" // rest is empty without expansions
+	if c.collation.HasExpansions() && start >= 1 {
+		rest = c.getText(textIndex)[c.findOffset(c.getText(textIndex), start-1):]
+	}
+	comparisonType := c.collation.GetComparisonType()
+	for position := start; position >= 1 && position <= len(text)+1 && c.ctx.Err() == nil; position++ {
+		if slices.Equal(text[position-1:min(len(text), position-1+len(pattern))], pattern) {
+			return int64(position)
+		} else if len(rest) < len(sought) {
+			continue
+		}
+		if order, _ := comparisonType.Compare(c.ctx, rest[:len(sought)], sought); order == 0 { // MySQL compares equally many bytes
 			return int64(position)
 		}
+		rest = rest[c.findOffset(rest, 1):]
 	}
 	return 0
 }
@@ -248,11 +261,17 @@ func computeCharacterCode(c textCall) (any, error) {
 }
 
 func computeFindInSet(c textCall) (any, error) {
-	weights, list := c.getWeights(c.getText(0)), c.getText(1)
+	getKey := func(text string) string {
+		if c.collation == value.BinaryCollation {
+			return text
+		}
+		return string(c.collation.AppendKey(nil, text+",")) // the comma keeps trailing spaces
+	}
+	key, list := getKey(c.getText(0)), c.getText(1)
 	if list == "" {
 		return int64(0), nil
 	}
-	isEqual := func(element string) bool { return slices.Equal(c.getWeights(element), weights) }
+	isEqual := func(element string) bool { return getKey(element) == key }
 	return int64(1 + slices.IndexFunc(strings.Split(list, ","), isEqual)), nil
 }
 

@@ -2,16 +2,21 @@ package value
 
 import (
 	"cmp"
-	"context"
+	"encoding/binary"
 	"sync"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/collation"
 )
 
-// collator orders text under a collation. As in go-mysql-server, each rune has one weight.
+// collator orders text under a collation. Unless it is expanding, each rune has the one weight that go-mysql-server gives it.
 type collator struct {
+	expanding *collation.Collator
+	// uuidSuffix is the result of findUUIDSuffix for expanding.
+	uuidSuffix []byte
+
 	getWeight sql.CollationSorter
 	// asciiWeights spares ASCII text the map lookups of getWeight.
 	asciiWeights [utf8.RuneSelf]uint32
@@ -19,23 +24,31 @@ type collator struct {
 	isPadded bool
 }
 
-// collators maps a sql.CollationID to its only *collator, so that types compare collators by pointer.
+// collators maps a Collation to its only *collator, so that types compare collators by pointer.
 var collators sync.Map
 
 // getCollator returns nil for the collation that orders valid UTF-8 as its bytes do.
-func getCollator(collation sql.CollationID) *collator {
-	if collation == sql.Collation_utf8mb4_0900_bin {
+func getCollator(versioned Collation) *collator {
+	if versioned.CollationID == sql.Collation_utf8mb4_0900_bin {
 		return nil
 	}
-	cached, ok := collators.Load(collation)
+	cached, ok := collators.Load(versioned)
 	if !ok {
-		created := &collator{getWeight: collation.Sorter(), isPadded: collation.PadAttribute() == "PAD SPACE"}
-		for character := range created.asciiWeights {
-			created.asciiWeights[character] = uint32(created.getWeight(rune(character)))
-		}
-		cached, _ = collators.LoadOrStore(collation, created)
+		cached, _ = collators.LoadOrStore(versioned, newCollator(versioned))
 	}
 	return cached.(*collator)
+}
+
+func newCollator(versioned Collation) *collator {
+	if versioned.HasExpansions() {
+		expanding := collation.FindCollator(versioned.Name())
+		return &collator{expanding: expanding, uuidSuffix: findUUIDSuffix(expanding)}
+	}
+	created := &collator{getWeight: versioned.Sorter(), isPadded: versioned.PadAttribute() == "PAD SPACE"}
+	for character := range created.asciiWeights {
+		created.asciiWeights[character] = uint32(created.getWeight(rune(character)))
+	}
+	return created
 }
 
 // cutWeight returns the weight of the first rune of text, or of a space if text is empty.
@@ -61,6 +74,9 @@ const (
 
 // appendCollatedKey appends the key component of text.
 func appendCollatedKey[Text string | []byte](c *collator, key []byte, text Text) []byte {
+	if c.expanding != nil {
+		return appendExpandedKey(c.expanding, key, text)
+	}
 	key = append(key, keyCollated)
 	spaceWeight, spaceCount := c.asciiWeights[' '], 0
 	for len(text) > 0 {
@@ -99,55 +115,44 @@ func appendWeight(key []byte, weight uint32) []byte {
 	}
 }
 
-// AppendCollatedKey appends bytes that are equal exactly for the texts that are equal under collation.
-func AppendCollatedKey(key []byte, collation sql.CollationID, text string) []byte {
-	if c := getCollator(collation); c != nil {
-		return appendCollatedKey(c, key, text)
+// AppendKey appends bytes that are equal exactly for the texts that are equal under c.
+func (c Collation) AppendKey(key []byte, text string) []byte {
+	if found := getCollator(c); found != nil {
+		return appendCollatedKey(found, key, text)
 	}
 	return append(key, text...)
 }
 
-// GetComparisonType returns the widest text type of collation. Unlike go-mysql-server's own types, it pads
-// with spaces if the collation does.
-func GetComparisonType(collation sql.CollationID) sql.Type {
-	text := types.CreateLongText(collation)
-	if c := getCollator(collation); c != nil && c.isPadded {
-		return paddedType{text.(types.StringType), c}
-	}
-	return text
+// HasExpansions reports whether a character can have several weights, or none.
+func (c Collation) HasExpansions() bool {
+	return !c.IsLegacy && getVersionedCollations()[c.CollationID]
 }
 
-// paddedType is only for the operands of a comparison or sort: go-mysql-server's functions do not take it for text.
-type paddedType struct {
-	types.StringType
-	collator *collator
+// EncodePrimaryWeights returns the weights by which character sorts first, in big-endian order.
+func (c Collation) EncodePrimaryWeights(character rune) string {
+	if found := getCollator(c); found != nil && found.expanding != nil {
+		return found.expanding.EncodePrimaryWeights(character)
+	}
+	return string(binary.BigEndian.AppendUint32(nil, uint32(c.Sorter()(character))))
 }
 
-func (t paddedType) Promote() sql.Type          { return t }
-func (t paddedType) Equals(other sql.Type) bool { return other == sql.Type(t) }
+// MayContract reports whether the weights of a character that LIKE takes for character can depend on the next one.
+func (c Collation) MayContract(character rune) bool {
+	found := getCollator(c)
+	return found != nil && found.expanding != nil && found.expanding.MayContract(character)
+}
 
-func (t paddedType) Compare(ctx context.Context, left, right any) (int, error) {
-	if hasNull, order := types.CompareNulls(left, right); hasNull {
-		return order, nil
+// compareTexts needs a collator that is expanding or padded.
+func (c *collator) compareTexts(left, right string) int {
+	if c.expanding != nil {
+		return c.expanding.CompareTexts(left, right)
 	}
-	leftText, err := t.convertToText(ctx, left)
-	if err != nil {
-		return 0, err
-	}
-	rightText, err := t.convertToText(ctx, right)
-	for err == nil && len(leftText)+len(rightText) > 0 {
+	for len(left)+len(right) > 0 {
 		var leftWeight, rightWeight uint32
-		leftWeight, leftText = cutWeight(t.collator, leftText)
-		if rightWeight, rightText = cutWeight(t.collator, rightText); leftWeight != rightWeight {
-			return cmp.Compare(leftWeight, rightWeight), nil
+		leftWeight, left = cutWeight(c, left)
+		if rightWeight, right = cutWeight(c, right); leftWeight != rightWeight {
+			return cmp.Compare(leftWeight, rightWeight)
 		}
 	}
-	return 0, err
-}
-
-func (t paddedType) convertToText(ctx context.Context, sqlValue any) (string, error) {
-	if text, isText := sqlValue.(string); isText {
-		return text, nil
-	}
-	return types.ConvertToString(ctx, sqlValue, t.StringType, nil)
+	return 0
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/bits"
 	"unicode/utf8"
+
+	"meshdb/internal/model/collation"
 )
 
 // The first byte of a key component. The numbers are part of the disk and wire formats.
@@ -34,6 +36,7 @@ const (
 	keyOpaque          = 0xe8 // JSON and geometry
 	keyNegativeDecimal = 0xe9
 	keyDecimal         = 0xea
+	keyExpanded        = 0xeb // see appendExpandedKey
 
 	keyTerminator = 0x00
 	// keyEscape, followed by a byte plus one, stands for the bytes 0x00 and 0x01.
@@ -46,6 +49,8 @@ const (
 func (t *Type) AppendKey(key []byte, v Value) []byte {
 	if t.collator == nil && t.labels == nil || !v.isText() {
 		return AppendReversibleKey(key, v)
+	} else if v[0] == TagUUID && t.collator != nil && t.collator.uuidSuffix != nil {
+		return appendExpandedUUIDKey(key, (*[16]byte)(v[1:]), t.collator.uuidSuffix)
 	}
 	var storage [uuidTextLength]byte
 	switch text := v.getText(&storage); t.class {
@@ -69,6 +74,9 @@ func (t *Type) AppendPrefixKey(key []byte, v Value, prefixLength int) []byte {
 	case prefixLength > 0 && v.isText() && t.class == classText:
 		var storage [uuidTextLength]byte
 		text := v.getText(&storage)
+		if t.HasExpansions() {
+			return appendCollatedKey(t.collator, key, t.collator.expanding.CutPrefix(text, prefixLength))
+		}
 		end := 0
 		for ; prefixLength > 0 && end < len(text); prefixLength-- {
 			_, runeLength := utf8.DecodeRune(text[end:])
@@ -189,12 +197,14 @@ func GetKeyLength(key []byte) int {
 	case first == keyNull:
 	case first <= keyMaxInteger:
 		length = getIntegerKeyLength(first)
-	case first == keyText && hasUUIDHead(key[1:]):
+	case first == keyText && hasUUIDHead(key[1:], '-'):
 		length = uuidKeyLength
 		if len(key) >= length && key[length-1] != tailExact {
 			return findTerminator(key, length)
 		}
-	case first >= keyText && first <= keyDecimal:
+	case first == keyExpanded && hasUUIDHead(key[1:], collation.DashCode):
+		return findTerminator(key, min(len(key), uuidKeyLength))
+	case first >= keyText && first <= keyExpanded:
 		return findTerminator(key, 1)
 	case first == keyFloat:
 		length += 8
@@ -225,7 +235,7 @@ func findTerminator(key []byte, start int) int {
 // DecodeKey appends to buffer the Value of one whole key component. It needs no type, and returns
 // false if the component is malformed or not reversible. It accepts only what AppendReversibleKey writes.
 func DecodeKey(buffer, component []byte) ([]byte, bool) {
-	if len(component) == uuidKeyLength && component[0] == keyText && component[uuidKeyLength-1] == tailExact && hasUUIDHead(component[1:]) {
+	if len(component) == uuidKeyLength && component[0] == keyText && component[uuidKeyLength-1] == tailExact && hasUUIDHead(component[1:], '-') {
 		return appendUUIDValue(buffer, component), true
 	}
 	if GetKeyLength(component) != len(component) {

@@ -84,12 +84,16 @@ var generators = map[string][]generator{
 	"enum('z','a')":    {func(random *rand.Rand) any { return 1 + random.IntN(2) }},
 	"set('z','a','m')": {func(random *rand.Rand) any { return random.IntN(8) }},
 
-	"text collate utf8mb4_bin":               {generateText, generateNearUUID, generateSpacedText},
-	"varchar(40) collate utf8mb4_0900_ai_ci": {generateText, generateNearUUID},
-	"char(40) collate utf8mb4_general_ci":    {generateText, generateSpacedText},
-	"varchar(40) collate utf8mb4_unicode_ci": {generateText, generateSpacedText},
-	"varchar(40) collate latin1_swedish_ci":  {limitCharacters(unicode.MaxLatin1), generateSpacedText},
-	"varchar(40) collate ascii_bin":          {limitCharacters(unicode.MaxASCII), generateSpacedText},
+	"text collate utf8mb4_bin":                       {generateText, generateNearUUID, generateSpacedText},
+	"varchar(40) collate utf8mb4_0900_ai_ci":         {generateText, generateNearUUID},
+	"char(40) collate utf8mb4_general_ci":            {generateText, generateSpacedText},
+	"varchar(40) collate utf8mb4_unicode_ci":         {generateText, generateNearUUID, generateSpacedText},
+	"varchar(40) collate utf8mb4_0900_as_cs":         {generateText, generateNearUUID},
+	"varchar(40) collate utf8mb4_danish_ci":          {generateText, generateNearUUID},
+	"text collate utf8mb4_0900_ai_ci" + legacySuffix: {generateText, generateNearUUID},
+	"text collate utf8mb4_unicode_ci" + legacySuffix: {generateText, generateSpacedText},
+	"varchar(40) collate latin1_swedish_ci":          {limitCharacters(unicode.MaxLatin1), generateSpacedText},
+	"varchar(40) collate ascii_bin":                  {limitCharacters(unicode.MaxASCII), generateSpacedText},
 }
 
 // generateSpacedText mixes spaces with characters that sort below and above them.
@@ -160,11 +164,11 @@ func TestKeysCompareAsSQLValues(t *testing.T) {
 			}
 			for i := range keys {
 				for j := range i {
-					// go-mysql-server's own type is the independent reference, wherever PAD SPACE cannot matter.
+					// go-mysql-server's own type is the independent reference, wherever neither expansions nor PAD SPACE can matter.
 					comparisonType := columnType.GetSQLType()
-					if columnType.class == classText &&
+					if columnType.HasExpansions() || columnType.class == classText &&
 						strings.ContainsFunc(sqlValues[i].(string)+sqlValues[j].(string), func(character rune) bool { return character <= ' ' }) {
-						comparisonType = GetComparisonType(comparisonType.(sql.StringType).Collation())
+						comparisonType = GetCollation(comparisonType).GetComparisonType()
 					}
 					expected, err := comparisonType.Compare(context.Background(), sqlValues[i], sqlValues[j])
 					if err != nil || expected != bytes.Compare(keys[i], keys[j]) {

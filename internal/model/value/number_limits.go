@@ -125,8 +125,13 @@ func ResolveNumberType(declared *sqlparser.ColumnType) {
 	}
 }
 
-// GetDeclaredType is GetSQLType for DDL and SHOW. Its text has every attribute of t.
-func (t *Type) GetDeclaredType() sql.Type { return t.limits.attachTo(t.sqlType) }
+// GetDeclaredType is GetSQLType for DDL and SHOW. Its text has every attribute of t but the version of its collation.
+func (t *Type) GetDeclaredType() sql.Type {
+	if legacy, isLegacy := t.sqlType.(legacyText); isLegacy {
+		return legacy.StringType
+	}
+	return t.limits.attachTo(t.sqlType)
+}
 
 // UnfixedScale is MySQL's scale of a FLOAT or DOUBLE without one. It is above every other.
 const UnfixedScale = maxFloatScale + 1

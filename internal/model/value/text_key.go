@@ -18,18 +18,18 @@ const (
 	tailAbove = 2
 )
 
-func hasUUIDHead(text []byte) bool {
-	return len(text) >= uuidHeadLength && text[8] == '-' &&
+func hasUUIDHead(text []byte, dash byte) bool {
+	return len(text) >= uuidHeadLength && text[8] == dash &&
 		hexDigits[text[0]]|hexDigits[text[1]]|hexDigits[text[2]]|hexDigits[text[3]]|
 			hexDigits[text[4]]|hexDigits[text[5]]|hexDigits[text[6]]|hexDigits[text[7]] != notHex
 }
 
 func appendTextKey(key, text []byte) []byte {
 	key = append(key, keyText)
-	if !hasUUIDHead(text) {
+	if !hasUUIDHead(text, '-') {
 		return appendEscaped(key, text)
 	}
-	tail, flag := findUUIDTail(text[uuidHeadLength:])
+	tail, flag := findUUIDTail(text[uuidHeadLength:], '-')
 	key = append(append(append(key, text[:uuidHeadLength]...), tail[:]...), flag)
 	if flag == tailExact {
 		return key
@@ -59,12 +59,12 @@ func appendUUIDValue(buffer, component []byte) []byte {
 }
 
 // findUUIDTail returns the greatest UUID tail whose text is not above rest, and how rest relates to it.
-func findUUIDTail(rest []byte) (tail [uuidTailLength]byte, flag byte) {
+func findUUIDTail(rest []byte, dash byte) (tail [uuidTailLength]byte, flag byte) {
 	var digits [2 * uuidTailLength]byte
 	digitCount, offset := 0, 0
 	for ; offset < min(len(rest), len(uuidTailLayout)); offset++ {
 		if uuidTailLayout[offset] == '-' {
-			if rest[offset] != '-' {
+			if rest[offset] != dash {
 				break
 			}
 		} else if digit := hexDigits[rest[offset]]; digit != notHex {
@@ -80,7 +80,7 @@ func findUUIDTail(rest []byte) (tail [uuidTailLength]byte, flag byte) {
 		if offset == len(rest) {
 			flag = tailExact
 		}
-	case offset < len(rest) && uuidTailLayout[offset] == '-' && rest[offset] > '-', offset < len(rest) && rest[offset] > 'f':
+	case offset < len(rest) && uuidTailLayout[offset] == '-' && rest[offset] > dash, offset < len(rest) && rest[offset] > 'f':
 		// rest is above every tail that starts with the matched digits.
 	case offset < len(rest) && rest[offset] > '9':
 		digits[digitCount] = 9
@@ -106,14 +106,14 @@ func findUUIDTail(rest []byte) (tail [uuidTailLength]byte, flag byte) {
 
 // decodeTextKey decodes a whole keyText component that is not a UUID's.
 func decodeTextKey(buffer, component []byte) ([]byte, bool) {
-	if !hasUUIDHead(component[1:]) {
+	if !hasUUIDHead(component[1:], '-') {
 		return appendUnescaped(buffer, TagText, nil, component[1:])
 	}
 	extended, ok := appendUnescaped(buffer, TagText, component[1:1+uuidHeadLength], component[uuidKeyLength:])
 	if !ok {
 		return buffer, false
 	}
-	tail, flag := findUUIDTail(Value(extended[len(buffer):]).GetPayload()[uuidHeadLength:])
+	tail, flag := findUUIDTail(Value(extended[len(buffer):]).GetPayload()[uuidHeadLength:], '-')
 	if flag != component[uuidKeyLength-1] || tail != [uuidTailLength]byte(component[1+uuidHeadLength:]) {
 		return buffer, false
 	}

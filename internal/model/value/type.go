@@ -107,6 +107,8 @@ func ParseType(text string) (*Type, error) {
 	if cached, ok := parsedTypes.Load(text); ok {
 		return cached.(*Type), nil
 	}
+	cacheKey := text
+	text, isLegacy := strings.CutSuffix(text, legacySuffix)
 	sqlType, err := parseSQLType(text)
 	if err != nil {
 		return nil, fmt.Errorf("%w %q: %w", ErrUnsupportedType, text, err)
@@ -116,8 +118,11 @@ func ParseType(text string) (*Type, error) {
 			return nil, fmt.Errorf("%w %q: %w", ErrUnsupportedType, text, err)
 		}
 	}
+	if plain, isString := sqlType.(types.StringType); isString && isLegacy && GetLegacyCollation(plain.Collation()).IsLegacy {
+		sqlType = legacyText{plain}
+	}
 	t := &Type{sqlType: sqlType, baseType: sqlType.Type(), limits: parseNumberLimits(sqlType, text)}
-	if t.text = formatType(t.GetDeclaredType()); !t.limits.areValid() {
+	if t.text = formatType(t.limits.attachTo(sqlType)); !t.limits.areValid() {
 		return nil, fmt.Errorf("%w %q: expected (M,D) with D <= M <= %d and D <= %d", ErrUnsupportedType, text, maxFloatDigitCount, maxFloatScale)
 	}
 	if err := t.classify(); err != nil {
@@ -128,7 +133,7 @@ func ParseType(text string) (*Type, error) {
 	} else if t.limits != (numberLimits{}) {
 		t.unbounded = MustParseType(formatType(sqlType))
 	}
-	parsedTypes.Store(text, t)
+	parsedTypes.Store(cacheKey, t)
 	return t, nil
 }
 
@@ -161,6 +166,8 @@ func formatType(sqlType sql.Type) string {
 		if srid, isDefined := spatial.GetSpatialTypeSRID(); isDefined {
 			text += fmt.Sprintf(" SRID %d", srid)
 		}
+	} else if _, isLegacy := sqlType.(legacyText); isLegacy {
+		text += legacySuffix
 	}
 	return text
 }
@@ -199,7 +206,7 @@ func (t *Type) classify() error {
 		t.scale = timeType.Precision
 	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
 		text := t.sqlType.(sql.StringType)
-		t.class, t.maxLength, t.collator = classText, text.MaxCharacterLength(), getCollator(text.Collation())
+		t.class, t.maxLength, t.collator = classText, text.MaxCharacterLength(), getCollator(GetCollation(text))
 		t.characterSet = text.CharacterSet()
 		if t.baseType == sqltypes.Text {
 			t.maxLength = text.MaxByteLength()
@@ -240,18 +247,6 @@ func (t *Type) GetUnboundedType() *Type {
 
 // String returns the type's canonical SQL text, which ParseType accepts.
 func (t *Type) String() string { return t.text }
-
-// MarshalText implements encoding.TextMarshaler.
-func (t *Type) MarshalText() ([]byte, error) { return []byte(t.text), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *Type) UnmarshalText(text []byte) error {
-	parsed, err := ParseType(string(text))
-	if err == nil {
-		*t = *parsed
-	}
-	return err
-}
 
 // Equals reports whether t and other are the same type.
 func (t *Type) Equals(other *Type) bool { return t.text == other.text }

@@ -167,7 +167,7 @@ func isConstant(definition schema.ColumnDefinition) bool {
 	if err != nil || len(template.ColumnNames) > 0 {
 		return false
 	}
-	_, err = expression.Compile(template, nil, definition.Type)
+	_, err = expression.Compile(template, nil, definition.Type, false)
 	return err == nil
 }
 
@@ -208,6 +208,7 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 	if err := a.checkBinaryRetype(column, definition.Type); err != nil {
 		return err
 	}
+	a.keepKeyCollation(column, &definition)
 	err = a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, defineOrder(node.Order(a.ctx))))
 	if errors.Is(err, schema.ErrPrimaryKeyChange) {
 		return a.replacePrimaryKey(func(table *schema.TableDefinition) {
@@ -239,7 +240,7 @@ func (a alteration) setCollation(collation sql.CollationID) error {
 	for _, column := range a.table.Columns {
 		text, isCollated := column.Type.GetSQLType().(sql.TypeWithCollation)
 		if !getTransaction(a.ctx).Statement.ConvertsColumns || !isCollated || text.Collation() == sql.Collation_binary ||
-			text.Collation() == collation {
+			text.Collation() == collation && !column.Type.HasLegacyCollation() {
 			continue
 		}
 		definition := column.ColumnDefinition
@@ -253,7 +254,9 @@ func (a alteration) setCollation(collation sql.CollationID) error {
 		if err != nil {
 			return err
 		}
-		changes = append(changes, schema.ModifyColumn(a.table.ID, column.ID, definition, schema.ColumnOrder{}))
+		if a.keepKeyCollation(column, &definition); !definition.Type.Equals(column.Type) {
+			changes = append(changes, schema.ModifyColumn(a.table.ID, column.ID, definition, schema.ColumnOrder{}))
+		}
 	}
 	return a.apply(changes...)
 }
@@ -316,6 +319,9 @@ func (a alteration) addForeignKey(key *sql.ForeignKeyConstraint) error {
 		if _, _, err := findTableDefinition(a.ctx, key.ParentDatabase, key.ParentTable); err != nil {
 			return err
 		}
+	}
+	if a, err = a.matchParentCollations(definition); err != nil {
+		return err
 	}
 	return a.apply(schema.AddForeignKey(a.table.ID, definition))
 }

@@ -145,6 +145,9 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	} else {
 		definition, err = defineTable(ctx, node, cmp.Or(node.Collation, parseCollation(database.Collation)))
 	}
+	if err == nil {
+		err = matchReferencedCollations(ctx, database, branchName, &definition)
+	}
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	declared := newTable(definition, branchName, false, zoneOffset, nil)
 	for position, column := range declared.columns.Schema {
 		// It leaves Virtual unset: go-mysql-server would wrap the table, and then find no key, index or check.
-		column.Type = definition.Columns[position].Type.GetDeclaredType()
+		column.Type, column.Comment = definition.Columns[position].Type.GetDeclaredType(), formatColumnComment(definition.Columns[position])
 		if getTransaction(ctx).Statement.IsQuery {
 			column.Default, column.Generated = showAsStored(column.Default), showAsStored(column.Generated)
 			column.Type = escapeLabels(column.Type)
@@ -55,6 +55,10 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	}
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
+	for _, listed := range declared.indexes {
+		index := listed.(*Index)
+		index.isUnique = index.isUnique || index.definition.Unique
+	}
 	return declaredTable{table: declared}
 }
 

@@ -75,12 +75,12 @@ func defineExpression(ctx *sql.Context, declared *sql.ColumnDefaultValue) (schem
 		return schema.Expression{}, nil
 	}
 	if text, isCopied := findCopiedText(ctx, declared); isCopied {
-		return schema.Expression{Text: text}, nil
+		return schema.NewExpression(text), nil
 	}
 	text, err := formatExpression(ctx, declared.Expr)
 	// ColumnDefaultValue.String knows which expressions take parentheses.
 	wrapped := sql.ColumnDefaultValue{Expr: &sql.UnresolvedColumnDefault{ExprString: text}, Literal: declared.Literal}
-	return schema.Expression{Text: wrapped.String()}, err
+	return schema.NewExpression(wrapped.String()), err
 }
 
 func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.CollationID) (definition schema.ColumnDefinition, err error) {
@@ -97,6 +97,7 @@ func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.Colla
 	if definition.Type, err = value.NewType(sqlType); err != nil {
 		return definition, err
 	}
+	applyCollationOption(&definition)
 	if definition.Default, err = defineExpression(ctx, column.Default); err != nil {
 		return definition, err
 	}
@@ -140,7 +141,7 @@ func defineIndex(index *sql.IndexDef) (schema.IndexDefinition, error) {
 
 func defineCheck(ctx *sql.Context, check *sql.CheckConstraint) (schema.CheckDefinition, error) {
 	text, err := formatExpression(ctx, check.Expr)
-	return schema.CheckDefinition{Name: check.Name, Expression: schema.Expression{Text: text}, NotEnforced: !check.Enforced}, err
+	return schema.CheckDefinition{Name: check.Name, Expression: schema.NewExpression(text), NotEnforced: !check.Enforced}, err
 }
 
 func defineForeignKey(key *sql.ForeignKeyConstraint) (schema.ForeignKeyDefinition, error) {

@@ -39,7 +39,7 @@ func getLookupType(columnType sql.Type) sql.Type {
 	case types.IsTime(columnType):
 		return types.DatetimeMaxPrecision
 	case types.IsTextOnly(columnType):
-		return value.GetComparisonType(columnType.(sql.StringType).Collation())
+		return value.GetCollation(columnType).GetComparisonType()
 	case types.IsText(columnType), columnType.Type() == sqltypes.Time:
 		return columnType.Promote()
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 )
@@ -73,7 +74,9 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 		}
 		columnRange.LowerBound, columnRange.UpperBound = resolveParameter(columnRange.LowerBound), resolveParameter(columnRange.UpperBound)
 		sqlValue, isEquality := GetEqualityValue(ctx, columnRange)
-		if !isEquality {
+		if !isEquality && result.Upper != nil {
+			break
+		} else if !isEquality {
 			result.Lower = component.appendBound(prefix, columnRange.LowerBound, false)
 			result.Upper = component.appendBound(prefix, columnRange.UpperBound, true)
 			return result, bytes.Compare(result.Lower, result.Upper) < 0
@@ -82,12 +85,19 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 		if err != nil || component.isRounded(ctx, encoded, sqlValue) {
 			return result, false // the column holds no such value
 		}
+		if result.Upper == nil && component.hasVaryingPrefix() && !encoded.IsNull() {
+			if lower, upper, isSingle := component.columnType.AppendPrefixBounds(prefix, encoded, component.prefixLength); !isSingle {
+				result.Lower, result.Upper = lower, upper // the later equalities only filter
+			}
+		}
 		prefix = component.appendValue(prefix, encoded)
 		if len(i.definition.PrefixLengths) > 0 {
 			result.wholeValues = append(result.wholeValues, component.columnType.AppendKey(nil, encoded))
 		}
 	}
-	result.KeyRange, result.isPoint = store.GetPrefixRange(prefix), len(columnRanges) == len(i.definition.Positions)
+	if result.Upper == nil {
+		result.KeyRange, result.isPoint = store.GetPrefixRange(prefix), len(columnRanges) == len(i.definition.Positions)
+	}
 	return result, true
 }
 
@@ -118,6 +128,11 @@ func (c keyComponent) appendValue(key []byte, encoded value.Value) []byte {
 	return c.columnType.AppendPrefixKey(slices.Clip(key), encoded, c.prefixLength)
 }
 
+// hasVaryingPrefix reports whether equal values can have different components.
+func (c keyComponent) hasVaryingPrefix() bool {
+	return c.prefixLength > 0 && c.columnType.HasExpansions()
+}
+
 // isRounded reports whether encoding sqlValue dropped digits or a time of day.
 func (c keyComponent) isRounded(ctx *sql.Context, encoded value.Value, sqlValue any) bool {
 	sqlType := c.columnType.GetSQLType()
@@ -146,6 +161,13 @@ func (c keyComponent) appendBound(prefix []byte, cut sql.MySQLRangeCut, isUpper 
 	} else if err != nil {
 		return c.appendBound(prefix, sql.AboveNull{}, false)
 	}
+	if c.hasVaryingPrefix() && !encoded.IsNull() {
+		lower, upper, _ := c.columnType.AppendPrefixBounds(prefix, encoded, c.prefixLength)
+		if isUpper {
+			return upper
+		}
+		return lower
+	}
 	_, isAbove := cut.(sql.Above)
 	// Encode rounds to a neighbouring value, and a prefix stands for many values.
 	if decoded, _ := c.columnType.Decode(encoded); c.prefixLength > 0 || !reflect.DeepEqual(decoded, sqlValue) {
@@ -156,4 +178,14 @@ func (c keyComponent) appendBound(prefix []byte, cut sql.MySQLRangeCut, isUpper 
 		return store.GetPrefixRange(key).Upper
 	}
 	return key
+}
+
+// hasVaryingPrefix reports whether equal rows can have different keys in index, so that even a unique one can hold both.
+func hasVaryingPrefix(table *schema.Table, index *schema.Index) bool {
+	for ordinal, prefixLength := range index.PrefixLengths {
+		if (keyComponent{table.Columns[index.Positions[ordinal]].Type, prefixLength}).hasVaryingPrefix() {
+			return true
+		}
+	}
+	return false
 }

@@ -185,7 +185,7 @@ func newTable(definition *schema.Table, branchName string, hasRowID bool, zoneOf
 		t.indexes = append(t.indexes, newIndex(t, definition.Primary, true))
 	}
 	for _, index := range definition.Indexes {
-		t.indexes = append(t.indexes, newIndex(t, index, index.Unique && !isBroken(getUniqueConflict(index))))
+		t.indexes = append(t.indexes, newIndex(t, index, index.Unique && !isBroken(getUniqueConflict(index)) && !hasVaryingPrefix(definition, index)))
 	}
 	t.projected = t.columns.Schema
 	t.selectReadColumns(nil)

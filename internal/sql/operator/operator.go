@@ -61,7 +61,7 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		}
 		return buildRetainingNode(ctx, builder, node, outerRow)
 	case *plan.RecursiveCte:
-		return buildRetainingNode(ctx, builder, node, outerRow)
+		return buildRecursion(ctx, builder, node, outerRow)
 	case *plan.JSONTable:
 		return buildJSONTable(ctx, node, outerRow)
 	case *plan.ValueDerivedTable:

@@ -69,6 +69,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			removeRule(batch, "replaceSubqueries") // it drops the IDs of columns, which are then confused by name
 			wrapRule(batch, "pushdownSubqueryAliasFilters", protectRandomConditions)
 			wrapRule(batch, "pushdownSubqueryAliasFilters", protectLateralJoins)
+			wrapRule(batch, "pushdownSubqueryAliasFilters", restoreCollations)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			replaceRule(batch, "replaceCrossJoins", convertCrossJoins)
 			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
@@ -79,6 +80,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
 			insertRuleBefore(batch, "pushFilters", shortenConjunctions)
 			wrapRule(batch, "pushFilters", protectLateralJoins)
+			wrapRule(batch, "pushFilters", restoreCollations)
 			wrapRule(batch, "optimizeJoins", keepJoinConditions)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)

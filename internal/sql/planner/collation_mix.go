@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -148,4 +149,29 @@ func unmarkComparedColumns(ctx *sql.Context, aligned sql.Expression) sql.Express
 	}
 	unmarked, _ := aligned.WithChildren(ctx, operands...) // fails only on a wrong number of children
 	return unmarked
+}
+
+// restoreCollations aligns the comparisons of text again after pushDown, which replaces an alias by an expression that lacks the
+// comparison type of its collation.
+func restoreCollations(pushDown analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		pushed, identity, err := pushDown(ctx, a, root, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return pushed, identity, err
+		}
+		pushed, _, err = transform.NodeWithOpaque(ctx, pushed, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if _, isFilter := node.(*plan.Filter); !isFilter {
+				return node, transform.SameTree, nil
+			}
+			return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if comparison, isComparison := part.(expression.Comparer); isComparison && typing.LacksComparisonType(ctx, comparison) {
+					return typing.CollateComparison(ctx, comparison), transform.NewTree, nil
+				}
+				return part, transform.SameTree, nil
+			})
+		})
+		return pushed, identity, err
+	}
 }

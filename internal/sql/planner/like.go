@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/model/value"
 )
 
 // protectPattern keeps a LIKE from becoming an equality or a range where the analyzer gets that wrong: for an operand
@@ -36,6 +37,11 @@ func protectPattern(ctx *sql.Context, match *expression.Like) sql.Expression {
 // satisfies. The literal prefix itself is no lower bound: PAD SPACE sorts "a\t" below "a".
 func listPrefixBounds(ctx *sql.Context, column *expression.GetField, pattern string) (bounds []sql.Expression) {
 	prefix := pattern[:strings.IndexAny(pattern+"%", "%_"+typing.DefaultEscape)]
+	collation := value.GetCollation(column.Type(ctx))
+	if end := strings.IndexFunc(prefix, collation.MayContract); end >= 0 {
+		prefix = prefix[:end]
+	}
+	prefix = strings.TrimRightFunc(prefix, func(character rune) bool { return collation.EncodePrimaryWeights(character) == "" })
 	last, length := utf8.DecodeLastRuneInString(prefix)
 	if length == 0 {
 		return nil
@@ -43,7 +49,7 @@ func listPrefixBounds(ctx *sql.Context, column *expression.GetField, pattern str
 	newBound := func(character rune) sql.Expression {
 		return expression.NewLiteral(prefix[:len(prefix)-length]+string(character), column.Type(ctx))
 	}
-	below, above := findNeighbors(column.Type(ctx).(sql.StringType).Collation().Sorter(), last)
+	below, above := findNeighbors(collation, last)
 	if below != last {
 		bounds = append(bounds, typing.CollateComparison(ctx, expression.NewGreaterThan(column, newBound(below))))
 	}
@@ -53,16 +59,17 @@ func listPrefixBounds(ctx *sql.Context, column *expression.GetField, pattern str
 	return bounds
 }
 
-// findNeighbors returns the nearby runes whose weights are closest to that of character, or character for a
-// side that has none.
-func findNeighbors(getWeight sql.CollationSorter, character rune) (below, above rune) {
+// findNeighbors returns the nearby runes that sort closest to character whatever follows it, or character for a side that has none.
+func findNeighbors(collation value.Collation, character rune) (below, above rune) {
 	const searchRadius = 32 // spans an alphabet
 	below, above = character, character
-	weight := getWeight(character)
+	key := collation.EncodePrimaryWeights(character)
 	for candidate := max(0, character-searchRadius); candidate <= character+searchRadius && utf8.ValidRune(candidate); candidate++ {
-		if next := getWeight(candidate); next < weight && (below == character || next > getWeight(below)) {
+		switch next := collation.EncodePrimaryWeights(candidate); {
+		case strings.HasPrefix(next, key), strings.HasPrefix(key, next):
+		case next < key && (below == character || next > collation.EncodePrimaryWeights(below)):
 			below = candidate
-		} else if next > weight && (above == character || next < getWeight(above)) {
+		case next > key && (above == character || next < collation.EncodePrimaryWeights(above)):
 			above = candidate
 		}
 	}
