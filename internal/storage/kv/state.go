@@ -69,12 +69,18 @@ func (s State) NewCursor(target Space) Cursor { return s.NewPrefixCursor(target,
 // finds none stops there, and does not step over all of Pebble's later tombstones.
 func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
 	stored := NewPebbleCursor(s.Snapshot, target)
-	for length := len(prefix); length > 0 && stored.Keys.Upper == nil; length-- {
+	stored.Keys.Upper = GetPrefixEnd(prefix)
+	return s.addPendingWrites(target, stored)
+}
+
+// GetPrefixEnd returns the least key above all that start with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	for length := len(prefix); length > 0; length-- {
 		if last := prefix[length-1]; last < 0xff {
-			stored.Keys.Upper = append(slices.Clone(prefix[:length-1]), last+1)
+			return append(slices.Clone(prefix[:length-1]), last+1)
 		}
 	}
-	return s.addPendingWrites(target, stored)
+	return nil
 }
 
 // minSparseKeyDistance is the mean distance between looked-up keys from which a filter costs less than it saves.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,10 +20,10 @@ import (
 // ancestors, and the rows to which the deletion of any of these cascaded. It also lists the shown rows whose
 // reference such a deletion set to NULL, since only their history holds the parent's key.
 type tombstonePins struct {
-	// commitSet and conflicts are those of the view that the pins were computed for.
-	commitSet causal.Hash
-	conflicts map[pinRule]bool
-	rows      pinnedRows
+	// catalog and conflictLog are those of the view that the pins were computed for.
+	catalog     *schema.Catalog
+	conflictLog *conflictLogEntry
+	rows        pinnedRows
 }
 
 // pinRule selects the row of table whose key is value, or the parent to which value refers by foreignKey. childKey is as in
@@ -37,57 +38,57 @@ func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
 	return p.rows[derive.RowID{Table: table, Key: string(key)}]
 }
 
-// update makes the pins those of view. It reads the tombstones again only if the conflicts changed.
-func (p *tombstonePins) update(view *View) error {
-	if p.rows != nil && p.commitSet == view.GetCommitSet() {
-		return nil
+// update adds the pins of view. It scans all conflicts only the first time and after a schema change. The pins of a conflict that
+// closes meanwhile last until the next collection.
+func (p *tombstonePins) update(view *View) (err error) {
+	rules, isIncremental := pinRules{}, false
+	if p.catalog == view.GetCatalog() {
+		isIncremental, err = view.scanOpenedConflicts(p.conflictLog, rules.addConflict)
 	}
-	conflicts, err := listConflictRules(view)
-	if err != nil {
+	if !isIncremental {
+		for _, table := range view.GetCatalog().Tables {
+			err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict))
+		}
+	}
+	if p.catalog, p.conflictLog = view.GetCatalog(), view.conflictLog; err != nil || isIncremental && len(rules) == 0 {
 		return err
 	}
-	if p.rows == nil || !maps.Equal(conflicts, p.conflicts) {
-		rows, err := findPinnedRows(view, conflicts)
-		if err != nil {
-			return err
-		}
+	rows, err := findPinnedRows(view, rules)
+	if isIncremental {
+		maps.Copy(p.rows, rows)
+	} else {
 		p.rows = rows
 	}
-	p.commitSet, p.conflicts = view.GetCommitSet(), conflicts
+	return err
+}
+
+// pinRules is in the order of the conflicts, in which their rows are fastest to read.
+type pinRules []pinRule
+
+func (r *pinRules) addConflict(conflict Conflict) error {
+	if conflict.Kind == merge.ConflictDelete || conflict.Kind == merge.ConflictSchema {
+		*r = append(*r, pinRule{table: conflict.Table, value: string(conflict.RowKey)})
+	}
+	for _, key := range conflict.Table.ForeignKeys {
+		if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil {
+			rule := pinRule{foreignKey: key, value: string(conflict.ConstraintValue)}
+			if !cascade.RefersToPrimaryKey(key) {
+				rule.childKey = string(conflict.RowKey)
+			}
+			if len(*r) == 0 || (*r)[len(*r)-1] != rule {
+				*r = append(*r, rule)
+			}
+		}
+	}
 	return nil
 }
 
-func listConflictRules(view *View) (map[pinRule]bool, error) {
-	rules := map[pinRule]bool{}
-	for _, table := range view.GetCatalog().Tables {
-		err := view.ScanConflicts(table, func(conflict Conflict) error {
-			if conflict.Kind == merge.ConflictDelete || conflict.Kind == merge.ConflictSchema {
-				rules[pinRule{table: table, value: string(conflict.RowKey)}] = true
-			}
-			for _, key := range table.ForeignKeys {
-				if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil {
-					rule := pinRule{foreignKey: key, value: string(conflict.ConstraintValue)}
-					if !cascade.RefersToPrimaryKey(key) {
-						rule.childKey = string(conflict.RowKey)
-					}
-					rules[rule] = true
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return rules, nil
-}
-
 // findPinnedRows returns the rows that restoring the conflicts of rules would reach.
-func findPinnedRows(view *View, rules map[pinRule]bool) (pinnedRows, error) {
+func findPinnedRows(view *View, rules pinRules) (pinnedRows, error) {
 	rows, readers := pinnedRows{}, view.NewRowReaders()
 	defer readers.Close()
 	restoration := cascade.NewRestoration(readers, rows)
-	for rule := range rules {
+	for _, rule := range rules {
 		if rule.foreignKey != nil {
 			restoration.AddParent(rule.foreignKey, rule.value, []byte(rule.childKey))
 		} else {

@@ -29,8 +29,13 @@ func (v *View) ScanConflicts(table *schema.Table, visit func(Conflict) error) er
 		return nil
 	}
 	return v.state.ScanPrefix(kv.GetConflictSpace(table.ID), nil, func(key, value []byte) error {
-		return visit(derive.DecodeConflict(table, key, value))
+		return v.visitConflict(table, key, value, visit)
 	})
+}
+
+// visitConflict decodes a stored conflict for visit.
+func (v *View) visitConflict(table *schema.Table, key, value []byte, visit func(Conflict) error) error {
+	return visit(derive.DecodeConflict(table, key, value))
 }
 
 // GetConflict returns the conflict with the given ID, if it is open.

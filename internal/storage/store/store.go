@@ -46,6 +46,8 @@ type Store struct {
 	queue      []*localCommit
 
 	written *View // the last write, durable or not; guarded by the write lock
+	// conflictLog is that of written.
+	conflictLog *conflictLogEntry
 
 	viewMutex        sync.Mutex
 	view             *View              // the last durable write

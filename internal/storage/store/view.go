@@ -21,6 +21,7 @@ type View struct {
 	summary        summary
 	referenceCount atomic.Int64
 	superseded     chan struct{}
+	conflictLog    *conflictLogEntry
 }
 
 // AcquireView returns the latest view.
@@ -51,11 +52,15 @@ func (v *View) Release() {
 func (s *Store) newView(after derive.State, newSummary summary) *View {
 	s.openViews.Add(1)
 	s.observeClock(newSummary.clock)
+	if s.conflictLog == nil {
+		s.conflictLog = new(conflictLogEntry)
+	}
 	view := &View{
-		Store:      s,
-		state:      derive.State{State: kv.State{Snapshot: s.database.NewCheckedSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
-		summary:    newSummary,
-		superseded: make(chan struct{}),
+		Store:       s,
+		state:       derive.State{State: kv.State{Snapshot: s.database.NewCheckedSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
+		summary:     newSummary,
+		superseded:  make(chan struct{}),
+		conflictLog: s.conflictLog,
 	}
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	return view.Retain()
