@@ -59,6 +59,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Fifteen laptops return to one server](home-server.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
+- [A million open conflicts](conflict-paging.md)
 - [Scaling beyond the main job](scaling.md)
 - [SQL speed beside MariaDB](sql-speed.md)
 - [Reusing plans](plan-cache.md)
@@ -76,6 +77,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 
 ## Interfaces
 
+- [What a bulk resolution may decide](bulk-resolution.md)
 - [One implementation for online and offline commands](command-architecture.md)
 - [Reading and writing CSV](csv-import.md)
 - [The web console](web-console.md)

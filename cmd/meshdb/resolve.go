@@ -33,11 +33,15 @@ Actions:
 	command.Flags().StringVar(&request.Kind, "kind", "", kindFilterUsage)
 	command.Flags().StringVar(&request.Commit, "commit", "", commitFilterUsage)
 	command.Flags().BoolVar(&request.All, "all", false, "every open conflict")
+	command.Flags().BoolVar(&request.SkipsChanged, "skip-changed", false, "leave open the conflicts that have changed since they were listed, and resolve the others")
 	addCommitFlags(command, &request.CommitOptions)
 	return newClientCommand(command, func(i *invocation) error {
 		printText := func(result conflict.Result) {
 			printCommitResult(i, result.CommitResult)
 			i.printLine("It resolves %s.", terminal.FormatCount(result.ResolvedCount, "conflict"))
+			if result.SkippedCount > 0 {
+				i.printLine("It leaves %s open.", terminal.FormatCount(result.SkippedCount, "changed conflict"))
+			}
 		}
 		switch isBulk := request.All || request.Filter != (conflict.Filter{}); {
 		case isBulk && len(i.arguments) <= 2:

@@ -190,3 +190,43 @@ func TestConsolePagesFollowTheCurrentRowCount(t *testing.T) {
 	b.clickElement(".pagination a", "Next")
 	b.requireText(".pagination", "Matches 46–75")
 }
+
+func TestConsoleLeavesOpenAChangedConflictOfAnotherPage(t *testing.T) {
+	t.Parallel()
+	for name, readsSecondPage := range map[string]bool{"counted": false, "read": true} {
+		t.Run(name, func(t *testing.T) {
+			group := startDisconnectedNodes(t, "CREATE TABLE stock (id INT PRIMARY KEY, amount TEXT); INSERT INTO stock"+numberedRows+
+				"SELECT n, '' FROM numbers WHERE n <= 30", "clinic", "laptop", "tablet")
+			clinic, tablet := group[0], group[2]
+			tablet.runSQL("UPDATE stock SET amount = 'unseen' WHERE id = 25")
+			for _, writer := range group[:2] {
+				writer.runSQL("UPDATE stock SET amount = '" + writer.Name + "'")
+			}
+			group[:2].syncAll()
+			b := clinic.openConsoleAsRoot()
+			if readsSecondPage {
+				b.clickElement(".pagination a", "Next")
+				b.requireText(".pagination", "21–30")
+				b.clickElement(".conflict input", "") // the page then polls without showing the result
+			}
+			if tablet.syncWith(clinic); readsSecondPage {
+				b.requireText(".stale-notice", "This page is out of date.")
+			}
+			for range 2 {
+				clinic.runCommand("conflicts", "--limit", "20")
+				clinic.requireFailure("arrived later for stock [25]", "resolve", "--all", "keep")
+			}
+			b.openSection("Tables")
+			b.openSection("Conflicts")
+			b.clickElement(".selection-toolbar label", "Select this page")
+			b.clickElement("button", "Select all 30")
+			b.clickElement("button", "Keep what is shown")
+			b.requireText("dialog .warning", "Leaves 1 conflict open", "stock #25")
+			b.saveScreenshot("skipped")
+			b.confirmDialog("Closes 29 conflicts")
+			b.requireText(".conflict", "stock #25", "unseen")
+			clinic.runCommand("resolve", "--all", "keep")
+			group[:1].requireConflicts()
+		})
+	}
+}

@@ -19,10 +19,10 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 		Table: query.getText("table"), Kind: query.getText("kind"), Commit: query.getText("commit"),
 		RowKey: query.getText("row_key"), DuplicatesOf: query.getText("duplicates_of"),
 	}
-	page := query.getPage()
+	page, isPoll := query.getPage(), query.getBoolean("poll")
 	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
 		listing, err := conflict.List(c.getContext(), view, filter, page)
-		if err != nil {
+		if err != nil || isPoll {
 			return listing, err
 		}
 		return listing, listing.RecordShown(view, conflict.Viewer{Account: c.account.Name})

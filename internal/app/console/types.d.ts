@@ -67,6 +67,7 @@ interface Commit {
 }
 
 interface CommitResult { commit: string | null; conflict_count: number; preview?: Preview }
+interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[] }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; commit: string }
 

@@ -51,17 +51,11 @@ func (d *describer) flush() error {
 	return err
 }
 
-// describeSelected emits the conflicts that pass filter and for which isSelected, called once for each, is true.
-func (d *describer) describeSelected(filter Filter, isSelected func(*openConflict) bool) error {
+// describePage emits the conflicts that pass filter and are on the page of cursor.
+func (d *describer) describePage(filter Filter, cursor *pageCursor) error {
 	reader := newReader(d.view)
 	defer reader.close()
-	err := reader.scan(d.ctx, filter, func(open *openConflict) error {
-		if !isSelected(open) {
-			return nil
-		}
-		return d.add(open)
-	})
-	if err != nil {
+	if err := reader.scanPage(d.ctx, filter, cursor, d.add); err != nil {
 		return err
 	}
 	return d.flush()

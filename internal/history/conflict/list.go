@@ -78,7 +78,7 @@ var errStopScan = errors.New("scan stopped")
 func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
 		all := describer{ctx: ctx, view: view, emit: func(_ *openConflict, described Conflict) error { return yieldOrStop(yield, described) }}
-		yieldError(yield, all.describeSelected(filter, func(*openConflict) bool { return true }))
+		yieldError(yield, all.describePage(filter, &pageCursor{}))
 	}
 }
 
@@ -109,13 +109,19 @@ type Listing struct {
 	Conflicts     []Conflict `json:"conflicts"`
 	ConflictCount int        `json:"conflict_count"` // on all pages
 
-	// shownIDs holds the IDs of Conflicts, and countedIDs those on the other pages.
-	shownIDs, countedIDs []string
+	filter Filter
 }
 
 // RecordShown is Viewer.RecordShown for a listing of view.
 func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
-	return viewer.RecordListing(view, l.shownIDs, l.countedIDs)
+	ids := make([]string, len(l.Conflicts))
+	for index := range l.Conflicts {
+		ids[index] = l.Conflicts[index].ID
+	}
+	if l.filter.RowKey != "" || l.filter.DuplicatesOf != "" { // no bulk resolution has such a filter
+		return viewer.RecordShown(view, ids)
+	}
+	return viewer.recordListing(view, ids, &l.filter)
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {
@@ -133,7 +139,7 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	if err := page.Validate(); err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{Conflicts: []Conflict{}}
+	listing := Listing{Conflicts: []Conflict{}, filter: filter}
 	var shown []*openConflict
 	memory := history.NewListingCharge(view)
 	paged := describer{ctx: ctx, view: view, emit: func(open *openConflict, described Conflict) error {
@@ -141,18 +147,11 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 		const annotationBytes = 512 // Commits and Revision
 		return memory.AddEntry(len(described.Key) + len(described.Detail) + annotationBytes)
 	}}
-	err := paged.describeSelected(filter, func(open *openConflict) bool {
-		isShown := page.Contains(listing.ConflictCount)
-		if listing.ConflictCount++; isShown {
-			listing.shownIDs = append(listing.shownIDs, open.getID())
-		} else {
-			listing.countedIDs = append(listing.countedIDs, open.getID())
-		}
-		return isShown
-	})
-	if err != nil {
+	cursor := pageCursor{Page: page}
+	if err := paged.describePage(filter, &cursor); err != nil {
 		return Listing{}, err
 	}
+	listing.ConflictCount = cursor.conflictCount
 	return listing, annotateConflicts(ctx, view, listing.Conflicts, shown)
 }
 

@@ -2,12 +2,15 @@ package conflict
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/base/wire"
+	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/store"
 )
@@ -15,21 +18,31 @@ import (
 // A request to resolve names a conflict by its ID, which stays the same when versions arrive. So a node records
 // which commits it held when each Viewer last listed each conflict. The records do not replicate.
 
-// listingRecord says that an account listed some conflicts when the node held the commits of vector.
+// listingRecord says that an account was shown some conflicts, or counted them, when the node held the commits of vector.
 type listingRecord struct {
-	vector causal.Vector
-	// isShown is false if the conflicts were only counted: on another page, or by a dry run.
+	vector  causal.Vector
 	isShown bool
-	// conflicts holds hashes of the IDs, sorted.
+	// conflicts holds hashes of the shown IDs, sorted. A count names no conflict, so its size does not depend on them.
 	conflicts []uint64
+	count     listingCount
+}
+
+// listingCount is the part of a listingRecord whose isShown is false.
+type listingCount struct {
+	// OpenCount is the number of all open conflicts.
+	OpenCount int64 `json:"open_count"`
+	// Filter selects the conflicts whose number the viewer was told, and is nil if there was no such number.
+	Filter *Filter `json:"filter,omitempty"`
 }
 
 // listingRecords holds the records of one account or client, oldest first. No conflict is in two.
 type listingRecords []*listingRecord
 
 const (
-	// maxListingCount bounds an account's records. Beyond it the oldest absorbs the next, which can only refuse more.
-	maxListingCount = 32
+	// maxShownRecordCount bounds an account's records of shown conflicts. Beyond it the oldest absorbs the next, which can only refuse more.
+	maxShownRecordCount = 32
+	// maxCountRecordCount bounds its other records; see addCount.
+	maxCountRecordCount = 16
 	// maxClosedCount is the number of closed conflicts that an account's records can hold before they are removed.
 	maxClosedCount = 1024
 )
@@ -42,6 +55,17 @@ func (l listingRecords) find(id string) *listingRecord {
 		}
 	}
 	return nil
+}
+
+// findOldestShown returns the index of the first record that has one of selected, or -1.
+func (l listingRecords) findOldestShown(selected []selectedConflict) int {
+	hasSelected := map[*listingRecord]bool{}
+	for index := 0; index < len(selected) && len(l) > 0; index++ {
+		if record := l.find(selected[index].expand().getID()); record != nil {
+			hasSelected[record] = true
+		}
+	}
+	return slices.IndexFunc(l, func(record *listingRecord) bool { return hasSelected[record] })
 }
 
 func (r *listingRecord) contains(hash uint64) bool {
@@ -58,20 +82,57 @@ func hashIDs(ids []string) []uint64 {
 	return hashes
 }
 
-// add returns l with added last, even if that is empty. Counting a conflict does not replace having shown it.
-func (l listingRecords) add(added *listingRecord) listingRecords {
+func (l listingRecords) selectRecords(isShown bool) listingRecords {
+	return slices.DeleteFunc(slices.Clone(l), func(record *listingRecord) bool { return record.isShown != isShown })
+}
+
+func (l listingRecords) removeRecord(removed *listingRecord) listingRecords {
+	return slices.DeleteFunc(l, func(record *listingRecord) bool { return record == removed })
+}
+
+// addShown returns l with added last, unless that is empty.
+func (l listingRecords) addShown(added *listingRecord) listingRecords {
 	for _, record := range l {
-		if record.isShown && !added.isShown {
-			added.conflicts = slices.DeleteFunc(added.conflicts, record.contains)
-		} else {
-			record.conflicts = slices.DeleteFunc(record.conflicts, added.contains)
+		record.conflicts = subtractSorted(record.conflicts, added.conflicts)
+	}
+	l = slices.DeleteFunc(append(l, added), func(record *listingRecord) bool { return record.isShown && len(record.conflicts) == 0 })
+	if shown := l.selectRecords(true); len(shown) > maxShownRecordCount {
+		shown[0].conflicts = slices.Sorted(slices.Values(slices.Concat(shown[0].conflicts, shown[1].conflicts)))
+		return l.removeRecord(shown[1])
+	}
+	return l
+}
+
+// subtractSorted removes from hashes, in place, the elements of removed.
+func subtractSorted(hashes, removed []uint64) []uint64 {
+	remaining := hashes[:0]
+	for _, hash := range hashes {
+		for len(removed) > 0 && removed[0] < hash {
+			removed = removed[1:]
+		}
+		if len(removed) == 0 || removed[0] != hash {
+			remaining = append(remaining, hash)
 		}
 	}
-	if l = slices.DeleteFunc(l, func(record *listingRecord) bool { return len(record.conflicts) == 0 }); len(l) >= maxListingCount {
-		l[0].conflicts, l[0].isShown = slices.Sorted(slices.Values(slices.Concat(l[0].conflicts, l[1].conflicts))), l[0].isShown || l[1].isShown
-		l = slices.Delete(l, 1, 2)
+	return remaining
+}
+
+// addCount returns l with added last. An earlier count matters only for the conflicts that it was the first to count. So the
+// limit removes the oldest that found no more conflicts than the one before it, as a poll does, or else the second.
+func (l listingRecords) addCount(added *listingRecord) listingRecords {
+	l = append(slices.DeleteFunc(l, func(record *listingRecord) bool {
+		return !record.isShown && (added.count.OpenCount == 0 || reflect.DeepEqual(record.count, added.count) && slices.Equal(record.vector, added.vector))
+	}), added)
+	counts := l.selectRecords(false)
+	if len(counts) <= maxCountRecordCount {
+		return l
 	}
-	return append(l, added)
+	for index := 1; index < len(counts)-1; index++ {
+		if counts[index].count.OpenCount <= counts[index-1].count.OpenCount {
+			return l.removeRecord(counts[index])
+		}
+	}
+	return l.removeRecord(counts[1])
 }
 
 func (l listingRecords) removeClosed(view *store.View) error {
@@ -90,13 +151,20 @@ func (l listingRecords) removeClosed(view *store.View) error {
 	return err
 }
 
+// The types of an encoded record.
+const (
+	recordCountedIDs = iota // up to format 3
+	recordShownIDs
+	recordCount
+)
+
 func (l listingRecords) encode() (encoded []byte) {
 	for _, record := range l {
-		var isShown byte
-		if record.isShown {
-			isShown = 1
+		if encoded = causal.AppendDots(encoded, record.vector); !record.isShown {
+			encoded = wire.AppendBytes(append(encoded, recordCount), []byte(history.EncodeJSON(record.count)))
+			continue
 		}
-		encoded = binary.AppendUvarint(append(causal.AppendDots(encoded, record.vector), isShown), uint64(len(record.conflicts)))
+		encoded = slices.Grow(binary.AppendUvarint(append(encoded, recordShownIDs), uint64(len(record.conflicts))), 8*len(record.conflicts))
 		for _, hash := range record.conflicts {
 			encoded = binary.BigEndian.AppendUint64(encoded, hash)
 		}
@@ -108,9 +176,17 @@ func (l listingRecords) encode() (encoded []byte) {
 func decodeListings(encoded []byte, err error) (records listingRecords, _ error) {
 	reader := wire.NewReader(encoded)
 	for len(reader.Remaining()) > 0 {
-		record := &listingRecord{causal.ReadDots(&reader), reader.ReadUint8() == 1, make([]uint64, reader.ReadCount())}
-		for index := range record.conflicts {
-			record.conflicts[index] = reader.ReadUint64()
+		record := &listingRecord{vector: causal.ReadDots(&reader)}
+		switch reader.ReadUint8() {
+		case recordCountedIDs:
+			reader.ReadFixed(8 * reader.ReadCount())
+		case recordShownIDs:
+			record.isShown, record.conflicts = true, make([]uint64, reader.ReadCount())
+			for index := range record.conflicts {
+				record.conflicts[index] = reader.ReadUint64()
+			}
+		default:
+			err = errors.Join(err, json.Unmarshal(reader.ReadBytes(), &record.count))
 		}
 		records = append(records, record)
 	}

@@ -15,7 +15,7 @@ import (
 
 func TestRequestsBeyondTheirMemoryAreRefused(t *testing.T) {
 	t.Parallel()
-	const firstID, rowCount = 1000, 100
+	const firstID, rowCount = 1000, 200
 	clinic, laptop := ht.NewClinic(t, func(options *store.Options) { options.MaxRequestBytes = 64 << 10 })
 	clinic.ChangeSchema("CREATE TABLE documents (id INT PRIMARY KEY, content TEXT)")
 	for id := firstID; id < firstID+rowCount; id++ {

@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
@@ -169,42 +167,6 @@ func (s *selection) includesTable(table *schema.Table) bool {
 		return false
 	}
 	return s.table == nil || table != nil && table.DatabaseName == s.table.DatabaseName && table.Name == s.table.Name
-}
-
-// scan calls visit for each conflict that passes filter: those between schema changes, and then those of
-// rows, by table ID.
-func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConflict) error) error {
-	selected, err := r.parseFilter(filter)
-	if err != nil {
-		return err
-	}
-	visitSelected := func(open *openConflict) error {
-		if err := ctx.Err(); err != nil || !selected.includesKey(open) {
-			return err
-		}
-		if !selected.commit.IsZero() {
-			if err := r.loadDetail(open); err != nil || !slices.Contains(open.detail.listCommits(), selected.commit) {
-				return err
-			}
-		}
-		return visit(open)
-	}
-	for _, open := range r.listSchemaConflicts() {
-		if err := visitSelected(open); err != nil {
-			return err
-		}
-	}
-	for _, table := range derive.ListTables(r.view.GetCatalog()) {
-		if !selected.includesTable(table) {
-			continue
-		}
-		if err := r.view.ScanConflicts(table, func(stored store.Conflict) error {
-			return visitSelected(&openConflict{Conflict: stored})
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (r *reader) loadDetail(open *openConflict) error {

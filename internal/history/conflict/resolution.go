@@ -18,7 +18,7 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// resolution is one attempt at a resolution's commit. It drafts the rows that it changes, so that several
+// resolution is one batch of an attempt at a resolution's commit. It drafts the rows that it changes, so that several
 // conflicts and cascades can affect one row.
 type resolution struct {
 	*reader
@@ -72,9 +72,9 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
 		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{},
-		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
+		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}},
 	}
-	r.memory = history.NewMemoryCharge(r.view, "resolve fewer conflicts at once, by table, kind, commit or a list of IDs")
+	r.memory = history.NewMemoryCharge(r.view, fewerConflictsAdvice)
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})
 	if request.Action == ActionRestore {
 		// SQL cannot repair a hidden row, so a break that lies in the row itself must not block its return.

@@ -3,14 +3,11 @@ package conflict
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"meshdb/internal/history"
-	"meshdb/internal/history/changeset"
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -39,13 +36,15 @@ type Request struct {
 	Revisions map[string]string `json:"revisions,omitempty"`
 	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
 	ExpectedCount int `json:"expected_count,omitempty"`
+	// SkipsChanged leaves open, instead of refusing the request, each conflict that has changed since its listing on this node.
+	SkipsChanged bool `json:"skip_changed,omitempty"`
 	history.CommitOptions
 	// Connection is as in Viewer.
 	Connection *ConnectionListings `json:"-"`
 	// IsFromClient is true if the IDs can come from a listing on another node. It is false for a caller that has read them from the store.
 	IsFromClient bool `json:"-"`
 
-	isBulk bool // true if a filter selects the conflicts
+	filter *Filter // nil unless it selects the conflicts
 }
 
 func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
@@ -54,6 +53,9 @@ func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
 type Result struct {
 	history.CommitResult
 	ResolvedCount int `json:"resolved_count"`
+	// SkippedCount counts the conflicts that Request.SkipsChanged left open, and SkippedRows names the rows of the first.
+	SkippedCount int               `json:"skipped_count,omitempty"`
+	SkippedRows  []history.RowName `json:"skipped_rows,omitempty"`
 }
 
 // Resolve resolves the conflict with the given ID.
@@ -66,7 +68,7 @@ func Resolve(ctx context.Context, target *store.Store, id string, request Reques
 // action is refused for it, none is resolved.
 func ResolveListed(ctx context.Context, target *store.Store, ids []string, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
-	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, _ error) {
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, _ error) {
 		isSelected := map[string]bool{}
 		for _, id := range ids {
 			open, err := conflicts.find(id)
@@ -74,7 +76,7 @@ func ResolveListed(ctx context.Context, target *store.Store, ids []string, reque
 				return nil, err
 			}
 			if !isSelected[open.getID()] {
-				isSelected[open.getID()], selected = true, append(selected, open)
+				isSelected[open.getID()], selected = true, append(selected, selectedConflict{open.Conflict, open.change})
 			}
 		}
 		return selected, nil
@@ -85,54 +87,18 @@ func ResolveListed(ctx context.Context, target *store.Store, ids []string, reque
 // of them, none is resolved. If there are none, the result has no Commit.
 func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
-	request.Version, request.isBulk = cmp.Or(request.Version, filter.Commit), true
-	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, err error) {
+	request.Version, request.filter = cmp.Or(request.Version, filter.Commit), &filter
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, err error) {
+		memory := history.NewMemoryCharge(conflicts.view, fewerConflictsAdvice)
 		err = conflicts.scan(ctx, filter, func(open *openConflict) error {
-			selected = append(selected, &openConflict{Conflict: open.Conflict, change: open.change})
-			return nil
+			selected = append(selected, selectedConflict{open.Conflict, open.change})
+			return memory.AddBytes(selectedConflictBytes + len(open.ConstraintValue) + len(open.RowKey))
 		})
 		return selected, err
 	})
 }
 
-// resolveSelected locks the rows that it writes, because a resolution is direct: it would otherwise
-// displace a local write that the resolver had not seen.
-func resolveSelected(
-	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]*openConflict, error),
-) (result Result, err error) {
-	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
-		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
-	}
-	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
-		resolving := newResolution(ctx, transaction, request)
-		defer resolving.close()
-		selected, err := selectConflicts(resolving.reader)
-		if err == nil {
-			err = resolving.resolveConflicts(selected)
-		}
-		if err == nil {
-			result.CommitResult, err = resolving.commit()
-			result.ResolvedCount = len(selected)
-		}
-		return err
-	})
-	if err != nil {
-		return Result{}, err
-	}
-	return result, nil
-}
-
-func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
-	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
-		return history.NewError(history.ErrRefused,
-			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
-	}
-	if r.listings, err = r.request.getViewer().chooseListings(r.view.Store, selected, r.request.isBulk); err != nil {
-		return err
-	}
-	if r.request.isBulk && !r.request.DryRun {
-		r.chooseBulkListing(selected)
-	}
+func (r *resolution) resolveConflicts(selected []*openConflict) error {
 	for _, open := range selected {
 		r.selectedIDs[open.getID()] = true
 	}
@@ -144,7 +110,9 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 			return err
 		}
 	}
-	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
+	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
+		return err
+	} else if err := r.checkSeen(selected); err != nil {
 		return err
 	}
 	var operation commit.Operation
@@ -154,9 +122,6 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 			r.affirmedRowCount++
 		}
 		row.draft.Affirm()
-	}
-	if r.request.DryRun {
-		return r.request.getViewer().RecordListing(r.view, nil, slices.Collect(maps.Keys(r.selectedIDs)))
 	}
 	return nil
 }
@@ -251,31 +216,25 @@ func isOnlyMoved(row *merge.Row) bool {
 	})
 }
 
-// commit adds the drafts to the transaction and commits it.
-func (r *resolution) commit() (history.CommitResult, error) {
+// addOperations adds the drafts to the transaction, and returns the size of their operations. It reports each loaded row to visit.
+func (r *resolution) addOperations(visit func(table commit.TableID, key []byte, isWritten bool)) (byteCount int, _ error) {
 	body, operationCount := []byte(nil), 0
 	var operation commit.Operation
 	for _, row := range r.loadedRows {
-		if !row.draft.BuildOperation(&operation) {
+		isWritten := row.draft.BuildOperation(&operation)
+		if visit(row.table.ID, row.key, isWritten); !isWritten {
 			continue
 		}
 		operation.Table, operation.Key = row.table.ID, row.key
 		body, operationCount = commit.AppendOperation(body, &operation), operationCount+1
 		if err := r.transaction.Lock(row.table.ID, row.key); err != nil {
-			return history.CommitResult{}, err
+			return 0, err
 		}
 	}
 	if err := r.transaction.AddOperations(body, operationCount); err != nil {
-		return history.CommitResult{}, history.NewError(history.ErrRefused, "%w; resolve fewer conflicts at once", err)
+		return 0, history.NewError(history.ErrRefused, "%w; resolve fewer conflicts at once", err)
 	}
-	// The readers must not outlive the transaction's view.
-	r.close()
-	result, err := r.request.Commit(r.ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
-	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
-		return result, r.describeViolation(&broken.Conflict)
-	}
-	result.RowCount -= r.affirmedRowCount
-	return result, err
+	return len(body), nil
 }
 
 func (r *resolution) describeViolation(broken *store.Conflict) error {

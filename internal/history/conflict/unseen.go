@@ -2,8 +2,6 @@ package conflict
 
 import (
 	"cmp"
-	"errors"
-	"maps"
 	"slices"
 
 	"meshdb/internal/history"
@@ -13,55 +11,80 @@ import (
 
 // unseenCheck refuses a resolution that would decide on a version which arrived after its author listed the conflict.
 type unseenCheck struct {
+	// listings says when each conflict was last shown: to the client, or else its account, or else another account.
 	listings listingRecords
-	// bulkListing stands for the conflicts of a bulk selection that were never listed.
-	bulkListing *listingRecord
-	coverages   map[*listingRecord]causal.Coverage
+	// The next three are set for a bulk resolution; see counted.go. ownListings is those of the client, or else of its account.
+	ownListings, counts listingRecords
+	lastCount           *listingRecord
+
+	coverages map[*listingRecord]causal.Coverage
 	// inferred holds the results of inferSeen, by conflict ID.
 	inferred map[string]causal.Coverage
-	unseen   map[causal.Dot]unseenCommit
+	// changed lists the conflicts that Request.SkipsChanged leaves open.
+	changed []*openConflict
 }
 
-// unseenCommit is a commit that a listing does not cover.
+// unseenCommit is a commit of a conflict that its listing does not cover.
 type unseenCommit struct {
-	conflictID string
+	dot  causal.Dot
+	open *openConflict
 	// isDiscarded is true if the resolution discards a value of the commit.
 	isDiscarded bool
 }
 
-// chooseBulkListing takes the oldest listing of a selected conflict, or else the latest of any.
-func (c *unseenCheck) chooseBulkListing(selected []*openConflict) {
-	oldest := len(c.listings) - 1
-	for _, open := range selected {
-		if record := c.listings.find(open.getID()); record != nil {
-			oldest = min(oldest, slices.Index(c.listings, record))
-		}
-	}
-	if oldest >= 0 {
-		c.bulkListing = c.listings[oldest]
-	}
+// seenCommits is the intersection of its elements, and so all commits if it is empty.
+type seenCommits []causal.Coverage
+
+func (s seenCommits) lacksCommit(dot causal.Dot) bool {
+	return slices.ContainsFunc(s, func(seen causal.Coverage) bool { return !seen.Covers(dot) })
 }
 
-// getSeen returns the commits that the author had been shown of open, or nil if the request needs no such check. A dry run
-// can count again what was only counted.
-func (r *resolution) getSeen(open *openConflict) (_ causal.Coverage, err error) {
+// chooseListings loads the records that say what the request's author saw of selected.
+func (r *resolution) chooseListings(selected []selectedConflict) error {
+	client, account, err := r.request.getViewer().loadListings(r.view.Store)
+	own, oldestShownIndex := client, client.findOldestShown(selected)
+	if r.listings = slices.Concat(client, account); oldestShownIndex < 0 {
+		own, oldestShownIndex = account, account.findOldestShown(selected)
+	}
+	if err == nil && oldestShownIndex < 0 && (r.request.filter == nil || len(account) == 0) {
+		account, err = findOtherListings(r.view.Store, selected)
+		r.listings, own, oldestShownIndex = account, account, account.findOldestShown(selected)
+	}
+	if r.request.filter != nil {
+		r.ownListings, r.counts, r.lastCount = own, account.selectRecords(false), own.findLastCount(*r.request.filter, oldestShownIndex)
+	}
+	return err
+}
+
+// getSeen returns the commits that the request's author has seen of open.
+func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 	id, request := open.getID(), &r.request
-	record := cmp.Or(r.listings.find(id), r.bulkListing)
 	// A revision covers the conflict's versions and its row, and a preview the other rows that its resolution deletes.
 	_, hasRevision := request.Revisions[id]
 	isPreviewed := request.DryRun || request.PreviewToken != ""
-	switch {
-	case hasRevision && isPreviewed:
+	if hasRevision && isPreviewed {
 		return nil, nil
-	case record != nil && (record.isShown || !request.DryRun && (request.isBulk || isPreviewed)):
-		return r.expandListing(record), nil
-	case hasRevision || isPreviewed || request.isBulk || !request.IsFromClient:
-		return nil, nil
+	}
+	record := r.listings.find(id)
+	if record == nil {
+		record, err = r.findFirstCount(open)
+	}
+	if record != nil {
+		seen = append(seen, r.expandListing(record))
+	}
+	if r.lastCount != nil && !isPreviewed && r.ownListings.find(id) == nil { // a preview counts the conflicts again
+		seen = append(seen, r.expandListing(r.lastCount))
+	}
+	if seen != nil || hasRevision || isPreviewed || request.filter != nil || !request.IsFromClient {
+		return seen, err
 	}
 	if _, isInferred := r.inferred[id]; !isInferred {
 		r.inferred[id], err = r.inferSeen(open)
 	}
-	return r.inferred[id], err
+	if r.inferred[id] != nil {
+		seen = append(seen, r.inferred[id])
+	}
+	return seen, err
 }
 
 // expandListing returns the commits that the node held at a listing, which are none if record is nil.
@@ -74,13 +97,17 @@ func (r *resolution) expandListing(record *listingRecord) causal.Coverage {
 
 // checkSeen checks the commits that the selected conflicts name, and those whose values a deletion removes.
 func (r *resolution) checkSeen(selected []*openConflict) error {
+	var unseen []unseenCommit
+	seenByConflict := make(map[*openConflict]seenCommits, len(selected))
 	for _, open := range selected {
 		_, hasRevision := r.request.Revisions[open.getID()]
 		seen, err := r.getSeen(open)
-		if err == nil && seen != nil && !hasRevision {
+		if seenByConflict[open] = seen; err == nil && seen != nil && !hasRevision {
 			if err = r.loadDetail(open); err == nil {
 				for _, dot := range open.detail.listCommits() {
-					r.addUnseen(open, seen, dot, r.discardsValueOf(open, dot))
+					if seen.lacksCommit(dot) {
+						unseen = append(unseen, unseenCommit{dot, open, r.discardsValueOf(open, dot)})
+					}
 				}
 			}
 		}
@@ -92,21 +119,13 @@ func (r *resolution) checkSeen(selected []*openConflict) error {
 		if !row.stored.IsShown() || row.draft.GetRow().IsShown() {
 			continue
 		}
-		seen, err := r.getSeen(row.cause)
-		if err != nil {
-			return err
-		}
 		for _, version := range row.stored.Versions {
-			if seen != nil && !version.IsAffirmation() {
-				r.addUnseen(row.cause, seen, version.Dot, true)
+			if !version.IsAffirmation() && seenByConflict[row.cause].lacksCommit(version.Dot) {
+				unseen = append(unseen, unseenCommit{version.Dot, row.cause, true})
 			}
 		}
 	}
-	err := r.refuseUnseen()
-	if errors.Is(err, history.ErrRefused) {
-		return cmp.Or(r.request.getViewer().moveToAccount(r.view), err)
-	}
-	return err
+	return r.refuseUnseen(unseen)
 }
 
 func (r *resolution) discardsValueOf(open *openConflict, dot causal.Dot) bool {
@@ -117,31 +136,46 @@ func (r *resolution) discardsValueOf(open *openConflict, dot causal.Dot) bool {
 	})
 }
 
-func (c *unseenCheck) addUnseen(open *openConflict, seen causal.Coverage, dot causal.Dot, isDiscarded bool) {
-	if !seen.Covers(dot) {
-		c.unseen[dot] = unseenCommit{open.getID(), isDiscarded || c.unseen[dot].isDiscarded}
-	}
-}
-
 // refuseUnseen accepts the commits of the request's own connection. An account can be shared, so it accepts that account's
 // other commits on this node only if they are resolutions or lose no value. A conflict that was not listed here can
 // be resolved in a way that discards no value.
-func (r *resolution) refuseUnseen() error {
-	dots := slices.SortedFunc(maps.Keys(r.unseen), causal.Dot.Compare)
+func (r *resolution) refuseUnseen(candidates []unseenCommit) error {
+	dots := make([]causal.Dot, len(candidates))
+	for index, unseen := range candidates {
+		dots[index] = unseen.dot
+	}
 	commits, err := history.DescribeCommits(r.ctx, r.view, dots)
-	for index := 0; index < len(dots) && err == nil; index++ {
-		made, unseen := commits[dots[index]], r.unseen[dots[index]]
+	if err != nil {
+		return err
+	}
+	for _, unseen := range candidates {
+		made, open := commits[unseen.dot], unseen.open
 		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && made.Author == r.request.Author
-		_, isUnlisted := r.inferred[unseen.conflictID]
+		_, isUnlisted := r.inferred[open.getID()]
 		if r.request.Connection.hasCommit(made.ID) || (isOfAccount || isUnlisted) && !unseen.isDiscarded ||
 			isOfAccount && made.Kind == commit.KindResolution.String() {
 			continue
-		} else if isUnlisted {
-			return history.NewError(history.ErrRefused, "conflict %s was not listed on this node, which cannot tell whether you have seen "+
-				"commit %s of node %s; list it here, or pass its revision", unseen.conflictID, made.ID, made.Node)
 		}
-		err = history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: commit %s of node %s arrived later; list it again",
-			unseen.conflictID, made.ID, made.Node)
+		switch err := r.loadDetail(open); {
+		case err != nil:
+			return err
+		case r.request.SkipsChanged:
+			r.changed, open.detail = append(r.changed, open), nil
+		case isUnlisted:
+			return history.NewError(history.ErrRefused, "conflict %s was not listed on this node, which cannot tell whether you have seen "+
+				"commit %s of node %s; list it here, or pass its revision", open.getID(), made.ID, made.Node)
+		default:
+			return cmp.Or(r.request.getViewer().moveToAccount(r.view), r.describeChange(open, made))
+		}
 	}
-	return err
+	return nil
+}
+
+func (r *resolution) describeChange(open *openConflict, made history.Commit) error {
+	advice := "list it again"
+	if r.request.filter != nil {
+		advice += ", or leave such conflicts open with --skip-changed"
+	}
+	return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: commit %s of node %s arrived later for %s; %s",
+		open.getID(), made.ID, made.Node, open.name, advice)
 }

@@ -57,22 +57,23 @@ var listingMutex sync.Mutex
 
 // RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
 func (v Viewer) RecordShown(view *store.View, ids []string) error {
-	return v.RecordListing(view, ids, nil)
+	return v.recordListing(view, ids, nil)
 }
 
-// RecordListing is RecordShown for a listing that has also counted, but not shown, the conflicts with countedIDs.
-func (v Viewer) RecordListing(view *store.View, shownIDs, countedIDs []string) error {
+// recordListing is RecordShown for a listing that has also counted the conflicts which pass countedFilter, unless that is nil.
+func (v Viewer) recordListing(view *store.View, shownIDs []string, countedFilter *Filter) error {
 	vector, err := view.GetVector()
 	if err != nil {
 		return err
 	}
-	shown, counted := hashIDs(shownIDs), hashIDs(countedIDs)
+	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
+	count := &listingRecord{vector: vector, count: listingCount{view.GetTotalCounts().Conflicts, countedFilter}}
 	return v.updateListings(view, func(client, account *listingRecords) error {
 		for _, records := range []*listingRecords{client, account} {
 			if err := records.removeClosed(view); err != nil {
 				return err
 			}
-			*records = records.add(&listingRecord{vector, false, slices.Clone(counted)}).add(&listingRecord{vector, true, shown})
+			*records = records.addShown(shown).addCount(count)
 		}
 		return nil
 	})
@@ -82,8 +83,8 @@ func (v Viewer) RecordListing(view *store.View, shownIDs, countedIDs []string) e
 // is then refused until any client of the account lists again, as a connection pool can do on another connection.
 func (v Viewer) moveToAccount(view *store.View) error {
 	return v.updateListings(view, func(client, account *listingRecords) error {
-		for _, record := range *client {
-			*account = account.add(record)
+		for _, record := range client.selectRecords(true) {
+			*account = account.addShown(record)
 		}
 		*client = nil
 		return nil
@@ -135,24 +136,11 @@ func (v Viewer) loadListings(source *store.Store) (client, account listingRecord
 	return client, account, errors.Join(clientErr, err)
 }
 
-// chooseListings returns the records that say what the viewer saw of selected: the client's, or else the account's, or
-// else those of another account, from which the IDs can have come.
-func (v Viewer) chooseListings(source *store.Store, selected []*openConflict, isBulk bool) (listingRecords, error) {
-	listsAny := func(records listingRecords) bool {
-		return slices.ContainsFunc(selected, func(open *openConflict) bool { return records.find(open.getID()) != nil })
-	}
-	client, account, err := v.loadListings(source)
-	switch {
-	case err != nil || isBulk && listsAny(client):
-		return client, err
-	case listsAny(client) || listsAny(account):
-		return slices.Concat(client, account), nil
-	case isBulk && len(account) > 0:
-		return account, nil
-	}
+// findOtherListings returns the records of any account that was shown one of selected, since the IDs can have come from it.
+func findOtherListings(source *store.Store, selected []selectedConflict) (listingRecords, error) {
 	others, err := source.ListLocal(accountListingPrefix)
 	for _, key := range slices.Sorted(maps.Keys(others)) {
-		if records, err := decodeListings(others[key], err); err != nil || listsAny(records) {
+		if records, err := decodeListings(others[key], err); err != nil || records.findOldestShown(selected) >= 0 {
 			return records, err
 		}
 	}

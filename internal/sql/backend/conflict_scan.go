@@ -72,16 +72,14 @@ func (t *Transaction) NoteOutput(values ...any) {
 // RecordListings records what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
 func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
 	for _, listing := range t.pendingListings {
-		var shownIDs, countedIDs []string
+		var shownIDs []string
 		for id, isShown := range listing.isShown {
 			if isShown {
 				shownIDs = append(shownIDs, id)
-			} else {
-				countedIDs = append(countedIDs, id)
 			}
 		}
 		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}
-		err = errors.Join(err, viewer.RecordListing(listing.view, shownIDs, countedIDs))
+		err = errors.Join(err, viewer.RecordShown(listing.view, shownIDs))
 	}
 	t.pendingListings = nil
 	return err
@@ -106,7 +104,7 @@ func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup)
 	return &ConflictScan{RowIter: rows, listing: transaction.pendingListings[index]}, err
 }
 
-// AddCondition makes the scan skip the rows for which condition is not true, so that they are not even counted.
+// AddCondition makes the scan skip the rows for which condition is not true, so that their details are not taken for those of others.
 func (s *ConflictScan) AddCondition(condition sql.Expression) {
 	s.condition = expression.JoinAnd(s.condition, condition)
 }

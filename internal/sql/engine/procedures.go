@@ -64,7 +64,7 @@ var procedures = map[string]procedure{
 	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
 	"mesh_resolve": {"id, action [, version]" + commitUsage, 2, 3, resolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all": {
-		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID']" + commitUsage,
+		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--skip-changed']" + commitUsage,
 		1, 2, resolutionColumns, (*procedureCall).resolveAll,
 	},
 	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
@@ -104,7 +104,7 @@ type procedureCall struct {
 	arguments                []string
 	options                  history.CommitOptions
 	filter                   conflict.Filter
-	isForced                 bool
+	isForced, skipsChanged   bool
 }
 
 func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sql.Row, error) {
@@ -155,6 +155,7 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 	flags.BoolVar(&c.options.DryRun, "dry-run", false, "")
 	flags.StringVar(&c.options.PreviewToken, "preview-token", "", "")
 	flags.BoolVar(&c.isForced, "force", false, "")
+	flags.BoolVar(&c.skipsChanged, "skip-changed", false, "")
 	flags.StringVar(&c.filter.Table, "table", "", "")
 	flags.StringVar(&c.filter.Kind, "kind", "", "")
 	flags.StringVar(&c.filter.Commit, "commit", "", "")
@@ -249,7 +250,7 @@ func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
 	request := conflict.Request{
 		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options,
-		Connection: &c.session.transaction.ConflictListings, IsFromClient: true,
+		Connection: &c.session.transaction.ConflictListings, IsFromClient: true, SkipsChanged: c.skipsChanged,
 	}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]

@@ -189,7 +189,7 @@ func TestListingOfAnotherClientDoesNotCoverAResolution(t *testing.T) {
 func TestPreviewTokenCoversDiscardedVersions(t *testing.T) {
 	node, peer := mergeScripts(t, clinicSetup, "DELETE FROM p", "UPDATE p SET phone = 2")
 	previewResolution := func() string {
-		peer.root.execute("CALL mesh_resolve_all('keep', '--dry-run')")
+		peer.root.execute("SELECT * FROM mesh_conflicts; CALL mesh_resolve_all('keep', '--dry-run')")
 		return "CALL mesh_resolve_all('keep', '--preview-token=" + peer.root.execute("SELECT mesh_preview_token()")[0] + "')"
 	}
 	stale := previewResolution()

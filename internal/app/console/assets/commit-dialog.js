@@ -18,7 +18,7 @@ const listBatchSize = 5;
  * @param {string} variant @param {Content} heading
  * @param {Item[]} items The first of `totalCount`. @param {number} totalCount @param {(item: Item) => Content} renderItem
  */
-function renderEffectList(variant, heading, items, totalCount, renderItem) {
+export function renderEffectList(variant, heading, items, totalCount, renderItem) {
   return totalCount > 0 && renderNotice(`effect ${variant}`,
     createElement('p', '', createElement('strong', '', heading), totalCount > items.length && ` (the first ${items.length.toLocaleString()} can be listed)`),
     renderInBatches(items, listBatchSize, (item) => createElement('p', '', renderItem(item))));

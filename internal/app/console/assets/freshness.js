@@ -35,16 +35,17 @@ export function markStaleAfterCommit({ parameters, signal }) {
 /**
  * Returns the result of `loadData`, which is called again after new commits. A different result reloads the view.
  * @template Data
- * @param {() => Promise<Data>} loadData @param {AbortSignal} signal
+ * @param {(isPoll: boolean) => Promise<Data>} loadData The result of a poll is not shown.
+ * @param {AbortSignal} signal
  * @param {boolean} isBranchData Such data changes without a commit on the node, so it is loaded with every status.
  */
 export async function loadAndWatch(loadData, signal, isBranchData = false) {
   let commitSet = latestStatus?.commit_set;
-  const data = await loadData();
+  const data = await loadData(false);
   let isStale = false;
   subscribeToStatus(async (status) => {
     if (status && (status.commit_set !== commitSet || isBranchData) && !isStale) {
-      isStale = JSON.stringify(await loadData()) !== JSON.stringify(data);
+      isStale = JSON.stringify(await loadData(true)) !== JSON.stringify(data);
       commitSet = status.commit_set;
     }
     if (!isStale || signal.aborted) return;

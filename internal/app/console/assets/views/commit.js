@@ -76,8 +76,9 @@ function renderCommitProperties(commit, branch) {
 
 /** Returns no link if the commit is in no open conflict. @param {string} id @param {string} label @param {AbortSignal} signal */
 async function loadConflictsLink(id, label, signal) {
+  const query = { commit: id, limit: 1, poll: true };
   /** @type {ConflictListing} */
-  const { conflict_count: conflictCount } = await loadAndWatch(() => callAPI('GET', '/conflicts', { query: { commit: id, limit: 1 }, signal }), signal);
+  const { conflict_count: conflictCount } = await loadAndWatch(() => callAPI('GET', '/conflicts', { query, signal }), signal);
   return conflictCount > 0 && renderLink(buildURL('conflicts', { commit: id }), `${label} (${conflictCount.toLocaleString()})`, 'button');
 }
 

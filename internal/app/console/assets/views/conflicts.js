@@ -83,7 +83,7 @@ export async function renderConflictsView({ parameters, signal }) {
   const offset = parseOffset(parameters);
   /** @type {[ConflictListing, Table[]]} */
   const [{ conflicts, conflict_count: totalCount }, tables] = await Promise.all([
-    loadAndWatch(() => callAPI('GET', '/conflicts', { query: { ...filter, offset, limit: pageSize }, signal }), signal),
+    loadAndWatch((poll) => callAPI('GET', '/conflicts', { query: { ...filter, offset, limit: pageSize, poll }, signal }), signal),
     listTables('', signal),
   ]);
   // Resolving the last page's conflicts removes that page.

@@ -1,6 +1,6 @@
 // The dialogs that resolve one conflict or many.
 
-import { confirmCommit } from '../commit-dialog.js';
+import { confirmCommit, renderEffectList } from '../commit-dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount, formatRowName } from '../format.js';
 
@@ -28,6 +28,9 @@ function openDialog({ action, version, label, effect }, defaultMessage, target) 
     body: { ...target, action, version },
     introduction: createElement('div', 'stack compact', effect),
     conflictNote: 'Each is listed under Conflicts. An edit that it holds stays hidden until somebody chooses it.',
+    renderWarning: (/** @type {ResolutionResult} */ { skipped_count: skippedCount = 0, skipped_rows: rows = [] }) =>
+      renderEffectList('warning', `Leaves ${formatCount(skippedCount, 'conflict')} open, for values that arrived after you listed them`,
+        rows, skippedCount, formatRowName),
     formatOutcome: (preview) => `${formatCount(preview.closed_conflict_count, 'conflict')} closed.`,
   });
 }
@@ -50,6 +53,6 @@ export function confirmResolution(conflicts, resolution) {
  * @param {number} conflictCount The number on all pages. @param {Resolution} resolution
  */
 export function confirmFilteredResolution(filter, shownConflicts, conflictCount, resolution) {
-  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`,
-    { ...filter, all: true, expected_count: conflictCount, revisions: listRevisions(shownConflicts) });
+  openDialog(resolution, 'Resolve conflicts in bulk',
+    { ...filter, all: true, skip_changed: true, expected_count: conflictCount, revisions: listRevisions(shownConflicts) });
 }

@@ -35,8 +35,8 @@ export async function renderRowView({ parameters, signal }) {
   const { branch } = parameters;
   /** @type {[[RowHistory, ConflictListing], Table[]]} */
   const [[row, { conflicts }], tables] = await Promise.all([
-    loadAndWatch(() => Promise.all([
-      callAPI('GET', '/history', { query: parameters, signal }), callAPI('GET', '/conflicts', { query: parameters, signal }),
+    loadAndWatch((poll) => Promise.all([
+      callAPI('GET', '/history', { query: parameters, signal }), callAPI('GET', '/conflicts', { query: { ...parameters, poll }, signal }),
     ]), signal),
     listTables(branch, signal),
   ]);

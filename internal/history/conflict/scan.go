@@ -1,0 +1,94 @@
+package conflict
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+)
+
+// pageCursor counts the conflicts of a scan, of which only those on Page are visited.
+type pageCursor struct {
+	history.Page
+	conflictCount int
+}
+
+// getRemainingRange returns the page's first and end index among the conflicts that are not counted yet.
+func (c *pageCursor) getRemainingRange() (firstIndex, endIndex int) {
+	if firstIndex = c.Offset - c.conflictCount; c.Limit == 0 || firstIndex > math.MaxInt-c.Limit {
+		return firstIndex, math.MaxInt
+	}
+	return firstIndex, firstIndex + c.Limit
+}
+
+// scan calls visit for each conflict that passes filter: those between schema changes, and then those of rows, by table ID.
+func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConflict) error) error {
+	return r.scanPage(ctx, filter, &pageCursor{}, visit)
+}
+
+// scanPage is scan for one page. Unless filter has a commit, it decodes no conflict of another page, row or value.
+func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor, visit func(*openConflict) error) error {
+	selected, err := r.parseFilter(filter)
+	if err != nil {
+		return err
+	}
+	visitCandidate := func(open *openConflict) error {
+		if err := ctx.Err(); err != nil || !selected.includesKey(open) {
+			return err
+		}
+		if !selected.commit.IsZero() {
+			if err := r.loadDetail(open); err != nil || !slices.Contains(open.detail.listCommits(), selected.commit) {
+				return err
+			}
+		}
+		if cursor.conflictCount++; !cursor.Contains(cursor.conflictCount - 1) {
+			return nil
+		}
+		return visit(open)
+	}
+	for _, open := range r.listSchemaConflicts() {
+		if err := visitCandidate(open); err != nil {
+			return err
+		}
+	}
+	visitStored := func(stored store.Conflict) error { return visitCandidate(&openConflict{Conflict: stored}) }
+	for _, table := range derive.ListTables(r.view.GetCatalog()) {
+		if selected.includesTable(table) {
+			if err := r.scanCandidates(ctx, table, &selected, cursor, visitStored); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// scanCandidates calls visit, which filters and counts, for conflicts of table. It adds to cursor the selected ones that it omits.
+func (r *reader) scanCandidates(ctx context.Context, table *schema.Table, selected *selection, cursor *pageCursor, visit func(store.Conflict) error) error {
+	if selected.rowKey != nil {
+		return r.view.ScanRowConflicts(table, selected.rowKey, visit)
+	}
+	var prefix []byte
+	for kind := range merge.ConflictKindCount {
+		if kind.String() == selected.kind {
+			prefix = []byte{byte(kind)}
+		}
+	}
+	if other := selected.duplicate; other != nil {
+		prefix = derive.EncodeConflictKey(other.Conflict.Conflict, other.ConstraintValue, nil)
+	}
+	if selected.duplicate != nil || !selected.commit.IsZero() {
+		_, err := r.view.ScanConflictRange(ctx, table, prefix, 0, math.MaxInt, visit)
+		return err
+	}
+	firstIndex, endIndex := cursor.getRemainingRange()
+	earlierCount := cursor.conflictCount
+	cursor.conflictCount += max(0, firstIndex)
+	tableCount, err := r.view.ScanConflictRange(ctx, table, prefix, firstIndex, endIndex, visit)
+	cursor.conflictCount = earlierCount + tableCount
+	return err
+}
