@@ -53,9 +53,6 @@ func TestReadmeListsTheSameBugs(t *testing.T) {
 		assert.Contains(t, string(readme), linkPrefix+name+".py)")
 	}
 	require.Equal(t, len(names), strings.Count(string(readme), linkPrefix))
-	for name := range requirementsByScript {
-		assert.Contains(t, names, name)
-	}
 }
 
 func TestOpenBugsStillFail(t *testing.T) {
@@ -68,8 +65,6 @@ func TestOpenBugsStillFail(t *testing.T) {
 	}
 	for _, name := range listScripts(t) {
 		t.Run(name, func(t *testing.T) {
-			needed := requirementsByScript[name]
-			needed.skipUnlessMet(t)
 			t.Parallel()
 			port := <-freePorts
 			defer func() { freePorts <- port }()

@@ -119,9 +119,9 @@ func checkEmpty(directory string) error {
 	return nil
 }
 
-// isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed or the token.
+// isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed, the token or the instance file.
 func isTemporaryFile(entry fs.DirEntry) bool {
-	return slices.ContainsFunc([]string{peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName}, func(name string) bool {
+	return slices.ContainsFunc([]string{peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, instanceFileName}, func(name string) bool {
 		return atomicfile.IsTemporaryName(entry.Name(), name)
 	})
 }
@@ -141,7 +141,7 @@ func removeTemporaryFiles(directory string) error {
 // additionalNames are the entries of other packages.
 func IsReservedPath(path string, additionalNames ...string) bool {
 	reservedNames := append([]string{
-		peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, lockFileName, backupFileName, repairReportFileName,
+		peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, instanceFileName, lockFileName, backupFileName, repairReportFileName,
 		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
 	}, additionalNames...)
 	parent, name := filepath.Split(path)

@@ -57,6 +57,8 @@ type Node struct {
 
 	options Options
 	closers []func() error // in order of opening
+	// isNewMember is true if this process has created the identity.
+	isNewMember bool
 	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
 	unreadable     *damage.Finding
 	repairFindings []damage.Finding
@@ -80,6 +82,7 @@ func openAfter(options Options, prepare func() error) (*Node, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	node := &Node{options: options, closers: []func() error{lock.Unlock}, repairFindings: listRepairFindings(options.Directory)}
+	node.isNewMember = !isPresent(options.Directory, peer.IdentityFileName)
 	if err = prepare(); err == nil {
 		err = node.openParts()
 	}
@@ -126,6 +129,10 @@ func (n *Node) startServices() (err error) {
 	if err := n.recordLostCommits(); err != nil {
 		return err
 	}
+	keys, err := n.openKeyGenerator()
+	if err != nil {
+		return err
+	}
 	n.Network, err = peer.Start(peer.Options{
 		Store:             n.Store,
 		Identity:          n.Identity,
@@ -133,6 +140,7 @@ func (n *Node) startServices() (err error) {
 		Peers:             n.options.Peers,
 		AdvertisedAddress: n.options.AdvertisedAddress,
 		Version:           GetVersion(),
+		HandleLoss:        keys.AbandonRanges,
 		Restore:           n.restoreProgress,
 	})
 	if err != nil {
@@ -144,6 +152,7 @@ func (n *Node) startServices() (err error) {
 		Accounts:        n.Network,
 		RootPassword:    n.Token,
 		Branches:        n.Branches,
+		Keys:            keys,
 		WaitForReplicas: n.Network.WaitForReplicas,
 		CheckReady:      n.CheckReady,
 		Logger:          n.options.Logger,

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/recovery/repair"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/peer"
@@ -134,7 +135,8 @@ func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 	default:
 		err = peer.WithdrawLostCommits(target, damagedLogReason)
 	}
-	if err != nil {
+	// The salvaged cursors can be older than the keys in use.
+	if err := errors.Join(err, autoincrement.AbandonRanges(target)); err != nil {
 		return err
 	}
 	report.AddEarlier(r.report.Report)

@@ -14,7 +14,7 @@ import (
 func newColumnState(id commit.ColumnID, definition *ColumnDefinition, fill value.Value) columnState {
 	return columnState{
 		ColumnDefinition: *definition, id: id, created: definition, fill: fill,
-		heldNames: []string{strings.ToLower(definition.Name)}, holdsAutoIncrement: definition.AutoIncrement,
+		heldNames: []string{strings.ToLower(definition.Name)}, keyWidth: definition.getGeneratedWidth(),
 	}
 }
 
@@ -24,14 +24,16 @@ func (c *columnState) addWrittenType(writtenType *value.Type) {
 	c.mayHaveOtherKeys = c.mayHaveOtherKeys || !c.Type.HasSameKeys(writtenType)
 }
 
-// compareCreation handles a second creation of a column under its ID. The first one stands.
-func (c *columnState) compareCreation(definition *ColumnDefinition) error {
-	c.addWrittenType(definition.Type)
+// compareColumnCreation handles a second creation of column under its ID. The first one stands, with the wider type for generated keys.
+func (t *tableState) compareColumnCreation(column *columnState, definition *ColumnDefinition) error {
 	other := *definition
-	other.Name = c.created.Name                                                      // the names can differ only in case
-	other.Type = other.Type.WithLegacyCollation(c.created.Type.HasLegacyCollation()) // one statement can run under two formats
-	if !other.isEquivalent(c.created) {
-		return newError(ErrConcurrentChange, "column %s was created as %s", c.Name, c.created.describe())
+	other.Name = column.created.Name                                                      // the names can differ only in case
+	other.Type = other.Type.WithLegacyCollation(column.created.Type.HasLegacyCollation()) // one statement can run under two formats
+	if t.mergeCreatedWidths(column, definition) {
+		other.Type = column.created.Type
+	}
+	if column.addWrittenType(definition.Type); !other.isEquivalent(column.created) {
+		return newError(ErrConcurrentChange, "column %s was created as %s", column.Name, column.created.describe())
 	}
 	return nil
 }
@@ -99,7 +101,7 @@ func (e Expression) fitsType(columnType *value.Type, valid Expression, validType
 
 func (t *tableState) addColumn(change *Change, origin causal.Dot) error {
 	if existing := t.findColumn(change.Column); existing != nil {
-		return existing.compareCreation(change.NewColumn)
+		return t.compareColumnCreation(existing, change.NewColumn)
 	}
 	column := newColumnState(change.Column, change.NewColumn, change.Fill)
 	column.origin, column.hasRowDefault = origin, change.NewColumn.HasRowDefault()
@@ -202,6 +204,9 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	if holder := t.findLiveColumn(merged.Name); holder != nil && holder != column && column.drop == nil {
 		err, merged.Name = newError(ErrColumnExists, "%s", merged.Name), column.Name
 	}
+	if merged.AutoIncrement && desired.GeneratesBigintKeys() && !expected.GeneratesBigintKeys() {
+		merged.Type = widenType(merged.Type, widthBigint) // the author may have generated such keys
+	}
 	if t.isKeyColumn(column.id) {
 		merged.NotNull = true
 		if merged.Type = getKeyType(column.Type, expected.Type, desired.Type, change.PrefersSignedKey); merged.Type == nil {
@@ -213,7 +218,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	column.addWrittenType(previousType)
 	column.addWrittenType(desired.Type)
 	column.heldNames = append(slices.Clip(column.heldNames), strings.ToLower(merged.Name))
-	column.holdsAutoIncrement = column.holdsAutoIncrement || desired.AutoIncrement
+	column.keyWidth = max(column.keyWidth, desired.getGeneratedWidth(), merged.getGeneratedWidth())
 	return err
 }
 

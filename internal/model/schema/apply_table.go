@@ -66,7 +66,7 @@ func (t *tableState) compareCreation(definition *TableDefinition) (err error) {
 	}
 	for i := range definition.Columns {
 		if column := t.findColumn(commit.ColumnID(i + 1)); column != nil {
-			err = getFirstError(column.compareCreation(&definition.Columns[i]), err)
+			err = getFirstError(t.compareColumnCreation(column, &definition.Columns[i]), err)
 		}
 	}
 	return err

@@ -84,7 +84,7 @@ func (b *builtTable) buildColumns() {
 		column := &Column{
 			ID: source.id, ColumnDefinition: b.source.showColumn(source.ColumnDefinition),
 			IsStored:          !source.Generated.IsSet() && !b.source.isKeyColumn(source.id),
-			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop,
+			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop, IsWidenedKey: source.isWidenedKey,
 		}
 		_, fits := column.Type.Coerce(source.fill)
 		column.Fill = column.Type.CoerceForDisplay(source.fill)

@@ -108,6 +108,8 @@ type Column struct {
 	// IsAdded is true for a stored column that CREATE TABLE did not declare, and IsAddedToGroup if it was added with
 	// the comment of its group. A write of a node that lacked such a column means Fill.
 	IsAdded, IsAddedToGroup bool
+	// IsWidenedKey is true for an AUTO_INCREMENT column that was declared with a narrower type.
+	IsWidenedKey bool
 	// IsStored is false for primary key and generated columns, which have no register.
 	IsStored bool
 	// MayHoldOtherTypes is true if any node may have written the column under another type, so that

@@ -91,7 +91,7 @@ type Change struct {
 	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
 	// it lists the confirmations of the drop, and for KindSetCredentials the changes that it replaces.
 	Dependents []ID `json:",omitempty"`
-	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
+	// Widened lists, as "table.column", the columns that the change widened because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.
 	Widened []string `json:",omitempty"`
 	// PrefersSignedKey is set in a retype of an integer key column: if no type contains both it and a concurrent retype, the

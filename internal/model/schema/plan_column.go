@@ -40,9 +40,7 @@ func (p *planner) completeAddColumn(table *tableState) (err error) {
 	if len(p.catalog.Tables[table.id].Columns) >= maxColumnCount {
 		return newError(ErrInvalidDefinition, "a table can have %d columns", maxColumnCount)
 	}
-	if column.AutoIncrement || table.hasAutoIncrement() && IsNamedLikeReference(&column) {
-		p.widenColumn(table.name.name, &column)
-	}
+	p.widenColumn(table.name.name, &column, column.getGeneratedWidth())
 	if err := getFirstError(table.completeColumn(&column, new(ColumnDefinition)), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
@@ -135,11 +133,7 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 	change, desired, expected := p.change, *p.change.NewColumn, table.showColumn(column.ColumnDefinition)
 	change.NewColumn, change.Expected.Column = &desired, &expected
 	desired.NotNull = desired.NotNull || table.isKeyColumn(column.id)
-	needsBigint := desired.AutoIncrement || table.isWidenedReference(column, &desired)
-	p.forEachAutoIncrementReference(table, func(id commit.ColumnID) { needsBigint = needsBigint || id == column.id })
-	if needsBigint {
-		p.widenColumn(table.name.name, &desired)
-	}
+	p.widenColumn(table.name.name, &desired, p.getModifiedWidth(table, column, &desired))
 	if err := getFirstError(table.completeColumn(&desired, &expected), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}

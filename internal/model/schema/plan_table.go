@@ -18,9 +18,7 @@ func (p *planner) completeCreateTable() error {
 	hasAutoIncrement := slices.ContainsFunc(definition.Columns, func(column ColumnDefinition) bool { return column.AutoIncrement })
 	for i := range definition.Columns {
 		column := &definition.Columns[i]
-		if column.AutoIncrement || hasAutoIncrement && IsNamedLikeReference(column) {
-			p.widenColumn(definition.Name, column)
-		}
+		p.widenColumn(definition.Name, column, column.getGeneratedWidth())
 		identity = append(identity, strings.ToLower(column.Name), column.Generated.IsSet())
 	}
 	for _, name := range definition.PrimaryKey {
@@ -29,7 +27,7 @@ func (p *planner) completeCreateTable() error {
 			return newError(ErrUnknownColumn, "%s, in the primary key", name)
 		}
 		definition.Columns[position].NotNull = true
-		identity = append(identity, position, definition.Columns[position].Type)
+		identity = append(identity, position, definition.Columns[position].getFormat3Type(hasAutoIncrement))
 	}
 	name := tableName{p.change.Database, definition.Name}
 	toTableID := func(id ID) commit.TableID { return commit.TableID(id &^ indexStorageBit) }

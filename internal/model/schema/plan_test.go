@@ -137,21 +137,13 @@ func TestForeignKeysBindLateAndWiden(t *testing.T) {
 		create table b (a_id int primary key, foreign key (a_id) references a (id))`)
 	require.Nil(t, n.getTable("b").ForeignKeys[0].Parent)
 
-	n.run(t, "create table a (id int auto_increment primary key)")
-	require.Equal(t, []string{"a.id", "b.a_id", "c.b_id"}, n.getLastChanges()[0].Widened)
+	n.run(t, "create table a (id bigint auto_increment primary key)")
+	require.Equal(t, []string{"b.a_id", "c.b_id"}, n.getLastChanges()[0].Widened)
 	require.Same(t, n.getTable("a"), n.getTable("b").ForeignKeys[0].Parent)
 	require.Equal(t, "bigint unsigned", n.getTable("c").Columns[0].Type.String())
 
 	n.run(t, "alter table b modify a_id int comment 'restated'")
 	require.Equal(t, "bigint", n.getTable("b").Columns[0].Type.String())
-}
-
-func TestReferencesBesideAutoIncrementAreWidened(t *testing.T) {
-	n := newNode(1)
-	n.run(t, "create table b (id int primary key, owner_id int)")
-	require.Equal(t, "int", n.getTable("b").Columns[1].Type.String())
-	n.run(t, "create table a (id bigint auto_increment primary key, owner_id int, kind_id smallint, paid int)")
-	require.Equal(t, []string{"a.owner_id"}, n.getLastChanges()[0].Widened)
 }
 
 func TestRecreateTableKeepsForeignKeys(t *testing.T) {

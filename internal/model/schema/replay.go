@@ -117,7 +117,12 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	case KindCreateTable, KindRenameTable, KindDropTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
 		e.bindForeignKeys()
 		e.widenForeignKeys()
+	case KindAddColumn:
+		if change.NewColumn.AutoIncrement { // a second creation can have widened it
+			e.widenForeignKeys()
+		}
 	}
+	e.recordWidenedKey(change)
 }
 
 func (e *editor) addConflict(conflict Conflict) {

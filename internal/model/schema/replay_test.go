@@ -154,7 +154,7 @@ func TestConcurrentChanges(t *testing.T) {
 		},
 		{
 			name: "a foreign key meets AUTO_INCREMENT", isSymmetric: true,
-			first: "alter table t modify id int auto_increment", second: "alter table t add constraint f foreign key (a) references t (id)",
+			first: "alter table t modify id bigint auto_increment", second: "alter table t add constraint f foreign key (a) references t (id)",
 			expected: "t (id bigint NOT NULL AUTO_INCREMENT, a bigint, b int, PRIMARY KEY (id), CONSTRAINT f FOREIGN KEY (a) REFERENCES t (id))",
 		},
 		{

@@ -74,8 +74,9 @@ type columnState struct {
 	mayHoldOtherTypes bool
 	mayHaveOtherKeys  bool // one of those types encodes keys differently
 	allowsOtherTypes  bool // a KindAllowOtherTypes has set both, so no order of the retypes clears them
-	// holdsAutoIncrement stays set once the column has been AUTO_INCREMENT or has referred to such a one.
-	holdsAutoIncrement bool
+	// keyWidth never decreases once the column has been AUTO_INCREMENT or has referred to such a one.
+	keyWidth     keyWidth
+	isWidenedKey bool
 	dropState
 }
 

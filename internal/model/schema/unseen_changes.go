@@ -75,7 +75,7 @@ func (t *tableState) collectSeenTypes(drop *Change) (seenTypes []SeenType) {
 // findSeenType returns the type that column has without the changes that the author of drop had not seen. A foreign key widens a
 // column for generated keys without such a change, so that column counts with its current type.
 func (t *tableState) findSeenType(column *columnState, drop *Change) *value.Type {
-	if column.holdsAutoIncrement || t.isKeyColumn(column.id) {
+	if column.keyWidth != widthNone || t.isKeyColumn(column.id) {
 		return column.Type
 	}
 	seenType, hasUnseenChange := column.created.Type, false

@@ -65,6 +65,8 @@ func alterTable(ctx *sql.Context, node sql.Node) (bool, error) {
 		return runOn(node.Table, func(a alteration) error { return a.dropCheck(node) })
 	case *plan.AlterTableCollation:
 		return runOn(node.Table, func(a alteration) error { return a.setCollation(node.Collation) })
+	case *plan.AlterAutoIncrement:
+		return runOn(node.Table, func(a alteration) error { return setNextKey(ctx, a.table, a.branchName, node.AutoVal) })
 	case *plan.AlterTableComment:
 		return runOn(node.Table, func(a alteration) error {
 			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: node.Comment}))

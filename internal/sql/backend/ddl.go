@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
 // ExecuteDDL runs node if it changes a table, and otherwise returns a nil iterator. It replaces
@@ -53,32 +52,15 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 			return err
 		}
 		for _, name := range planned.Widened {
-			warnOfWidening(ctx, name)
+			ctx.Warn(mysql.ERUnknownError, "column %s was widened, because AUTO_INCREMENT keys have 31 bits, or 53 in a BIGINT", name)
+		}
+		if planned.Kind == schema.KindCreateTable {
+			if err := getTransaction(ctx).provider.keys.RecordCreation(planned.Table); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-func warnOfWidening(ctx *sql.Context, columnName string) {
-	ctx.Warn(mysql.ERUnknownError, "column %s was widened to BIGINT, because AUTO_INCREMENT values are up to 53 bits long", columnName)
-}
-
-// WidenAddedReference widens a column with a default as the catalog will, before go-mysql-server refuses a default that
-// is an AUTO_INCREMENT value.
-func WidenAddedReference(ctx *sql.Context, node *plan.AddColumn) {
-	column := node.Column()
-	if column.Default == nil || !types.IsInteger(column.Type) || !node.Table.Schema(ctx).HasAutoIncrement() {
-		return
-	}
-	if declared, err := value.NewType(column.Type); err != nil || !schema.IsNamedLikeReference(&schema.ColumnDefinition{Name: column.Name, Type: declared}) {
-		return
-	}
-	widened := sql.Type(types.Int64)
-	if types.IsUnsigned(column.Type) {
-		widened = types.Uint64
-	}
-	column.Type, column.Default.OutType = widened, widened
-	warnOfWidening(ctx, column.Source+"."+column.Name)
 }
 
 // validateSetNull refuses a change that makes a foreign key set a NOT NULL column to NULL. Either table can be nil.
@@ -151,7 +133,15 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	if err != nil {
 		return err
 	}
-	return changeSchema(ctx, branchName, schema.CreateTable(database.ID, definition))
+	nextKey, hasNextKey := node.TableOpts["auto_increment"].(uint64)
+	if err := changeSchema(ctx, branchName, schema.CreateTable(database.ID, definition)); err != nil || !hasNextKey {
+		return err
+	}
+	created, _, err := findTableDefinition(ctx, node.Db.Name(), node.Name())
+	if err != nil {
+		return err
+	}
+	return setNextKey(ctx, created, branchName, nextKey)
 }
 
 // TableName names a table of a database.

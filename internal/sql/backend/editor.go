@@ -3,6 +3,7 @@ package backend
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -67,7 +68,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	values := make([]value.Value, len(definition.Columns))
 	for position, column := range definition.Columns {
 		if column.Hidden {
-			values[position] = getTransaction(ctx).provider.keys.generateRowID()
+			values[position] = getTransaction(ctx).provider.rowIDs.generateRowID()
 		} else if values[position], err = e.encodeAssigned(ctx, position, row[position]); err != nil {
 			return err
 		}
@@ -112,7 +113,10 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 		}
 	}
 	transaction := getTransaction(ctx)
-	if transaction.Statement.recordWrite(e.table.definition, before, after); before == nil {
+	if err := transaction.recordWrittenKey(e.table.definition, before, after); err != nil {
+		return err
+	}
+	if transaction.Statement.RowCounts.addWrite(before, after); before == nil {
 		transaction.markCopied(writer.source, e.table.definition, after)
 	}
 	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
@@ -123,6 +127,18 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 		return err
 	}
 	return e.fireTriggers(ctx, sqlparser.AfterStr, event, oldRow, newRow)
+}
+
+// addWrite takes nil as before for an insert.
+func (c *RowCounts) addWrite(before, after []value.Value) {
+	switch {
+	case before == nil:
+		c.Inserted++
+	case slices.EqualFunc(before, after, slices.Equal):
+		c.Unchanged++
+	default:
+		c.Changed++
+	}
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
@@ -138,7 +154,7 @@ func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 	if before == nil {
 		return err
 	}
-	statement.recordWrite(e.table.definition, before, nil)
+	statement.RowCounts.Deleted++
 	statement.DeletedRowCount++
 	if err := writer.deleteRow(e.table.definition, before); err != nil {
 		return err

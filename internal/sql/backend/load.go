@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
 )
 
@@ -54,17 +55,18 @@ func (e *RecordError) Unwrap() error { return e.Err }
 // Load is a bulk insert. It leaves UNIQUE indexes, foreign keys and checks to the store's commit, which
 // verifies them in sorted passes, and lets a row precede its parent.
 type Load struct {
-	table    *table
-	source   *source
-	keys     *keyGenerator
-	versions *store.RowReader
+	table           *table
+	source          *source
+	provider        *Provider
+	keys            keyAllocator
+	hasGeneratedKey bool
 	// fieldIndexes gives the field of each column, or -1 for a column that takes its entry of defaults.
 	fieldIndexes []int
 	fieldCount   int
 	defaults     []sql.Expression
 	inserted     *store.BulkInsert
 	// explicitIDs holds the AUTO_INCREMENT values of earlier records that keys could generate too.
-	explicitIDs map[int64]bool
+	explicitIDs map[uint64]bool
 }
 
 // LoadRows writes records to a table of the current database, in the session's transaction. The result must be closed.
@@ -78,15 +80,17 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 		return nil, err
 	}
 	transaction := getTransaction(ctx)
-	l := &Load{table: newTable(definition, branchName, false, zoneOffset, nil), keys: &transaction.provider.keys, explicitIDs: map[int64]bool{}}
+	l := &Load{table: newTable(definition, branchName, false, zoneOffset, nil), provider: transaction.provider, explicitIDs: map[uint64]bool{}}
 	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(l.mapColumns(ctx, columnNames), l.refuseTriggers()); err != nil {
 		return nil, err
 	}
-	l.versions = l.source.GetView().NewRowReader(definition.ID)
-	defer l.versions.Close()
+	if findAutoIncrementPosition(definition) >= 0 {
+		l.keys = l.provider.newKeyAllocator(l.source, definition)
+		defer l.keys.close()
+	}
 	l.inserted = l.source.NewBulkInsert(definition)
 	err = l.addRecords(ctx, records)
 	// A duplicate key is found last, but its record precedes one that addRecords refused.
@@ -175,11 +179,13 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 	definition, values := l.table.definition, record.values
 	for position, column := range definition.Columns {
 		if values[position] == nil {
-			if values[position], err = l.generateValue(column); err != nil {
+			if values[position], err = l.generateValue(ctx, column); err != nil {
 				return column.Name, err
 			}
-		} else if column.AutoIncrement && values[position][0] == value.TagInteger && values[position].GetInteger() >= minAutoIncrementStart {
-			l.explicitIDs[values[position].GetInteger()] = true
+		} else if column.AutoIncrement {
+			if err := l.recordExplicitKey(column, getPositiveKey(values[position])); err != nil {
+				return column.Name, err
+			}
 		}
 	}
 	for position, column := range definition.Columns {
@@ -195,15 +201,24 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 	return "", l.inserted.Add(record.number, values)
 }
 
+func (l *Load) recordExplicitKey(column *schema.Column, key uint64) error {
+	isBigint := column.GeneratesBigintKeys()
+	if key >= autoincrement.MinBigintKey || !isBigint && key >= autoincrement.FounderRangeEnd {
+		l.explicitIDs[key] = true
+	}
+	_, err := l.provider.keys.AdvancePast(l.table.definition.ID, isBigint, key)
+	return err
+}
+
 // generateValue returns the value of a column whose field is absent or NULL, before defaults apply.
-func (l *Load) generateValue(column *schema.Column) (value.Value, error) {
+func (l *Load) generateValue(ctx *sql.Context, column *schema.Column) (value.Value, error) {
 	switch {
 	case column.Hidden:
-		return l.keys.generateRowID(), nil
+		return l.provider.rowIDs.generateRowID(), nil
 	case column.AutoIncrement:
 		for {
-			generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions, 1)
-			if err != nil || !l.explicitIDs[int64(generated)] {
+			generated, err := l.keys.generateKeys(ctx, 1, l.hasGeneratedKey)
+			if l.hasGeneratedKey = true; err != nil || !l.explicitIDs[generated] {
 				return value.FromInteger(int64(generated)), err
 			}
 		}

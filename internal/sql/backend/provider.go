@@ -19,6 +19,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
 )
 
@@ -29,7 +30,8 @@ const branchSeparator = "@"
 type Provider struct {
 	store    *store.Store
 	branches *branch.Manager
-	keys     keyGenerator
+	keys     *autoincrement.Generator
+	rowIDs   rowIDGenerator
 	tables   sync.Map // tableKey to *table
 
 	tableLocks sync.Map // TableIdentity to *tableLock
@@ -41,8 +43,8 @@ type Provider struct {
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)
 
 // NewProvider returns the provider of a node's store and branches.
-func NewProvider(node *store.Store, branches *branch.Manager) *Provider {
-	return &Provider{store: node, branches: branches}
+func NewProvider(node *store.Store, branches *branch.Manager, keys *autoincrement.Generator) *Provider {
+	return &Provider{store: node, branches: branches, keys: keys}
 }
 
 // SplitDatabaseName splits "main@NAME". branchName is empty for a database of the node.

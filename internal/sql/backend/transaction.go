@@ -385,6 +385,9 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 			return CommitResult{BranchName: written.branchName}, err
 		}
 	}
+	if err := t.provider.keys.PrepareCommit(written.branchName != ""); err != nil {
+		return CommitResult{BranchName: written.branchName}, err
+	}
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
 		err = convertConflict(broken.Conflict)

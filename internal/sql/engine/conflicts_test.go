@@ -90,11 +90,11 @@ func TestOpenConflictsDoNotBlockUnrelatedWrites(t *testing.T) {
 
 func TestDisabledForeignKeyChecksRecordOrphans(t *testing.T) {
 	session, _ := newSessionPair(t, `SET foreign_key_checks = 0;
-		CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES parent (id)); INSERT INTO child VALUES (1, 1), (2, 2);
+		CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES parent (id)); INSERT INTO child VALUES (1, 1), (2, 20);
 		CREATE TABLE parent (id INT AUTO_INCREMENT PRIMARY KEY); INSERT INTO parent VALUES (1); SET foreign_key_checks = 1`)
 	session.requireRows("SELECT kind, row_key FROM mesh_conflicts", "foreign_key [2]")
 	session.execute("INSERT INTO child VALUES (3, 1); INSERT INTO parent VALUES (); INSERT INTO child VALUES (4, LAST_INSERT_ID())")
-	session.requireError("INSERT INTO child VALUES (5, 2)", 1452)
+	session.requireError("INSERT INTO child VALUES (5, 20)", 1452)
 }
 
 func TestConflictsAreSelectedByTableName(t *testing.T) {

@@ -30,6 +30,7 @@ import (
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 	"meshdb/internal/sql/planner"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
 )
 
@@ -45,6 +46,8 @@ type Options struct {
 	Accounts     AccountRegistry
 	RootPassword string
 	Branches     *branch.Manager
+	// Keys is closed with the engine. Without it, the engine claims ranges of its own.
+	Keys *autoincrement.Generator
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
 	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
 	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
@@ -86,14 +89,19 @@ func init() {
 }
 
 // New returns an engine. It must be closed before the store and the branches.
-func New(options Options) (*Engine, error) {
+func New(options Options) (_ *Engine, err error) {
 	if options.RootPassword == "" {
 		return nil, errors.New("the SQL engine needs a root password")
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
+	if options.Keys == nil {
+		if options.Keys, err = autoincrement.Open(options.Store, autoincrement.Options{}); err != nil {
+			return nil, err
+		}
+	}
+	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches, options.Keys), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
 	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration
@@ -124,6 +132,7 @@ func (e *Engine) Close() error {
 		session.terminate()
 	}
 	e.openSessions.Wait()
+	e.options.Keys.Close()
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
@@ -39,6 +40,7 @@ var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:            {1213, "40001"},
 	damage.ErrDamaged:                 {1194, "HY000"},
 	disk.ErrFull:                      {1021, "HY000"},
+	autoincrement.ErrNoKeys:           {1467, "HY000"},
 	typing.ErrResultOutOfRange:        {1690, "22003"},
 	typing.ErrIllegalCollationMix:     {1267, "HY000"},
 	typing.ErrPartialDate:             {1235, "42000"},

@@ -15,10 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/branch"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store/storetest"
 )
 
-const testPassword = "root-token"
+const testPassword, founderName = "root-token", "clinic"
 
 // testNode is an engine on an in-memory store.
 type testNode struct {
@@ -30,7 +31,7 @@ type testNode struct {
 
 // newTestNode returns a node with an empty database main, which is current in its root session.
 func newTestNode(t testing.TB) *testNode {
-	node := startEngine(t, storetest.NewNode(t, "clinic"))
+	node := startEngine(t, storetest.NewNode(t, founderName))
 	node.root.execute("CREATE DATABASE IF NOT EXISTS main; USE main")
 	return node
 }
@@ -38,7 +39,10 @@ func newTestNode(t testing.TB) *testNode {
 func startEngine(t testing.TB, node *storetest.Node) *testNode {
 	branches, err := branch.OpenManager(node.Store, "branches")
 	require.NoError(t, err)
-	engine, err := New(Options{Store: node.Store, Accounts: storetest.UnsignedAccounts{Store: node.Store}, Branches: branches, RootPassword: testPassword})
+	name := node.GetOptions().Node
+	keys, err := autoincrement.Open(node.Store, autoincrement.Options{NodeKey: []byte(name), IsFounder: name == founderName, IsFirstStart: true})
+	require.NoError(t, err)
+	engine, err := New(Options{Store: node.Store, Keys: keys, Accounts: storetest.UnsignedAccounts{Store: node.Store}, Branches: branches, RootPassword: testPassword})
 	require.NoError(t, err)
 	// Closing a store waits for every view, so each test also checks that none leaks.
 	t.Cleanup(func() {

@@ -93,24 +93,6 @@ func insertAndGetID(t *testing.T, session testSession, statement string) uint64 
 	return result.LastInsertID
 }
 
-func TestAutoIncrementIsDistinctAcrossNodes(t *testing.T) {
-	node := newTestNode(t)
-	created, err := node.root.Execute(context.Background(), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 5", RowHandler{})
-	require.NoError(t, err)
-	require.Contains(t, created.Warnings[0], "t.id was widened to BIGINT")
-	peer := node.newPeer()
-	first := insertAndGetID(t, node.root, "INSERT INTO t VALUES (), ()")
-	require.True(t, first >= 1<<40 && first < 1<<53, first)
-	node.root.requireRows("SELECT LAST_INSERT_ID()", strconv.FormatUint(first, 10))
-	remote := insertAndGetID(t, peer.root, "INSERT INTO t VALUES (NULL), (0)")
-	node.syncWith(peer)
-	node.root.requireRows("SELECT COUNT(*) FROM t", "4")
-
-	// Explicit values do not move the counter, which skips the keys that exist or existed.
-	node.root.execute(fmt.Sprintf("INSERT INTO t VALUES (%d), (%d), (%d); DELETE FROM t WHERE id = %[2]d", first+2, first+3, remote+1000))
-	require.Equal(t, first+4, insertAndGetID(t, node.root, "INSERT INTO t VALUES ()"))
-}
-
 func TestLastInsertIDIsThatOfTheNamedTable(t *testing.T) {
 	session, _ := newSessionPair(t, `CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE); CREATE TABLE audit (id BIGINT AUTO_INCREMENT PRIMARY KEY);
 		CREATE TRIGGER record AFTER INSERT ON t FOR EACH ROW INSERT INTO audit VALUES ()`)

@@ -27,7 +27,6 @@ func init() {
 	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, rebindWrite, simplifySimpleWrite, alignOperands)...)
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(omitGeneratedAssignments, analyzeUpsertSubqueries)...)
-	analyzer.OnceBeforeDefault = append(newRules(widenAddedReferences), analyzer.OnceBeforeDefault...)
 	triggerIndex := findRule(analyzer.OnceAfterAll, "applyTriggers") // the session fires them
 	analyzer.OnceAfterAll = slices.Delete(analyzer.OnceAfterAll, triggerIndex, triggerIndex+1)
 	assignIndexes := &analyzer.OnceAfterAll[findRule(analyzer.OnceAfterAll, "assignExecIndexes")].Apply

@@ -1,15 +1,18 @@
 package planner
 
 import (
+	"math"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
+	"meshdb/internal/sql/backend"
 )
 
 const warningOutOfRange, warningTruncated, warningNoDefault = 1264, 1265, 1364
@@ -24,7 +27,7 @@ type nearestValue struct {
 // useNearestValue returns nil if assigned needs no change.
 func useNearestValue(assigned sql.Expression, columnType sql.Type) sql.Expression {
 	if _, isWrapped := assigned.(*nearestValue); isWrapped ||
-		!typing.IsNumeric(columnType) && !types.IsText(columnType) && !types.IsSet(columnType) && columnType.Type() != sqltypes.Time {
+		!typing.IsNumeric(columnType) && !types.IsText(columnType) && !types.IsSet(columnType) && !types.IsBit(columnType) && columnType.Type() != sqltypes.Time {
 		return nil
 	}
 	return &nearestValue{assigned, columnType}
@@ -42,6 +45,11 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	converted, inRange, err := n.columnType.Convert(ctx, assigned)
+	if err != nil || inRange != sql.InRange {
+		if err := refuseGeneratedKey(ctx, assigned, n.columnType); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case types.ErrLengthBeyondLimit.Is(err):
 		if err := checkSingleByteLength(assigned, n.columnType); err != nil {
@@ -65,6 +73,20 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	ctx.Warn(warningOutOfRange, "a value is out of range for the type %s", n.columnType)
 	return converted, err
+}
+
+// refuseGeneratedKey fails if assigned, which does not fit columnType, may be a generated key. IGNORE does not apply to that error.
+func refuseGeneratedKey(ctx *sql.Context, assigned any, columnType sql.Type) error {
+	converted, _, _ := types.Float64.Convert(ctx, assigned) // exact for every key
+	number, _ := converted.(float64)
+	if number < 1 || number >= math.MaxInt64 || number != math.Trunc(number) {
+		return nil
+	}
+	if mayBeKey, err := backend.MayBeGeneratedKey(ctx, uint64(number)); !mayBeKey || err != nil {
+		return err
+	}
+	return mysql.NewSQLError(warningOutOfRange, mysql.SSDataOutOfRange,
+		"a value that can be an AUTO_INCREMENT key is out of range for the type %s, and IGNORE would change the reference; widen the column", columnType)
 }
 
 // keepKnownMembers returns the bit field of the members of columnType that assigned lists, or has as the bits of an integer.

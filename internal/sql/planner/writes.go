@@ -9,8 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-
-	"meshdb/internal/sql/backend"
 )
 
 // This file holds the rules for writes. Most extend to them a rule by which go-mysql-server spares only a SELECT the scan
@@ -172,17 +170,4 @@ func omitGeneratedAssignments(
 	reduced := *insert
 	reduced.OnDupExprs = plan.NewUpdateExprs(slices.Concat(explicit, derived), len(explicit))
 	return &reduced, transform.NewTree, nil
-}
-
-// widenAddedReferences applies backend.WidenAddedReference.
-func widenAddedReferences(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
-	transform.Inspect(root, func(node sql.Node) bool {
-		if added, isAdded := node.(*plan.AddColumn); isAdded {
-			backend.WidenAddedReference(ctx, added)
-		}
-		return true
-	})
-	return root, transform.SameTree, nil
 }

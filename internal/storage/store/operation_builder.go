@@ -112,6 +112,9 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	}
 	intent := pending.intents.get(tableID, key)
 	b.computedPositions = appendComputedPositions(b.computedPositions[:0], pending.writes, tableID, key)
+	if before == nil && b.transaction.hasGeneratedKey(tableID, after) {
+		b.computedPositions = appendInsertMark(b.computedPositions, b.table)
+	}
 	intent.ComputedPositions = b.computedPositions
 	if intent.movedFrom != nil {
 		sources := b.local.base.NewRowReader(tableID)

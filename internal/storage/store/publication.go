@@ -73,7 +73,9 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 	} else {
 		// An ingestion can bypass the write-ahead log, and must not be durable before the writes that it builds on.
 		s.publish(s.written)
-		err = disk.MarkFull(tables.Commit(batch))
+		if err = s.SyncLocal(); err == nil {
+			err = disk.MarkFull(tables.Commit(batch))
+		}
 	}
 	if err != nil {
 		s.database.CancelWrites()

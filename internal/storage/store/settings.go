@@ -98,6 +98,35 @@ func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
 	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
 }
 
+// SetLocalBeforeCommit is SetLocal for a value that must be durable no later than the store's next commit. It takes no fsync.
+func (s *Store) SetLocalBeforeCommit(key string, value []byte) error {
+	defer s.localWriteCount.Add(1)
+	return s.SetLocal(key, value, false)
+}
+
+// SyncLocal makes the values of SetLocalBeforeCommit durable.
+func (s *Store) SyncLocal() error {
+	writeCount := s.localWriteCount.Load()
+	if writeCount == s.syncedLocalWriteCount.Load() {
+		return nil
+	} else if err := s.database.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	s.syncedLocalWriteCount.Store(writeCount)
+	return nil
+}
+
+// CommitSettings makes a commit that has only options.Settings. It changes no row, so it does not wait for an exclusive transaction.
+func (s *Store) CommitSettings(options CommitOptions) error {
+	transaction := s.Begin()
+	defer transaction.Rollback()
+	local, err := transaction.buildCommit(options)
+	if err != nil {
+		return err
+	}
+	return s.commitInGroup(local)
+}
+
 // GetLocal returns a value stored by SetLocal, or nil.
 func (s *Store) GetLocal(key string) ([]byte, error) {
 	return kv.GetValue(s.database, kv.LocalSpace.GetKey([]byte(key)))

@@ -64,6 +64,9 @@ type Store struct {
 	log           *commitlog.Log
 	cleanup       atomic.Pointer[func() error]
 
+	// localWriteCount counts the calls of SetLocalBeforeCommit, and syncedLocalWriteCount those that SyncLocal has covered.
+	localWriteCount, syncedLocalWriteCount atomic.Uint64
+
 	lifetime       context.Context // ends when Close is called
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup

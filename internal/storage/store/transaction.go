@@ -35,7 +35,8 @@ type Transaction struct {
 	readers   map[*schema.Table]*Iterator
 	readCount int
 	// sharedTables lists the tables whose locks the transaction shares or, after ErrTableLocked, needs.
-	sharedTables []commit.TableID
+	sharedTables  []commit.TableID
+	generatedKeys map[commit.TableID]generatedKeys
 }
 
 type lockMode int

@@ -56,10 +56,10 @@ func TestAccountChangesNeedAnAdministratorsSignature(t *testing.T) {
 	records, err := view.ListSettings("immutable/")
 	view.Release()
 	require.NoError(t, err)
-	require.Len(t, records, 6)
+	require.Len(t, records, 8) // with the key ranges of the two enrolments
 	for key, value := range records {
 		laptop.commitUnchecked(commit.Setting{Key: key}) // deletes the record
-		if strings.HasPrefix(key, enrolmentCopyPrefix) {
+		if strings.HasPrefix(key, enrolmentCopyPrefix) || strings.HasPrefix(key, commit.GetImmutablePrefix("keys")) {
 			continue
 		}
 		var signed struct{ Content accountChange }

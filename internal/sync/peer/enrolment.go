@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/autoincrement"
 )
 
 // enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it. The value
@@ -164,8 +165,13 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 		ownCount, totalCount := n.countCommitsOf(leaf.name)
 		err = n.store.SetLocal(enrolledKeyPrefix+enrolment.Key, binary.AppendUvarint(binary.AppendUvarint([]byte{1}, ownCount), totalCount), true)
 	}
+	var claims []commit.Setting
 	if err == nil {
-		_, err = n.commitSettings(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, commit.NewImmutableSetting(categoryEnrolment, enrolment.Value), enrolment)
+		claims, err = autoincrement.ClaimForEnrolment(n.store.Store, leaf.name, leaf.invitationKey, leaf.nodeKey)
+	}
+	if err == nil {
+		settings := append([]commit.Setting{commit.NewImmutableSetting(categoryEnrolment, enrolment.Value), enrolment}, claims...)
+		_, err = n.commitSettings(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, settings...)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotRecorded, err)

@@ -51,6 +51,12 @@ func (i *Identity) GetName() string { return i.chain.getLeaf().name }
 // IsAdministrator reports whether the member can invite and revoke.
 func (i *Identity) IsAdministrator() bool { return i.chain.getLeaf().isAdministrator }
 
+// IsFounder reports whether the member created the cluster, and has not joined it again.
+func (i *Identity) IsFounder() bool { return len(i.chain.certificates) == 0 }
+
+// GetPublicKey returns the member's node key.
+func (i *Identity) GetPublicKey() []byte { return getPublicKey(i.key) }
+
 // GetClusterID returns a text that is equal on all members of one cluster.
 func (i *Identity) GetClusterID() string { return i.chain.getClusterID() }
 

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"meshdb/internal/storage/autoincrement"
 )
 
 // DefaultInvitationLifetime is the validity of an invitation unless InviteOptions.Lifetime is set.
@@ -42,7 +44,16 @@ func (n *Network) Invite(options InviteOptions) (string, error) {
 		return "", fmt.Errorf("this node is %d invitations away from the founder, which is the limit; invite on another administrator",
 			maxChainLength)
 	}
-	key := generateKey()
+	var key ed25519.PrivateKey
+	n.enrolmentMutex.Lock()
+	err = autoincrement.ProposeRange(n.store.Store, options.Name, func() []byte {
+		key = generateKey()
+		return getPublicKey(key)
+	})
+	n.enrolmentMutex.Unlock()
+	if err != nil {
+		return "", err
+	}
 	granted := n.identity.chain.extend(certificate{
 		name: options.Name, generation: members.getGeneration(options.Name), isAdministrator: options.IsAdministrator,
 		expiryUnix: n.getWallTime().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), invitationKey: getPublicKey(key),

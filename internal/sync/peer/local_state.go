@@ -51,7 +51,7 @@ func (n *Network) loadState() (err error) {
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
 	if n.loss.Store(loss); loss != nil {
-		n.logLoss(loss)
+		n.reportLoss(loss)
 	}
 	n.savedLoss.Store(loss)
 	for _, report := range reports {

@@ -102,13 +102,16 @@ func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
 	} else {
-		n.logLoss(added)
+		n.reportLoss(added)
 	}
 	n.loss.Store(added)
 }
 
-func (n *Network) logLoss(loss *Loss) {
+func (n *Network) reportLoss(loss *Loss) {
 	n.logger.Warn("this node has lost commits, and answers no SQL until it has them back", "reason", loss.Reason)
+	if n.handleLoss != nil {
+		n.handleLoss()
+	}
 }
 
 // saveLoss makes the current Loss, or its absence, durable. It costs nothing if that is unchanged.

@@ -51,6 +51,8 @@ type Options struct {
 	IsTemporary bool
 	// Restore is set if Store is a backup that has not been served. The network updates it until Close.
 	Restore *RestoreProgress
+	// HandleLoss, if set, is called when a Loss begins or Start finds one. It must not call the Network.
+	HandleLoss func()
 }
 
 // Network syncs one store with other members. It is safe for concurrent use.
@@ -61,6 +63,7 @@ type Network struct {
 	advertisedAddress string
 	version           string
 	isTemporary       bool
+	handleLoss        func()
 	tlsConfig         *tls.Config
 	logger            *slog.Logger
 	getWallTime       func() time.Time
@@ -130,7 +133,8 @@ func Start(options Options) (*Network, error) {
 	n := &Network{
 		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
-		version: options.Version, isTemporary: options.IsTemporary, restore: options.Restore, stateChanged: make(chan struct{}, 1),
+		version: options.Version, handleLoss: options.HandleLoss,
+		isTemporary: options.IsTemporary, restore: options.Restore, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},

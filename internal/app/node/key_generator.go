@@ -1,0 +1,42 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/base/fileidentity"
+	"meshdb/internal/storage/autoincrement"
+	"meshdb/internal/storage/kv"
+)
+
+// instanceFileName is replaced at each start. The store records its identity, which differs in a copy of the directory.
+const instanceFileName = "instance"
+
+// firstClaimingFormatVersion is the first format in which an enrolment claims AUTO_INCREMENT keys.
+const firstClaimingFormatVersion = 4
+
+func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
+	if n.unreadable != nil {
+		return autoincrement.Open(n.Store, autoincrement.Options{})
+	}
+	path := filepath.Join(n.options.Directory, instanceFileName)
+	// A missing or unreadable file has no identity, so the directory counts as a copy.
+	identity, err := fileidentity.Read(path)
+	if kv.IsResourceError(err) {
+		return nil, err
+	}
+	isUpgraded := n.Store.GetInitialFormatVersion() < firstClaimingFormatVersion
+	return autoincrement.Open(n.Store, autoincrement.Options{
+		NodeKey: n.Identity.GetPublicKey(), IsFounder: n.Identity.IsFounder(), IsUpgraded: isUpgraded, DirectoryIdentity: identity,
+		IsFirstStart: errors.Is(err, fs.ErrNotExist) && (n.isNewMember || isUpgraded) && !hasBackupMark(n.options.Directory),
+		RenewDirectoryIdentity: func() (string, error) {
+			if err := atomicfile.Write(path, []byte(rand.Text())); err != nil {
+				return "", err
+			}
+			return fileidentity.Read(path)
+		},
+	})
+}

@@ -1,0 +1,158 @@
+package backend
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/autoincrement"
+	"meshdb/internal/storage/store"
+)
+
+// keyAllocator generates the AUTO_INCREMENT keys of one table for one transaction. It must be closed.
+type keyAllocator struct {
+	generator *autoincrement.Generator
+	written   keyReader
+	// onNode is set on a branch whose node has the column too, and can have received keys since the fork.
+	onNode *keyReader
+}
+
+func (p *Provider) newKeyAllocator(target *source, table *schema.Table) keyAllocator {
+	position := findAutoIncrementPosition(table)
+	allocator := keyAllocator{generator: p.keys, written: newKeyReader(target.Transaction, table, position)}
+	if target.branchName != "" {
+		node, columnID := p.store.Begin(), table.Columns[position].ID
+		if nodeTable := node.GetCatalog().Tables[table.ID]; nodeTable != nil && nodeTable.Drop == nil && nodeTable.GetPosition(columnID) >= 0 {
+			allocator.onNode = new(newKeyReader(node, nodeTable, nodeTable.GetPosition(columnID)))
+		} else {
+			node.Rollback()
+		}
+	}
+	return allocator
+}
+
+func (a keyAllocator) close() {
+	if a.written.close(); a.onNode != nil {
+		a.onNode.close()
+		a.onNode.transaction.Rollback()
+	}
+}
+
+// generateKeys returns the first of count consecutive keys.
+func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStatement bool) (uint64, error) {
+	table, position := a.written.table, a.written.position
+	keys, err := a.generator.GenerateKeys(autoincrement.Request{
+		Table: table.ID, IsBigint: table.Columns[position].GeneratesBigintKeys(), Count: count, ContinuesStatement: continuesStatement,
+		IsTaken: func(key uint64) (isTaken bool, err error) {
+			if isTaken, err = a.written.isKeyTaken(key); !isTaken && err == nil && a.onNode != nil {
+				isTaken, err = a.onNode.isKeyTaken(key)
+			}
+			return isTaken, cmp.Or(err, ctx.Err())
+		},
+		FindHighestKey: func() (uint64, error) {
+			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(1), Upper: a.written.encodeKey(autoincrement.FounderRangeEnd), Reverse: true})
+		},
+	})
+	if keys.Warning != "" {
+		ctx.Warn(mysql.ERUnknownError, "table %s: %s", table.Name, keys.Warning)
+	}
+	if err == nil && keys.First < autoincrement.MinBigintKey && slices.Contains(table.Primary.Positions, position) {
+		a.written.transaction.MarkGenerated(table.ID, position, int64(keys.First), int64(keys.First+count-1))
+	}
+	return keys.First, err
+}
+
+// GetNextAutoIncrementValue leaves an explicit value to recordWrittenKey, since its row may not be written.
+func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, explicit any) (uint64, error) {
+	if explicit != nil {
+		return 0, nil
+	}
+	transaction := getTransaction(ctx)
+	ids := &transaction.Statement.InsertIDs
+	if ids.next == ids.end {
+		source, err := transaction.openForWrite(ctx, t.branchName)
+		if err != nil {
+			return 0, err
+		}
+		allocator := transaction.provider.newKeyAllocator(source, t.definition)
+		defer allocator.close()
+		count := uint64(max(ids.RowCount-int(transaction.Statement.RowCounts.Inserted), 1))
+		first, err := allocator.generateKeys(ctx, count, ids.end != 0)
+		if err != nil {
+			return 0, err
+		}
+		ids.next, ids.end = first, first+count
+	}
+	ids.generationCount++
+	return ids.next, nil
+}
+
+// InsertIDs holds the AUTO_INCREMENT values of an INSERT. Zero means none.
+type InsertIDs struct {
+	// FirstGenerated and LastWritten are the values that MySQL reports.
+	FirstGenerated, LastWritten uint64
+	// RowCount is the number of rows of VALUES. Drivers compute their keys from the first, so they must be consecutive.
+	RowCount int
+	// next and end bound the values that the statement has reserved. A row that turns out to be a duplicate uses none.
+	next, end       uint64
+	generationCount int
+}
+
+// recordWrittenKey follows the write of the row after, so that later keys do not repeat an explicit one. before is nil for an insert.
+func (t *Transaction) recordWrittenKey(table *schema.Table, before, after []value.Value) error {
+	position := findAutoIncrementPosition(table)
+	if position < 0 || after[position][0] != value.TagInteger {
+		return nil
+	}
+	ids, key := &t.Statement.InsertIDs, getPositiveKey(after[position])
+	if ids.LastWritten = uint64(after[position].GetInteger()); key == 0 || before != nil && slices.Equal(before[position], after[position]) {
+		return nil
+	}
+	if ids.next <= key && key < ids.end {
+		if key == ids.next {
+			ids.FirstGenerated = cmp.Or(ids.FirstGenerated, key)
+		}
+		ids.next = key + 1
+		return nil
+	}
+	isAdvanced, err := t.provider.keys.AdvancePast(table.ID, table.Columns[position].GeneratesBigintKeys(), key)
+	if isAdvanced && key >= ids.end {
+		ids.next = ids.end
+	}
+	return err
+}
+
+// setNextKey applies the table option AUTO_INCREMENT = nextKey.
+func setNextKey(ctx *sql.Context, table *schema.Table, branchName string, nextKey uint64) error {
+	transaction, position := getTransaction(ctx), findAutoIncrementPosition(table)
+	if _, err := transaction.openForWrite(ctx, branchName); err != nil || position < 0 || nextKey <= 1 {
+		return err
+	}
+	isAdvanced, err := transaction.provider.keys.AdvancePast(table.ID, table.Columns[position].GeneratesBigintKeys(), nextKey-1)
+	if !isAdvanced {
+		ctx.Warn(mysql.ERUnknownError, "AUTO_INCREMENT = %d has no effect on table %s: it applies only to the founder's keys, below %d",
+			nextKey, table.Name, autoincrement.FounderRangeEnd)
+	}
+	return err
+}
+
+func findAutoIncrementPosition(table *schema.Table) int {
+	return slices.IndexFunc(table.Columns, func(column *schema.Column) bool { return column.AutoIncrement })
+}
+
+// PeekNextAutoIncrementValue returns the value that SHOW CREATE TABLE omits, so that a table's
+// definition reads alike on every node.
+func (t *table) PeekNextAutoIncrementValue(*sql.Context) (uint64, error) { return 1, nil }
+
+func (t *table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return ignoringSetter{} }
+
+// ignoringSetter ignores the reset by TRUNCATE, because other nodes can still refer to the deleted keys.
+type ignoringSetter struct{}
+
+func (ignoringSetter) SetAutoIncrementValue(*sql.Context, uint64) error      { return nil }
+func (ignoringSetter) AcquireAutoIncrementLock(*sql.Context) (func(), error) { return func() {}, nil }
+func (ignoringSetter) Close(*sql.Context) error                              { return nil }
