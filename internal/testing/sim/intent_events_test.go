@@ -123,14 +123,16 @@ func (h *intentHistory) recordResolution(next *event, step intent.Step) []intent
 		resolved = append(resolved, step.Before.Conflicts[index])
 	}
 	// The user has listed every conflict, so deleting a row decides all of that row's.
-	for _, open := range step.Before.Conflicts {
-		if next.Action == conflict.ActionDelete && slices.ContainsFunc(resolved, func(other intent.Conflict) bool { return other.Table == open.Table && other.Key == open.Key }) {
+	for index, open := range step.Before.Conflicts {
+		if next.Action == conflict.ActionDelete && !next.After.hasConflict(next.Before.Conflicts[index].ID) &&
+			slices.ContainsFunc(resolved, func(other intent.Conflict) bool { return other.Table == open.Table && other.Key == open.Key }) {
 			decided = append(decided, open)
 		}
 	}
 	losses := step.CheckResolution(resolved)
 	// The branch can hold the same deletion as the conflict, with nothing left to merge.
 	step.Knows = h.getKnowledge(slices.Concat(next.Known, next.BranchWork))
-	step.RecordResolution(slices.Concat(resolved, decided), h.listKeptRows(next.Before, next.After, resolved[0].Kind))
+	selectsValues := next.Action == conflict.ActionChoose || next.Action == conflict.ActionRestore
+	step.RecordResolution(slices.Concat(resolved, decided), h.listKeptRows(next.Before, next.After, resolved[0].Kind), selectsValues)
 	return losses
 }

@@ -117,6 +117,10 @@ func (l *listing) sortConflicts() {
 	})
 }
 
+func (l *listing) hasConflict(id string) bool {
+	return slices.ContainsFunc(l.Conflicts, func(open listedConflict) bool { return open.ID == id })
+}
+
 func (l *listing) findTable(name string) listedTable {
 	if index := slices.IndexFunc(l.Tables, func(table listedTable) bool { return table.Name == name }); index >= 0 {
 		return l.Tables[index]
@@ -236,7 +240,7 @@ func (h *intentHistory) listKeptRows(before, after *listing, kind string) (kept 
 		if open.Kind != kind || kind != "unique" && kind != "foreign_key" || open.IsDuplicateKey || listed.decodeDetail(h.t).Cause == "concurrent_inserts" {
 			continue
 		}
-		isOpen := slices.ContainsFunc(after.Conflicts, func(other listedConflict) bool { return other.ID == listed.ID })
+		isOpen := after.hasConflict(listed.ID)
 		if cell := slices.IndexFunc(cells, func(cell intent.Cell) bool { return cell.Table == open.Table && cell.Key == open.Key }); !isOpen && cell >= 0 {
 			kept = append(kept, cells[cell])
 		}

@@ -87,6 +87,10 @@ func (o *Observation) hasDuplicateKey(table string, keys []int) bool {
 	})
 }
 
+func (o *Observation) isInHiddenDuplicate(written Value) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return open.IsDuplicateKey && slices.Contains(open.Values, written) })
+}
+
 // listKeys returns the keys under which the row with tag is shown.
 func (o *Observation) listKeys(tag int) (keys []int) {
 	for _, cell := range o.Cells {

@@ -140,10 +140,36 @@ func (s Step) RecordWrite(computedColumn string) {
 	s.addLocations(true)
 }
 
-// RecordResolution records the resolution of some conflicts, which kept the rows of the cells in kept.
-func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
+// isUndoneWithAncestor reports whether known is the deletion of a row, and the request returned an ancestor that was deleted with it.
+// That undoes known, even if another deletion still hides the row.
+func (s Step) isUndoneWithAncestor(known *fact, tag int) bool {
+	deletion := known.author.step
+	return known.getLossKind() == UndoneDeletion && slices.ContainsFunc(deletion.Before.References, func(reference Reference) bool {
+		parent := reference.ParentTag
+		return reference.Child.Tag == tag && parent != 0 && len(deletion.After.listKeys(parent)) == 0 &&
+			(s.countRows(s.After, parent) > s.countRows(s.Before, parent) || s.isUndoneWithAncestor(known, parent))
+	})
+}
+
+// countRows returns how many rows of shown are the one with tag.
+func (o *Oracle) countRows(shown *Observation, tag int) (count int) {
+	for row := range shown.Rows {
+		if o.getRow(row.Tag) == o.getRow(tag) {
+			count++
+		}
+	}
+	return count
+}
+
+// RecordResolution records the resolution of some conflicts, which kept the rows of the cells in kept. Unless selectsValues, as
+// choose and restore do, a value that it makes appear is still its own author's fact. So are the values of rows that share a key.
+func (s Step) RecordResolution(resolved []Conflict, kept []Cell, selectsValues bool) {
+	isUndecided := func(written Value) bool {
+		isRevealed := s.After.countShown(written) > s.Before.countShown(written) && s.Before.countHeld(written) > 0
+		return s.After.isInHiddenDuplicate(written) || isRevealed && (!selectsValues || s.Before.isInHiddenDuplicate(written))
+	}
 	isHeld := func(known *fact) bool {
-		return slices.ContainsFunc(resolved, func(open Conflict) bool { return s.isHeldBy(known, open, s.Knows) })
+		return !isUndecided(known.Value) && slices.ContainsFunc(resolved, func(open Conflict) bool { return s.isHeldBy(known, open, s.Knows) })
 	}
 	for _, known := range s.listKnownFacts() {
 		if isHeld(known) && (!s.After.Columns[known.Column] || known.kind == factValue && s.After.countShown(known.Value) == 0) {
@@ -151,7 +177,8 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		}
 	}
 	s.replaceFacts(func(known *fact) bool {
-		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
+		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) && !isUndecided(known.Value) ||
+			s.isRelocated(known) || s.isErasureAccepted(known) || s.isUndoneWithAncestor(known, known.Tag)
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
@@ -160,7 +187,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	s.recordDecisions(resolved)
 	s.recordAcceptances(resolved)
 	for _, cell := range s.After.Cells {
-		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
+		if slices.Contains(newCells, cell) && !isUndecided(cell.Value) || slices.ContainsFunc(resolved, func(open Conflict) bool {
 			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
 		}) {
 			s.addFact(factValue, cell)
