@@ -195,3 +195,63 @@ They fail on dce91a5 too. [72465 is fixed](bugs/second-merge-replaces-kept-row.m
 
 Of 1,200 histories of `TestIntentHistories` from 70,000, two fail, also on d66b3e67. Seed 70371 is of the kind of 30185. In 70885, `restore` after `gc` opens an
 `update` conflict that full history does not.
+
+## One oracle for two sets of merge rules
+
+An hour of ordinary clinic use found seven faults in ec7ec5d8 that the oracle had missed in several hundred thousand histories. Its workload had no
+foreign key inside a primary key, and most of the faults left the value *in a conflict*, which excused anything. The oracle also had to compare
+format 3 with a redesign of the rules, but its tests read rows through the store, and stopped whenever `sim/reference`, a copy of the rules, disagreed.
+
+A second oracle would have lacked the corrections above, and drops and retypes. So this one was extended, by an author who read the redesign's description and none of its code.
+
+| Change | Reason |
+|---|---|
+| It reads tables with SQL, and a survey does not use the reference. | The same files build on both sets of rules. |
+| Each step of a survey has its own random stream. | Both builds draw the same statements after their states differ, and shrinking can omit a step. |
+| The `links` workload | Keys with one or two foreign keys, saved lists, patient merges on one or two nodes, colliding inserts with children, writes of a losing value |
+| A reference belongs to a row, not to its key. | An edit can follow a key update. |
+| Every input of the oracle is an event that can be saved. | A later build continues a history of format 3 with all of its facts. |
+
+These checks judge one request on its own node, and accept no conflict in place of the result. `TestIntentCases` has the seven faults, each with a control that passes.
+
+| Kind | Check | Faults |
+|---|---|---|
+| unlisted deletion | A resolution deletes only the rows of its conflicts, and their children. | 2 |
+| missing child | As before, but a decision that the deleting transaction had seen is no longer an excuse. | 1 |
+| missing moved child | Reverting a patient merge returns the link rows, even if they were deleted under the survivor. | 1 |
+| inexact undo | The immediate revert of a transaction is exact, also beside open conflicts. | 1 |
+| incomplete revert | So is a later one, if nobody else has changed its rows. | 1 |
+| displaced edit | A merge or revert hides no value that the merged or reverted work had not seen. | 1 |
+| revealed row | A transaction makes no hidden row appear. | New: `links` seed 289 |
+| incomplete separation | `separate` gives two rows, each with its own children. | |
+
+### Errors of the wider oracle
+
+Shrunk traces on both sets of rules showed these. All verdicts are model-labelled.
+
+| History | Correction |
+|---|---|
+| An `UPDATE` adopts the losing value of the key's previous row. | It replaces that fact. |
+| One revert undoes a key update and the row's insert. | The row need not return. |
+| `delete` decides a pending deletion under the row's old key. | Allowed if somebody asked for that row's deletion. Allowing every pending deletion hid one of the seven faults. |
+| An edit of a `UNIQUE` column keeps a row whose insert is reverted. | Changes are found in all columns. |
+| `restore` exchanges two rows with one key, or a drop removes a column of the hidden one. | The first writes no value. The second has seen it. |
+| `delete` names one of two rows under a key. | It decides only the conflicts that close. |
+| A parent returns, while a second deletion still hides its child. | The child's cascaded deletion is undone. |
+
+The last also corrected wide seeds 40259, 53476 and 72215, which were listed above as the oracle's errors and are now regressions. The stricter checks fail
+seeds 22 and 111 of `TestIntentHistories` on format 3, with an unlisted deletion.
+
+### Limits
+
+- Every row has a tag, so there is no link table of only key columns, and no list that is saved with equal values.
+- Colliding inserts count as one row even after `separate`. Only the separation itself is checked for exchanged children.
+- The checks of reverts apply only without concurrent changes. Needless conflicts and refusals are not counted.
+- Branches get only SQL, and are judged at their merge. A survey does not compare a pruned node with full history.
+- A history ends at its first loss, so a frequent kind hides rarer ones.
+
+### Memory
+
+20,000 histories of `TestRandomHistories` had grown to 116 GiB. Package `testing` keeps a parallel subtest until its parent ends, and with it the stores that
+its cleanup functions refer to. With sequential subtests on several goroutines, the peak of 100 and 400 histories fell from 922 and 2,854 MiB to 195 and 213 MiB.
+A survey also starts a new process after 50 histories, and counts a crash as that seed's failure.

@@ -108,7 +108,7 @@ func surveyHistory(t testing.TB, workloadName string, seed uint64, omittedSteps 
 	})
 }
 
-// TestIntentSurvey counts the failures of a range of seeds by kind. For one seed, it prints the fewest steps that fail alike.
+// TestIntentSurvey counts the failures of a range of seeds by kind. For one seed, it prints a shrunk history.
 func TestIntentSurvey(t *testing.T) {
 	if *surveyedWorkload == "" {
 		t.Skip("runs only with -survey")

@@ -111,7 +111,7 @@ func (s Step) RecordAny() {
 		if !s.Before.Columns[known.Column] || s.After.Columns[known.Column] {
 			continue
 		}
-		isShown := s.isShown(known, s.Before)
+		isShown := s.isShown(known, s.Before) || s.Before.isInHiddenDuplicate(known.Value)
 		if isShown || slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool { return open.Kind == "delete" && s.isHeldBy(known, open, s.Knows) }) {
 			s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, !isShown})
 		}
