@@ -85,7 +85,7 @@ func main() {
 	memory.TuneCollector()
 	target, closeTarget := openCopy(flag.Arg(1))
 	defer closeTarget()
-	pieces, totalCount := readPieces(flag.Arg(0), target.GetGraph().Expand(target.GetGraph().GetVector()), *operationCount)
+	pieces, totalCount := readPieces(flag.Arg(0), target.GetGraph().SelectAll().ToCoverage(), *operationCount)
 	profile, err := os.Create(*profilePath)
 	exitOnError(err)
 	before := readIdleUsage()

@@ -18,7 +18,7 @@ func IsKnownAncestor(ctx context.Context, view *store.View, earlier, later causa
 }
 
 // findAncestors returns the commits on which the retained headers show that later depends. It stops once those include earlier.
-func findAncestors(ctx context.Context, view *store.View, later, earlier causal.Dot) (causal.Coverage, error) {
+func findAncestors(ctx context.Context, view *store.View, later, earlier causal.Dot) (*causal.CommitSet, error) {
 	graph := view.Store.GetGraph()
 	ancestors := graph.Expand(causal.Vector{later})
 	err := ignoreStop(view.ScanLog(true, func(block *commitlog.Block) error {
@@ -30,8 +30,8 @@ func findAncestors(ctx context.Context, view *store.View, later, earlier causal.
 			if !ancestors.Covers(headers[index].Dot) {
 				continue
 			}
-			for epoch, sequence := range graph.Expand(headers[index].Parents) {
-				ancestors.Add(causal.Dot{Epoch: epoch, Sequence: sequence})
+			for _, parent := range headers[index].Parents {
+				ancestors.AddWithPredecessors(parent)
 			}
 			if ancestors.Covers(earlier) {
 				return errStopScan
@@ -48,7 +48,7 @@ type ancestryCache struct {
 	view  *store.View
 	mutex sync.Mutex
 	// ancestors is by the later commit. Each result is that of a whole scan.
-	ancestors map[causal.Dot]causal.Coverage
+	ancestors map[causal.Dot]*causal.CommitSet
 }
 
 // isConcurrent reports whether later is known not to depend on earlier.

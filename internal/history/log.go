@@ -128,7 +128,7 @@ type logSearch struct {
 	table  *schema.Table
 	before causal.Dot
 	// earlyArrivals is the commits that arrived before filter.Since, under filter.IncludesArrivals.
-	earlyArrivals causal.Coverage
+	earlyArrivals *causal.CommitSet
 	// isOldestFirst reverses the order of the commits.
 	isOldestFirst bool
 }

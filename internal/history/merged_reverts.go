@@ -12,7 +12,7 @@ import (
 
 // ListRevertSettings returns the settings by which a merge into target records the reverts among commits, which are a
 // branch's, oldest first. base holds the commits that the branch has from its node.
-func ListRevertSettings(target *store.View, commits []commit.Commit, base causal.Coverage) (settings []commit.Setting, _ error) {
+func ListRevertSettings(target *store.View, commits []commit.Commit, base causal.Coverer) (settings []commit.Setting, _ error) {
 	values := map[string][]byte{}
 	for index := range commits {
 		for _, setting := range commits[index].Settings {

@@ -22,22 +22,17 @@ func findLatePrunedCommits(view *store.View, suffix *logSuffix, candidates []cau
 	if len(late) == 0 {
 		return late, nil
 	}
+	earlier := view.Store.GetGraph().NewSet(nil)
 	return late, ignoreStop(view.ScanLog(true, func(block *commitlog.Block) error {
 		headers, err := block.GetHeaders()
-		earlier := causal.Coverage{}
 		for index := range headers {
 			if header := &headers[index]; !suffix.contains(header.Dot) {
-				earlier.Add(header.Dot)
+				earlier.AddWithPredecessors(header.Dot)
 				for _, parent := range header.Parents {
-					earlier.Add(parent)
+					earlier.AddWithPredecessors(parent)
 				}
 			}
 		}
-		var tips causal.Vector
-		for epoch, sequence := range earlier {
-			tips = append(tips, causal.Dot{Epoch: epoch, Sequence: sequence})
-		}
-		earlier = view.Store.GetGraph().Expand(tips)
 		if maps.DeleteFunc(late, func(dot causal.Dot, _ bool) bool { return earlier.Covers(dot) }); err == nil && len(late) == 0 {
 			return errStopScan
 		}

@@ -180,7 +180,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err != nil {
 		return nil, err
 	}
-	ancestry := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]causal.Coverage{}}
+	ancestry := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]*causal.CommitSet{}}
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		NewEditor: func(id commit.TableID) changeset.Editor {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/store"
 )
 
@@ -15,15 +14,20 @@ func CountUnlistedArrivals(view *store.View, filter LogFilter) (commitCount uint
 	if err != nil {
 		return 0, err
 	}
-	for _, record := range view.Store.GetGraph().ListRecords() {
-		if earlier[record.Epoch] >= record.Pruned || filter.Node != "" && filter.Node != record.Node {
+	isSelected := func(node string) bool { return filter.Node == "" || filter.Node == node }
+	expired := view.SelectExpired().SelectNodes(isSelected)
+	commitCount = uint64(expired.CountMissing(earlier))
+	earlier.Unite(expired)
+	for _, late := range view.SelectCommits().SelectNodes(isSelected).ListMissing(earlier) {
+		record, _ := view.Store.GetGraph().GetRecord(late.Epoch)
+		if late.Last = record.Pruned; late.First > late.Last {
 			continue
 		}
-		retainedCount, err := view.CountRetained(causal.Range{Epoch: record.Epoch, First: earlier[record.Epoch] + 1, Last: record.Pruned})
+		retainedCount, err := view.CountRetained(late)
 		if err != nil {
 			return 0, err
 		}
-		commitCount += record.Pruned - earlier[record.Epoch] - retainedCount
+		commitCount += late.Last - late.First + 1 - retainedCount
 	}
 	return commitCount, nil
 }

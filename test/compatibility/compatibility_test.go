@@ -39,7 +39,7 @@ func readFile(t *testing.T, pathElements ...string) string {
 func TestDataDirectoryHasItsContent(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, fixtures string) {
 		clinic := openCopy(t, fixtures, "clinic")
-		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeReplicatedState()+clinic.describeLocalState())
+		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeAsFormat3()+clinic.describeLocalState())
 
 		// The generator wrote clinic.txt. These expectations do not depend on it.
 		require.Equal(t, "check [6]\ndelete [2]\nforeign_key [\"9d7e6f50-1b2c-4d3e-9f40-a1b2c3d4e5f6\"]\nschema [7]\nunique [4]\nunique [5]\nupdate [1]",
@@ -124,7 +124,7 @@ func TestRecordedExchangesOfThisProtocolAreAcceptedAndOthersRefused(t *testing.T
 				end := openEndpoint(local, peerName)
 				end.replay(messages)
 				end.requireCompleted()
-				require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), local.describeReplicatedState())
+				require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), local.describeAsFormat3())
 			}
 		}
 	})
@@ -137,7 +137,7 @@ func TestBundlesAreAccepted(t *testing.T) {
 			report, err := recipient.Network.ApplyBundle(t.Context(), strings.NewReader(readFile(t, fixtures, member+".bundle")))
 			require.NoError(t, err)
 			require.Equal(t, isSnapshot, report.IsSnapshot)
-			require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), recipient.describeReplicatedState())
+			require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), recipient.describeAsFormat3())
 		}
 	})
 }

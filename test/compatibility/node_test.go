@@ -18,6 +18,7 @@ import (
 
 	"meshdb/internal/app/node"
 	"meshdb/internal/history/historytest"
+	"meshdb/internal/model/causal"
 	"meshdb/internal/sql/engine"
 )
 
@@ -96,6 +97,17 @@ func (n *testNode) requireVerified() {
 	report, err := view.Verify(n.t.Context(), func(int64, int64) {})
 	require.NoError(n.t, err)
 	require.Empty(n.t, report.Problems)
+}
+
+// describeAsFormat3 is describeReplicatedState with the commit set digest of formats 1 to 3, which covers the whole hash of every epoch.
+func (n *testNode) describeAsFormat3() string {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	var digest causal.Hash
+	for _, record := range view.NewGraph().ListRecords() {
+		digest = digest.Xor(record.Hash)
+	}
+	return strings.Replace(n.describeReplicatedState(), fmt.Sprintf("%x", view.GetCommitSet()), fmt.Sprintf("%x", digest), 1)
 }
 
 // describeReplicatedState verifies the store, and returns what nodes with equal commits have in common.

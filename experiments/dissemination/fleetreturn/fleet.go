@@ -45,7 +45,7 @@ func newFleet(chosen scenario) *fleet {
 	f.shownCounts = make([]int, f.clinicCount+f.laptopCount*max(f.homeCount, f.staffedCount))
 	for index := range f.shownCounts {
 		node := &modelReplica{
-			network: f.Network, table: table, coreCount: 2, graph: causal.NewGraph(), epoch: causal.Epoch(f.Random.Uint64() | 1),
+			network: f.Network, table: table, coreCount: 2, graph: causal.NewMemoryGraph(), epoch: causal.Epoch(f.Random.Uint64() | 1),
 			heads: causal.Coverage{}, positions: map[causal.Epoch][]int32{},
 			onShow: func(shown *commit.Commit) { f.countShown(index, shown.Dot) },
 		}

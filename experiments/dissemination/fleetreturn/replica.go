@@ -59,7 +59,7 @@ type modelReplica struct {
 	table     *segmentTable
 	coreCount int
 
-	graph     *causal.Graph
+	graph     *causal.MemoryGraph
 	epoch     causal.Epoch
 	heads     causal.Coverage
 	log       []*logEntry
@@ -71,8 +71,8 @@ type modelReplica struct {
 	encodedOperationCount int
 }
 
-func (r *modelReplica) GetGraph() *causal.Graph       { return r.graph }
-func (r *modelReplica) Confirm(causal.Coverage) error { return nil }
+func (r *modelReplica) GetGraph() *causal.Graph  { return r.graph.Graph }
+func (r *modelReplica) Confirm(causal.Set) error { return nil }
 
 // write adds a log entry of commitCount local commits with operationCount operations each.
 func (r *modelReplica) write(commitCount, operationCount int) causal.Dot {

@@ -104,7 +104,7 @@ func (n *Node) openParts() (err error) {
 		return err
 	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
-	waitForDelivery := func(ctx context.Context, expired causal.Coverage) { n.Network.WaitForDelivery(ctx, expired) }
+	waitForDelivery := func(ctx context.Context, expired *causal.CommitSet) { n.Network.WaitForDelivery(ctx, expired) }
 	n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
 		err = n.openSubstituteStore(finding)
@@ -174,7 +174,7 @@ func getStoreOptions(options Options, name string) store.Options {
 	}
 }
 
-func openStore(options Options, name string, beforePrune func(context.Context, causal.Coverage)) (*store.Store, error) {
+func openStore(options Options, name string, beforePrune func(context.Context, *causal.CommitSet)) (*store.Store, error) {
 	storeOptions := getStoreOptions(options, name)
 	storeOptions.BeforePrune = beforePrune
 	opened, err := store.Open(storeOptions)

@@ -2,12 +2,12 @@ package branch
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -41,13 +41,13 @@ func (m *Manager) recoverManifest(ctx context.Context, described manifest) (_ ma
 // describeStore returns the manifest that candidate has as the store of described, and the number of the branch's own
 // commits in it. That is -1 if it is the store of another branch.
 func (m *Manager) describeStore(ctx context.Context, candidate damage.Directory, described manifest) (_ manifest, commitCount int64, _ error) {
-	records := map[causal.Epoch]causal.EpochRecord{}
+	records := causal.Records{}
 	err := kv.ScanDamaged(ctx, candidate, func(target kv.Space, key, value []byte) {
 		if target != kv.EpochSpace {
 			return
 		}
-		if record, err := store.DecodeEpochRecord(key, value); err == nil && record.Last > records[record.Epoch].Last {
-			records[record.Epoch] = record
+		if record, err := epochstore.DecodeRecord(key, value); err == nil && record.Last > records[record.Epoch].Last {
+			records[record.Epoch] = record.EpochRecord
 		}
 	})
 	if err != nil {
@@ -62,9 +62,7 @@ func (m *Manager) describeStore(ctx context.Context, candidate damage.Directory,
 			delete(records, epoch)
 		}
 	}
-	base := causal.NewGraph()
-	base.Update(maps.Values(records))
-	described.ID, described.Base = strings.TrimPrefix(m.directory.fileSystem.PathBase(candidate.Path), storePrefix), base.GetVector()
+	described.ID, described.Base = strings.TrimPrefix(m.directory.fileSystem.PathBase(candidate.Path), storePrefix), records.GetVector()
 	if described.BaseTime.IsZero() {
 		described.BaseTime = newManifest(described.Name, m.node.GetOptions().Now()).BaseTime
 	}

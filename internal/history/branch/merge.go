@@ -57,8 +57,9 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
 	}
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
+		checkReads := s.store.GetGraph().WatchReads()
 		record, err := s.addUnmergedWork(ctx, transaction, isRefresh)
-		if err == nil {
+		if err = cmp.Or(checkReads(), err); err == nil {
 			result, err = options.Commit(ctx, transaction, commit.KindMerge, record, store.AllConstraintConflicts)
 		}
 		return err

@@ -2,7 +2,6 @@ package branch
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"meshdb/internal/history/changeset"
@@ -35,13 +34,10 @@ func (w *unmergedWork) addOmittedWork(
 	if len(restores) == 0 {
 		return nil, changes, nil
 	}
-	var ranges []causal.Range
-	for epoch, last := range w.state.Merged {
-		// A rebuilt store lacks the merged commits; its repair has added their omitted work.
-		if w.state.Base[epoch] < last && w.view.Store.GetGraph().Covers(causal.Dot{Epoch: epoch, Sequence: last}) {
-			ranges = append(ranges, causal.Range{Epoch: epoch, First: w.state.Base[epoch] + 1, Last: last})
-		}
-	}
+	// A rebuilt store lacks the merged commits; its repair has added their omitted work.
+	ranges := slices.DeleteFunc(w.merged.ListMissing(w.base), func(own causal.Range) bool {
+		return !w.view.Store.GetGraph().Covers(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
+	})
 	merged, err := w.view.ReadCommits(ctx, ranges)
 	if err != nil {
 		return nil, nil, err
@@ -55,11 +51,11 @@ func (w *unmergedWork) addOmittedWork(
 		if first == len(merged) || isRepeated {
 			continue
 		}
-		state := w.state
-		state.Merged = maps.Clone(state.Merged)
+		state, earlier := w.state, w.merged.Clone()
 		for _, later := range merged[first:] {
-			state.Merged[later.Dot.Epoch] = min(state.Merged[later.Dot.Epoch], later.Dot.Sequence-1)
+			earlier.SetLast(later.Dot.Epoch, min(earlier.GetLast(later.Dot.Epoch), later.Dot.Sequence-1))
 		}
+		state.Merged = earlier
 		omitted = append(omitted, omittedWork{restore.Table, restore.Column, state, merged[first:]})
 	}
 	mergedChanges, err := changeset.ListSchemaChanges(merged)

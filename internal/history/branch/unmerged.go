@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -65,6 +64,8 @@ type unmergedWork struct {
 	// view is the branch's, and must be released.
 	view  *store.View
 	state merge.BranchState
+	// base and merged are the sets of those names in state.
+	base, merged *causal.CommitSet
 	// ranges holds the commits, newest epoch first.
 	ranges []causal.Range
 	// tips has the last commit of each range but the carrier's, and the manifest's CarriedTips until a merge has recorded them.
@@ -94,7 +95,7 @@ func (m manifest) listMerges(target *store.View) (merges []mergeRecord, err erro
 
 // listMergesUnderOtherIDs returns the merges of format 1 or 2 outside held that the branch's node made of a branch with its name. A refresh
 // of those formats gave a branch a new ID, so they are merges of another copy.
-func (s source) listMergesUnderOtherIDs(target *store.View, held causal.Coverage) (merges []mergeRecord, err error) {
+func (s source) listMergesUnderOtherIDs(target *store.View, held causal.Coverer) (merges []mergeRecord, err error) {
 	scanErr := target.ScanSettings(settingPrefix, func(key string, version store.SettingVersion) {
 		if held.Covers(version.Dot) || len(version.Value) == 0 || strings.HasPrefix(key, s.manifest.getSettingPrefix()) {
 			return
@@ -115,27 +116,25 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 		return nil, err
 	}
 	graph := s.store.GetGraph()
-	legacyMerges, err := s.listMergesUnderOtherIDs(target, graph.Expand(graph.GetVector()))
+	checkReads := graph.WatchReads()
+	legacyMerges, err := s.listMergesUnderOtherIDs(target, graph.SelectAll())
 	if err != nil {
 		return nil, err
 	}
 	merges = append(merges, legacyMerges...)
 	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
 	work.view, work.mergesByPosition = s.store.AcquireView(), map[causal.Dot]mergeRecord{}
-	work.state.Held = graph.Expand(graph.GetVector())
-	work.state.Base = maps.Clone(work.state.Held)
-	maps.DeleteFunc(work.state.Base, func(epoch causal.Epoch, _ uint64) bool {
-		record, _ := graph.GetRecord(epoch)
-		return record.Node == s.store.GetOptions().Node
-	})
-	work.state.Merged = maps.Clone(work.state.Held)
+	held := graph.SelectAll()
+	work.base, work.merged = held.SelectNodes(func(node string) bool { return node != s.store.GetOptions().Node }), held.Clone()
 	if s.original != nil {
-		work.state.Held = s.original
+		held = graph.NewSet(s.original)
 		for epoch, last := range s.original {
 			// The rows have versions of merged commits under IDs that the rebuilt store lacks.
-			work.state.Merged[epoch] = cmp.Or(work.state.Merged[epoch], last)
+			work.merged.SetLast(epoch, cmp.Or(work.merged.GetLast(epoch), last))
 		}
 	}
+	work.state.Held, work.state.Base, work.state.Merged = held, work.base, work.merged
+
 	var positions causal.Vector
 	for _, record := range merges {
 		positions = append(append(positions, record.Position), record.Tips...)
@@ -144,7 +143,7 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 			work.state.MergeCommits[record.commit] = true
 		} else if !work.state.Held.Covers(record.commit) {
 			work.state.ForeignMerges[record.commit] = true
-			if len(record.Tips) == 0 && work.state.Held[record.Position.Epoch] == 0 {
+			if len(record.Tips) == 0 && held.GetLast(record.Position.Epoch) == 0 {
 				work.state.LegacyMergeClock = max(work.state.LegacyMergeClock, record.clock)
 			}
 		}
@@ -160,12 +159,17 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	// The branch's own commits are a path that ends in its only head.
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {
 		record, _ := graph.GetRecord(dots[0].Epoch)
-		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged[record.Epoch] + 1, Last: dots[0].Sequence})
+		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged.GetLast(record.Epoch) + 1, Last: dots[0].Sequence})
 		// The carrier stands for the carried tips. Another copy of the branch merges those, and never the carrier.
 		if dots[0] != s.manifest.Carrier {
 			work.tips = append(work.tips, dots[0])
 		}
-		work.state.Merged[record.Epoch], dots[0] = merged[record.Epoch], record.Continues
+		work.merged.SetLast(record.Epoch, merged.GetLast(record.Epoch))
+		dots[0] = record.Continues
+	}
+	if err := checkReads(); err != nil {
+		work.view.Release()
+		return nil, err
 	}
 	return work, nil
 }

@@ -72,7 +72,7 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
 		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{},
-		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}},
+		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverer{}, inferred: map[string]causal.Coverer{}},
 	}
 	r.memory = history.NewMemoryCharge(r.view, fewerConflictsAdvice)
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})

@@ -12,7 +12,7 @@ import (
 // finds the commits that every listing of a conflict must have shown.
 
 // inferSeen returns those commits, which can be none.
-func (r *resolution) inferSeen(open *openConflict) (causal.Coverage, error) {
+func (r *resolution) inferSeen(open *openConflict) (causal.Coverer, error) {
 	seen := causal.Coverage{}
 	if err := r.loadDetail(open); err != nil {
 		return nil, err

@@ -17,9 +17,9 @@ type unseenCheck struct {
 	ownListings, counts listingRecords
 	lastCount           *listingRecord
 
-	coverages map[*listingRecord]causal.Coverage
+	coverages map[*listingRecord]causal.Coverer
 	// inferred holds the results of inferSeen, by conflict ID.
-	inferred map[string]causal.Coverage
+	inferred map[string]causal.Coverer
 	// changed lists the conflicts that Request.SkipsChanged leaves open.
 	changed []*openConflict
 }
@@ -33,10 +33,10 @@ type unseenCommit struct {
 }
 
 // seenCommits is the intersection of its elements, and so all commits if it is empty.
-type seenCommits []causal.Coverage
+type seenCommits []causal.Coverer
 
 func (s seenCommits) lacksCommit(dot causal.Dot) bool {
-	return slices.ContainsFunc(s, func(seen causal.Coverage) bool { return !seen.Covers(dot) })
+	return slices.ContainsFunc(s, func(seen causal.Coverer) bool { return !seen.Covers(dot) })
 }
 
 // chooseListings loads the records that say what the request's author saw of selected.
@@ -87,9 +87,9 @@ func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 	return seen, err
 }
 
-// expandListing returns the commits that the node held at a listing, which are none if record is nil.
-func (r *resolution) expandListing(record *listingRecord) causal.Coverage {
-	if record != nil && r.coverages[record] == nil {
+// expandListing returns the commits that the node held at a listing.
+func (r *resolution) expandListing(record *listingRecord) causal.Coverer {
+	if r.coverages[record] == nil {
 		r.coverages[record] = r.view.Store.GetGraph().Expand(record.vector)
 	}
 	return r.coverages[record]

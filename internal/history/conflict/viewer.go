@@ -62,10 +62,7 @@ func (v Viewer) RecordShown(view *store.View, ids []string) error {
 
 // recordListing is RecordShown for a listing that has also counted the conflicts which pass countedFilter, unless that is nil.
 func (v Viewer) recordListing(view *store.View, shownIDs []string, countedFilter *Filter) error {
-	vector, err := view.GetVector()
-	if err != nil {
-		return err
-	}
+	vector := view.GetVector()
 	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
 	count := &listingRecord{vector: vector, count: listingCount{view.GetTotalCounts().Conflicts, countedFilter}}
 	return v.updateListings(view, func(client, account *listingRecords) error {

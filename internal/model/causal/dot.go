@@ -4,6 +4,7 @@ package causal
 
 import (
 	"cmp"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -97,6 +98,26 @@ func ReadDots(reader *wire.Reader) []Dot {
 
 // Hash is a link of an epoch's hash chain: a SHA-256 truncated to 128 bits.
 type Hash [16]byte
+
+// HashPrefixBytes is how much of its hash a pruned epoch takes along in a state sync.
+const HashPrefixBytes = 2
+
+// Abbreviate returns the hash with zeros after HashPrefixBytes.
+func (h Hash) Abbreviate() Hash {
+	clear(h[HashPrefixBytes:])
+	return h
+}
+
+// Matches reports whether the hashes are equal, or one is the abbreviation of the other.
+func (h Hash) Matches(other Hash) bool {
+	return h == other || h == other.Abbreviate() || h.Abbreviate() == other
+}
+
+// Xor returns the bitwise exclusive or of the hashes.
+func (h Hash) Xor(other Hash) Hash {
+	subtle.XORBytes(h[:], h[:], other[:])
+	return h
+}
 
 // Clock is a hybrid logical clock: Unix milliseconds shifted left by ClockCounterBits, plus a counter.
 type Clock uint64

@@ -2,134 +2,98 @@ package causal
 
 import (
 	"cmp"
-	"iter"
-	"maps"
+	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 )
 
-// Vector is a version vector: the sorted tips of the epoch trees, one per node plus one per fork.
-// It is meaningful only together with the ancestry of its epochs; see Graph.Expand.
-type Vector []Dot
-
-// Coverage is an expanded version vector: for every epoch, the last sequence number in the set.
-type Coverage map[Epoch]uint64
-
-// Covers reports whether dot is in the set. The zero Dot is always covered.
-func (c Coverage) Covers(dot Dot) bool { return dot.Sequence <= c[dot.Epoch] }
-
-// Add extends the set through dot.
-func (c Coverage) Add(dot Dot) {
-	if !c.Covers(dot) {
-		c[dot.Epoch] = dot.Sequence
-	}
+// EpochSource holds the epochs of a Graph. It can be newer than the graph's paths, and is safe for concurrent use.
+type EpochSource interface {
+	// FindRecord returns nil for an unknown epoch. The caller does not modify the record.
+	FindRecord(epoch Epoch) (*LocatedRecord, error)
+	// ScanPath visits, in order, the blocks of a path that end after position, until visit returns false. A block is valid during the call.
+	ScanPath(path PathID, position uint64, visit func(PathBlock) bool) error
+	// ScanRecords visits every record.
+	ScanRecords(visit func(LocatedRecord)) error
 }
 
-// EpochRecord is what a node knows of one epoch. Records are never deleted.
-type EpochRecord struct {
-	Epoch     Epoch
-	Node      string // name of the member that wrote the epoch
-	Continues Dot    // the commit that the epoch's first commit follows; zero for a node's first epoch
-	Last      uint64 // the node has applied commits 1 through Last
-	Hash      Hash   // chain hash of commit Last
-	Pruned    uint64 // the log holds every commit after Pruned, unless it is pending
-	// KeptCount counts the last commits through Pruned that have not expired here. The log has, or awaits, those that had arrived
-	// before a later one did without its history.
-	KeptCount uint64
-}
-
-// GetLastExpired returns the sequence number through which the log holds no commit.
-func (r EpochRecord) GetLastExpired() uint64 { return r.Pruned - r.KeptCount }
-
-// SkipHistory raises Pruned to last, and keeps the earlier commits of the log.
-func (r *EpochRecord) SkipHistory(last uint64) {
-	if last > r.Pruned {
-		r.Pruned, r.KeptCount = last, last-r.GetLastExpired()
-	}
-}
-
-// GetTip returns the last applied commit of the epoch.
-func (r EpochRecord) GetTip() Dot { return Dot{r.Epoch, r.Last} }
-
-// Graph holds the epoch records of a causally closed commit set. It is safe for concurrent use.
+// Graph is the epochs of a causally closed commit set. It holds the paths in memory, and reads other epochs than their last
+// from a source. It is safe for concurrent use.
+//
+// An epoch that cannot be read counts as unknown, in the graph and in its CommitSets. A caller that stores or sends a
+// conclusion from that must use WatchReads.
 type Graph struct {
-	mutex     sync.RWMutex
-	records   map[Epoch]EpochRecord
-	continued map[Dot]struct{}
-	tips      map[Epoch]uint64
-	// updates is a ring of the epochs of the last records that Update was given, of updateCount in all.
-	updates     [1024]Epoch
-	updateCount uint64
+	source      EpochSource
+	paths       atomic.Pointer[Paths]
+	lastFailure atomic.Pointer[error]
 }
 
-// NewGraph returns the graph of the empty commit set.
-func NewGraph() *Graph {
-	return &Graph{records: map[Epoch]EpochRecord{}, continued: map[Dot]struct{}{}, tips: map[Epoch]uint64{}}
+// NewGraph returns the graph of paths.
+func NewGraph(paths *Paths, source EpochSource) *Graph {
+	graph := &Graph{source: source}
+	graph.SetPaths(paths)
+	return graph
 }
 
-// Update adds or replaces records atomically, in any order.
-func (g *Graph) Update(records iter.Seq[EpochRecord]) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for record := range records {
-		g.records[record.Epoch] = record
-		g.updates[g.updateCount%uint64(len(g.updates))] = record.Epoch
-		g.updateCount++
-		g.continued[record.Continues] = struct{}{}
-		g.updateTipLocked(record.Epoch)
-		g.updateTipLocked(record.Continues.Epoch)
+// GetPaths returns the current paths.
+func (g *Graph) GetPaths() *Paths { return g.paths.Load() }
+
+// SetPaths advances the graph to an extension of its paths. The source must not show the extension earlier.
+func (g *Graph) SetPaths(paths *Paths) { g.paths.Store(paths) }
+
+// WatchReads returns a function that fails if any read of the source has failed since this call.
+func (g *Graph) WatchReads() (checkReads func() error) {
+	previous := g.lastFailure.Load()
+	return func() error {
+		if last := g.lastFailure.Load(); last != previous {
+			return fmt.Errorf("reading the epoch records: %w", *last)
+		}
+		return nil
 	}
 }
 
-func (g *Graph) updateTipLocked(epoch Epoch) {
-	record, found := g.records[epoch]
-	if _, isContinued := g.continued[record.GetTip()]; found && !isContinued {
-		g.tips[epoch] = record.Last
-	} else {
-		delete(g.tips, epoch)
+func (g *Graph) recordFailure(err error) {
+	if err != nil {
+		g.lastFailure.Store(new(err))
 	}
+}
+
+// FindRecord returns the record of epoch, or nil. The caller must not modify it.
+func (g *Graph) FindRecord(epoch Epoch) *LocatedRecord {
+	paths := g.GetPaths()
+	if record := paths.FindLastRecord(epoch); record != nil {
+		return record
+	} else if epoch == 0 || paths.count == 0 {
+		return nil
+	}
+	record, err := g.source.FindRecord(epoch)
+	g.recordFailure(err)
+	return record
 }
 
 // GetRecord returns the record of epoch, if any of its commits is in the set.
 func (g *Graph) GetRecord(epoch Epoch) (EpochRecord, bool) {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	record, found := g.records[epoch]
-	return record, found
-}
-
-// ListRecords returns every record, in no particular order.
-func (g *Graph) ListRecords() []EpochRecord {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	return slices.Collect(maps.Values(g.records))
-}
-
-// ListTipRecords returns the records of the version vector's epochs, as of one instant, ordered by epoch.
-func (g *Graph) ListTipRecords() []EpochRecord {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	records := make([]EpochRecord, 0, len(g.tips))
-	for epoch := range g.tips {
-		records = append(records, g.records[epoch])
+	if record := g.FindRecord(epoch); record != nil {
+		return record.EpochRecord, true
 	}
-	slices.SortFunc(records, func(left, right EpochRecord) int { return cmp.Compare(left.Epoch, right.Epoch) })
+	return EpochRecord{}, false
+}
+
+// ListRecords returns every record, in no particular order. It reads all epochs, so it is for repairs and tests.
+func (g *Graph) ListRecords() (records []EpochRecord) {
+	g.recordFailure(g.source.ScanRecords(func(record LocatedRecord) { records = append(records, record.EpochRecord) }))
 	return records
 }
 
-// ListUpdates returns, as of one instant, at least the records that changed after the call that returned
-// cursor, in no particular order and possibly repeated. The first cursor is zero. A frequent caller pays
-// only for the changes.
-func (g *Graph) ListUpdates(cursor uint64) (records []EpochRecord, nextCursor uint64) {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	if g.updateCount-cursor > uint64(len(g.updates)) {
-		return slices.Collect(maps.Values(g.records)), g.updateCount
+// ListTipRecords returns the records of the version vector's epochs, as of one instant, ordered by epoch.
+func (g *Graph) ListTipRecords() (records []EpochRecord) {
+	for _, path := range g.GetPaths().Iterate() {
+		if !path.IsContinued {
+			records = append(records, path.Last.EpochRecord)
+		}
 	}
-	for ; cursor < g.updateCount; cursor++ {
-		records = append(records, g.records[g.updates[cursor%uint64(len(g.updates))]])
-	}
-	return records, cursor
+	slices.SortFunc(records, func(left, right EpochRecord) int { return cmp.Compare(left.Epoch, right.Epoch) })
+	return records
 }
 
 // Covers reports whether dot is in the set.
@@ -139,32 +103,49 @@ func (g *Graph) Covers(dot Dot) bool {
 }
 
 // GetVector returns the version vector of the set.
-func (g *Graph) GetVector() Vector {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	vector := make(Vector, 0, len(g.tips))
-	for epoch, last := range g.tips {
-		vector = append(vector, Dot{epoch, last})
-	}
-	slices.SortFunc(vector, Dot.Compare)
-	return vector
+func (g *Graph) GetVector() Vector { return g.GetPaths().GetVector() }
+
+// PathRange is consecutive commits of one epoch on one path.
+type PathRange struct {
+	Range
+	Path PathID
+	End  uint64 // the position of commit Last
+	// Hash is the abbreviated hash of the epoch's last commit on the path.
+	Hash Hash
 }
 
-// Expand returns the dots on the paths to vector's tips. A path ends early at an epoch that the graph
-// has no record of.
-func (g *Graph) Expand(vector Vector) Coverage {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	coverage := make(Coverage, len(vector))
-	for _, dot := range vector {
-		for !dot.IsZero() {
-			_, visited := coverage[dot.Epoch]
-			coverage.Add(dot)
-			if visited {
-				break
-			}
-			dot = g.records[dot.Epoch].Continues
+// scanPath visits, in order, the commits of a path after position low and through position high.
+func (g *Graph) scanPath(id PathID, low, high uint64, visit func(PathRange)) {
+	visitEpoch := func(last Dot, hash Hash, end uint64) {
+		if through := min(end, high); through > low {
+			commits := Range{last.Epoch, last.Sequence - min(last.Sequence, end-low) + 1, last.Sequence - (end - through)}
+			visit(PathRange{commits, id, through, hash})
+			low = through
 		}
 	}
-	return coverage
+	path := g.GetPaths().Get(id)
+	if beforeLast := min(high, path.Length-min(path.Length, path.Last.Last)); low < beforeLast {
+		err := g.source.ScanPath(id, low, func(block PathBlock) bool {
+			end := block.End
+			for last := range block.Epochs.Iterate() {
+				end -= last.Sequence // wraps around, until the next loop, on a path that starts inside an epoch
+			}
+			for last, hash := range block.Epochs.Iterate() {
+				end += last.Sequence
+				visitEpoch(last, hash, end)
+			}
+			return low < beforeLast
+		})
+		if err != nil || low < beforeLast {
+			g.recordFailure(cmp.Or(err, fmt.Errorf("path %d has no epoch at position %d", id, low+1)))
+			return
+		}
+	}
+	visitEpoch(path.Last.GetTip(), path.Last.Hash.Abbreviate(), path.Length)
+}
+
+// findCommit returns the commit at a position of a path.
+func (g *Graph) findCommit(id PathID, position uint64) (dot Dot) {
+	g.scanPath(id, position-1, position, func(found PathRange) { dot = Dot{found.Epoch, found.Last} })
+	return dot
 }

@@ -12,7 +12,7 @@ import (
 
 // DeferHistory removes from d the records of the commits that isDeferred selects. The versions in them, and in the
 // sender's own superseded row, that neither base nor a deferred commit supplies go to one record with a zero stamp.
-func (d *RowDelta) DeferHistory(base causal.Coverage, isDeferred func(causal.Dot) bool, superseded *Row) {
+func (d *RowDelta) DeferHistory(base causal.Coverer, isDeferred func(causal.Dot) bool, superseded *Row) {
 	var kept []Version
 	keepVersions := func(versions []Version) {
 		for index := range versions {
@@ -35,7 +35,7 @@ func (d *RowDelta) DeferHistory(base causal.Coverage, isDeferred func(causal.Dot
 }
 
 // JoinDeferred is Join for a delta after DeferHistory. It adds to superseded the versions that the deferred records need.
-func (r *Row) JoinDeferred(delta *RowDelta, localSet, remoteSet causal.Coverage, superseded *Row, isDeferred func(causal.Dot) bool) error {
+func (r *Row) JoinDeferred(delta *RowDelta, localSet, remoteSet causal.Coverer, superseded *Row, isDeferred func(causal.Dot) bool) error {
 	if last := len(delta.History) - 1; last >= 0 && delta.History[last].By.Dot.IsZero() {
 		for _, version := range delta.History[last].Versions {
 			if version.Value == nil || !remoteSet.Covers(version.Dot) {

@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/value"
 )
@@ -17,7 +18,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
 		whole := *change
-		whole.State, whole.Before, whole.IsRefresh = &BranchState{Base: change.State.Base, MergeCommits: change.State.MergeCommits}, new(Row), false
+		whole.State, whole.Before, whole.IsRefresh = &BranchState{
+			Held: causal.Coverage{}, Merged: causal.Coverage{}, Base: change.State.Base, MergeCommits: change.State.MergeCommits,
+		}, new(Row), false
 		change = &whole
 	}
 	change.target, change.clearedReferences, change.keptReferences = d.stored, d.limits.ClearedReferences, d.limits.KeptReferences

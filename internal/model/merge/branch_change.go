@@ -13,9 +13,9 @@ import (
 // BranchState says how the commits of a branch relate to those of its node.
 type BranchState struct {
 	// Held is every commit of the branch, and Base is those that it has from its node.
-	Held, Base causal.Coverage
+	Held, Base causal.Coverer
 	// Merged is Held without the branch's commits since its last merge.
-	Merged causal.Coverage
+	Merged causal.Coverer
 	// MergeCommits holds the node's commits that merged the branch.
 	MergeCommits map[causal.Dot]bool
 	// ForeignMerges holds those that merged a state which this copy of the branch lacks, as after a restore from a backup.

@@ -10,7 +10,7 @@ import (
 // Collector drops the records of the Expired commits from the history of one row, which it receives in parts. Neither
 // the IDs of the row's versions nor what it shows change.
 type Collector struct {
-	Expired causal.Coverage
+	Expired causal.Coverer
 	// After the first pass, ExpiredBytes estimates the expired records, and ExpiredLargeBytes is their large values.
 	ExpiredBytes, ExpiredLargeBytes int
 	hasUnexpired                    bool

@@ -21,7 +21,7 @@ type RowDelta struct {
 
 // HasVersionOutside reports whether any commit outside base changed the row. Every operation adds a
 // version, and only a later operation removes it.
-func (r *Row) HasVersionOutside(base causal.Coverage) bool {
+func (r *Row) HasVersionOutside(base causal.Coverer) bool {
 	for index := range r.Versions {
 		if dot := r.Versions[index].Dot; (index == 0 || dot != r.Versions[index-1].Dot) && !base.Covers(dot) {
 			return true
@@ -31,7 +31,7 @@ func (r *Row) HasVersionOutside(base causal.Coverage) bool {
 }
 
 // Extract sets d to the delta of row, which it aliases. The row's whole history is inline.
-func (d *RowDelta) Extract(row *Row, base causal.Coverage) (err error) {
+func (d *RowDelta) Extract(row *Row, base causal.Coverer) (err error) {
 	d.Versions = append(d.Versions[:0], row.Versions...)
 	omitCovered(d.Versions, base)
 	d.History, err = DecodeHistory(d.History[:0], row.History.stored)
@@ -42,7 +42,7 @@ func (d *RowDelta) Extract(row *Row, base causal.Coverage) (err error) {
 	return err
 }
 
-func omitCovered(versions []Version, base causal.Coverage) {
+func omitCovered(versions []Version, base causal.Coverer) {
 	for index := range versions {
 		if version := &versions[index]; base.Covers(version.Dot) {
 			*version = Version{Stamp: Stamp{Dot: version.Dot}, Column: version.Column, Ordinal: version.Ordinal}
@@ -55,13 +55,13 @@ func omitCovered(versions []Version, base causal.Coverage) {
 //
 // A side that has applied a version's commit and does not hold the version has superseded it. A version
 // therefore stays if both sides hold it, or if the other side's commit set does not cover it.
-func (r *Row) Join(delta *RowDelta, localSet, remoteSet causal.Coverage) error {
+func (r *Row) Join(delta *RowDelta, localSet, remoteSet causal.Coverer) error {
 	return r.joinDelta(delta, localSet, remoteSet, new(Row), func(causal.Dot) bool { return false })
 }
 
 // joinDelta is Join. It adds the local versions that it removes to superseded, which is empty. isDeferred selects the
 // commits whose records delta omits.
-func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverage, superseded *Row, isDeferred func(causal.Dot) bool) error {
+func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, superseded *Row, isDeferred func(causal.Dot) bool) error {
 	remote := Row{Versions: delta.Versions}
 	r.Versions = slices.DeleteFunc(r.Versions, func(version Version) bool {
 		isSuperseded := remoteSet.Covers(version.Dot) && remote.findVersion(version.GetReference()) < 0

@@ -49,7 +49,7 @@ func (e *logEntry) decodeCommits() []commit.Commit {
 }
 
 func (r *storeRepair) getCoverage() causal.Coverage {
-	return r.target.GetGraph().Expand(r.target.GetGraph().GetVector())
+	return r.target.GetGraph().SelectAll().ToCoverage()
 }
 
 // loadLogEntries returns the entries of source that have a range for which isSelected is true, by position.

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -85,12 +86,14 @@ func (r *storeRepair) addHeader(header *commit.Header) {
 }
 
 // buildOriginalGraph returns the ancestry of the epochs that the damaged files or the target know.
-func (r *storeRepair) buildOriginalGraph() *causal.Graph {
-	graph := causal.NewGraph()
-	for _, evidence := range r.epochs {
-		graph.Update(slices.Values([]causal.EpochRecord{evidence.record}))
+func (r *storeRepair) buildOriginalGraph() causal.Records {
+	graph := causal.Records{}
+	for epoch, evidence := range r.epochs {
+		graph[epoch] = evidence.record
 	}
-	graph.Update(slices.Values(r.target.GetGraph().ListRecords()))
+	for _, record := range r.target.GetGraph().ListRecords() {
+		graph[record.Epoch] = record
+	}
 	return graph
 }
 
@@ -119,8 +122,7 @@ func (r *storeRepair) attributeEpochs() {
 	graph := r.buildOriginalGraph()
 	path, isPathKnown := graph.Expand(r.lastCommits), len(r.lastCommits) > 0
 	for epoch := range path {
-		record, _ := graph.GetRecord(epoch)
-		r.getEpoch(epoch).isOnOwnPath, isPathKnown = true, isPathKnown && record.Node != ""
+		r.getEpoch(epoch).isOnOwnPath, isPathKnown = true, isPathKnown && graph[epoch].Node != ""
 	}
 	for epoch, evidence := range r.epochs {
 		if record, _ := r.target.GetGraph().GetRecord(epoch); record.Node != "" && record.Node != r.Store.Node {
@@ -188,15 +190,18 @@ func (r *storeRepair) loadEpochs() error {
 		}
 		switch target {
 		case kv.EpochSpace:
-			if record, err := store.DecodeEpochRecord(key, value); err == nil {
+			if record, err := epochstore.DecodeRecord(key, value); err == nil {
 				r.addCommit(record.Continues)
 				evidence := r.addCommit(record.GetTip())
 				order := cmp.Compare(record.Last+record.Pruned, evidence.record.Last+evidence.record.Pruned)
 				if cmp.Or(order, cmp.Compare(entry.SequenceNumber, evidence.recordSequenceNumber)) > 0 {
-					evidence.record, evidence.recordSequenceNumber = record, entry.SequenceNumber
+					evidence.record, evidence.recordSequenceNumber = record.EpochRecord, entry.SequenceNumber
 				}
 			}
-		case kv.UnconfirmedSpace:
+		case kv.UnconfirmedSpace, kv.ConfirmedSpace:
+			if target == kv.ConfirmedSpace && value == nil {
+				return
+			}
 			evidence, confirmed := r.getEpoch(causal.Epoch(binary.BigEndian.Uint64(key))), uint64(math.MaxUint64)
 			if value != nil {
 				confirmed = binary.BigEndian.Uint64(value)

@@ -94,7 +94,7 @@ func TestSyncBeforeTheRepairDoesNotConfirmRolledBackCommits(t *testing.T) {
 	rolledBack, err := store.Open(getStoreOptions(disk))
 	require.NoError(t, err)
 	f.server.Pull(storetest.WrapStore(t, rolledBack))
-	require.NoError(t, rolledBack.Confirm(f.server.GetGraph().Expand(f.server.GetGraph().GetVector())))
+	require.NoError(t, rolledBack.Confirm(f.server.GetGraph().SelectAll().ToCoverage()))
 	require.NoError(t, rolledBack.Close())
 
 	report, err := repairDisk(t, disk, f.server)

@@ -57,7 +57,7 @@ func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
 		return cmp.Or(r.restoreKeptRecords(kept), r.restoreLastStates())
 	}
 	defer func() { err = errors.Join(err, selectResourceError(source.Close())) }()
-	restoration := historyRestoration{r, source.AcquireView(), source.GetGraph().Expand(source.GetGraph().GetVector()), r.getCoverage()}
+	restoration := historyRestoration{r, source.AcquireView(), source.GetGraph().SelectAll().ToCoverage(), r.getCoverage()}
 	defer restoration.source.Release()
 	for _, table := range derive.ListTables(restoration.source.GetCatalog()) {
 		if err := restoration.restoreTable(table.ID); err != nil {

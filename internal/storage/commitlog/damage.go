@@ -47,10 +47,14 @@ func (l *Log) Rebuild(ctx context.Context, batch *pebble.Batch) (missing causal.
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range l.graph.ListRecords() {
-		if held[record.Epoch] < record.Last {
-			missing[record.Epoch] = record.Last
+	checkReads, paths := l.graph.WatchReads(), l.graph.GetPaths()
+	for _, retained := range l.graph.SelectPaths(paths).ListMissing(l.graph.SelectExpired(paths)) {
+		if held[retained.Epoch] < retained.Last {
+			missing[retained.Epoch] = retained.Last
 		}
+	}
+	if err := checkReads(); err != nil {
+		return nil, err
 	}
 	return missing, source.ScanPrefix(kv.BodySpace, nil, func(key, _ []byte) error {
 		if usedBodies[binary.BigEndian.Uint64(key)] {

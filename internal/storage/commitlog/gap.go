@@ -71,7 +71,7 @@ func (g *Gap) Remove(commits []commit.Commit) (_ *Gap, removed []commit.Commit, 
 			continue
 		case rest.Contains(arrived.GetPredecessor()) || slices.ContainsFunc(arrived.Parents, rest.Contains):
 			return nil, nil, fmt.Errorf("%w: commit %s precedes one of its dependencies", commit.ErrInvalidSegment, arrived.Dot)
-		case pending.PreviousHash != causal.Hash{} && arrived.PreviousHash != pending.PreviousHash,
+		case pending.PreviousHash != causal.Hash{} && !pending.PreviousHash.Matches(arrived.PreviousHash),
 			arrived.Dot.Sequence == pending.Last && arrived.Hash != pending.LastHash:
 			return nil, nil, fmt.Errorf("%w: commit %s is not the one whose rows a state sync brought", commit.ErrHashMismatch, arrived.Dot)
 		}

@@ -35,7 +35,9 @@ const (
 var (
 	ArrivalSpace     = Space{Kind: 'A'} // age -> version vector, wall time; see retentionclock.Clock
 	BodySpace        = Space{Kind: 'B'} // body ID, [ordinal] -> a part of Segment.Bodies of a large log entry
-	EpochSpace       = Space{Kind: 'E'} // epoch -> causal.EpochRecord
+	EpochSpace       = Space{Kind: 'E'} // epoch -> causal.LocatedRecord
+	PathBlockSpace   = Space{Kind: 'F'} // path, position -> the causal.EpochList that ends there
+	PathSpace        = Space{Kind: 'G'} // path -> causal.Path
 	LogSpace         = Space{Kind: 'L'} // position -> commitlog.Entry
 	metadataSpace    = Space{Kind: 'M'} // one of the keys below
 	CountSpace       = Space{Kind: 'N'} // table ID -> TableCounts
@@ -44,6 +46,7 @@ var (
 	SchemaSpace      = Space{Kind: 'S'} // dot -> clock, schema changes
 	SettingSpace     = Space{Kind: 'T'} // name -> clock, dot, value
 	UnconfirmedSpace = Space{Kind: 'U'} // epoch written here -> last sequence number that a peer confirmed
+	ConfirmedSpace   = Space{Kind: 'V'} // epoch written here that has ended and is confirmed -> the largest number
 	LogIndexSpace    = Space{Kind: 'X'} // epoch, last sequence number in a log entry -> position
 	LogSummarySpace  = Space{Kind: 'Y'} // position -> commitlog.Summary of a log entry
 	ConflictIDSpace  = Space{Kind: 'd'} // conflict ID, table ID, conflict key -> like KindConflict

@@ -12,7 +12,7 @@ type ArrivalOrder struct {
 	graph   *causal.Graph
 	vectors []causal.Vector
 	// coverages is parallel to vectors. An element is nil until it is needed.
-	coverages []causal.Coverage
+	coverages []*causal.CommitSet
 }
 
 // ReadArrivalOrder reads all arrival records.
@@ -31,7 +31,7 @@ func (o *ArrivalOrder) IsBefore(earlier, later causal.Dot) bool {
 	return index < len(o.vectors) && !o.getCoverage(index).Covers(later)
 }
 
-func (o *ArrivalOrder) getCoverage(index int) causal.Coverage {
+func (o *ArrivalOrder) getCoverage(index int) *causal.CommitSet {
 	if o.coverages[index] == nil {
 		o.coverages[index] = o.graph.Expand(o.vectors[index])
 	}

@@ -26,7 +26,7 @@ func decodeArrival(encoded []byte) (causal.Vector, time.Time, error) {
 }
 
 // FindCommitsArrivedBefore returns commits that had certainly arrived before bound, on this node's wall clock.
-func (c *Clock) FindCommitsArrivedBefore(bound time.Time) (causal.Coverage, error) {
+func (c *Clock) FindCommitsArrivedBefore(bound time.Time) (*causal.CommitSet, error) {
 	var arrived causal.Vector
 	isBefore := true // stays false even if the wall clock was set back afterwards
 	err := kv.State{Snapshot: c.database}.ScanPrefix(kv.ArrivalSpace, nil, func(_, encoded []byte) error {

@@ -64,11 +64,15 @@ func (c *Clock) Load(database *kv.DB, graph *causal.Graph, getUptime func() time
 	for len(decoder.Remaining()) > 0 && decoder.Err() == nil {
 		c.observations = append(c.observations, readUptimeObservation(&decoder))
 	}
-	return kv.State{Snapshot: database}.ScanPrefix(kv.ArrivalSpace, nil, func(key, encoded []byte) (err error) {
-		c.ages = append(c.ages, time.Duration(binary.BigEndian.Uint64(key)))
-		c.lastVector, _, err = decodeArrival(encoded)
-		return err
+	var last []byte
+	err = kv.State{Snapshot: database}.ScanPrefix(kv.ArrivalSpace, nil, func(key, encoded []byte) error {
+		c.ages, last = append(c.ages, time.Duration(binary.BigEndian.Uint64(key))), append(last[:0], encoded...)
+		return nil
 	})
+	if err == nil && last != nil {
+		c.lastVector, _, err = decodeArrival(last)
+	}
+	return err
 }
 
 func getArrivalKey(age time.Duration) []byte {
@@ -111,13 +115,13 @@ func (c *Clock) RecordArrivals(now time.Time) error {
 }
 
 // FindArrivedCommits returns commits that arrived at least olderThan ago.
-func (c *Clock) FindArrivedCommits(olderThan time.Duration) (causal.Coverage, error) {
+func (c *Clock) FindArrivedCommits(olderThan time.Duration) (*causal.CommitSet, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cutoff := c.GetAge() - olderThan
 	count := sort.Search(len(c.ages), func(index int) bool { return c.ages[index] > cutoff })
 	if count == 0 {
-		return causal.Coverage{}, nil
+		return c.graph.NewSet(nil), nil
 	}
 	encoded, err := kv.GetValue(c.database, getArrivalKey(c.ages[count-1]))
 	if err != nil {

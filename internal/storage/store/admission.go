@@ -1,9 +1,8 @@
 package store
 
 import (
-	"crypto/subtle"
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,6 +33,8 @@ type Admission struct {
 	// SkippedPositionCount leaves positions of the log free. FirstEntryPosition, if not nil, is one of those, from which LogEntries go.
 	SkippedPositionCount uint64
 	FirstEntryPosition   *uint64
+	extension            *causal.Extension // nil until the records are located
+	checkReads           func() error
 	lastLocal            causal.Dot      // zero unless the commits were written here
 	abandoned            causal.Coverage // the pending commits that the write gives up
 	isCollection         bool            // the write frees disk space, so it may use the reserve
@@ -41,26 +42,28 @@ type Admission struct {
 
 // recordSource has the epoch records of the commit set that an admission extends.
 type recordSource interface {
-	GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool)
+	FindRecord(epoch causal.Epoch) *causal.LocatedRecord
+	WatchReads() (checkReads func() error)
 }
 
 func NewAdmission(graph recordSource) *Admission {
-	return &Admission{graph: graph, Records: map[causal.Epoch]causal.EpochRecord{}, Referenced: causal.Coverage{}}
+	return &Admission{graph: graph, checkReads: graph.WatchReads(), Records: map[causal.Epoch]causal.EpochRecord{}, Referenced: causal.Coverage{}}
 }
 
 func (a *Admission) GetRecord(epoch causal.Epoch) causal.EpochRecord {
-	record, found := a.Records[epoch]
-	if !found {
-		record, _ = a.graph.GetRecord(epoch)
+	if record, found := a.Records[epoch]; found {
+		return record
+	} else if stored := a.graph.FindRecord(epoch); stored != nil {
+		return stored.EpochRecord
 	}
-	return record
+	return causal.EpochRecord{}
 }
 
 // admit adds a sealed commit, or returns false if the set already holds it.
 func (a *Admission) admit(added *commit.Commit) (bool, error) {
 	dot := added.Dot
 	record := a.GetRecord(dot.Epoch)
-	if dot.Sequence == record.Last && added.Hash != record.Hash || dot.Sequence == record.Last+1 && added.PreviousHash != record.Hash {
+	if dot.Sequence == record.Last && !record.Hash.Matches(added.Hash) || dot.Sequence == record.Last+1 && !record.Hash.Matches(added.PreviousHash) {
 		return false, fmt.Errorf("%w: this node holds a different history under commit ID %s", commit.ErrHashMismatch, record.GetTip())
 	}
 	if dot.Sequence <= record.Last {
@@ -119,7 +122,9 @@ func (a *Admission) AddSetting(key string, version SettingVersion) {
 func (a *Admission) getHeads(previous []causal.Dot) []causal.Dot {
 	heads := slices.Clone(previous)
 	for epoch, record := range a.Records {
-		if stored, _ := a.graph.GetRecord(epoch); stored.Last < record.Last {
+		if a.Referenced.Covers(record.GetTip()) {
+			continue
+		} else if stored := a.graph.FindRecord(epoch); stored == nil || stored.Last < record.Last {
 			heads = append(heads, record.GetTip())
 		}
 	}
@@ -136,20 +141,13 @@ func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State
 	if !a.lastLocal.IsZero() {
 		next.lastLocal = a.lastLocal
 	}
-	for _, epoch := range slices.Sorted(maps.Keys(a.Records)) {
-		record := a.Records[epoch]
-		stored, isKnown := a.graph.GetRecord(epoch)
-		next.commitCount += record.Last - stored.Last
-		subtle.XORBytes(next.commitSet[:], next.commitSet[:], stored.Hash[:])
-		subtle.XORBytes(next.commitSet[:], next.commitSet[:], record.Hash[:])
-		if err := writeEpochRecord(batch, record); err != nil {
+	if epoch := a.lastLocal.Epoch; epoch != 0 && a.graph.FindRecord(epoch) == nil {
+		if err := writeConfirmation(batch, epoch, 0); err != nil {
 			return next, err
 		}
-		if !isKnown && epoch == a.lastLocal.Epoch {
-			if err := writeConfirmation(batch, epoch, 0); err != nil {
-				return next, err
-			}
-		}
+	}
+	if err := a.writeEpochs(batch, &next); err != nil {
+		return next, err
 	}
 	if limit := causal.GetClockLimit(next.commitCount); a.Clock > limit {
 		return next, fmt.Errorf("%w: its clock %d is above the limit of %d", derive.ErrInvalidCommit, a.Clock, limit)
@@ -206,7 +204,7 @@ func (s *Store) AdmitBatch(admitted *Admission, batch commit.Batch) (commit.Batc
 		offered := &batch.Commits[index]
 		isNew, err := admitted.admit(offered)
 		if err != nil {
-			return commit.Batch{}, err
+			return commit.Batch{}, cmp.Or(admitted.checkReads(), err)
 		}
 		if isNew && offered.Dot.Epoch == localEpoch {
 			return commit.Batch{}, fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, offered.Dot)

@@ -198,7 +198,7 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concu
 				batch, err = m.Store.AdmitBatch(m.Admission, batch)
 			}
 			if err != nil {
-				return &commit.SegmentError{Segment: batches[index].Segment, Err: err}
+				return cmp.Or[error](m.Admission.checkReads(), &commit.SegmentError{Segment: batches[index].Segment, Err: err})
 			}
 			commits, m.Admission.Commits = m.Admission.Commits, nil
 			m.counts.AppliedCount += len(commits)

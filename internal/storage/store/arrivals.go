@@ -19,7 +19,7 @@ const idleAgeInterval = time.Hour
 func (s *Store) RecordArrivals() error { return s.age.RecordArrivals(s.options.Now()) }
 
 // FindCommitsArrivedBefore returns commits that had certainly arrived before bound, on this node's wall clock.
-func (s *Store) FindCommitsArrivedBefore(bound time.Time) (causal.Coverage, error) {
+func (s *Store) FindCommitsArrivedBefore(bound time.Time) (*causal.CommitSet, error) {
 	return s.age.FindCommitsArrivedBefore(bound)
 }
 

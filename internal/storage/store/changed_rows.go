@@ -62,13 +62,22 @@ func (l *rowList) sortRows() kv.Layer {
 	return selection
 }
 
-// encodeListedRows returns a value of kv.PrunedRowSpace or kv.CollectedKey.
+// encodeListedRows returns a value of kv.PrunedRowSpace.
 func encodeListedRows(ranges []causal.Range, rows rowList) []byte {
 	encoded := binary.AppendUvarint(nil, uint64(len(ranges)))
 	for _, listed := range ranges {
 		encoded = binary.AppendUvarint(causal.AppendDot(encoded, causal.Dot{Epoch: listed.Epoch, Sequence: listed.First}), listed.Last)
 	}
-	return append(binary.AppendUvarint(encoded, uint64(rows.count)), rows.encoded...)
+	return rows.appendTo(encoded)
+}
+
+func (l *rowList) appendTo(buffer []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(l.count)), l.encoded...)
+}
+
+// readRowList reads the rest of reader, which rowList.appendTo wrote.
+func readRowList(reader *wire.Reader) rowList {
+	return rowList{count: reader.ReadCount(), encoded: reader.Remaining()}
 }
 
 func decodeListedRows(encoded []byte) (ranges []causal.Range, rows rowList, _ error) {
@@ -77,8 +86,7 @@ func decodeListedRows(encoded []byte) (ranges []causal.Range, rows rowList, _ er
 		first := causal.ReadDot(&reader)
 		ranges = append(ranges, causal.Range{Epoch: first.Epoch, First: first.Sequence, Last: reader.ReadUvarint()})
 	}
-	rows.count = reader.ReadCount()
-	rows.encoded = reader.Remaining()
+	rows = readRowList(&reader)
 	return ranges, rows, kv.MarkCorrupt(reader.Err())
 }
 
@@ -87,9 +95,20 @@ func (v *View) getMaxListedRowCount() int {
 	return min(int(v.GetTotalCounts().Rows)/ScannedRowsPerLookup+v.Store.options.StepBytes/stepBytesPerRow, maxListedRowCount)
 }
 
-// SelectChangedRows returns a superset of the rows that the commits in ranges changed, for kv.State.NewSelectedCursor.
-func (v *View) SelectChangedRows(ctx context.Context, ranges []causal.Range) kv.Layer {
-	return v.listChangedRows(ctx, ranges).sortRows()
+// SelectChangedRows returns a superset of the rows that the view's commits outside base changed, for kv.State.NewSelectedCursor.
+func (v *View) SelectChangedRows(ctx context.Context, base causal.Set) kv.Layer {
+	return v.listRowsChangedSince(ctx, v.SelectCommits(), base).sortRows()
+}
+
+// listRowsChangedSince is listChangedRows for the commits of later that base lacks.
+func (v *View) listRowsChangedSince(ctx context.Context, later *causal.CommitSet, base causal.Set) *rowList {
+	checkReads := v.Store.graph.WatchReads()
+	if later.CountMissing(base) <= maxListedRowCount {
+		if ranges := later.ListMissing(base); checkReads() == nil {
+			return v.listChangedRows(ctx, ranges)
+		}
+	}
+	return nil
 }
 
 // listChangedRows returns nil if the rows are too many or unknown. An unreadable log is no error, since a scan needs none.
@@ -134,12 +153,12 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 
 // selectLightSuffixes returns the last commits of ranges, which a late peer is the likeliest to lack, within half a list.
 func (v *View) selectLightSuffixes(ranges []causal.Range) (suffixes []causal.Range) {
-	remainingWeight := v.getMaxListedRowCount() / 2
+	remainingWeight, meter := v.getMaxListedRowCount()/2, v.NewMeter()
 	for _, suffix := range ranges {
 		longest, longestWeight := causal.Range{}, 0
 		sort.Search(int(min(suffix.Last-suffix.First+1, uint64(remainingWeight))), func(index int) bool {
 			suffix.First = suffix.Last - uint64(index)
-			extent, err := v.MeasureRanges([]causal.Range{suffix})
+			extent, err := meter.MeasureRanges([]causal.Range{suffix})
 			if err != nil || extent.Weight > remainingWeight/4 {
 				return true
 			}
@@ -155,13 +174,15 @@ func (v *View) selectLightSuffixes(ranges []causal.Range) (suffixes []causal.Ran
 
 // recordPrunedRows lists the rows of the retained commits in expired, or of the last ones, and deletes the lists that are
 // too old to be of use. The caller holds the collection lock.
-func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) (isComplete bool, _ error) {
-	pruned := causal.Coverage{}
-	for _, record := range s.graph.ListRecords() {
-		pruned[record.Epoch] = record.Pruned
+func (s *Store) recordPrunedRows(ctx context.Context, expired []causal.Range) (isComplete bool, _ error) {
+	var ranges []causal.Range
+	for _, retained := range expired {
+		record, _ := s.graph.GetRecord(retained.Epoch)
+		if retained.First = record.Pruned + 1; retained.First <= retained.Last {
+			ranges = append(ranges, retained)
+		}
 	}
-	ranges := expired.ListMissing(pruned)
-	if len(ranges) == 0 {
+	if causal.SortRanges(ranges); len(ranges) == 0 {
 		return false, nil
 	}
 	view := s.AcquireView()

@@ -29,8 +29,8 @@ func TestFewChangedRowsAreKnownAfterTheirCommitsArePruned(t *testing.T) {
 	}
 	view := server.AcquireView()
 	defer view.Release()
-	require.Nil(t, view.SelectChangedRows(t.Context(), server.GetCoverage().ListMissing(nil)))
-	rowCount, _ := view.SelectChangedRows(t.Context(), server.GetCoverage().ListMissing(laptop.GetCoverage())).Measure()
+	require.Nil(t, view.SelectChangedRows(t.Context(), nil))
+	rowCount, _ := view.SelectChangedRows(t.Context(), laptop.GetCoverage()).Measure()
 	require.Equal(t, 6, rowCount)
 	require.EqualValues(t, 6, laptop.PullSnapshot(server).RowCount)
 	storetest.RequireConverged(server, laptop)

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +47,7 @@ func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (Co
 // must return before the store is closed. While no commit expires, it reads no table.
 func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	interval := min(max(retention/retentionclock.AgeResolution, retentionclock.ArrivalInterval), maxCollectionInterval)
-	var collected causal.Coverage
+	var collected *causal.CommitSet
 	// The schedule follows the age clock, so a node that restarts more often than interval still collects.
 	for period := s.age.GetAge() / interval; concurrent.Sleep(ctx, min(interval-s.age.GetAge()%interval, agePollInterval)) == nil; {
 		previous := period
@@ -55,7 +55,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 			continue
 		}
 		expired, err := s.findExpiredCommits(retention)
-		if err == nil && !maps.Equal(expired, collected) {
+		if err == nil && expired.CountMissing(collected) > 0 {
 			var result CollectionResult
 			if result, err = s.collectExpired(ctx, expired); err == nil {
 				collected = expired
@@ -70,13 +70,14 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 
 // findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones, those
 // in a gap of the log, and erasures that are in a conflict.
-func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, error) {
+func (s *Store) findExpiredCommits(olderThan time.Duration) (*causal.CommitSet, error) {
 	if olderThan < 0 {
 		return nil, fmt.Errorf("the age %s of the history to collect must not be negative", olderThan)
 	}
 	if err := s.RecordArrivals(); err != nil {
 		return nil, err
 	}
+	checkReads := s.graph.WatchReads()
 	expired, err := s.age.FindArrivedCommits(olderThan)
 	if err != nil {
 		return nil, err
@@ -88,16 +89,16 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, er
 	view := s.AcquireView()
 	defer view.Release()
 	expired.Truncate(s.ListUnconfirmed())
-	expired.Truncate(slices.DeleteFunc(view.GetGaps().ListRanges(), func(pending causal.Range) bool { return pending.Last <= abandoned[pending.Epoch] }))
+	expired.Truncate(slices.DeleteFunc(view.GetGaps().ListRanges(), func(pending causal.Range) bool { return pending.Last <= abandoned.GetLast(pending.Epoch) }))
 	for _, open := range view.GetCatalog().Conflicts {
 		if open.NeedsHistory() {
-			delete(expired, open.Commit.Epoch) // a schema commit is the first of its epoch
+			expired.SetLast(open.Commit.Epoch, 0) // a schema commit is the first of its epoch
 		}
 	}
-	return expired, nil
+	return expired, checkReads()
 }
 
-func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (result CollectionResult, err error) {
+func (s *Store) collectExpired(ctx context.Context, expired *causal.CommitSet) (result CollectionResult, err error) {
 	if err := s.collectionLock.acquire(ctx); err != nil {
 		return result, err
 	}
@@ -105,18 +106,21 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	if err := s.runCleanup(); err != nil || len(expired) == 0 {
+	if err := s.runCleanup(); err != nil || expired.IsEmpty() {
 		return result, err
 	}
 	s.options.BeforePrune(ctx, expired)
-	isSmallChange, err := s.recordPrunedRows(ctx, expired)
+	checkReads := s.graph.WatchReads()
+	unexpired := s.listUnexpired(expired)
+	isSmallChange, err := s.recordPrunedRows(ctx, unexpired)
 	if err != nil && !errors.Is(err, disk.ErrFull) {
 		return result, err
 	}
 
 	// The log goes first: a retained commit must have its history, and on a full disk the log's space
 	// is the cheapest to return.
-	if result.CommitsPruned, err = s.pruneCommits(ctx, expired); err != nil {
+	result.CommitsPruned, err = s.pruneCommits(ctx, unexpired)
+	if err = cmp.Or(err, checkReads()); err != nil {
 		return result, err
 	}
 	isTrimmed, err := s.TrimLog(ctx)

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -24,7 +24,7 @@ import (
 // one reads only those rows and the rows of the commits that expired since, if they are few.
 type rowCollector struct {
 	store          *Store
-	expired        causal.Coverage
+	expired        *causal.CommitSet
 	pins           tombstonePins
 	tombstoneCount int64
 
@@ -36,7 +36,7 @@ type rowCollector struct {
 }
 
 func (c *rowCollector) collectTables(ctx context.Context) error {
-	view := c.store.AcquireView()
+	view, checkReads := c.store.AcquireView(), c.store.graph.WatchReads()
 	tables := slices.DeleteFunc(derive.ListTables(view.GetCatalog()), func(table *schema.Table) bool {
 		return view.GetTableCounts(table.ID).Histories == 0
 	})
@@ -62,11 +62,11 @@ func (c *rowCollector) collectTables(ctx context.Context) error {
 	for index := 0; index < len(plans) && err == nil; index++ {
 		err = plans[index].compactPending(ctx)
 	}
-	if err != nil || c.isIncomplete {
+	if err = cmp.Or(err, checkReads()); err != nil || c.isIncomplete {
 		return err
 	}
 	return c.store.commitDurably(func(batch *pebble.Batch) error {
-		return batch.Set(kv.CollectedKey, encodeListedRows(c.expired.ListMissing(nil), c.keptRows), nil)
+		return batch.Set(kv.CollectedKey, c.keptRows.appendTo(c.expired.Append(nil)), nil)
 	})
 }
 
@@ -76,18 +76,15 @@ func (c *rowCollector) loadSelection(ctx context.Context, view *View) error {
 	if stored == nil {
 		return err
 	}
-	ranges, keptRows, err := decodeListedRows(stored)
-	collected := causal.Coverage{}
-	c.expired = maps.Clone(c.expired)
-	for _, done := range ranges {
-		collected[done.Epoch] = done.Last
-		c.expired.Add(causal.Dot{Epoch: done.Epoch, Sequence: done.Last})
-	}
-	if rows := view.listChangedRows(ctx, c.expired.ListMissing(collected)); rows != nil {
+	reader := wire.NewReader(stored)
+	collected, keptRows := c.store.graph.ReadSet(&reader), readRowList(&reader)
+	c.expired = c.expired.Clone()
+	c.expired.Unite(collected)
+	if rows := view.listRowsChangedSince(ctx, c.expired, collected); rows != nil {
 		rows.addList(keptRows)
 		c.selection = rows.sortRows()
 	}
-	return cmp.Or(err, ctx.Err())
+	return cmp.Or(kv.MarkCorrupt(reader.Err()), ctx.Err())
 }
 
 // runStep collects rows of a table from firstKey on. nextKey is nil at the end of the table.

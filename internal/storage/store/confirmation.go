@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"sync"
 
@@ -9,7 +10,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/damage"
-	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 )
 
@@ -21,22 +22,27 @@ type confirmations struct {
 	unconfirmed map[causal.Epoch]causal.Range
 }
 
-// whollyConfirmed is the confirmed sequence number of an epoch that has ended and is confirmed. The key stays, because a
-// repair cannot tell a deleted key from an unreadable one.
+// whollyConfirmed is the confirmed sequence number of an epoch that has ended and is confirmed. Its key moves to kv.ConfirmedSpace,
+// because a repair cannot tell a deleted key from an unreadable one.
 const whollyConfirmed = math.MaxUint64
 
 func writeConfirmation(batch *pebble.Batch, epoch causal.Epoch, confirmedSequence uint64) error {
-	return batch.Set(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), kv.EncodeNumbers(confirmedSequence), nil)
+	key, value := kv.EncodeNumbers(uint64(epoch)), kv.EncodeNumbers(confirmedSequence)
+	if confirmedSequence == whollyConfirmed {
+		return errors.Join(batch.Delete(kv.UnconfirmedSpace.GetKey(key), nil), batch.Set(kv.ConfirmedSpace.GetKey(key), value, nil))
+	}
+	return batch.Set(kv.UnconfirmedSpace.GetKey(key), value, nil)
 }
 
-func (c *confirmations) load(source derive.State, records map[causal.Epoch]causal.EpochRecord) error {
+func (c *confirmations) load(source kv.State) error {
 	c.unconfirmed = map[causal.Epoch]causal.Range{}
 	return source.ScanPrefix(kv.UnconfirmedSpace, nil, func(key, confirmed []byte) error {
 		epoch := causal.Epoch(binary.BigEndian.Uint64(key))
-		if sequence := binary.BigEndian.Uint64(confirmed); sequence != whollyConfirmed {
-			c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: sequence + 1, Last: records[epoch].Last}
+		record, err := epochstore.Reader{State: source}.FindRecord(epoch)
+		if record != nil {
+			c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: binary.BigEndian.Uint64(confirmed) + 1, Last: record.Last}
 		}
-		return nil
+		return err
 	})
 }
 
@@ -56,7 +62,10 @@ func (s *Store) AddUnconfirmed(commits causal.Range) error {
 	}
 	s.confirmations.unconfirmed[commits.Epoch] = commits
 	s.trackReceivedOwnCommits()
-	return s.commitDurably(func(batch *pebble.Batch) error { return writeConfirmation(batch, commits.Epoch, commits.First-1) })
+	return s.commitDurably(func(batch *pebble.Batch) error {
+		confirmedKey := kv.ConfirmedSpace.GetKey(kv.EncodeNumbers(uint64(commits.Epoch)))
+		return errors.Join(batch.Delete(confirmedKey, nil), writeConfirmation(batch, commits.Epoch, commits.First-1))
+	})
 }
 
 // trackReceivedOwnCommits makes the watermark name this node's last commit if the store has written none itself, as after a
@@ -66,7 +75,7 @@ func (s *Store) trackReceivedOwnCommits() {
 }
 
 // Confirm records that another node holds the commits in coverage durably.
-func (s *Store) Confirm(coverage causal.Coverage) error {
+func (s *Store) Confirm(coverage causal.Set) error {
 	s.confirmations.mutex.Lock()
 	defer s.confirmations.mutex.Unlock()
 	batch := s.database.NewBatch()
@@ -74,7 +83,7 @@ func (s *Store) Confirm(coverage causal.Coverage) error {
 	// After a rollback an epoch continues in the preserved files.
 	_, isRolledBack := s.GetDamage().Find(damage.EffectRolledBack)
 	for epoch, pending := range s.confirmations.unconfirmed {
-		confirmed := min(coverage[epoch], pending.Last)
+		confirmed := min(coverage.GetLast(epoch), pending.Last)
 		var err error
 		switch {
 		case max(confirmed, pending.First-1) == pending.Last && epoch != s.GetLocalEpoch() && !isRolledBack:

@@ -212,7 +212,7 @@ func (s *Store) rebuildLogLocked(ctx context.Context, hasAllCommits bool) (prune
 	if hasAllCommits {
 		missing = nil
 	}
-	if prunedCount, err = s.pruneCommitsLocked(missing); err != nil {
+	if prunedCount, err = s.pruneCommitsLocked(missing.ListMissing(nil)); err != nil {
 		return 0, err
 	}
 	return prunedCount, s.database.FinishRebuild(kv.GroupLog)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -55,9 +56,28 @@ func (s *Store) TrimLog(ctx context.Context) (isTrimmed bool, err error) {
 // Pruning has two steps. Changing the epoch's record is atomic and makes the commits unreadable. TrimLog then
 // deletes them from the log, which can hold pruned commits until it has run.
 
-// pruneCommits marks the commits in expired as pruned, and returns how many were not.
-func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prunedCount int64, err error) {
-	return s.runWithRecordsLocked(ctx, func() (int64, error) { return s.pruneCommitsLocked(expired) })
+// prunedEpochsPerWrite keeps a pruning's time under the write lock to a few milliseconds.
+const prunedEpochsPerWrite = 1024
+
+// listUnexpired returns at least the commits of selected that are not marked as expired. Each follows its predecessors, with few exceptions.
+func (s *Store) listUnexpired(selected *causal.CommitSet) (ranges []causal.Range) {
+	addRange := func(commits causal.Range) { ranges = append(ranges, commits) }
+	selected.ScanMissing(s.graph.SelectExpired(s.graph.GetPaths()), func(commits causal.PathRange) { addRange(commits.Range) }, addRange)
+	return ranges
+}
+
+// pruneCommits marks the commits through the end of each of expired as pruned, and returns how many were not.
+func (s *Store) pruneCommits(ctx context.Context, expired []causal.Range) (prunedCount int64, _ error) {
+	for ranges := range slices.Chunk(expired, prunedEpochsPerWrite) {
+		for _, commits := range ranges {
+			s.graph.FindRecord(commits.Epoch) // caches the record while no lock is held
+		}
+		count, err := s.runWithRecordsLocked(ctx, func() (int64, error) { return s.pruneCommitsLocked(ranges) })
+		if prunedCount += count; err != nil {
+			return prunedCount, err
+		}
+	}
+	return prunedCount, nil
 }
 
 // runWithRecordsLocked calls prune with the merge lock and the write lock held.
@@ -75,12 +95,14 @@ func (s *Store) runWithRecordsLocked(ctx context.Context, prune func() (int64, e
 }
 
 // pruneCommitsLocked is pruneCommits for the holder of the merge lock and the write lock.
-func (s *Store) pruneCommitsLocked(expired causal.Coverage) (prunedCount int64, err error) {
+func (s *Store) pruneCommitsLocked(expired []causal.Range) (prunedCount int64, err error) {
 	view, admitted := s.AcquireView(), NewAdmission(writtenGraph{s})
 	defer view.Release()
-	for epoch, last := range expired {
+	for _, commits := range expired {
+		epoch, last := commits.Epoch, commits.Last
 		record := admitted.GetRecord(epoch)
 		if last <= record.GetLastExpired() {
+			admitted.Records[epoch] = record // its path's ExpiredThrough can now pass it
 			continue
 		}
 		// The count is only reported, and a damaged log must not prevent its own pruning.

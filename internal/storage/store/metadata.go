@@ -13,19 +13,21 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 )
 
 // summary describes the commit set. It is rewritten with every change of the set.
 type summary struct {
 	commitCount  uint64
-	commitSet    causal.Hash // XOR of each epoch's last chain hash
+	commitSet    causal.Hash // see digestCommitSet
 	clock        causal.Clock
 	heads        []causal.Dot
 	lastLocal    causal.Dot // the last commit written on this disk
 	nextPosition uint64     // of the next log entry
-	// gaps is stored under a key of its own.
-	gaps commitlog.Gaps
+	// paths and gaps are stored under keys of their own.
+	paths *causal.Paths
+	gaps  commitlog.Gaps
 	// settingsGeneration and revertCount are not stored.
 	settingsGeneration, revertCount uint64
 }
@@ -36,6 +38,9 @@ func (s *summary) encode() []byte {
 }
 
 func loadSummary(reader pebble.Reader) (result summary, err error) {
+	if result.paths, err = epochstore.LoadPaths(kv.State{Snapshot: reader}); err != nil {
+		return result, err
+	}
 	encoded, err := kv.GetValue(reader, kv.SummaryKey)
 	if encoded == nil {
 		return result, err
@@ -43,40 +48,10 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 	decoder := wire.NewReader(encoded)
 	result.commitCount, result.clock, result.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
 	copy(result.commitSet[:], decoder.ReadFixed(len(result.commitSet)))
+	result.commitSet = digestCommitSet(result.commitSet, result.paths)
 	result.lastLocal, result.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
 	result.gaps, err = commitlog.LoadGaps(reader)
 	return result, cmp.Or(err, kv.MarkCorrupt(decoder.Finish()))
-}
-
-func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {
-	encoded := causal.AppendDot(wire.AppendBytes(make([]byte, 0, 80), record.Node), record.Continues)
-	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, record.Last), record.Pruned)
-	if encoded = append(encoded, record.Hash[:]...); record.KeptCount > 0 {
-		encoded = binary.AppendUvarint(encoded, record.KeptCount)
-	}
-	return batch.Set(kv.EpochSpace.GetKey(kv.EncodeNumbers(uint64(record.Epoch))), encoded, nil)
-}
-
-func LoadEpochRecords(source derive.State) (map[causal.Epoch]causal.EpochRecord, error) {
-	records := map[causal.Epoch]causal.EpochRecord{}
-	return records, source.ScanPrefix(kv.EpochSpace, nil, func(key, encoded []byte) error {
-		record, err := DecodeEpochRecord(key, encoded)
-		records[record.Epoch] = record
-		return err
-	})
-}
-
-// DecodeEpochRecord decodes an entry of kv.EpochSpace.
-func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
-	decoder := wire.NewReader(encoded)
-	record := causal.EpochRecord{
-		Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
-		Last: decoder.ReadUvarint(), Pruned: decoder.ReadUvarint(),
-	}
-	if copy(record.Hash[:], decoder.ReadFixed(len(record.Hash))); len(decoder.Remaining()) > 0 {
-		record.KeptCount = min(decoder.ReadUvarint(), record.Pruned)
-	}
-	return record, kv.MarkCorrupt(decoder.Finish())
 }
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {

@@ -31,6 +31,8 @@ var migrationSteps = []migrationStep{
 	}},
 	{"split the long parts of row histories", splitLongArchiveParts},
 	// To format 4:
+	{"give each epoch its path and position", locateEpochs},
+	{"separate the confirmed epochs", moveConfirmedEpochs},
 }
 
 // formatRecord is the value of kv.FormatKey: its fields as varints, in order. Format 1 has only the first.

@@ -35,7 +35,7 @@ type Options struct {
 	WorkerCount int
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
 	// that connected peers still get them from the log.
-	BeforePrune func(ctx context.Context, expired causal.Coverage)
+	BeforePrune func(ctx context.Context, expired *causal.CommitSet)
 	// BranchName is set for the store of a branch, which has the TableLocks of its node.
 	BranchName string
 	TableLocks *TableLocks
@@ -91,7 +91,7 @@ func (o Options) withDefaults() Options {
 		o.GetUptime = func() time.Duration { return time.Since(start) }
 	}
 	if o.BeforePrune == nil {
-		o.BeforePrune = func(context.Context, causal.Coverage) {}
+		o.BeforePrune = func(context.Context, *causal.CommitSet) {}
 	}
 	if o.BeforeInstall == nil {
 		o.BeforeInstall = func() {}

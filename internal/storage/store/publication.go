@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"maps"
 	"runtime/debug"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 )
 
@@ -30,16 +30,39 @@ type unpublishedWrite struct {
 // writtenGraph has the epoch records of Store.written.
 type writtenGraph struct{ store *Store }
 
-// GetRecord implements recordSource.
-func (g writtenGraph) GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool) {
+// FindRecord implements recordSource.
+func (g writtenGraph) FindRecord(epoch causal.Epoch) *causal.LocatedRecord {
+	if record := g.findUnpublished(epoch); record != nil {
+		return record
+	}
+	return g.store.graph.FindRecord(epoch)
+}
+
+func (g writtenGraph) findUnpublished(epoch causal.Epoch) (record *causal.LocatedRecord) {
 	g.store.viewMutex.Lock()
 	defer g.store.viewMutex.Unlock()
 	for _, write := range slices.Backward(g.store.unpublished) {
-		if record, found := write.admitted.Records[epoch]; found {
-			return record, true
+		if extension := write.admitted.extension; extension != nil && record == nil {
+			record = extension.FindRecord(epoch)
 		}
 	}
-	return g.store.graph.GetRecord(epoch)
+	return record
+}
+
+// WatchReads implements recordSource.
+func (g writtenGraph) WatchReads() func() error { return g.store.graph.WatchReads() }
+
+// readLatestEpochs calls read with the epochs of the latest view.
+func (s *Store) readLatestEpochs(read func(epochstore.Reader) error) error {
+	s.viewMutex.Lock()
+	if s.isViewReleased {
+		s.viewMutex.Unlock()
+		return ErrClosed
+	}
+	view := s.view.Retain()
+	s.viewMutex.Unlock()
+	defer view.Release()
+	return read(epochstore.Reader{State: view.state.State})
 }
 
 // commitLocked writes batch and tables atomically with the admission's metadata; after is the resulting state.
@@ -142,7 +165,9 @@ func (s *Store) advanceView(target *View) (superseded []*View) {
 	writeCount := s.countWritesThroughLocked(target)
 	for _, write := range s.unpublished[:writeCount] {
 		superseded, s.view = append(superseded, s.view), write.view
-		s.graph.Update(maps.Values(write.admitted.Records))
+		if extension := write.admitted.extension; extension != nil {
+			s.epochs.Publish(extension, write.view.summary.paths)
+		}
 		s.log.NotifyAppend(write.admitted.LogEntries)
 	}
 	s.unpublished = slices.Delete(s.unpublished, 0, writeCount)

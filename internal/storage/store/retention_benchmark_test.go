@@ -138,7 +138,7 @@ func BenchmarkStateSync(b *testing.B) {
 }
 
 func transferSnapshot(b *testing.B, sender, receiver *statesync.Replica) (id snapshot.ID, byteCount int) {
-	exporter, err := sender.NewSnapshotExporter(snapshot.Request{Base: receiver.GetGraph().Expand(receiver.GetGraph().GetVector())})
+	exporter, err := sender.NewSnapshotExporter(snapshot.Request{Base: receiver.GetGraph().SelectAll().ToCoverage()})
 	require.NoError(b, err)
 	defer exporter.Close()
 	var staging errgroup.Group

@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +22,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/retentionclock"
 )
@@ -31,7 +31,8 @@ import (
 type Store struct {
 	options  Options
 	database *kv.DB
-	graph    *causal.Graph
+	epochs   *epochstore.Live
+	graph    *causal.Graph // of epochs
 	format   formatRecord
 	// migratedFormatVersion is the result of GetMigratedFormatVersion.
 	migratedFormatVersion uint64
@@ -52,6 +53,7 @@ type Store struct {
 	viewMutex        sync.Mutex
 	view             *View              // the last durable write
 	unpublished      []unpublishedWrite // the writes after view, through written
+	isViewReleased   bool               // by Close
 	isMerging        bool
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
@@ -93,7 +95,7 @@ func openOnce(options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
 	}
 	s := &Store{
-		options: options, database: database, graph: causal.NewGraph(),
+		options: options, database: database,
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
 	needsRebuild, err := s.loadAndRepair()
@@ -120,25 +122,25 @@ func (s *Store) load() error {
 	}
 	source := derive.State{State: kv.State{Snapshot: s.database}}
 	loadedSummary, summaryErr := loadSummary(s.database)
-	records, recordsErr := LoadEpochRecords(source)
+	s.epochs = epochstore.NewLive(loadedSummary.paths, s.readLatestEpochs)
+	s.graph = s.epochs.Graph
 	counts, countsErr := loadTableCounts(source)
 	schemaRecords, schemaErr := LoadSchemaRecords(source)
 	log, logErr := commitlog.Open(s.database, s.graph, s.options.WorkerCount)
-	if err := errors.Join(summaryErr, recordsErr, countsErr, schemaErr, logErr, s.confirmations.load(source, records)); err != nil {
+	if err := errors.Join(summaryErr, countsErr, schemaErr, logErr, s.confirmations.load(source.State)); err != nil {
 		return err
 	}
 	if err := s.age.Load(s.database, s.graph, s.options.GetUptime); err != nil {
 		return err
 	}
 	s.log = log
-	s.graph.Update(maps.Values(records))
 	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
 	s.database.Disk.Tracker.SetCommitCount(loadedSummary.commitCount)
+	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
+	s.written = s.view.Retain()
 	if len(s.ListUnconfirmed()) > 0 {
 		s.trackReceivedOwnCommits()
 	}
-	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
-	s.written = s.view.Retain()
 	return nil
 }
 
@@ -152,6 +154,9 @@ func (s *Store) Close() error {
 	s.writeLock.drain()
 	s.publish(s.written)
 	s.written.Release()
+	s.viewMutex.Lock()
+	s.isViewReleased = true
+	s.viewMutex.Unlock()
 	s.view.Release()
 	s.openViews.Wait()
 	return s.database.Close()
@@ -166,6 +171,7 @@ func (s *Store) GetOptions() Options { return s.options }
 // ReleaseMemory empties the store's caches and memtables, for a process that has become idle.
 func (s *Store) ReleaseMemory(ctx context.Context) {
 	s.log.ReleaseMemory()
+	s.epochs.ReleaseMemory()
 	s.database.ReleaseMemory(ctx)
 }
 

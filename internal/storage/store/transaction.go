@@ -22,6 +22,9 @@ const MaxTransactionBytes = 512 << 20
 // Transaction is a snapshot plus a write set. It is not safe for concurrent use, and ends with Commit or
 // Rollback.
 type Transaction struct {
+	// checkEpochReads guards a revert, resolution or merge, whose operations depend on the ancestry of commits.
+	checkEpochReads func() error
+
 	store   *Store
 	view    *View
 	unlock  []func()
@@ -77,7 +80,7 @@ const (
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
 func (s *Store) Begin() *Transaction {
-	transaction := &Transaction{store: s, view: s.AcquireView(), file: kv.BlockFile{Database: s.database}}
+	transaction := &Transaction{store: s, view: s.AcquireView(), file: kv.BlockFile{Database: s.database}, checkEpochReads: s.graph.WatchReads()}
 	transaction.file.Retain()
 	transaction.DiscardChanges()
 	return transaction

@@ -72,6 +72,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	if err == nil && !options.IsMarked {
 		err = cmp.Or(t.markReferences(local), t.markDraftedDeletions(&local.commit))
 	}
+	if options.Kind != commit.KindWrite {
+		err = cmp.Or(t.checkEpochReads(), err)
+	}
 	if err = cmp.Or(err, t.file.Err(), ctx.Err()); err != nil {
 		return CommitResult{}, err
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/subtle"
 	"fmt"
 	"sync"
 
@@ -148,7 +147,15 @@ func (v *View) verifyConflictIDs(report *VerifyReport) error {
 
 // verifyLog checks that the retained commits form unbroken hash chains up to each epoch's recorded tip.
 func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
-	records, err := LoadEpochRecords(v.state)
+	// records omits the epochs that have wholly expired.
+	records := causal.Records{}
+	var actual summary
+	err := v.NewGraph().VerifyPaths(func(record causal.EpochRecord) {
+		if record.GetLastExpired() < record.Last {
+			records[record.Epoch] = record
+		}
+		actual.commitCount, actual.commitSet = actual.commitCount+record.Last, actual.commitSet.Xor(record.Hash)
+	})
 	if err != nil {
 		return err
 	}
@@ -169,8 +176,8 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 		commits, err := stored.VerifyCommits(v.state.State)
 		for index := range commits {
 			held := &commits[index]
-			record := records[held.Dot.Epoch]
-			if held.Dot.Sequence <= record.GetLastExpired() {
+			record, isRetained := records[held.Dot.Epoch]
+			if held.Dot.Sequence <= record.GetLastExpired() || !isRetained && v.Store.graph.Covers(held.Dot) {
 				continue
 			}
 			// A skipped commit can precede a kept one, and the first after Pruned.
@@ -194,15 +201,12 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 		return err
 	}
 	skipGaps(v.summary.nextPosition)
-	var actual summary
 	for epoch, record := range records {
 		if last := verified[epoch]; record.Pruned < record.Last && (last.Last != record.Last || last.Hash != record.Hash) {
 			report.addProblem("the log does not end at commit %s with its recorded hash", record.GetTip())
 		}
-		actual.commitCount += record.Last
-		subtle.XORBytes(actual.commitSet[:], actual.commitSet[:], record.Hash[:])
 	}
-	if actual.commitCount != v.summary.commitCount || actual.commitSet != v.summary.commitSet {
+	if actual.commitCount != v.summary.commitCount || digestCommitSet(actual.commitSet, v.summary.paths) != v.summary.commitSet {
 		report.addProblem("the commit count or commit set digest differs from the epoch records")
 	}
 	return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"sync/atomic"
 
 	"meshdb/internal/model/causal"
@@ -9,6 +8,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 )
 
@@ -108,23 +108,19 @@ func (v *View) GetState() derive.State { return v.state }
 // GetClock returns the highest clock of the applied commits.
 func (v *View) GetClock() causal.Clock { return v.summary.clock }
 
-// GetVector returns a version vector of the view's commits. The store's graph can have later ones.
-func (v *View) GetVector() (vector causal.Vector, _ error) {
-	for _, tip := range v.Store.graph.GetVector() {
-		for !tip.IsZero() {
-			key := kv.EncodeNumbers(uint64(tip.Epoch))
-			encoded, err := v.state.Get(kv.EpochSpace, key)
-			if encoded == nil && err == nil {
-				later, _ := v.Store.graph.GetRecord(tip.Epoch)
-				tip = later.Continues
-				continue
-			}
-			record, decodeErr := DecodeEpochRecord(key, encoded)
-			if err = cmp.Or(err, decodeErr); err != nil {
-				return nil, err
-			}
-			vector, tip = append(vector, record.GetTip()), causal.Dot{}
-		}
-	}
-	return vector, nil
+// GetVector returns the version vector of the view's commits. The store's graph can have later ones.
+func (v *View) GetVector() causal.Vector { return v.summary.paths.GetVector() }
+
+// GetPaths returns the paths of the view's commits.
+func (v *View) GetPaths() *causal.Paths { return v.summary.paths }
+
+// SelectExpired returns commits that the view's log does not hold, as a set of the store's graph. It omits few such commits.
+func (v *View) SelectExpired() *causal.CommitSet { return v.Store.graph.SelectExpired(v.summary.paths) }
+
+// SelectCommits returns the view's commits, as a set of the store's graph.
+func (v *View) SelectCommits() *causal.CommitSet { return v.Store.graph.SelectPaths(v.summary.paths) }
+
+// NewGraph returns a graph with the records as the view has them. It caches none, and is valid while the view is held.
+func (v *View) NewGraph() *causal.Graph {
+	return causal.NewGraph(v.summary.paths, epochstore.Reader{State: v.state.State})
 }

@@ -54,24 +54,27 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	n.publishInheritedAccounts()
 	n.recordRestoreStart()
 	graph := n.store.GetGraph()
+	checkReads := graph.WatchReads()
 	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
 	header.PendingHistory = n.store.GetGaps().ListRanges()
 	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
-	base := graph.Expand(header.Base)
-	missing := graph.Expand(header.Vector).ListMissing(base)
-	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
-	var trailing []causal.Range
+	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
+	commitCount := held.CountMissing(base)
+	header.IsSnapshot = commitCount > 0 && n.store.NeedsStateSync(base)
 	if !header.IsSnapshot && n.needsBundleHistory(recipient, known) {
 		if err := n.selectBundleHistory(&header, known.PendingHistory); err != nil {
 			return BundleReport{}, err
 		}
+	}
+	var missing, trailing []causal.Range
+	if !header.IsSnapshot {
 		missing, trailing = header.listItemRanges(graph)
+		commitCount = causal.CountCommits(missing) + causal.CountCommits(trailing)
 	}
-
-	report := BundleReport{
-		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot,
-		CommitCount: causal.CountCommits(missing) + causal.CountCommits(trailing),
+	if err := checkReads(); err != nil {
+		return BundleReport{}, err
 	}
+	report := BundleReport{Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: commitCount}
 	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, readerKeys, header)
 	if err != nil {
 		return BundleReport{}, err
@@ -115,7 +118,7 @@ func (n *Network) writeSegments(ctx context.Context, writer *bundleWriter, range
 	})
 }
 
-func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Coverage) error {
+func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Set) error {
 	exporter, err := n.store.NewSnapshotExporter(snapshot.Request{Base: base})
 	if err != nil {
 		return err
@@ -144,7 +147,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	}
 	header, graph := reader.header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.writer.getLeaf().name, header.Recipient, header.IsSnapshot
-	loss := n.loss.Load()
+	loss, checkReads := n.loss.Load(), graph.WatchReads()
 	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
 	case !n.holdsAll(header.Base):
@@ -153,9 +156,12 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	case !header.IsSnapshot:
 		err = n.applySegments(ctx, reader, &report)
 	case n.holdsAll(header.Vector):
-		report.DuplicateCount = causal.CountCommits(graph.Expand(header.Vector).ListMissing(graph.Expand(header.Base)))
+		report.DuplicateCount = graph.Expand(header.Vector).CountMissing(graph.Expand(header.Base))
 	default:
 		err = n.applySnapshot(ctx, reader, &report)
+	}
+	if readErr := checkReads(); readErr != nil {
+		return report, readErr
 	}
 	if err == nil && header.Version == 1 && reader.writer.getLeaf().isAdministrator {
 		// The bundle's signature vouches for the unsigned accounts in it.

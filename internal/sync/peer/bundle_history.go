@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -18,7 +17,7 @@ func (n *Network) selectBundleHistory(header *bundleHeader, pending []causal.Ran
 	view, graph := n.store.AcquireView(), n.store.GetGraph()
 	defer view.Release()
 	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
-	omitted, pruned := maps.Clone(base), causal.Coverage{}
+	omitted, pruned := base.Clone(), causal.Coverage{}
 	omitted.Truncate(pending)
 	skipThrough := func(dot causal.Dot) {
 		omitted.Add(dot)
@@ -38,13 +37,13 @@ func (n *Network) selectBundleHistory(header *bundleHeader, pending []causal.Ran
 		if err != nil {
 			return err
 		}
-		included := maps.Clone(omitted)
+		included := omitted.Clone()
 		for _, selected := range available {
-			included[selected.Epoch] = selected.Last
+			included.SetLast(selected.Epoch, selected.Last)
 		}
 		// The recipient prunes before it reads the items, so a skipped commit that follows an included one waits for a later bundle.
 		if skipped != nil {
-			if index := slices.IndexFunc(skipped.Dots, func(dot causal.Dot) bool { return included[dot.Epoch] == omitted[dot.Epoch] }); index >= 0 {
+			if index := slices.IndexFunc(skipped.Dots, func(dot causal.Dot) bool { return included.GetLast(dot.Epoch) == omitted.GetLast(dot.Epoch) }); index >= 0 {
 				skipThrough(skipped.Dots[index])
 				continue
 			}
@@ -62,14 +61,12 @@ func (h *bundleHeader) listItemRanges(graph *causal.Graph) (leading, trailing []
 	included := graph.Expand(h.Vector)
 	included.Truncate(h.WithheldHistory)
 	leading = included.ListMissing(h.getOmittedCommits(graph))
-	for epoch, last := range graph.Expand(h.Base) {
-		included.Add(causal.Dot{Epoch: epoch, Sequence: last})
-	}
+	included.Unite(graph.Expand(h.Base))
 	return leading, graph.Expand(h.Vector).ListMissing(included)
 }
 
 // getOmittedCommits returns the commits of Vector that precede the items.
-func (h *bundleHeader) getOmittedCommits(graph *causal.Graph) causal.Coverage {
+func (h *bundleHeader) getOmittedCommits(graph *causal.Graph) *causal.CommitSet {
 	omitted := graph.Expand(h.Base)
 	omitted.Truncate(h.History)
 	return omitted
@@ -79,7 +76,7 @@ func (h *bundleHeader) getOmittedCommits(graph *causal.Graph) causal.Coverage {
 type bundleBackfill struct {
 	replica *statesync.Replica
 	// skipped has, for each epoch, the last commit that the rest of the bundle does not include.
-	skipped causal.Coverage
+	skipped *causal.CommitSet
 	// withheld is the WithheldHistory of the header.
 	withheld []causal.Range
 }
@@ -117,7 +114,7 @@ func (b *bundleBackfill) addBatches(ctx context.Context, batches []commit.Batch)
 		}
 	}
 	for previousEnd, gaps := uint64(0), b.replica.GetGaps(); len(gaps) > 0 && gaps[0].EndPosition > previousEnd; gaps = b.replica.GetGaps() {
-		if slices.ContainsFunc(gaps[0].Ranges, func(pending commitlog.GapRange) bool { return pending.First <= b.skipped[pending.Epoch] }) {
+		if slices.ContainsFunc(gaps[0].Ranges, func(pending commitlog.GapRange) bool { return pending.First <= b.skipped.GetLast(pending.Epoch) }) {
 			break
 		}
 		var segments []*commit.Segment

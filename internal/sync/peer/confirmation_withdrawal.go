@@ -26,13 +26,9 @@ func (n *Network) withdrawConfirmations() {
 
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
 func (n *Network) listOnlyHere(members *membership) []causal.Range {
-	graph, self, own := n.store.GetGraph(), n.identity.GetName(), causal.Coverage{}
-	for _, record := range graph.ListRecords() {
-		if record.Node == self || members.isRevoked(record.Node) {
-			own[record.Epoch] = record.Last
-		}
-	}
-	confirmed := maps.Clone(own)
+	graph, self := n.store.GetGraph(), n.identity.GetName()
+	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || members.isRevoked(node) })
+	confirmed := own.Clone()
 	confirmed.Truncate(n.store.ListUnconfirmed())
 	n.mutex.Lock()
 	for _, c := range n.connections {
@@ -48,7 +44,7 @@ func (n *Network) listOnlyHere(members *membership) []causal.Range {
 	}
 	onlyHere := confirmed.ListMissing(graph.Expand(held))
 	for index := range onlyHere {
-		onlyHere[index].Last = own[onlyHere[index].Epoch]
+		onlyHere[index].Last = own.GetLast(onlyHere[index].Epoch)
 	}
 	return onlyHere
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/replication"
 )
 
@@ -139,7 +138,7 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 		IsConnected: link != nil, Version: known.version, Unreceived: known.unreceived,
 	}}
 	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
-	countConfirmed := func() uint64 { return uint64(countCommits(n.store.GetGraph().Expand(known.confirmed))) }
+	countConfirmed := func() uint64 { return uint64(n.store.GetGraph().Expand(known.confirmed).CountCommits()) }
 	if link != nil {
 		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
 		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
@@ -156,10 +155,6 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 		next.confirmedAt, next.CommitCount = known.confirmedAt, countConfirmed()
 		n.reports.put(next)
 	}
-}
-
-func countCommits(coverage causal.Coverage) int64 {
-	return causal.CountCommits(coverage.ListMissing(nil))
 }
 
 func (n *Network) saveReports() error {

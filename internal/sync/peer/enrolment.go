@@ -181,9 +181,9 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 
 // countCommitsOf returns the number of commits that this node holds of member, and of all members.
 func (n *Network) countCommitsOf(member string) (ownCount, totalCount uint64) {
-	for _, record := range n.store.GetGraph().ListRecords() {
-		if totalCount += record.Last; record.Node == member {
-			ownCount += record.Last
+	for _, path := range n.store.GetGraph().GetPaths().Iterate() {
+		if totalCount += path.Length; path.Last.Node == member {
+			ownCount += path.Length
 		}
 	}
 	return ownCount, totalCount

@@ -115,7 +115,7 @@ func TestJoinThatFinishedThroughAnotherMemberCannotStartOver(t *testing.T) {
 				north.network.mutex.Lock()
 				defer north.network.mutex.Unlock()
 				report := north.network.reports.newest[reportKey{"south", "laptop"}]
-				return report != nil && report.CommitCount == uint64(countCommits(laptop.GetCoverage()))
+				return report != nil && report.CommitCount == uint64(laptop.GetGraph().SelectAll().CountCommits())
 			})
 		},
 	} {
@@ -146,7 +146,7 @@ func TestRestartReportsAConfirmationThatWasStoredWithoutItsReport(t *testing.T) 
 	t.Parallel()
 	server := createFounder(t, "server")
 	laptop := server.addMember("laptop")
-	expectedCount := uint64(countCommits(laptop.GetCoverage()))
+	expectedCount := uint64(laptop.GetGraph().SelectAll().CountCommits())
 	isReported := func() bool {
 		server.network.mutex.Lock()
 		defer server.network.mutex.Unlock()

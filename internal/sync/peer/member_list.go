@@ -44,8 +44,8 @@ func (n *Network) ListMembers() ([]Member, error) {
 	n.mutex.Unlock()
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
-	local := graph.Expand(graph.GetVector())
-	commitCount := countCommits(local)
+	local := graph.SelectAll()
+	commitCount := local.CountCommits()
 	listed, byName := make([]Member, len(members.newest)), map[string]*Member{}
 	for index, name := range slices.Sorted(maps.Keys(members.newest)) {
 		member := &listed[index]
@@ -62,9 +62,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		if !member.LastContact.IsZero() {
 			member.LastContactWith, member.LastDirectContact = self, member.LastContact
 		}
-		for epoch, last := range graph.Expand(contacts[name].confirmed) {
-			member.CommitsBehind -= int64(min(last, local[epoch]))
-		}
+		member.CommitsBehind = local.CountMissing(graph.Expand(contacts[name].confirmed))
 	}
 	applyReports(graph, byName, reports, reached, commitCount)
 	return listed, nil

@@ -134,7 +134,7 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 
 // WaitForDelivery returns once each peer that is connected now holds the commits in coverage or has stopped
 // answering, and at the latest after deliveryTimeout.
-func (n *Network) WaitForDelivery(ctx context.Context, coverage causal.Coverage) {
+func (n *Network) WaitForDelivery(ctx context.Context, coverage *causal.CommitSet) {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	var pending []*replication.Link

@@ -171,7 +171,7 @@ func TestCollectionWaitsForConnectedPeers(t *testing.T) {
 	var proxy *testProxy
 	isResuming := true
 	server = createFounder(t, "server", func(options *store.Options) {
-		options.BeforePrune = func(ctx context.Context, expired causal.Coverage) {
+		options.BeforePrune = func(ctx context.Context, expired *causal.CommitSet) {
 			if isResuming {
 				proxy.pauseAfterBytes.Store(0)
 			}

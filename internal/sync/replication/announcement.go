@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -17,7 +18,6 @@ import (
 // request the same ranges.
 type announcer struct {
 	isStale            bool // the graph may be ahead of Machine.local
-	graphCursor        uint64
 	hasUnannounced     bool
 	nextAnnouncementAt time.Duration
 	// addedCommitCount counts the commits since wideAreaAnnouncementAt, when wide-area links were last included.
@@ -31,19 +31,58 @@ type tipDictionary struct {
 	sentDots, receivedDots []causal.Dot
 }
 
+const (
+	firstByteShift = 56
+	// abbreviatedBits is the part of a fingerprint that is zero if its hash is abbreviated.
+	abbreviatedBits = math.MaxUint64 >> (8 * causal.HashPrefixBytes)
+)
+
 func getFingerprint(record causal.EpochRecord) uint64 { return binary.BigEndian.Uint64(record.Hash[:]) }
 
 func getTip(record causal.EpochRecord) Tip { return Tip{record.GetTip(), getFingerprint(record)} }
 
-// refresh brings m.local up to the graph, in time proportional to the change.
+// refresh brings m.local up to the graph, in time proportional to the paths and the changed epochs that have not expired.
 func (m *Machine) refresh() {
-	var records []causal.EpochRecord
-	records, m.graphCursor = m.graph.ListUpdates(m.graphCursor)
+	paths := m.graph.GetPaths()
 	m.isStale = false
-	m.refreshGaps()
-	for _, record := range records {
-		if !m.local.Covers(record.GetTip()) {
-			m.addLocal(getTip(record))
+	if m.refreshGaps(); paths == m.localPaths {
+		return
+	}
+	local := m.graph.SelectPaths(paths)
+	added, expired := local.SummarizeMissing(m.local, "")
+	tips := make(map[causal.Epoch]Tip, len(added))
+	for epoch, last := range added {
+		record := paths.FindLastRecord(epoch)
+		if record == nil {
+			record = m.graph.FindRecord(epoch)
+		}
+		if record != nil && record.Last == last {
+			tips[epoch] = getTip(record.EpochRecord)
+		} else if paths != m.graph.GetPaths() { // the epoch has grown since
+			m.refresh()
+			return
+		}
+	}
+	m.addedCommitCount += paths.CountCommits() - m.localPaths.CountCommits()
+	if m.local, m.localPaths = local, paths; len(added) == 0 {
+		return
+	}
+	m.hasUnannounced, m.mayAcceptOffer = true, true
+	for _, link := range m.links {
+		if link.hasHello {
+			maps.Copy(link.unannounced, tips)
+			link.unannouncedExpired = append(link.unannouncedExpired, expired...)
+		}
+		if link.common != nil {
+			link.moveToCommon(added, len(expired) == 0)
+		}
+	}
+	if len(expired) > 0 {
+		added = m.requested
+	}
+	for epoch := range added {
+		if m.mayApply = m.mayApply || m.requested[epoch] != 0; m.requested[epoch] <= local.GetLast(epoch) {
+			delete(m.requested, epoch)
 		}
 	}
 }
@@ -52,32 +91,6 @@ func (m *Machine) refresh() {
 func (m *Machine) refreshAndScheduleAnnouncement() {
 	m.refresh()
 	m.isDue(m.now + announcementInterval)
-}
-
-func (m *Machine) addLocal(tip Tip) {
-	for _, link := range m.links {
-		if link.hasHello {
-			link.unannounced[tip.Epoch] = tip
-		}
-		if link.held != nil {
-			link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
-		}
-	}
-	m.addedCommitCount += tip.Sequence - m.local[tip.Epoch]
-	m.local[tip.Epoch], m.hasUnannounced = tip.Sequence, true
-	m.mayApply = m.mayApply || m.requested[tip.Epoch] != 0
-	m.mayAcceptOffer = true
-	if m.requested[tip.Epoch] <= tip.Sequence {
-		delete(m.requested, tip.Epoch)
-	}
-}
-
-func (l *Link) setHeld(epoch causal.Epoch, peerLast, localLast uint64) {
-	if peerLast == localLast {
-		delete(l.held, epoch)
-	} else {
-		l.held[epoch] = peerLast
-	}
 }
 
 func (m *Machine) announce() {
@@ -121,8 +134,9 @@ func (l *Link) flushAnnouncement() {
 	// An unresponsive peer gets one announcement when it answers, instead of a queue of them.
 	if len(l.unannounced) > 0 && l.IsCompared() && l.IsResponsive() {
 		l.flushAvailability() // or the peer would conclude that it needs the log
+		l.sendExpiredCommits(l.unannouncedExpired)
 		l.send(l.abbreviateTips(sortTips(l.unannounced)))
-		l.unannounced = map[causal.Epoch]Tip{}
+		l.unannounced, l.unannouncedExpired = map[causal.Epoch]Tip{}, nil
 	}
 }
 
@@ -130,7 +144,7 @@ func (d *tipDictionary) abbreviateTips(tips []Tip) *Announcement {
 	announcement := new(Announcement)
 	for _, tip := range tips {
 		if index, isKnown := d.sentIndexes[tip.Epoch]; isKnown {
-			advance := Advance{uint64(index), tip.Sequence - d.sentDots[index].Sequence, [1]byte{byte(tip.Fingerprint)}}
+			advance := Advance{uint64(index), tip.Sequence - d.sentDots[index].Sequence, [1]byte{byte(tip.Fingerprint >> firstByteShift)}}
 			announcement.Advances, d.sentDots[index] = append(announcement.Advances, advance), tip.Dot
 		} else if announcement.Tips = append(announcement.Tips, tip); len(d.sentDots) < maxDictionaryEpochCount {
 			d.sentIndexes[tip.Epoch], d.sentDots = len(d.sentDots), append(d.sentDots, tip.Dot)
@@ -149,7 +163,7 @@ func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
 		}
 		dot := &l.receivedDots[advance.Index]
 		dot.Sequence += advance.CommitCount
-		tips = append(tips, Tip{*dot, uint64(advance.Fingerprint[0])})
+		tips = append(tips, Tip{*dot, uint64(advance.Fingerprint[0]) << firstByteShift})
 	}
 	return tips, nil
 }
@@ -157,19 +171,20 @@ func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
 func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 	m := l.machine
 	tips, err := l.expandTips(announcement)
-	if err := cmp.Or(err, m.checkFingerprints(l, announcement.Tips, math.MaxUint64), m.checkFingerprints(l, tips, math.MaxUint8)); err != nil {
+	if err := cmp.Or(err, m.checkFingerprints(l, announcement.Tips, math.MaxUint64), m.checkFingerprints(l, tips, math.MaxUint8<<firstByteShift)); err != nil {
 		return err
 	}
 	confirmed := causal.Coverage{}
 	for _, tip := range tips {
-		l.setHeld(tip.Epoch, max(l.getHeld(tip.Epoch), tip.Sequence), m.local[tip.Epoch])
+		l.addHeld(tip.Dot)
 		if m.graph.Covers(causal.Dot{Epoch: tip.Epoch, Sequence: 1}) {
 			confirmed.Add(tip.Dot)
 		}
 	}
-	l.mayOffer = true
-	m.queueConfirmation(l, confirmed)
-	return checkEpochCount(len(l.held))
+	if l.mayOffer = true; len(confirmed) > 0 {
+		l.queueConfirmation(confirmed)
+	}
+	return checkEpochCount(len(l.ahead))
 }
 
 // checkFingerprints compares the bits in mask of the chain hashes of equal tips. Where one side is ahead, applying its next
@@ -177,7 +192,11 @@ func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 func (m *Machine) checkFingerprints(link *Link, tips []Tip, mask uint64) error {
 	for _, tip := range tips {
 		record, _ := m.graph.GetRecord(tip.Epoch)
-		if record.Last == tip.Sequence && (tip.Fingerprint^getFingerprint(record))&mask != 0 {
+		difference := (tip.Fingerprint ^ getFingerprint(record)) & mask
+		if tip.Fingerprint&abbreviatedBits == 0 || getFingerprint(record)&abbreviatedBits == 0 {
+			difference &^= abbreviatedBits
+		}
+		if record.Last == tip.Sequence && difference != 0 {
 			return fmt.Errorf("%w: %s and its peer hold different histories under commit ID %s; run verify on both",
 				commit.ErrHashMismatch, link.options.Member, tip.Dot)
 		}
@@ -187,20 +206,25 @@ func (m *Machine) checkFingerprints(link *Link, tips []Tip, mask uint64) error {
 
 // confirmer passes what peers hold to Replica.Confirm, in one task at a time.
 type confirmer struct {
-	queuedConfirmation causal.Coverage
+	queuedConfirmation *causal.CommitSet
 	// The counts number those tasks, so that a link can wait for the one that carries its confirmations.
 	startedConfirmationCount, finishedConfirmationCount uint64
 }
 
-// queueConfirmation takes ownership of coverage.
-func (m *Machine) queueConfirmation(link *Link, coverage causal.Coverage) {
-	if link.removePeerGaps(coverage); len(coverage) == 0 || link.isPeerProvisional {
+// queueConfirmation confirms l.common and announced, which Machine.local can lack as yet, except where the peer lacks their history.
+func (l *Link) queueConfirmation(announced causal.Coverage) {
+	if l.common == nil || l.isPeerProvisional {
 		return
 	}
-	for epoch, last := range m.queuedConfirmation {
-		coverage.Add(causal.Dot{Epoch: epoch, Sequence: last})
+	m, confirmed := l.machine, l.common.Clone()
+	confirmed.Unite(announced)
+	for _, ranges := range l.peerGaps {
+		confirmed.Truncate(ranges)
 	}
-	m.queuedConfirmation, link.confirmationNumber = coverage, m.startedConfirmationCount+1
+	if !confirmed.IsEmpty() {
+		confirmed.Unite(m.queuedConfirmation)
+		m.queuedConfirmation, l.confirmationNumber = confirmed, m.startedConfirmationCount+1
+	}
 }
 
 func (m *Machine) isConfirmed(link *Link) bool {

@@ -77,7 +77,7 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 		}
 		var duplicateCount int64
 		for _, held := range segment.ranges {
-			duplicateCount += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
+			duplicateCount += int64(min(max(m.local.GetLast(held.Epoch), held.First-1), held.Last) - (held.First - 1))
 		}
 		running.duplicateCounts = append(running.duplicateCounts, duplicateCount)
 	}

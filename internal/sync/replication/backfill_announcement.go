@@ -47,7 +47,7 @@ func (l *Link) receivePendingHistory(received *PendingHistory) {
 	}
 	confirmed := causal.Coverage{}
 	for epoch := range l.peerGaps {
-		if l.held != nil {
+		if l.common != nil {
 			confirmed[epoch] = l.getHeld(epoch)
 		}
 	}
@@ -55,19 +55,14 @@ func (l *Link) receivePendingHistory(received *PendingHistory) {
 	for _, pending := range received.Ranges {
 		l.peerGaps[pending.Epoch] = append(l.peerGaps[pending.Epoch], pending)
 	}
-	l.machine.queueConfirmation(l, confirmed)
+	if len(confirmed) > 0 {
+		l.queueConfirmation(confirmed)
+	}
 }
 
 // isPendingAtPeer reports whether the peer holds only the rows of dot.
 func (l *Link) isPendingAtPeer(dot causal.Dot) bool {
 	return slices.ContainsFunc(l.peerGaps[dot.Epoch], func(pending causal.Range) bool { return pending.Contains(dot) })
-}
-
-// removePeerGaps reduces coverage to the commits before the first of each epoch whose history the peer lacks.
-func (l *Link) removePeerGaps(coverage causal.Coverage) {
-	for _, ranges := range l.peerGaps {
-		coverage.Truncate(ranges)
-	}
 }
 
 // IsAwaitingOnlyHistory reports whether each side shows all that the other held at the start, and one lacks history.

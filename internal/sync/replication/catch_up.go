@@ -25,7 +25,7 @@ func (m *Machine) isMergingBacklog() bool {
 
 // isAfterBacklog reports whether offered commits should be claimed only after the backlog.
 func (m *Machine) isAfterBacklog(ranges []causal.Range) bool {
-	isAnnounced := func(link *Link) bool { return link.held != nil && !link.lacksAll(ranges) }
+	isAnnounced := func(link *Link) bool { return link.common != nil && !link.lacksAll(ranges) }
 	return m.isMergingBacklog() || m.isCatchingUp() && !slices.ContainsFunc(m.links, isAnnounced)
 }
 

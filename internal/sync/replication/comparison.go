@@ -159,23 +159,18 @@ func checkEpochCount(count int) error {
 func (l *Link) receiveAncestryQuery(query *AncestryQuery) {
 	m := l.machine
 	l.isQueryAnswered = true
-	known, ancestry := m.graph.Expand(getVector(l.receivedTips)), &Ancestry{}
+	known, predecessors := m.graph.Expand(getVector(l.receivedTips)), m.graph.NewSet(nil)
 	for _, epoch := range query.Epochs {
-		for known[epoch] == 0 {
-			known[epoch] = 1
-			continued := m.getContinued(epoch)
-			if continued.IsZero() {
-				break
-			}
-			ancestry.Dots, epoch = append(ancestry.Dots, continued), continued.Epoch
-		}
+		record, _ := m.graph.GetRecord(epoch)
+		predecessors.AddWithPredecessors(record.Continues)
 	}
-	l.send(ancestry)
-}
-
-func (m *Machine) getContinued(epoch causal.Epoch) causal.Dot {
-	record, _ := m.graph.GetRecord(epoch)
-	return record.Continues
+	// If the peer's disk was restored, this node may not know where their shares of the peer's own epochs part.
+	ancestry, expired := predecessors.SummarizeMissing(known, l.options.Member)
+	for _, dot := range predecessors.ListCommonTips(known) {
+		ancestry.Add(dot)
+	}
+	l.sendExpiredCommits(expired)
+	l.send(&Ancestry{listDots(ancestry)})
 }
 
 // compare computes the peer's commit set from its summary and the ancestry of the epochs unknown here.
@@ -184,29 +179,22 @@ func (l *Link) compare(ancestry []causal.Dot) error {
 	if err := m.checkFingerprints(l, l.receivedTips, math.MaxUint64); err != nil {
 		return err
 	}
-	peer := m.graph.Expand(append(getVector(l.receivedTips), ancestry...))
-	l.held = causal.Coverage{}
-	for epoch, last := range peer {
-		if last != m.local[epoch] {
-			l.held[epoch] = last
-		}
+	m.refreshAndScheduleAnnouncement() // for the epochs that receiveSummary has found in the graph
+	l.common, l.ahead = m.graph.NewSet(nil), causal.Coverage{}
+	for _, dot := range append(getVector(l.receivedTips), ancestry...) {
+		l.addHeld(dot)
 	}
 	lost := causal.Coverage{}
 	for _, dot := range l.options.Confirmed {
-		if m.local.Covers(dot) && !peer.Covers(dot) {
+		if m.local.Covers(dot) && !l.common.Covers(dot) {
 			lost.Add(dot)
 		}
 	}
-	for epoch, last := range m.local {
-		if peer[epoch] < last {
-			l.held[epoch] = peer[epoch]
-			if record, _ := m.graph.GetRecord(epoch); record.Node == l.options.Member {
-				lost.Add(causal.Dot{Epoch: epoch, Sequence: last})
-			}
-		}
+	for _, own := range m.local.SelectNodes(func(node string) bool { return node == l.options.Member }).ListMissing(l.common) {
+		lost.Add(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
 	}
 	l.mayOffer, m.output.HasLinkChanged = true, true
-	m.queueConfirmation(l, peer)
+	l.queueConfirmation(nil)
 	l.lostByPeer = listDots(lost)
 	l.offerAllSegments() // before the peer can request their commits from the log
 	l.send(&Comparison{Lost: l.lostByPeer, SentAtMillis: m.getTimestamp()})

@@ -21,7 +21,7 @@ func TestOneShotSyncConfirmsBothSides(t *testing.T) {
 	require.Equal(t, replication.Counts{Sent: 3, Received: 5}, end.Link.GetCounts())
 	for _, confirmed := range f.nodes {
 		graph := confirmed.GetGraph()
-		require.Equal(t, graph.Expand(graph.GetVector()), confirmed.Confirmed)
+		require.Equal(t, graph.SelectAll().ToCoverage(), confirmed.Confirmed)
 	}
 	require.Equal(t, f.nodes[0].GetGraph().GetVector(), end.Link.GetConfirmed())
 }

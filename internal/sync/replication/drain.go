@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"maps"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -14,7 +13,7 @@ import (
 type drain struct {
 	// receiveErr ends the link once the peer holds drainTarget, the commit set of failedAt. It is cleared after receiveRetryDelay.
 	receiveErr                error
-	drainTarget               causal.Coverage
+	drainTarget               *causal.CommitSet
 	failedAt, lastRespondedAt time.Duration
 }
 
@@ -24,7 +23,7 @@ func (m *Machine) failReceiving(link *Link, cause error) {
 	case !errors.Is(cause, disk.ErrFull):
 		m.Abort(link, cause)
 	case link.receiveErr == nil:
-		link.drain = drain{receiveErr: cause, drainTarget: maps.Clone(m.local), failedAt: m.now, lastRespondedAt: m.now}
+		link.drain = drain{receiveErr: cause, drainTarget: m.local, failedAt: m.now, lastRespondedAt: m.now}
 		m.stopTransfers(link)
 	}
 }
@@ -48,10 +47,5 @@ func (l *Link) finishDraining() {
 }
 
 func (l *Link) hasConfirmedDrainTarget() bool {
-	for epoch, last := range l.drainTarget {
-		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) {
-			return false
-		}
-	}
-	return l.machine.isConfirmed(l)
+	return l.drainTarget.CountMissing(l.common) == 0 && l.machine.isConfirmed(l)
 }

@@ -24,7 +24,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Pong](), reflect.TypeFor[Finish](), reflect.TypeFor[HolderQuery](), reflect.TypeFor[Holders](),
 	reflect.TypeFor[ContactReports](), reflect.TypeFor[Offer](), reflect.TypeFor[Availability](), reflect.TypeFor[BlockRequest](),
 	reflect.TypeFor[Block](), reflect.TypeFor[Referral](), reflect.TypeFor[PendingHistory](),
-	reflect.TypeFor[AbbreviationRequest](), reflect.TypeFor[RebuildRequest](), reflect.TypeFor[RelayStatus](),
+	reflect.TypeFor[AbbreviationRequest](), reflect.TypeFor[RebuildRequest](), reflect.TypeFor[RelayStatus](), reflect.TypeFor[ExpiredCommits](),
 }
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }

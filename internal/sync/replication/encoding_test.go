@@ -42,6 +42,7 @@ var (
 		&AbbreviationRequest{1, 5, true},
 		&RebuildRequest{Offer{7, 100_000, 3, []causal.Range{{Epoch: 9, First: 2, Last: 5}}, []causal.Dot{{Epoch: 9, Sequence: 1}}}},
 		&RelayStatus{"its disk is full", true},
+		&ExpiredCommits{[]causal.Dot{exampleTip.Dot}},
 	}
 )
 

@@ -13,7 +13,7 @@ const (
 	// MaxItemBytes bounds a segment or snapshot chunk. It leaves room for a largest commit that does not
 	// compress. The buffer grows in proportion to the bytes that arrive.
 	MaxItemBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes + 64<<20
-	// maxEpochCount bounds the epochs in which a peer can differ from this node. A node needs over 5 GB to hold that many.
+	// maxEpochCount bounds the epochs in which a peer can be ahead of this node, not counting those that have expired there.
 	maxEpochCount = 1 << 23
 	// maxListLength bounds a list that does not have an element for each epoch.
 	maxListLength = 1 << 20

@@ -3,8 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -37,15 +35,14 @@ type Link struct {
 	counts   Counts
 	isClosed bool
 	err      error
-	// These are GetConfirmed and GetProgress at the end of the link, after which held is no longer maintained.
-	finalConfirmed causal.Vector
-	finalProgress  Progress
+	// finalProgress is GetProgress at the end of the link, after which peerSet is no longer maintained.
+	finalProgress Progress
 
 	comparison
-	// held is the peer's commit set as a difference: for an epoch that is absent, the peer holds what
-	// Machine.local does. It is nil until the vectors are compared.
-	held        causal.Coverage
+	peerSet
 	unannounced map[causal.Epoch]Tip
+	// unannouncedExpired is the ExpiredCommits that precede unannounced.
+	unannouncedExpired []causal.Dot
 	// confirmationNumber names the last task that carries what the peer has confirmed.
 	confirmationNumber uint64
 
@@ -79,7 +76,7 @@ func (l *Link) GetError() error { return l.err }
 func (l *Link) GetCounts() Counts { return l.counts }
 
 // IsCompared reports whether both sides know each other's commit set.
-func (l *Link) IsCompared() bool { return l.held != nil && l.isComparedByPeer }
+func (l *Link) IsCompared() bool { return l.common != nil && l.isComparedByPeer }
 
 // IsResponsive reports whether the link is open and has answered recently.
 func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
@@ -89,53 +86,6 @@ func (l *Link) ListLost() []causal.Dot { return l.lost }
 
 // ListLostByPeer returns the commits that the peer has lost, unless it is known to have learned of that.
 func (l *Link) ListLostByPeer() []causal.Dot { return l.lostByPeer }
-
-// holds reports whether the peer has confirmed dot, which this node holds.
-func (l *Link) holds(dot causal.Dot) bool {
-	return l.held != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
-}
-
-// HoldsAll reports whether the peer has confirmed every commit in coverage, all of which this node holds.
-func (l *Link) HoldsAll(coverage causal.Coverage) bool {
-	for epoch, last := range coverage {
-		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) || slices.ContainsFunc(l.peerGaps[epoch], causal.Range{Epoch: epoch, First: 1, Last: last}.Overlaps) {
-			return false
-		}
-	}
-	return true
-}
-
-func (l *Link) getHeld(epoch causal.Epoch) uint64 {
-	if last, differs := l.held[epoch]; differs {
-		return last
-	}
-	return l.machine.local[epoch]
-}
-
-// getPeerCoverage returns a copy of the commit set that the peer has announced.
-func (l *Link) getPeerCoverage() causal.Coverage {
-	peer := maps.Clone(l.machine.local)
-	maps.Copy(peer, l.held)
-	maps.DeleteFunc(peer, func(_ causal.Epoch, last uint64) bool { return last == 0 })
-	return peer
-}
-
-// GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
-func (l *Link) GetConfirmed() causal.Vector {
-	if l.held == nil || l.isClosed {
-		return l.finalConfirmed
-	}
-	vector := causal.Vector{}
-	for _, dot := range l.machine.graph.GetVector() {
-		for !dot.IsZero() && l.getHeld(dot.Epoch) == 0 {
-			dot = l.machine.getContinued(dot.Epoch)
-		}
-		if !dot.IsZero() {
-			vector = append(vector, causal.Dot{Epoch: dot.Epoch, Sequence: min(dot.Sequence, l.getHeld(dot.Epoch))})
-		}
-	}
-	return vector
-}
 
 func (l *Link) send(message Message) {
 	if !l.isClosed {
@@ -166,10 +116,10 @@ func (l *Link) isExpected(message Message) bool {
 	case *AncestryQuery:
 		return l.hasSummary && !l.isQueryAnswered
 	case *Ancestry:
-		return l.hasSummary && l.held == nil
+		return l.hasSummary && l.common == nil
 	case *Comparison:
 		return l.hasSummary && !l.isComparedByPeer
-	case *Offer:
+	case *Offer, *ExpiredCommits:
 		return l.hasSummary
 	default:
 		return l.IsCompared()

@@ -38,8 +38,11 @@ type Machine struct {
 	links        []*Link
 	totals       Counts
 
-	// local is the durable commit set as of the last refresh.
-	local causal.Coverage
+	// local is the durable commit set as of the last refresh, which replaces it.
+	local      *causal.CommitSet
+	localPaths *causal.Paths
+	// checkReads covers the reads of graph since the last Advance.
+	checkReads func() error
 	announcer
 	confirmer
 	baselines []*baseline // least recently used first
@@ -100,8 +103,10 @@ type Output struct {
 func NewMachine(replica Replica, decoderCount int) *Machine {
 	m := &Machine{
 		replica: replica, graph: replica.GetGraph(), decoderCount: decoderCount, random: rand.New(rand.NewPCG(0, 0)),
-		local: causal.Coverage{}, requested: causal.Coverage{}, relay: relay{relayed: map[uint64]*relayedSegment{}},
+		requested: causal.Coverage{}, relay: relay{relayed: map[uint64]*relayedSegment{}},
 	}
+	m.localPaths, m.checkReads = m.graph.GetPaths(), m.graph.WatchReads()
+	m.local = m.graph.SelectPaths(m.localPaths)
 	m.refresh()
 	m.recoverStagedSegments()
 	return m
@@ -130,7 +135,7 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	if link.isClosed {
 		return
 	}
-	link.finalConfirmed, link.finalProgress = link.GetConfirmed(), link.GetProgress()
+	link.finalProgress = link.GetProgress()
 	link.isClosed, link.err = true, cause
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
 	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true
@@ -194,6 +199,8 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		link.receiveAncestryQuery(message)
 	case *Ancestry:
 		return link.compare(message.Dots)
+	case *ExpiredCommits:
+		return link.receiveExpiredCommits(message)
 	case *Comparison:
 		link.receiveComparison(message)
 	case *Announcement:
@@ -275,6 +282,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 		link.keepActiveWhileRelaying()
 		link.sendKeepalive()
 	}
+	m.abortAfterFailedRead()
 	m.limitApplyWait()
 	m.scheduleConfirmation()
 	m.closeExports()
@@ -283,6 +291,17 @@ func (m *Machine) Advance(now time.Duration) Output {
 	output := m.output
 	m.output = Output{}
 	return output
+}
+
+// abortAfterFailedRead ends all links if an epoch record was unreadable, because their state and the unsent messages can be wrong.
+func (m *Machine) abortAfterFailedRead() {
+	if err := m.checkReads(); err != nil {
+		m.output.Messages, m.checkReads = nil, m.graph.WatchReads()
+		for _, link := range m.links {
+			link.lost, link.lostByPeer = nil, nil
+			m.Abort(link, err)
+		}
+	}
 }
 
 // isDue reports whether deadline has passed, and otherwise makes sure that Advance is called by then.

@@ -41,7 +41,7 @@ type Summary struct {
 type AncestryQuery struct{ Epochs []causal.Epoch }
 
 // Ancestry answers AncestryQuery with the commits that those epochs continue, recursively, up to and
-// including the first in an epoch that the other side knows.
+// including the first in an epoch that the other side knows. See also ExpiredCommits.
 type Ancestry struct{ Dots []causal.Dot }
 
 // Comparison says that the sender knows the receiver's commit set, and accepts announcements.
@@ -62,7 +62,7 @@ type Announcement struct {
 type Advance struct {
 	// Index counts those earlier Tips, and CommitCount the commits since the epoch was last announced.
 	Index, CommitCount uint64
-	// Fingerprint is the last byte of the Tip's.
+	// Fingerprint is the first byte of the Tip's.
 	Fingerprint [1]byte
 }
 

@@ -57,7 +57,7 @@ func (l *Link) advanceCheckpoint() {
 	m.output.HasLinkChanged = m.output.HasLinkChanged || !l.hasCompleted
 	l.hasCompleted, l.completeAsOf = true, max(l.completeAsOf, min(l.checkpointAt, l.lastReceivedAt))
 	l.sentBacklogBytes, l.receivedBacklogBytes = 0, 0
-	if len(l.held) == 0 {
+	if len(l.ahead) == 0 && l.common.CountCommits() == m.local.CountCommits() {
 		l.completeAsOf = l.lastReceivedAt
 	} else if m.isDue(l.checkpointAt + checkpointInterval) {
 		l.takeCheckpoint()
@@ -66,13 +66,7 @@ func (l *Link) advanceCheckpoint() {
 
 func (l *Link) takeCheckpoint() {
 	l.checkpointAt = l.machine.now
-	for epoch, last := range l.held {
-		if localLast := l.machine.local[epoch]; last > localLast {
-			l.awaitedHere = append(l.awaitedHere, causal.Dot{Epoch: epoch, Sequence: last})
-		} else {
-			l.awaitedThere = append(l.awaitedThere, causal.Dot{Epoch: epoch, Sequence: localLast})
-		}
-	}
+	l.awaitedHere, l.awaitedThere = listDots(l.ahead), l.machine.local.ListMissingTips(l.common)
 }
 
 // dropSatisfied removes satisfied dots from the end of dots, so that repeated calls take linear time in total.
@@ -85,23 +79,14 @@ func dropSatisfied(dots []causal.Dot, isSatisfied func(causal.Dot) bool) []causa
 	return nil
 }
 
-// CountDifference returns the numbers of commits that only this node and only the peer hold.
-func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
-	for epoch, last := range l.held {
-		difference := int64(l.machine.local[epoch]) - int64(last)
-		onlyHere, onlyThere = onlyHere+max(0, difference), onlyThere+max(0, -difference)
-	}
-	return onlyHere, onlyThere
-}
-
 // maxUnreceivedEpochCount bounds ListUnreceived. A node that joins lacks every epoch.
 const maxUnreceivedEpochCount = 256
 
 // ListUnreceived returns the peer's last commit of each epoch of which this node lacks some, also after the link has ended.
 func (l *Link) ListUnreceived() []causal.Dot {
 	unreceived := causal.Coverage{}
-	for epoch, last := range l.held {
-		if last > l.machine.local[epoch] {
+	for epoch, last := range l.ahead {
+		if last > l.machine.local.GetLast(epoch) {
 			if unreceived[epoch] = last; len(unreceived) == maxUnreceivedEpochCount {
 				break
 			}

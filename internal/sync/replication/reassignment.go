@@ -158,7 +158,7 @@ func (l *Link) canTakeOver(pending *request) bool {
 // holdsMissing reports whether the peer has announced a commit of pending that has not arrived.
 func (l *Link) holdsMissing(pending *request) bool {
 	for epoch, missing := range pending.missing {
-		if l.held[epoch] >= missing.First {
+		if l.ahead[epoch] >= missing.First {
 			return true
 		}
 	}
@@ -219,7 +219,7 @@ func (m *Machine) listUnassigned() (unassigned []*request) {
 // false if the request should be abandoned.
 func (m *Machine) reassignRequest(pending *request) bool {
 	for epoch, missing := range pending.missing {
-		if m.local[epoch] >= missing.First {
+		if m.local.GetLast(epoch) >= missing.First {
 			return false // a bundle or a snapshot has brought some of it
 		}
 	}
@@ -234,7 +234,7 @@ func (m *Machine) reassignRequest(pending *request) bool {
 	m.withdrawRelayed(pending.relayed)
 	part := &request{order: pending.order, isBulk: pending.isBulk, missing: map[causal.Epoch]causal.Range{}}
 	for epoch, missing := range pending.missing {
-		if missing.Last = min(missing.Last, best.held[epoch]); missing.First <= missing.Last {
+		if missing.Last = min(missing.Last, best.ahead[epoch]); missing.First <= missing.Last {
 			part.missing[epoch] = missing
 			pending.removeMissing(epoch, missing.Last)
 		}

@@ -27,7 +27,7 @@ type refusals struct {
 func (m *Machine) wasRefused(ranges []causal.Range) bool {
 	return len(m.firstRefused) > 0 && slices.ContainsFunc(ranges, func(held causal.Range) bool {
 		first := m.firstRefused[held.Epoch]
-		return first > m.local[held.Epoch] && first <= held.Last
+		return first > m.local.GetLast(held.Epoch) && first <= held.Last
 	})
 }
 
@@ -95,7 +95,7 @@ func (m *Machine) refuseSegment(refused *pendingSegment, cause error) {
 		m.firstRefused = map[causal.Epoch]uint64{}
 	}
 	for _, held := range refused.ranges {
-		m.firstRefused[held.Epoch] = max(held.First, m.local[held.Epoch]+1)
+		m.firstRefused[held.Epoch] = max(held.First, m.local.GetLast(held.Epoch)+1)
 	}
 	pending := refused.request
 	pending.unassign()

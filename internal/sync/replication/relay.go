@@ -82,7 +82,7 @@ func compareRanks(left, right *relayedSegment) int {
 
 // lacksAll reports whether the peer has announced no commit in ranges.
 func (l *Link) lacksAll(ranges []causal.Range) bool {
-	return l.held != nil && !l.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return l.getHeld(held.Epoch) >= held.First })
+	return l.common != nil && !l.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return l.getHeld(held.Epoch) >= held.First })
 }
 
 // relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response.
@@ -150,13 +150,13 @@ func (m *Machine) acceptOffers() {
 		m.withdrawRelayed(m.unaccepted[0])
 		m.unaccepted = m.unaccepted[1:]
 	}
-	getClaimed := func(epoch causal.Epoch) uint64 { return max(m.local[epoch], m.requested[epoch]) }
+	getClaimed := func(epoch causal.Epoch) uint64 { return max(m.local.GetLast(epoch), m.requested[epoch]) }
 	hasPostponed := false
 	for m.mayAcceptOffer {
 		m.mayAcceptOffer = false
 		m.unaccepted = slices.DeleteFunc(m.unaccepted, func(segment *relayedSegment) bool {
 			switch {
-			case segment.isWithdrawn || len(m.local) == 0 || m.wasRefused(segment.Ranges),
+			case segment.isWithdrawn || m.local.IsEmpty() || m.wasRefused(segment.Ranges),
 				slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First <= getClaimed(held.Epoch) }):
 				m.withdrawRelayed(segment)
 			case slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First > getClaimed(held.Epoch)+1 }),

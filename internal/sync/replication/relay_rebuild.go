@@ -46,8 +46,8 @@ func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 }
 
 func (l *Link) canRebuild(segment *relayedSegment) bool {
-	return l.isUsable() && !l.needsSnapshot && !l.options.IsOneShot &&
-		!slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return l.held[held.Epoch] < held.Last })
+	return l.isUsable() && !l.needsSnapshot && !l.hasUnlistedCommits() && !l.options.IsOneShot &&
+		!slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return l.ahead[held.Epoch] < held.Last })
 }
 
 // countRebuilds returns the number of incomplete segments that the peer is rebuilding or has rebuilt.

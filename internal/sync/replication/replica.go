@@ -16,7 +16,7 @@ type Replica interface {
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
 	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
 	ExpectMerge()
-	Confirm(coverage causal.Coverage) error
+	Confirm(commits causal.Set) error
 
 	PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool
 	NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error)

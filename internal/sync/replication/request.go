@@ -51,8 +51,8 @@ func (l *Link) isAwaitingData() bool {
 
 // listOffered returns the peer's commits that are neither held nor requested.
 func (l *Link) listOffered() (ranges []causal.Range) {
-	for epoch, last := range l.held {
-		if first := max(l.machine.local[epoch], l.machine.requested[epoch]) + 1; first <= last {
+	for epoch, last := range l.ahead {
+		if first := max(l.machine.local.GetLast(epoch), l.machine.requested[epoch]) + 1; first <= last {
 			ranges = append(ranges, causal.Range{Epoch: epoch, First: first, Last: last})
 		}
 	}
@@ -62,7 +62,7 @@ func (l *Link) listOffered() (ranges []causal.Range) {
 
 func (m *Machine) canRequest(link *Link) bool {
 	// A first copy makes every other transfer redundant, and a second snapshot waits for the first.
-	if m.isRecovering || m.snapshotImport != nil && (len(m.local) == 0 || link.needsSnapshot) {
+	if m.isRecovering || m.snapshotImport != nil && (m.local.IsEmpty() || link.needsSnapshot || link.hasUnlistedCommits()) {
 		return false
 	}
 	return link.isUsable() && len(link.unanswered) < maxRequestCount
@@ -98,7 +98,7 @@ func (m *Machine) requestOffered(link *Link) {
 	switch {
 	case len(ranges) == 0:
 		link.needsSnapshot = false
-	case link.needsSnapshot || len(m.local) == 0:
+	case link.needsSnapshot || link.hasUnlistedCommits() || m.local.IsEmpty():
 		m.startImport(link)
 	default:
 		link.lastRequestAt = m.now
@@ -222,7 +222,7 @@ func (m *Machine) abandonUnanswered(link *Link) {
 func (m *Machine) abandonRequests(isSelected func(*request) bool, shouldDropSegments bool) {
 	firstAbandoned := map[causal.Epoch]uint64{}
 	abandon := func(abandoned causal.Range) {
-		first := max(abandoned.First, m.local[abandoned.Epoch]+1)
+		first := max(abandoned.First, m.local.GetLast(abandoned.Epoch)+1)
 		if known := firstAbandoned[abandoned.Epoch]; first <= abandoned.Last && (known == 0 || first < known) {
 			firstAbandoned[abandoned.Epoch] = first
 		}
@@ -242,7 +242,7 @@ func (m *Machine) abandonRequests(isSelected func(*request) bool, shouldDropSegm
 		}
 		pending.addTo(m.requested)
 	}
-	maps.DeleteFunc(m.requested, func(epoch causal.Epoch, last uint64) bool { return last <= m.local[epoch] })
+	maps.DeleteFunc(m.requested, func(epoch causal.Epoch, last uint64) bool { return last <= m.local.GetLast(epoch) })
 	m.removeFinishedRequests()
 	for _, link := range m.links {
 		link.mayOffer = true
@@ -257,7 +257,7 @@ func (r *request) mayDependOn(firsts map[causal.Epoch]uint64) bool {
 		})
 	}
 	for epoch, first := range firsts {
-		if r.link.held[epoch] >= first {
+		if r.link.ahead[epoch] >= first {
 			return true
 		}
 	}

@@ -15,7 +15,7 @@ type export struct {
 	// exporter is created by the first read, and used by one task at a time. id is set after that read.
 	exporter    snapshot.Exporter
 	id          snapshot.ID
-	peer        causal.Coverage
+	peer        *causal.CommitSet
 	commitCount int64
 	isBusy      bool
 	lastReadAt  time.Duration
@@ -86,7 +86,7 @@ func (s *snapshotSource) openExport(link *Link) bool {
 	if activeCount >= maxActiveExportCount || len(m.exports) >= maxExportCount {
 		return false
 	}
-	s.export = &export{peer: link.getPeerCoverage(), link: link, requestID: s.request.ID, lastReadAt: m.now}
+	s.export = &export{peer: link.getPeerSet(), link: link, requestID: s.request.ID, lastReadAt: m.now}
 	m.exports = append(m.exports, s.export)
 	return true
 }
@@ -100,7 +100,7 @@ func (s *snapshotSource) readItem(ctx context.Context) (_ item, _ bool, err erro
 		if open.exporter, err = s.replica.NewSnapshotExporter(request); err != nil {
 			return item{}, false, err
 		}
-		open.commitCount = causal.CountCommits(open.exporter.GetCoverage().ListMissing(open.peer))
+		open.commitCount = open.exporter.GetCoverage().CountMissing(open.peer)
 	}
 	chunk, isLast, err := open.exporter.ReadChunk(ctx, s.nextIndex)
 	s.nextIndex++

@@ -11,9 +11,9 @@ import (
 
 // A clone made during a state sync has the member name and the staged chunks of the original, which still waits.
 func TestStateSyncStartsOverWhenACloneResumesItsExport(t *testing.T) {
-	machine := &Machine{local: causal.Coverage{}}
-	originalLink := &Link{machine: machine, options: LinkOptions{Member: "laptop"}}
-	cloneLink := &Link{machine: machine, options: LinkOptions{Member: "laptop"}}
+	machine, empty := &Machine{}, peerSet{common: causal.NewMemoryGraph().NewSet(nil)}
+	originalLink := &Link{machine: machine, peerSet: empty, options: LinkOptions{Member: "laptop"}}
+	cloneLink := &Link{machine: machine, peerSet: empty, options: LinkOptions{Member: "laptop"}}
 	original := &snapshotSource{request: &SnapshotRequest{ID: 1}}
 	require.True(t, original.prepare(originalLink))
 	original.nextIndex = 3

@@ -33,7 +33,7 @@ func (i *snapshotImport) getWaitStart() time.Duration {
 }
 
 func (i *snapshotImport) canMoveTo(other *Link) bool {
-	return other.isUsable() && (other.needsSnapshot || len(other.machine.local) == 0) && len(other.listOffered()) > 0
+	return other.isUsable() && (other.needsSnapshot || other.hasUnlistedCommits() || other.machine.local.IsEmpty()) && len(other.listOffered()) > 0
 }
 
 func (i *snapshotImport) receiveData(data *Data) error {
@@ -72,7 +72,7 @@ func (m *Machine) startImport(link *Link) {
 	m.snapshotImport, link.needsSnapshot = started, true
 	var staged []snapshot.Progress
 	var parts []snapshot.Part
-	sender := snapshot.Sender{Coverage: link.getPeerCoverage(), HasPendingHistory: len(link.peerGaps) > 0}
+	sender := snapshot.Sender{Coverage: link.getPeerSet(), HasPendingHistory: len(link.peerGaps) > 0}
 	m.startTask(func(context.Context) {
 		staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts(sender)
 	}, func() {

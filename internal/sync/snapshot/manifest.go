@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"meshdb/internal/base/wire"
@@ -13,10 +14,12 @@ import (
 )
 
 const (
-	// maxManifestBytes bounds the epochs, the settings and all schema changes ever made. Every node holds those in memory.
+	// maxManifestBytes bounds the epochs, the settings and the schema changes that the receiver lacks.
 	maxManifestBytes = commit.MaxBodyBytes
 	// flagHasParents is added to the deferral of a manifest with ParentTables.
 	flagHasParents = 1 << 2
+	// flagHasRuns is added to that of a manifest with Runs.
+	flagHasRuns = 1 << 3
 )
 
 // Manifest is the first frame of a snapshot. It describes the sender's commit set relative to the base,
@@ -25,8 +28,10 @@ type Manifest struct {
 	Clock causal.Clock
 	Heads []causal.Dot
 	// Epochs lists, in ascending order, the epochs with commits outside the base and those in the sender's
-	// version vector. The receiver has the records of their ancestors.
+	// version vector, except those in Runs. The receiver has the records of their other ancestors.
 	Epochs []Epoch
+	// Runs lists epochs that are wholly outside the base and pruned, and that another epoch continues.
+	Runs []causal.Run
 	// Schema and Settings list only what commits outside the base wrote.
 	Schema   []SchemaRecord
 	Settings []Setting
@@ -77,13 +82,32 @@ type Setting struct {
 	commit.Setting
 }
 
-// GetVector returns a vector of the sender's commit set, with an entry for each of Epochs.
+// GetVector returns a vector of the sender's commit set.
 func (m *Manifest) GetVector() causal.Vector {
-	vector := make(causal.Vector, len(m.Epochs))
-	for index := range m.Epochs {
-		vector[index] = m.Epochs[index].GetTip()
+	records := make(causal.Records, len(m.Epochs))
+	for _, epoch := range m.Epochs {
+		records[epoch.Epoch] = epoch.EpochRecord
 	}
-	return vector
+	return records.GetVector()
+}
+
+// IterateEpochs yields Epochs, and then the epochs of Runs.
+func (m *Manifest) IterateEpochs() iter.Seq[causal.EpochRecord] {
+	return func(yield func(causal.EpochRecord) bool) {
+		for _, epoch := range m.Epochs {
+			if !yield(epoch.EpochRecord) {
+				return
+			}
+		}
+		for _, run := range m.Runs {
+			for len(run.Epochs) > 0 {
+				record, rest := run.CutFirst()
+				if run = rest; !yield(record) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Encode returns the manifest's frame.
@@ -103,10 +127,14 @@ func (m *Manifest) Encode() []byte {
 		encoded = binary.AppendUvarint(causal.AppendDot(encoded, setting.Dot), uint64(setting.Clock))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, setting.Key), setting.Value)
 	}
-	if len(m.ParentTables) == 0 {
-		encoded = append(encoded, byte(m.Deferral))
-	} else {
-		encoded = m.appendParents(append(encoded, byte(m.Deferral)|flagHasParents))
+	codeIndex := len(encoded)
+	if encoded = append(encoded, byte(m.Deferral)); len(m.ParentTables) > 0 {
+		encoded[codeIndex] |= flagHasParents
+		encoded = m.appendParents(encoded)
+	}
+	if len(m.Runs) > 0 {
+		encoded[codeIndex] |= flagHasRuns
+		encoded = appendRuns(encoded, m.Runs)
 	}
 	if m.Previous != (ID{}) {
 		encoded = appendPartEnd(encoded, PartEnd{m.Previous, m.PreviousLastRow})
@@ -152,10 +180,13 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 	}
 	if len(reader.Remaining()) > 0 { // version 1 ends here
 		code := reader.ReadUint8()
-		if m.Deferral = Deferral(code &^ flagHasParents); m.Deferral > DeferRowHistory {
+		if m.Deferral = Deferral(code &^ (flagHasParents | flagHasRuns)); m.Deferral > DeferRowHistory {
 			reader.Fail()
 		} else if code&flagHasParents != 0 {
 			m.readParents(&reader)
+		}
+		if code&flagHasRuns != 0 {
+			m.Runs = readRuns(&reader)
 		}
 	}
 	if len(reader.Remaining()) > 0 && m.Deferral != DeferNothing {
@@ -210,9 +241,13 @@ func readEpoch(reader *wire.Reader) (epoch Epoch) {
 	epoch.Epoch, epoch.Last, epoch.Node, epoch.Continues = tip.Epoch, tip.Sequence, reader.ReadString(), causal.ReadDot(reader)
 	copy(epoch.Hash[:], reader.ReadFixed(len(epoch.Hash)))
 	epoch.Pruned, epoch.Base = reader.ReadUvarint(), reader.ReadUvarint()
-	first := commit.Header{Dot: causal.Dot{Epoch: tip.Epoch, Sequence: 1}, Node: epoch.Node, Continues: epoch.Continues}
-	if first.Validate() != nil || epoch.Last == 0 || epoch.Last > causal.MaxSequence || max(epoch.Pruned, epoch.Base) > epoch.Last {
+	if !isValidRecord(epoch.EpochRecord) || max(epoch.Pruned, epoch.Base) > epoch.Last {
 		reader.Fail()
 	}
 	return epoch
+}
+
+func isValidRecord(record causal.EpochRecord) bool {
+	first := commit.Header{Dot: causal.Dot{Epoch: record.Epoch, Sequence: 1}, Node: record.Node, Continues: record.Continues}
+	return first.Validate() == nil && record.Last > 0 && record.Last <= causal.MaxSequence
 }

@@ -31,7 +31,7 @@ type PartEnd struct {
 
 // Sender describes the node that is asked to continue a transfer.
 type Sender struct {
-	Coverage          causal.Coverage
+	Coverage          causal.Coverer
 	HasPendingHistory bool
 }
 

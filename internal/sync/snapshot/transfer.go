@@ -28,7 +28,7 @@ type JoinResult struct {
 // Request describes the snapshot that a receiver needs.
 type Request struct {
 	// Base is commits that the receiver holds. A nil Base requests everything.
-	Base causal.Coverage
+	Base causal.Set
 	// CanBackfill means that the receiver can request commits after the join, as it can over a link.
 	CanBackfill bool
 	// WaitsForHistory keeps the history records in the rows, if the sender has them.
@@ -43,7 +43,7 @@ type Request struct {
 // Exporter yields the chunks of one snapshot; statesync.Exporter documents its methods.
 type Exporter interface {
 	GetID() ID
-	GetCoverage() causal.Coverage
+	GetCoverage() *causal.CommitSet
 	ReadChunk(ctx context.Context, index uint64) (chunk []byte, isLast bool, err error)
 	Close()
 }

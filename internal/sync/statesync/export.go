@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,11 +36,15 @@ var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), m
 
 // NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
 // it lacks a commit that this node has pruned or has yet to receive.
-func (r *Replica) NeedsStateSync(peer causal.Coverage) bool {
-	gaps := r.GetGaps()
-	return slices.ContainsFunc(r.GetGraph().ListRecords(), func(record causal.EpochRecord) bool {
-		return len(peer) == 0 || peer[record.Epoch] < record.Pruned ||
-			gaps.Overlaps(causal.Range{Epoch: record.Epoch, First: peer[record.Epoch] + 1, Last: record.Last})
+func (r *Replica) NeedsStateSync(peer causal.Set) bool {
+	view, graph := r.AcquireView(), r.GetGraph()
+	defer view.Release()
+	if graph.NewSet(peer).IsEmpty() || view.SelectExpired().CountMissing(peer) > 0 {
+		return view.GetCommitCount() > 0
+	}
+	return slices.ContainsFunc(view.SelectCommits().ListMissing(peer), func(missing causal.Range) bool {
+		record, _ := graph.GetRecord(missing.Epoch)
+		return missing.First <= record.Pruned || view.GetGaps().Overlaps(missing)
 	})
 }
 
@@ -49,7 +54,10 @@ type Exporter struct {
 	id             snapshot.ID
 	view           *store.View
 	tables         []*schema.Table
-	base, coverage causal.Coverage
+	base, coverage *causal.CommitSet
+	rowBase        causal.Coverer // base, for the commits of the view
+	hasBase        bool
+	checkReads     func() error
 	parts          []continuedPart // oldest first
 	manifest       *snapshot.Manifest
 	loggedRanges   commitlog.RangeSet
@@ -114,7 +122,8 @@ type frameEncoder func() ([]byte, error)
 
 // newExporter takes over the reference to view.
 func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) {
-	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: maps.Clone(request.Base)}
+	graph := view.Store.GetGraph()
+	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: graph.NewSet(request.Base), checkReads: graph.WatchReads()}
 	e.maxFrameBytes = min(view.Store.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
 	if err := errors.Join(view.Store.ReadRandom(e.id[:]), e.buildManifest()); err != nil {
 		view.Release()
@@ -129,39 +138,28 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 	}
 	slices.SortFunc(e.tables, func(left, right *schema.Table) int { return e.manifest.ParentTables.CompareTables(left.ID, right.ID) })
 	e.selectRows, e.selectPartRows = sync.OnceValue(e.selectChangedRows), sync.OnceValue(e.selectRowsChangedSinceParts)
-	e.omitsKeys = e.ranksParents && len(e.base) > 0
-	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
+	e.omitsKeys = e.ranksParents && e.hasBase
+	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory || len(e.manifest.Runs) > 0 ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })
 	return e, nil
 }
 
 func (e *Exporter) buildManifest() error {
 	source := e.view.GetState()
-	records, recordsErr := store.LoadEpochRecords(source)
 	schemaRecords, schemaErr := store.LoadSchemaRecords(source)
-	graph := causal.NewGraph()
-	graph.Update(maps.Values(records))
-	vector := graph.GetVector()
-	e.coverage, e.loggedRanges = graph.Expand(vector), commitlog.RangeSet{}
+	e.coverage, e.loggedRanges = e.view.SelectCommits(), commitlog.RangeSet{}
+	e.rowBase, e.hasBase = e.base.IndexWithin(e.coverage), !e.base.IsEmpty()
 	e.manifest = &snapshot.Manifest{Clock: e.view.GetClock(), Heads: e.view.GetHeads()}
-	for _, epochID := range slices.Sorted(maps.Keys(records)) {
-		epoch := snapshot.Epoch{EpochRecord: records[epochID], Base: min(e.base[epochID], records[epochID].Last)}
-		if _, isTip := slices.BinarySearchFunc(vector, epoch.GetTip(), causal.Dot.Compare); isTip || epoch.Base < epoch.Last {
-			e.manifest.Epochs = append(e.manifest.Epochs, epoch)
-		}
-		if logged := epoch.GetLoggedRange(); logged.First <= logged.Last {
-			e.loggedRanges[epochID] = logged
-		}
-	}
+	recordsErr := e.addEpochs()
 	for _, record := range schemaRecords {
-		if !e.base.Covers(record.Dot) {
+		if !e.rowBase.Covers(record.Dot) {
 			e.manifest.Schema = append(e.manifest.Schema, snapshot.SchemaRecord{
 				Dot: record.Dot, Clock: record.Clock, Changes: schema.EncodeChanges(record.Changes),
 			})
 		}
 	}
 	settingsErr := source.ScanPrefix(kv.SettingSpace, nil, func(key, stored []byte) error {
-		if version := store.DecodeSetting(stored); !e.base.Covers(version.Dot) {
+		if version := store.DecodeSetting(stored); !e.rowBase.Covers(version.Dot) {
 			setting := commit.Setting{Key: string(key), Value: bytes.Clone(version.Value)}
 			e.manifest.Settings = append(e.manifest.Settings, snapshot.Setting{Dot: version.Dot, Clock: version.Clock, Setting: setting})
 		}
@@ -175,7 +173,7 @@ func (e *Exporter) GetID() snapshot.ID { return e.id }
 
 // GetCoverage returns the commits that the receiver holds after the join, at least. The caller must not
 // modify it.
-func (e *Exporter) GetCoverage() causal.Coverage { return e.coverage }
+func (e *Exporter) GetCoverage() *causal.CommitSet { return e.coverage }
 
 // Close releases the view. Closing again does nothing.
 func (e *Exporter) Close() {
@@ -222,7 +220,7 @@ func (e *Exporter) advanceFrame(ctx context.Context) error {
 	}
 	first := e.pending[0]
 	result := <-first.result
-	if result.err != nil {
+	if result.err = cmp.Or(e.checkReads(), result.err); result.err != nil {
 		e.pending, e.next = nil, first.position
 		return result.err
 	}

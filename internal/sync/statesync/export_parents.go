@@ -85,7 +85,7 @@ func appendParentKeys(keys []commit.UUID, view *store.View, table commit.TableID
 // loadParentKeys reads the keys of the parent tables, and adds the references to them to the manifest. A snapshot of few
 // rows has none, because each side would read more rows for the ranks than for all else.
 func (e *Exporter) loadParentKeys() (err error) {
-	if e.parentKeys != nil || !e.ranksParents || len(e.manifest.ParentTables) == 0 || len(e.base) > 0 && e.selectRows() != nil {
+	if e.parentKeys != nil || !e.ranksParents || len(e.manifest.ParentTables) == 0 || e.hasBase && e.selectRows() != nil {
 		return nil
 	}
 	tables := e.manifest.ParentTables

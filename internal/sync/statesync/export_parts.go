@@ -12,7 +12,8 @@ import (
 // continuedPart says that the receiver has the rows through lastRow as of the commits in base.
 type continuedPart struct {
 	lastRow snapshot.RowPosition
-	base    causal.Coverage
+	base    *causal.CommitSet
+	rowBase causal.Coverer // as in Exporter
 }
 
 // continueParts makes the snapshot continue the leading parts whose commits the view holds, and reports whether there
@@ -23,7 +24,9 @@ func (e *Exporter) continueParts(parts []snapshot.Part, ranges []causal.Range) b
 		if lacksRowHistory && !part.LacksRowHistory || slices.ContainsFunc(part.Vector, func(dot causal.Dot) bool { return !e.coverage.Covers(dot) }) {
 			break
 		}
-		e.parts = append(e.parts, continuedPart{part.LastRow, uniteSets(e.base, e.view.Store.GetGraph().Expand(part.Vector))})
+		base := e.view.Store.GetGraph().Expand(part.Vector)
+		base.Unite(e.base)
+		e.parts = append(e.parts, continuedPart{part.LastRow, base, base.IndexWithin(e.coverage)})
 		if e.manifest.Previous, e.manifest.PreviousLastRow, e.manifest.Deferral = part.ID, part.LastRow, snapshot.DeferLog; part.LacksRowHistory {
 			e.manifest.Deferral = snapshot.DeferRowHistory
 		}
@@ -47,7 +50,7 @@ func (e *Exporter) findPart(position snapshot.RowPosition) *continuedPart {
 
 // selectRowsChangedSinceParts returns nil, for a scan, if those rows are unknown or many.
 func (e *Exporter) selectRowsChangedSinceParts() kv.Layer {
-	return e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.coverage.ListMissing(e.parts[0].base))
+	return e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.parts[0].base)
 }
 
 // selectRowsFrom returns the rows to read of a table from first on, or nil for all. A continuation then does not scan what has
@@ -64,9 +67,9 @@ func (e *Exporter) selectRowsFrom(first snapshot.RowPosition) (selection kv.Laye
 }
 
 // getRowBase returns the commits whose effect on a row the receiver has.
-func (e *Exporter) getRowBase(table commit.TableID, key []byte) causal.Coverage {
+func (e *Exporter) getRowBase(table commit.TableID, key []byte) causal.Coverer {
 	if part := e.findPart(snapshot.RowPosition{Table: table, Key: key}); part != nil {
-		return part.base
+		return part.rowBase
 	}
-	return e.base
+	return e.rowBase
 }

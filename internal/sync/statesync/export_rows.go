@@ -64,7 +64,7 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 
 // selectChangedRows returns nil, for a scan, if the changed rows are unknown or dense enough to omit their keys.
 func (e *Exporter) selectChangedRows() kv.Layer {
-	selection := e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.coverage.ListMissing(e.base))
+	selection := e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.base)
 	if rowCount, _ := selection.Measure(); e.omitsKeys && int64(rowCount)*store.ScannedRowsPerLookup > e.view.GetTotalCounts().Rows {
 		return nil
 	}
@@ -89,17 +89,17 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 		frame.scannedBytes += len(key) + len(stored)
 		// This scan is the serial part of an export, so a first copy skips the decoding.
 		base := e.getRowBase(table, key)
-		if len(base) > 0 || !e.readsHistory {
+		if e.hasBase || e.findPart(snapshot.RowPosition{Table: table, Key: key}) != nil || !e.readsHistory {
 			if err := derive.DecodeRow(&row, &source, table, key, stored, derive.SelectNoValues); err != nil {
 				return false, err
 			} else if !row.HasVersionOutside(base) {
-				if skipCount++; len(e.parts) > 0 && !hasCoveredVersion(&row, e.base) {
+				if skipCount++; len(e.parts) > 0 && !hasCoveredVersion(&row, e.rowBase) {
 					skipCount += snapshot.MaxSkipCount // the receiver may have the row only in a part
 				}
 				continue
 			}
 		}
-		if !omitsKeys || skipCount > snapshot.MaxSkipCount || !hasCoveredVersion(&row, e.base) {
+		if !omitsKeys || skipCount > snapshot.MaxSkipCount || !hasCoveredVersion(&row, e.rowBase) {
 			skipCount = snapshot.FullKey
 		}
 		if !e.readsHistory {
@@ -126,7 +126,7 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 }
 
 // addRow adds a changed row to frame, unless that is full. An empty frame can become a history frame of the row instead.
-func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored []byte, supersededBytes int, base causal.Coverage) (isFull bool, err error) {
+func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored []byte, supersededBytes int, base causal.Coverer) (isFull bool, err error) {
 	table, rowCount := e.tables[position.tableIndex].ID, len(frame.rows.Entries)
 	var archived, nextKey []byte
 	if e.readsHistory && merge.HasArchiveEncoding(stored) {

@@ -3,7 +3,6 @@ package statesync
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -59,16 +58,17 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 	r.exports.mutex.Lock()
 	defer r.exports.mutex.Unlock()
 	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
+	peer := r.GetGraph().NewSet(request.Base)
 	for _, open := range r.exports.exports {
 		if isShareable && now < open.openedAt+maxSharedAge && open.waitsForHistory == request.WaitsForHistory &&
-			isFittingBase(open.exporter.view, open.exporter.coverage, open.exporter.base, request.Base) {
+			isFittingBase(open.exporter.view, open.exporter.base, peer) {
 			open.readerCount++
 			return &exportReader{sharedExport: open}, nil
 		}
 	}
 	view := r.AcquireView()
 	if isShareable && len(r.exports.exports) > 0 {
-		request.Base = reduceBase(view, request.Base)
+		request.Base = reduceBase(view, peer)
 	}
 	exporter, err := newExporter(view, request)
 	if err != nil {
@@ -88,26 +88,38 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 }
 
 // isFittingBase reports whether a peer can join an export of view for base, and receives little that it holds.
-func isFittingBase(view *store.View, coverage, base, peer causal.Coverage) bool {
-	common := maps.Clone(coverage)
-	common.Truncate(coverage.ListMissing(peer))
-	exported := coverage.ListMissing(base)
-	for index, missing := range exported {
-		record, _ := view.Store.GetGraph().GetRecord(missing.Epoch)
-		exported[index].First = max(missing.First, record.Pruned+1)
+func isFittingBase(view *store.View, base, peer *causal.CommitSet) bool {
+	if base.CountMissing(peer) > 0 {
+		return false
 	}
-	total, totalErr := view.MeasureRanges(slices.DeleteFunc(exported, func(retained causal.Range) bool { return retained.First > retained.Last }))
-	redundant, redundantErr := view.MeasureRanges(common.ListMissing(base))
-	return len(base.ListMissing(peer)) == 0 && errors.Join(totalErr, redundantErr) == nil && redundant.Weight*maxRedundancyDivisor <= total.Weight
+	coverage, omitted := view.SelectCommits(), view.SelectExpired()
+	omitted.Unite(base)
+	var retained, common []causal.Range
+	for _, exported := range coverage.ListMissing(omitted) {
+		if last := min(exported.Last, peer.GetLast(exported.Epoch)); exported.First <= last {
+			common = append(common, causal.Range{Epoch: exported.Epoch, First: exported.First, Last: last})
+		}
+		record, _ := view.Store.GetGraph().GetRecord(exported.Epoch)
+		if exported.First = max(exported.First, record.Pruned+1); exported.First <= exported.Last {
+			retained = append(retained, exported)
+		}
+	}
+	total, totalErr := view.MeasureRanges(retained)
+	redundant, redundantErr := view.MeasureRanges(common)
+	// The weight of expired commits that the peer holds is unknown.
+	isMeasured := coverage.CountMissing(base)-coverage.CountMissing(peer) == causal.CountCommits(common) && errors.Join(totalErr, redundantErr) == nil
+	return isMeasured && redundant.Weight*maxRedundancyDivisor <= total.Weight
 }
 
 // reduceBase returns a subset of peer that other returning peers are likely to hold too: it omits the end of the log,
 // which has the peer's own commits and the last ones that it received.
-func reduceBase(view *store.View, peer causal.Coverage) causal.Coverage {
-	vector, vectorErr := view.GetVector()
-	coverage, base := view.Store.GetGraph().Expand(vector), maps.Clone(peer)
-	missing, err := view.MeasureRanges(coverage.ListMissing(peer))
-	if len(peer) == 0 || errors.Join(vectorErr, err) != nil {
+func reduceBase(view *store.View, peer *causal.CommitSet) *causal.CommitSet {
+	if peer.IsEmpty() || view.SelectExpired().CountMissing(peer) > 0 {
+		return peer
+	}
+	base := peer.Clone()
+	missing, err := view.MeasureRanges(view.SelectCommits().ListMissing(peer))
+	if err != nil {
 		return peer
 	}
 	remainingWeight := missing.Weight + missing.Weight/(2*maxRedundancyDivisor)
@@ -120,14 +132,14 @@ func reduceBase(view *store.View, peer causal.Coverage) causal.Coverage {
 		base.Truncate(ranges)
 		return err
 	})
-	if isFittingBase(view, coverage, base, peer) {
+	if isFittingBase(view, base, peer) {
 		return base
 	}
 	return peer
 }
 
-func (s *sharedExport) GetID() snapshot.ID           { return s.exporter.GetID() }
-func (s *sharedExport) GetCoverage() causal.Coverage { return s.exporter.GetCoverage() }
+func (s *sharedExport) GetID() snapshot.ID             { return s.exporter.GetID() }
+func (s *sharedExport) GetCoverage() *causal.CommitSet { return s.exporter.GetCoverage() }
 
 func (s *sharedExport) ReadChunk(ctx context.Context, index uint64) (chunk []byte, isLast bool, err error) {
 	s.mutex.Lock()

@@ -29,8 +29,23 @@ type logJoin struct {
 	stepBytes int
 }
 
-func newLogJoin(job *store.MergeJob, spilled *kv.Spill) *logJoin {
-	chains := store.NewAdmission(job.Store.GetGraph())
+// graphWithRuns is the store's graph with the epochs of a snapshot's runs, on which the logged commits can depend.
+type graphWithRuns struct {
+	*causal.Graph
+	joined   *causal.Graph
+	admitted *store.Admission
+}
+
+func (g graphWithRuns) FindRecord(epoch causal.Epoch) *causal.LocatedRecord {
+	if _, isAdmitted := g.admitted.Records[epoch]; isAdmitted {
+		return g.Graph.FindRecord(epoch)
+	}
+	return g.joined.FindRecord(epoch)
+}
+
+// newLogJoin takes the graph that results from job.
+func newLogJoin(job *store.MergeJob, joined *causal.Graph, spilled *kv.Spill) *logJoin {
+	chains := store.NewAdmission(graphWithRuns{job.Store.GetGraph(), joined, job.Admission})
 	for epoch, record := range job.Admission.Records {
 		if record.Pruned > chains.GetRecord(epoch).Last {
 			record.Last = record.Pruned

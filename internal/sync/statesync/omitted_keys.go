@@ -15,12 +15,12 @@ import (
 
 // hasCoveredVersion reports whether a commit in coverage wrote a version of row or of its inline history. A node that
 // holds those commits then has the row, because markers are permanent.
-func hasCoveredVersion(row *merge.Row, coverage causal.Coverage) bool {
+func hasCoveredVersion(row *merge.Row, coverage causal.Coverer) bool {
 	return row.HasVersionOf(nil, coverage.Covers) || row.History.HasVersionOf(coverage.Covers)
 }
 
 // newSharedRowFilter returns a function that reports whether a sender with remoteSet has a local row of table too.
-func newSharedRowFilter(base *store.View, remoteSet causal.Coverage, table commit.TableID) func(key, stored []byte) bool {
+func newSharedRowFilter(base *store.View, remoteSet causal.Coverer, table commit.TableID) func(key, stored []byte) bool {
 	source := base.GetState()
 	var row merge.Row
 	return func(key, stored []byte) bool {
@@ -40,7 +40,7 @@ func newSharedRowFilter(base *store.View, remoteSet causal.Coverage, table commi
 
 // decodeBlock decodes block with the keys of the local rows that a sender with remoteSet has too.
 func decodeBlock(
-	base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock, columns []snapshot.RankedColumn, visit func([]byte, *merge.RowDelta) error,
+	base *store.View, remoteSet causal.Coverer, block *snapshot.RowBlock, columns []snapshot.RankedColumn, visit func([]byte, *merge.RowDelta) error,
 ) (err error) {
 	rows, isShared := base.GetState().NewCursor(kv.GetRowSpace(block.Table)), newSharedRowFilter(base, remoteSet, block.Table)
 	defer kv.CloseCursor(rows, &err)

@@ -44,7 +44,7 @@ func (p *parentIndex) loadKeys(base *store.View, part *stagedPart, table commit.
 	}
 	p.mutex.Unlock()
 	slices.SortFunc(lists, func(left, right []commit.UUID) int { return commit.CompareUUIDs(left[0], right[0]) })
-	keys, _ := appendParentKeys(slices.Concat(lists...), base, table, newSharedRowFilter(base, part.remoteSet, table))
+	keys, _ := appendParentKeys(slices.Concat(lists...), base, table, newSharedRowFilter(base, part.sharedSet, table))
 	return keys
 }
 

@@ -22,7 +22,9 @@ type stagedPart struct {
 	// hasReachedLastRow is set once a block has ended exactly at lastRow.
 	hasReachedLastRow bool
 	// remoteSet is the sender's commit set, and joinedSet its union with the local one.
-	remoteSet, joinedSet causal.Coverage
+	remoteSet, joinedSet *causal.CommitSet
+	// sharedSet is remoteSet for the commits that this node holds.
+	sharedSet causal.Coverer
 
 	frame   snapshot.Frame // without the blocks that are done
 	block   *sharedBlock   // of frame.Blocks[0], once a step has needed it

@@ -23,7 +23,7 @@ type rowJoin struct {
 	replica    *Replica
 	job        *store.MergeJob
 	superseded *kv.Spill // receives the entries of kv.KindSuperseded
-	localSet   causal.Coverage
+	localSet   causal.Coverer
 	rowCount   int64
 	order      snapshot.TableOrder
 	parents    parentIndex
@@ -38,7 +38,7 @@ type rowInterval struct {
 // rowSource is a block, with the commit sets under which its rows in an interval are joined.
 type rowSource struct {
 	*sharedBlock
-	localSet, remoteSet causal.Coverage
+	localSet, remoteSet causal.Coverer
 }
 
 // sharedBlock is a block that can span several intervals, which then decode it once.
@@ -59,7 +59,7 @@ func (r *rowJoin) newSharedBlock(part *stagedPart, block *snapshot.RowBlock) *sh
 	columns, isParent := r.parents.listRankedColumns(r.job.Base, part, block.Table), slices.Contains(r.order, block.Table)
 	decode := func(visit func([]byte, *merge.RowDelta) error) error {
 		var newKeys []commit.UUID
-		err := decodeBlock(r.job.Base, part.remoteSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
+		err := decodeBlock(r.job.Base, part.sharedSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
 			if isParent && !(&merge.Row{Versions: delta.Versions}).HasVersionOf(nil, r.localSet.Covers) {
 				if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID {
 					newKeys = append(newKeys, uuid)

@@ -77,7 +77,7 @@ func (n *Node) Restore(disk *vfs.MemFS) {
 }
 
 // GetCoverage returns the node's commit set.
-func (n *Node) GetCoverage() causal.Coverage { return n.GetGraph().Expand(n.GetGraph().GetVector()) }
+func (n *Node) GetCoverage() causal.Coverage { return n.GetGraph().SelectAll().ToCoverage() }
 
 // ReadMissing returns the node's commits that coverage lacks, in causal order.
 func (n *Node) ReadMissing(coverage causal.Coverage) (batches []commit.Batch) {

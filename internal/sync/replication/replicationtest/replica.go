@@ -32,7 +32,7 @@ type MemoryReplica struct {
 
 	name      string
 	random    *rand.Rand
-	graph     *causal.Graph
+	graph     *causal.MemoryGraph
 	log       []*commit.Commit
 	positions map[causal.Epoch][]int
 	heads     []causal.Dot
@@ -43,7 +43,7 @@ type MemoryReplica struct {
 // NewMemoryReplica returns a replica that draws its epochs and values from random.
 func NewMemoryReplica(name string, random *rand.Rand) *MemoryReplica {
 	replica := &MemoryReplica{
-		Confirmed: causal.Coverage{}, name: name, random: random, graph: causal.NewGraph(), positions: map[causal.Epoch][]int{},
+		Confirmed: causal.Coverage{}, name: name, random: random, graph: causal.NewMemoryGraph(), positions: map[causal.Epoch][]int{},
 	}
 	first := &commit.Commit{Header: commit.Header{Dot: causal.Dot{Epoch: 1, Sequence: 1}, Node: "founder"}}
 	first.Seal(causal.Hash{}, commit.HashBody(nil))
@@ -53,7 +53,7 @@ func NewMemoryReplica(name string, random *rand.Rand) *MemoryReplica {
 }
 
 // GetGraph implements replication.Replica.
-func (r *MemoryReplica) GetGraph() *causal.Graph { return r.graph }
+func (r *MemoryReplica) GetGraph() *causal.Graph { return r.graph.Graph }
 
 // GetLog returns the commits in the order of their arrival.
 func (r *MemoryReplica) GetLog() []*commit.Commit { return r.log }
@@ -171,9 +171,9 @@ func (r *MemoryReplica) ReadSegments(ranges []causal.Range, visit func(*commit.S
 }
 
 // Confirm implements replication.Replica.
-func (r *MemoryReplica) Confirm(coverage causal.Coverage) error {
-	for epoch, last := range coverage {
-		r.Confirmed.Add(causal.Dot{Epoch: epoch, Sequence: last})
+func (r *MemoryReplica) Confirm(commits causal.Set) error {
+	for _, confirmed := range r.graph.NewSet(commits).ListMissing(nil) {
+		r.Confirmed.Add(causal.Dot{Epoch: confirmed.Epoch, Sequence: confirmed.Last})
 	}
 	return nil
 }
