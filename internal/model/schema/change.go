@@ -41,6 +41,7 @@ const (
 	KindUndoConfirmation Kind = "undo_confirmation"
 	KindReserveName      Kind = "reserve_name"
 	KindSetCredentials   Kind = "set_credentials"
+	KindRecordRevocation Kind = "record_revocation"
 	KindAllowOtherTypes  Kind = "allow_other_types"
 )
 
@@ -86,10 +87,11 @@ type Change struct {
 	// SeenDropCount is set by Catalog.AcceptSeenDrops, to the number of drops of the object that the author had seen.
 	SeenDropCount int `json:",omitzero"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in
-	// a drop of format 1 or 2.
+	// a drop of format 1 or 2. For KindSetCredentials, it lists the revocations.
 	SeenChanges []ID `json:",omitzero"`
 	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
-	// it lists the confirmations of the drop, and for KindSetCredentials the changes that it replaces.
+	// it lists the confirmations of the drop, and for KindSetCredentials the changes that it replaces. For
+	// KindRecordRevocation, it lists the known replacements of each replacedConflict.
 	Dependents []ID `json:",omitempty"`
 	// Widened lists, as "table.column", the columns that the change widened because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.

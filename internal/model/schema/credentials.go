@@ -27,22 +27,70 @@ func listChangeIDs(changes []appliedChange) (ids []ID) {
 	return ids
 }
 
+// RecordRevocation records that its commit revokes a member that can have signed account changes.
+func RecordRevocation(member string) Change {
+	return Change{Kind: KindRecordRevocation, Name: member, Object: ID(rand.Uint64())}
+}
+
+// replacedConflict is a conflict over credentials that later changes have replaced. A revocation voids the signed records of
+// some concurrent changes, and the catalog cannot tell which. So the conflict is open while one can have voided each replacement.
+type replacedConflict struct {
+	changes, replacements []appliedChange
+}
+
+// completeCredentialChange sets what the author of a change of KindSetCredentials or KindRecordRevocation has seen.
+func (s *state) completeCredentialChange(change *Change) {
+	if change.Kind == KindSetCredentials {
+		change.Dependents, change.SeenChanges = listChangeIDs(s.credentials[change.Name]), listChangeIDs(s.revocations)
+	}
+	for _, replaced := range s.replacedConflicts {
+		if change.Kind == KindRecordRevocation {
+			change.Dependents = append(change.Dependents, listChangeIDs(replaced.replacements)...)
+		} else if replaced.changes[0].Name == change.Name {
+			change.Dependents = append(change.Dependents, listChangeIDs(replaced.changes)...)
+		}
+	}
+}
+
 func (e *editor) setCredentials(change *Change) {
 	isSeen := func(earlier appliedChange) bool { return slices.Contains(change.Dependents, earlier.ID) }
-	e.credentials[change.Name] = append(slices.DeleteFunc(slices.Clone(e.credentials[change.Name]), isSeen), appliedChange{change, e.dot})
+	isUnseen := func(earlier appliedChange) bool { return !isSeen(earlier) }
+	applied, current := appliedChange{change, e.dot}, e.credentials[change.Name]
+	e.credentials[change.Name], e.replacedConflicts = append(slices.DeleteFunc(slices.Clone(current), isSeen), applied), slices.Clone(e.replacedConflicts)
+	if seen := slices.DeleteFunc(slices.Clone(current), isUnseen); len(seen) > 1 {
+		e.replacedConflicts = append(e.replacedConflicts, replacedConflict{changes: seen})
+	}
+	for index, replaced := range e.replacedConflicts {
+		if !slices.ContainsFunc(replaced.changes, isUnseen) {
+			e.replacedConflicts[index].replacements = append(slices.Clip(replaced.replacements), applied)
+		}
+	}
+}
+
+// isOrderedWithRevocations reports whether change precedes or follows each revocation, none of which can then have voided it.
+func (s *state) isOrderedWithRevocations(change appliedChange) bool {
+	return !slices.ContainsFunc(s.revocations, func(revocation appliedChange) bool {
+		return !slices.Contains(revocation.Dependents, change.ID) && !slices.Contains(change.SeenChanges, revocation.ID)
+	})
 }
 
 func (s *state) listCredentialConflicts() (conflicts []Conflict) {
-	for _, account := range slices.Sorted(maps.Keys(s.credentials)) {
-		changes := s.credentials[account]
-		if len(changes) < 2 {
-			continue
-		}
+	addConflict := func(changes []appliedChange) {
 		conflict := newConflict(hashID("credentials", listChangeIDs(changes)), causal.Dot{}, 0, changes[0].Describe(), errConcurrentCredentials)
 		for _, change := range changes {
 			conflict.ConcurrentCommits = append(conflict.ConcurrentCommits, change.dot)
 		}
 		conflicts = append(conflicts, conflict)
+	}
+	for _, account := range slices.Sorted(maps.Keys(s.credentials)) {
+		if len(s.credentials[account]) > 1 {
+			addConflict(s.credentials[account])
+		}
+	}
+	for _, replaced := range s.replacedConflicts {
+		if !slices.ContainsFunc(replaced.replacements, s.isOrderedWithRevocations) {
+			addConflict(replaced.changes)
+		}
 	}
 	return conflicts
 }

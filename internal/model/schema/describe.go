@@ -63,6 +63,8 @@ func (c *Change) Describe() string {
 		return "ERASE DROPPED VALUES OF " + table
 	case KindUndoConfirmation:
 		return "UNDO " + (&Change{Kind: c.Expected.Kind, TableName: c.TableName}).Describe()
+	case KindRecordRevocation:
+		return "REVOKE MEMBER " + c.Name
 	case KindSetCredentials:
 		return "SET CREDENTIALS OF " + c.Name
 	case KindReserveName:

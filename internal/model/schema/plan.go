@@ -76,8 +76,8 @@ func (p *planner) completeChange() error {
 			return newError(ErrUnknownObject, "schema conflict %s is not open", change.Object)
 		}
 		return nil
-	case KindSetCredentials:
-		change.Dependents = listChangeIDs(p.credentials[change.Name])
+	case KindSetCredentials, KindRecordRevocation:
+		p.completeCredentialChange(change)
 		return nil
 	case KindCreateDatabase:
 		change.Database = findUnusedID(func(id ID) bool { _, ok := p.databases[id]; return ok }, "database", strings.ToLower(change.Name))

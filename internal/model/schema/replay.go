@@ -69,7 +69,7 @@ func newEditor(original *state) *editor {
 		databases: maps.Clone(original.databases), tables: maps.Clone(original.tables),
 		applied: maps.Clone(original.applied), dismissed: maps.Clone(original.dismissed),
 		conflicts: slices.Clone(original.conflicts), repetitions: maps.Clone(original.repetitions), reservations: original.reservations,
-		credentials: maps.Clone(original.credentials),
+		credentials: maps.Clone(original.credentials), revocations: original.revocations, replacedConflicts: original.replacedConflicts,
 	}}
 }
 
@@ -155,6 +155,9 @@ func (e *editor) dispatch(change *Change) error {
 		return nil
 	case KindSetCredentials:
 		e.setCredentials(change)
+		return nil
+	case KindRecordRevocation:
+		e.revocations = append(slices.Clip(e.revocations), appliedChange{change, e.dot})
 		return nil
 	case KindReserveName:
 		e.reserveName(change)

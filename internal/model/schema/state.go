@@ -22,7 +22,10 @@ type state struct {
 	reservations []reservation
 	// credentials has, by account, the changes of KindSetCredentials that no other has seen.
 	credentials map[string][]appliedChange
-	conflicts   []Conflict // those that arose during replay; buildCatalog derives the others
+	// revocations has the changes of KindRecordRevocation.
+	revocations       []appliedChange
+	replacedConflicts []replacedConflict
+	conflicts         []Conflict // those that arose during replay; buildCatalog derives the others
 }
 
 type databaseState struct {

@@ -75,7 +75,7 @@ func (c *Change) validate() error {
 		return validateName(c.Name)
 	case KindAlterDatabase, KindDropDatabase, KindRestoreDatabase, KindAlterTable, KindDropTable, KindRestoreTable,
 		KindDropColumn, KindRestoreColumn, KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject,
-		KindDismissConflict, KindSetCredentials, KindAcceptDrop, KindConfirmDrop, KindEraseDropped, KindAllowOtherTypes:
+		KindDismissConflict, KindSetCredentials, KindRecordRevocation, KindAcceptDrop, KindConfirmDrop, KindEraseDropped, KindAllowOtherTypes:
 		return nil
 	default:
 		return newError(ErrInvalidDefinition, "unknown or incomplete change of kind %q", c.Kind)

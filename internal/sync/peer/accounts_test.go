@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
 
@@ -114,4 +115,41 @@ func TestInheritedAccountsOfTwoAdministratorsMerge(t *testing.T) {
 	for _, node := range []*testNode{founder, server, laptop} {
 		node.requireAccounts(map[string]string{"account/ada": "new", "account/bob": "old"})
 	}
+}
+
+func TestVoidedPasswordClosesNoConflict(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	retired, laptop := founder.addAdministrator("retired"), founder.addMember("laptop")
+	setPasswords := func(node *testNode, accounts ...string) {
+		for _, account := range accounts {
+			transaction := node.Begin()
+			require.NoError(t, transaction.ChangeSchema(schema.SetCredentials(account)))
+			_, err := node.network.CommitAccountChange(t.Context(), transaction, store.CommitOptions{})
+			require.NoError(t, err)
+		}
+	}
+	requireConflictCount := func(expected int64) {
+		t.Helper()
+		laptop.syncWith(founder)
+		for _, node := range []*testNode{founder, laptop} {
+			view := node.AcquireView()
+			conflictCount := view.GetTotalCounts().Conflicts
+			view.Release()
+			require.Equal(t, expected, conflictCount, node.name)
+		}
+	}
+	setPasswords(founder, "ada", "bob")
+	setPasswords(retired, "ada", "bob")
+	retired.syncWith(founder)
+	requireConflictCount(2)
+	setPasswords(retired, "bob", "cyd")
+	retired.syncWith(founder)
+	_, err := founder.network.Revoke(t.Context(), "retired", "root")
+	require.NoError(t, err)
+	setPasswords(retired, "ada", "ada", "bob", "cyd")
+	retired.syncWith(laptop)
+	requireConflictCount(1)
+	setPasswords(founder, "ada")
+	requireConflictCount(0)
 }

@@ -9,6 +9,9 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
 )
 
 // revocation invalidates the credentials of Name below MinGeneration, and the certificates that they issued.
@@ -113,5 +116,17 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 		ID: rand.Text(), Name: name, MinGeneration: members.getGeneration(name) + 1,
 		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
 	})
-	return n.commitSettings(ctx, author, "Revoke "+name, setting)
+	if newest := members.newest[name]; newest != nil && !newest.getLeaf().isAdministrator {
+		return n.commitSettings(ctx, author, "Revoke "+name, setting)
+	}
+	transaction, err := n.store.BeginSerial(ctx)
+	if err != nil {
+		return causal.Dot{}, err
+	}
+	defer transaction.Rollback()
+	if err := transaction.ChangeSchema(schema.RecordRevocation(name)); err != nil {
+		return causal.Dot{}, err
+	}
+	result, err := transaction.Commit(ctx, store.CommitOptions{Kind: commit.KindMembership, Author: author, Message: "Revoke " + name, Settings: []commit.Setting{setting}})
+	return result.Commit, err
 }
