@@ -19,6 +19,7 @@ are a length: most bisections split off a few small keys, and one range kept nea
 
 A deep page still costs 90 ms of processor time. Stored counts for each kind and key range would remove that, but add a write to every commit that opens or closes a conflict, and
 a check to `verify`. They were not built. A filter by commit still reads every conflict's row, and `COUNT(*)` in SQL takes 1 to 1.6 s.
+Once an account has been shown all 1,000,000 IDs, each of its pages writes that record of 8 MB again, and takes 39 to 114 ms.
 
 ## `SELECT * FROM mesh_conflicts`
 
