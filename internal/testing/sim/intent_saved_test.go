@@ -145,6 +145,7 @@ func (h *intentHistory) loadHistory(savedPath string) {
 
 // checkUpgrade compares the node and its branch with what they showed before the upgrade.
 func (u *user) checkUpgrade(expected diskContent) {
+	u.node.checkState()
 	u.branchWork = slices.Clone(expected.BranchWork)
 	actual := u.listDisk()
 	u.compareListings(u.node.label, expected.Node, actual.Node)
