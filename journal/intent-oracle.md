@@ -236,11 +236,32 @@ Shrunk traces on both sets of rules showed these. All verdicts are model-labelle
 | `delete` decides a pending deletion under the row's old key. | Allowed if somebody asked for that row's deletion. Allowing every pending deletion hid one of the seven faults. |
 | An edit of a `UNIQUE` column keeps a row whose insert is reverted. | Changes are found in all columns. |
 | `restore` exchanges two rows with one key, or a drop removes a column of the hidden one. | The first writes no value. The second has seen it. |
+| The undo of a revert exchanges two rows with one key. | Allowed, as an exchange of two values in a conflict is. |
 | `delete` names one of two rows under a key. | It decides only the conflicts that close. |
 | A parent returns, while a second deletion still hides its child. | The child's cascaded deletion is undone. |
 
 The last also corrected wide seeds 40259, 53476 and 72215, which were listed above as the oracle's errors and are now regressions. The stricter checks fail
 seeds 22 and 111 of `TestIntentHistories` on format 3, with an unlisted deletion.
+
+### Results of format 3
+
+The `mixed` survey failed 131 of the 10,000 histories from seed 1,000,000, on ec7ec5d8's code. It took 8 minutes on 4 busy cores.
+
+| Kind | Histories |
+|---|---|
+| unlisted deletion | 36 |
+| missing moved child | 35 |
+| inexact undo | 25 |
+| incomplete revert | 17 |
+| revealed row | 6 |
+| missing child, wrong parent | 4 each |
+| displaced edit | 2 |
+| lost write, lost reference | 1 each |
+
+Eight of the rare ones were read, and some of each frequent kind from other seeds. In 1003429 and 1007887, "a reference that nobody wrote" may be the oracle's error.
+
+2,000 unfinished histories of format 3 take 142 MB. 1,990 have a branch, 1,412 a backup, which is a disk image, and 1,871 unsent commits. Under 8d8eddd4, which has version 4 and
+the old rules, all showed the same tables and conflicts, and converged. 20 had a loss when continued. 25 had one before the upgrade, and continue without the oracle.
 
 ### Limits
 

@@ -7,7 +7,10 @@ import "slices"
 func (s Step) CheckUndo(target *Request) (losses []Loss) {
 	before, after := target.step.Before, s.After
 	isExact := target.isWrite || len(before.Conflicts) == 0
-	isInConflict := func(cell Cell) bool { return !isExact && after.countHeld(cell.Value) > 0 }
+	isInConflict := func(cell Cell) bool {
+		// The conflict of a duplicate key lists only the hidden row.
+		return !isExact && (after.countHeld(cell.Value) > 0 || before.isInHiddenDuplicate(cell.Value) && after.hasDuplicateKey(cell.Table, []int{cell.Key}))
+	}
 	for _, cell := range before.Cells {
 		if !slices.Contains(after.Cells, cell) && !isInConflict(cell) {
 			losses = append(losses, newLoss(InexactUndo, "%s of row %d did not return", cell.Value, cell.Tag))
