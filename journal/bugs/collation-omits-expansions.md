@@ -1,4 +1,4 @@
-# Unicode collations omit expansions (open)
+# Unicode collations omit expansions
 
 A reviewer, a model, found it on running nodes. `Strasse` does not find `Straße`, and is no duplicate of it.
 
@@ -10,4 +10,6 @@ A reviewer, a model, found it on running nodes. `Strasse` does not find `Straße
 
 **Not tried.** Indexes are rebuilt at an upgrade, so they alone could expand. But a foreign key's index must have the encoding of its parent's primary key, and a comparison would then depend on the index that the plan chose. A whole fix could keep the old weights as the row's identity, and serve lookups, order, uniqueness and foreign keys from a hidden unique index with expansions.
 
-**Test.** `test/knownbugs/testdata/collation_omits_expansions.py`, expected to fail.
+**Fix.** [Two versions of each such collation](../collation-versions.md).
+
+**Test.** `TestEveryOperatorUsesCollationVersionOfColumn`.

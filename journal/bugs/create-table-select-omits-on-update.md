@@ -1,9 +1,11 @@
-# `CREATE TABLE ... SELECT` omits `ON UPDATE` (open)
+# `CREATE TABLE ... SELECT` omits `ON UPDATE`
 
 Found by the SQL tester, a model. A copy's modification time stops, unless the query is `SELECT *`. Comments are omitted too.
 
 **Cause.** The library copies only the type, nullability and default.
 
-**Not tried.** Copying more would give one migration two definitions, on a laptop of format 2 and on an upgraded server.
+**Cost.** One migration has two definitions, and so a `schema` conflict, if it runs under both format 3 and format 4.
 
-**Test.** `create_table_select_omits_on_update.py`, expected to fail.
+**Fix.** A column that shows a stored one unchanged copies both.
+
+**Test.** `TestCreatedColumnKeepsOnUpdateAndComment`.

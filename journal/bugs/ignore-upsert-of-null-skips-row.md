@@ -4,7 +4,9 @@ Found from a lead of the clients tester, a model, by comparing `INSERT IGNORE IN
 
 **Cause.** The backend refuses the NULL, and go-mysql-server ignores that error for the whole row.
 
-**Open.** Replacing the NULL in the callback for `BEFORE UPDATE` triggers stored the right values, but advanced `ON UPDATE CURRENT_TIMESTAMP`
+**Failed attempt.** Replacing the NULL in the callback for `BEFORE UPDATE` triggers stored the right values, but advanced `ON UPDATE CURRENT_TIMESTAMP`
 in a row that stayed the same. That change was dropped.
 
-**Test.** `test/knownbugs/testdata/ignore_upsert_of_null_skips_row.py`, which is expected to fail.
+**Fix.** The assignment stores the column's zero.
+
+**Test.** `TestAssignmentReadsSameValuesAsMySQL`.

@@ -1,9 +1,9 @@
-# A latin1 column equals a binary literal of its UTF-8 bytes (open)
+# A latin1 column equals a binary literal of its UTF-8 bytes
 
 Found from a lead of a tester, a model, and confirmed against MySQL and MariaDB.
 
 **Cause.** Not established. `BINARY 'café'` gives the right result.
 
-**Open.** No fix was tried.
+**Fix.** A compared binary literal is decoded in the column's character set. For `LONGTEXT`, it must also be hidden from the plan builder, which retypes it.
 
-**Test.** `latin1_column_equals_utf8_bytes.py`, expected to fail.
+**Test.** `TestBinaryLiteralHasCharacterSetOfColumn`.

@@ -1,9 +1,9 @@
-# With autocommit, the mode of `SET TRANSACTION` ends at the wrong statement (open)
+# With autocommit, the mode of `SET TRANSACTION` ends at the wrong statement
 
 The SQL tester, a model, found it on running nodes.
 
 **Cause,** from reading the code. Neither a query nor `SET SESSION TRANSACTION` clears `explicit.accessMode`, and a refused write does.
 
-There was no time for an attempt.
+**Fix.** A read of a table and a new session mode end it, and a refused write does not. MySQL 8.4 also ends it at `SHOW TABLES`, which reads its dictionary.
 
-**Test.** `next_transaction_mode_has_wrong_lifetime.py`, expected to fail.
+**Test.** `TestNextAccessModeEndsWithAutocommitRead`.

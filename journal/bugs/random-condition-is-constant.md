@@ -10,7 +10,7 @@ A tester, a model, found it in a join's `ON`. A comparison with MySQL showed it 
 
 **Cost.** `id = FLOOR(RAND() * 100)` scans the table, and a scalar subquery with a random condition runs for each outer row, both as in MySQL.
 
-**Still open, and not tried.** `BETWEEN` and `CASE` evaluate their operand for each comparison, each use of a CTE has its own result, and the library's `RAND(seed)` seeds a generator in each call.
-`test/knownbugs/testdata/random_value_has_wrong_evaluation_count.py` shows all four.
+**Later fixes.** `singleEvaluation` gives a random operand one value in every operator that is expanded into several comparisons. The uses of a CTE share one result. They are
+recognized by the column IDs inside its query, since equal text can be two derived tables. `RAND(seed)` has MySQL's sequence.
 
 **Test.** `internal/sql/engine/random_conditions_test.go`.

@@ -4,8 +4,6 @@ Found by the tester of the last fixes, a model. Three queries failed with error 
 
 **Cause.** The new check of `UNION ALL` saw two operands at a time, and the first two queries together no longer counted as having the clause.
 
-**Fix.** The check is undone, so existing views work again, and [the older bug](union-all-accepts-mixed-collations.md) is open.
+**Fix.** The check was undone, and [returned with two exemptions](union-all-accepts-mixed-collations.md).
 
 **Test.** `TestUnionAllTakesTheCollateClauseOfAnyQuery`.
-
-**Cost.** `UNION ALL` accepts a mix that MariaDB refuses.

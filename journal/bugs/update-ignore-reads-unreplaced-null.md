@@ -4,6 +4,6 @@ Found from a lead of the clients tester, a model, by comparing `UPDATE IGNORE t 
 
 **Cause.** `completeRow` replaces the NULL after all assignments.
 
-**Open.** No fix was tried.
+**Fix.** The zero replaces NULL after each assignment, also outside strict mode. With a trigger, which can replace the NULL itself, it still does so after the trigger.
 
-**Test.** `test/knownbugs/testdata/update_ignore_reads_unreplaced_null.py`, which is expected to fail.
+**Test.** `TestAssignmentReadsSameValuesAsMySQL`.

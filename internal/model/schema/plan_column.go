@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/value"
@@ -91,7 +93,9 @@ func getFill(column *ColumnDefinition, given value.Value) (value.Value, error) {
 			return nil, fmt.Errorf("%w: the default of column %s: %w", ErrInvalidExpression, column.Name, err)
 		}
 	}
-	if column.NotNull {
+	if column.NotNull && types.IsJSON(column.Type.GetSQLType()) {
+		return column.Type.Encode(types.JSONDocument{})
+	} else if column.NotNull {
 		return column.Type.GetZero(), nil
 	}
 	return value.Null, nil

@@ -176,7 +176,8 @@ var rebuildCases = map[string]bool{
 	"create database other; rename table visit to other.visit": false,
 
 	"alter table visit add x int as (fee + 1)":                     true,
-	"alter table visit add x json not null":                        true,
+	"alter table visit add x json not null":                        false,
+	"alter table visit add x point not null":                       true,
 	"alter table visit modify paid int not null":                   true,
 	"alter table visit modify paid smallint":                       true,
 	"alter table visit modify paid int comment 'mesh:merge=max'":   true,

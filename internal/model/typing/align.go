@@ -20,9 +20,17 @@ import (
 )
 
 // Align rewrites one node of an expression, whose children are aligned already. It leaves its own result unchanged.
-func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _ transform.TreeIdentity, err error) {
+func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if repeatsRandomOperand(ctx, original) {
+		aligned, err := newSingleEvaluation(ctx, original)
+		return aligned, transform.NewTree, err
+	}
+	return alignNode(ctx, original)
+}
+
+func alignNode(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _ transform.TreeIdentity, err error) {
 	switch original := original.(type) {
-	case *correctedCall, *boundedDocument, *jsonTypeName:
+	case *correctedCall, *boundedDocument, *jsonTypeName, *seededRandom:
 	case *variableValue:
 		aligned = cmp.Or(ConvertForUserVariable(ctx, original.Expression), original.Expression)
 	case *protectedLiteral:

@@ -51,6 +51,8 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 			}
 			return assigned
 		}
+	case sourceClass == classJSON && types.IsYear(columnType):
+		return &Conversion{&Conversion{&assignedJSONNumber{assigned}, types.Float64}, types.Int64}
 	case columnClass == classTime && sourceClass == classDate:
 		return Coerce(ctx, assigned, newTimeType(getScale(source)))
 	case columnClass == classTime && sourceClass == classDecimal: // go-mysql-server rounds it to whole seconds

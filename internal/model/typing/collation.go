@@ -143,6 +143,8 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility
+	case *singleEvaluation:
+		arguments = []sql.Expression{operand.aligned}
 	case *choice:
 		arguments = operand.originalResults
 	case *aggregation.GroupConcat:
@@ -226,7 +228,7 @@ type comparisonGroup struct{ collation value.Collation }
 func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparisonGroup {
 	collation, coercibility := deriveCollation(ctx, operands...)
 	if slices.ContainsFunc(operands, func(operand sql.Expression) bool {
-		return getClass(operand.Type(ctx)) == classBinary && (coercibility > columnCoercibility || !isCoercibleBinary(operand))
+		return getClass(operand.Type(ctx)) == classBinary && (coercibility > columnCoercibility || !isCoercibleBinary(operand, collation))
 	}) {
 		collation = value.BinaryCollation
 	}
@@ -234,16 +236,29 @@ func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparison
 }
 
 // isCoercibleBinary reports whether a binary operand takes the collation of a column that it is compared with.
-func isCoercibleBinary(operand sql.Expression) bool {
-	return isBinaryLiteral(operand) && utf8.ValidString(fmt.Sprintf("%s", operand.(*expression.Literal).Value()))
+func isCoercibleBinary(operand sql.Expression, collation value.Collation) bool {
+	_, isValid := decodeBinaryLiteral(operand, collation)
+	return isValid
+}
+
+// decodeBinaryLiteral returns false unless operand is a binary literal whose bytes are text in the character set of collation.
+func decodeBinaryLiteral(operand sql.Expression, collation value.Collation) (text string, isValid bool) {
+	if !isBinaryLiteral(operand) {
+		return "", false
+	}
+	encoded := fmt.Appendf(nil, "%s", operand.(*expression.Literal).Value())
+	if !HasOtherEncoding(collation.GetTextType()) {
+		return string(encoded), utf8.Valid(encoded)
+	}
+	return decodeCharacters(encoded, collation.CharacterSet())
 }
 
 // convertOperand gives a string the group's collation.
 func (g comparisonGroup) convertOperand(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if g.collation == value.BinaryCollation {
 		return Coerce(ctx, operand, types.LongBlob)
-	} else if isBinaryLiteral(operand) {
-		operand = expression.NewLiteral(fmt.Sprintf("%s", operand.(*expression.Literal).Value()), types.LongText)
+	} else if text, isDecoded := decodeBinaryLiteral(operand, g.collation); isDecoded {
+		operand = expression.NewLiteral(text, types.LongText)
 	}
 	return collateOperand(ctx, CoerceToText(ctx, operand), g.collation)
 }
@@ -259,10 +274,13 @@ func (g comparisonGroup) alignMember(ctx *sql.Context, comparison expression.Com
 
 // alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
 func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
-	isBinary := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation == value.BinaryCollation
+	collation := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation
+	isBinary := collation == value.BinaryCollation
 	return convertChildren(ctx, match, func(index int, operand sql.Expression) sql.Expression {
 		if isEscape := index == 2; isBinary && !isEscape && getClass(operand.Type(ctx)) != classBinary && !IsLiteral(operand) {
 			return Coerce(ctx, operand, types.LongBlob)
+		} else if text, isDecoded := decodeBinaryLiteral(operand, collation); isDecoded && HasOtherEncoding(collation.GetTextType()) {
+			return expression.NewLiteral(text, types.LongText)
 		}
 		switch operand = CoerceToText(ctx, operand); operand.(type) {
 		case *expression.GetField, *expression.Literal, *Conversion:

@@ -154,11 +154,14 @@ func expandAverage(operand sqlparser.Expr) sqlparser.Expr {
 	return operand
 }
 
-// ProtectLiteral hides a fractional literal from the plan builder, and returns any other operand unchanged. The
-// builder rounds a literal to the scale of a column that it is compared with, so that fee = 1.499 would find 1.50.
+// ProtectLiteral hides a fractional or binary literal from the plan builder, and returns any other operand unchanged. The
+// builder rounds a literal to the scale of a column that it is compared with, so that fee = 1.499 would find 1.50, and
+// takes bytes for the UTF-8 of a LONGTEXT column.
 func ProtectLiteral(operand sqlparser.Expr) sqlparser.Expr {
-	if literal, ok := operand.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.FloatVal && bytes.ContainsRune(literal.Val, '.') {
-		return injectWrapper(literal, func(built sql.Expression) sql.Expression { return &protectedLiteral{built} })
+	introduced, hasIntroducer := operand.(*sqlparser.UnaryExpr)
+	if literal, ok := operand.(*sqlparser.SQLVal); hasIntroducer && introduced.Operator == sqlparser.UBinaryStr ||
+		ok && (literal.Type == sqlparser.HexVal || literal.Type == sqlparser.FloatVal && bytes.ContainsRune(literal.Val, '.')) {
+		return injectWrapper(operand, func(built sql.Expression) sql.Expression { return &protectedLiteral{built} })
 	}
 	return operand
 }

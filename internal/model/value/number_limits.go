@@ -52,10 +52,10 @@ func (l numberLimits) formatSuffix() (suffix string) {
 	return suffix
 }
 
-// roundFloat rounds only the fraction, as MySQL does. The conversions prevent a fused multiply-add, whose result
-// would depend on the processor.
+// roundFloat rounds only the fraction, as MySQL does. That can move a number that has no more digits than the scale, so those are kept.
+// The conversions prevent a fused multiply-add, whose result would depend on the processor.
 func (l numberLimits) roundFloat(number float64) float64 {
-	if !l.hasDigits || !isFinite(number) {
+	if !l.hasDigits || !isFinite(number) || l.findNearestDecimal(number) == number {
 		return number
 	}
 	whole, unit := math.Floor(number), math.Pow10(l.scale)

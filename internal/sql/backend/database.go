@@ -219,7 +219,7 @@ func (d *database) DropView(ctx *sql.Context, name string) error {
 func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
 	view, found, err := findObject(ctx, d, schema.ObjectView, name, func(object *schema.StoredObject) sql.ViewDefinition {
 		statement := &getTransaction(ctx).Statement
-		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
+		statement.readsView, statement.readsViewWithoutDefiner = true, statement.readsViewWithoutDefiner || object.Definer == ""
 		return convertView(object)
 	})
 	if found {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -88,6 +89,11 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 	created := newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken)
 	if t.Statement.IsQuery && !t.Statement.NeedsDeclarations && hasUnfitKeys(definition, inspected.broken) {
 		created.showsUnfitKeys, created.indexes = true, nil // no index orders such a key as NULL
+	}
+	for _, column := range created.columns.Schema {
+		if types.IsEnum(column.Type) && !column.Nullable && column.Default == nil && column.Generated == nil {
+			column.Default = sql.NewUnresolvedColumnDefaultValue("1") // its first label
+		}
 	}
 	if key.isUpdate { // go-mysql-server would assign these by column name, in every joined table
 		for _, column := range created.columns.Schema {

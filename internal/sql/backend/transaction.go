@@ -92,6 +92,8 @@ type Statement struct {
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount      int
 	readsViewWithoutDefiner bool
+	// readsView is true once the statement has resolved a view.
+	readsView bool
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
@@ -416,3 +418,6 @@ func AllowsCollationMix(ctx *sql.Context) bool {
 	statement := &getTransaction(ctx).Statement
 	return statement.readsViewWithoutDefiner || statement.IsQuery && statement.NeedsDeclarations || IsLoadingDump(ctx)
 }
+
+// ReadsView reports whether the statement reads a view.
+func ReadsView(ctx *sql.Context) bool { return getTransaction(ctx).Statement.readsView }

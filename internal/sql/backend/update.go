@@ -15,11 +15,6 @@ import (
 
 // This file holds what an UPDATE does with one row of a stored table.
 
-// IsSameTable reports whether t and other are one table of one store.
-func (t TriggerTable) IsSameTable(other TriggerTable) bool {
-	return t.stored.definition == other.stored.definition && t.stored.branchName == other.stored.branchName
-}
-
 // IsGenerated reports whether the column at position is a generated column.
 func (t TriggerTable) IsGenerated(position int) bool {
 	return t.stored.definition.Columns[position].Generated.IsSet()

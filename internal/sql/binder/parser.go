@@ -46,6 +46,7 @@ var Parse typing.ParseFunc = func(
 func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
 	prepareDefinitions(statement)
 	deferUpsertColumns(statement)
+	deferInsertedColumns(statement)
 	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode)
 }
 

@@ -59,3 +59,15 @@ func TestPlanningErrorOpensNoTransaction(t *testing.T) {
 		session.requireRows("SELECT * FROM t", "1")
 	}
 }
+
+func TestNextAccessModeEndsWithAutocommitRead(t *testing.T) {
+	const write = "UPDATE t SET n = n + 1"
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+	for _, read := range []string{"SELECT n FROM t", "SET @n = (SELECT MAX(n) FROM t)", "SET SESSION TRANSACTION READ WRITE", "SET transaction_read_only = 0"} {
+		session.requireError("SET TRANSACTION READ ONLY; SELECT 1; SET @n = 1;"+write, 1792)
+		session.requireError(write, 1792)
+		session.execute(read + ";" + write)
+	}
+	session.requireError("SET TRANSACTION READ WRITE; SET SESSION TRANSACTION READ ONLY;"+write, 1792)
+}

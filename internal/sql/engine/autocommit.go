@@ -20,8 +20,12 @@ const tableLockLossCount, serialLossCount, exclusiveLossCount = 3, 4, 7
 const defaultLongStatementDuration = 100 * time.Millisecond
 
 // runAndCommit runs a statement as one commit, again if it loses a race.
-func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-	defer func() { s.transaction.Statement = backend.Statement{} }()
+func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (_ resultSet, err error) {
+	defer func(accessMode string) {
+		if s.transaction.Statement = (backend.Statement{}); err != nil && properties.IsReadOnly { // a refused write starts no transaction
+			s.explicit.accessMode = accessMode
+		}
+	}(s.explicit.accessMode)
 	properties.IsReadOnly = s.isReadOnly(ctx)
 	s.explicit.accessMode = ""
 	restoreSession := s.state.saveStatementEffects(ctx)

@@ -30,6 +30,9 @@ var conformanceSkips = map[string][]string{
 		"SHOW DATABASES",
 		"SHOW SCHEMAS",
 	},
+	"in MySQL, RAND with a constant seed returns a sequence": {
+		"SELECT rand(10) FROM tab1 GROUP BY tab1.col1",
+	},
 	"in MySQL, JSON_TYPE of NULL is NULL": {
 		`SELECT json_type(json_extract('{"a": 123}', null));`,
 		`SELECT json_type(json_extract('{"a": 123}', '$.a', null));`,

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
 )
 
@@ -21,6 +22,8 @@ func (extendedProvider) Function(ctx *sql.Context, _, name string) (sql.Function
 			ctx.GetCurrentDatabase() == sql.InformationSchemaDatabaseName && getSession(ctx).state.hasSubstituteDatabase
 	case "last_insert_id":
 		return sql.FunctionN{Name: name, Fn: newLastInsertID}, true
+	case "rand":
+		return sql.FunctionN{Name: name, Fn: typing.NewRandom}, true
 	case "load_file":
 		return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 			return nil, backend.NewUnsupportedError("LOAD_FILE", "send the content as a parameter")

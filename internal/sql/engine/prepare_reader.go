@@ -37,6 +37,19 @@ type prepareReader struct {
 // replacedPrepare is the request that the library sees instead.
 var replacedPrepare = append([]byte{9, 0, 0, 0, mysql.ComPrepare}, "SELECT 1"...)
 
+// replacedReset has the response of a COM_STMT_RESET, and no effect.
+var replacedReset = []byte{1, 0, 0, 0, mysql.ComPing}
+
+// resetOtherStatement runs COM_STMT_RESET and returns true if the library would discard the cursor of another statement.
+func (r *prepareReader) resetOtherStatement(id uint32) bool {
+	statement := r.connection.PrepareData[id]
+	if !r.hasCursor || id == r.executedID || statement == nil {
+		return false
+	}
+	clear(statement.BindVars)
+	return true
+}
+
 // attachTo must run when the library has read all that the client has sent.
 func (r *prepareReader) attachTo(connection *mysql.Conn) {
 	r.connection, r.source = connection, bufio.NewReaderSize(connection.Conn, mysql.DefaultConnBufferSize)
@@ -105,6 +118,11 @@ func (r *prepareReader) startPacket() error {
 				_, err = r.source.Discard(packetHeaderBytes + length)
 				return err
 			}
+		}
+		if head[0] == mysql.ComStmtReset && length == requestHeadBytes && r.resetOtherStatement(binary.LittleEndian.Uint32(head[1:])) {
+			r.replacement = replacedReset
+			_, err = r.source.Discard(packetHeaderBytes + length)
+			return err
 		}
 		if head[0] == mysql.ComStmtExecute && length > requestHeadBytes {
 			r.executedID = binary.LittleEndian.Uint32(head[1:])

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestClosingStatementKeepsCursorOfAnother(t *testing.T) {
+func TestResettingOrClosingStatementKeepsCursorOfAnother(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
 	client, countOfOne := connectPacketClient(t, node), binary.LittleEndian.AppendUint32(nil, 1)
@@ -22,6 +22,7 @@ func TestClosingStatementKeepsCursorOfAnother(t *testing.T) {
 	client.readPacket() // the column's definition
 	client.sendCommand(mysql.ComStmtExecute, cursorID, []byte{mysql.ReadOnly}, countOfOne)
 	skipToEOF()
+	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComStmtReset, otherID)[0])
 	client.writePacket(0, append([]byte{mysql.ComStmtClose}, otherID...))
 	require.Equal(t, []byte{0, 0, 1, 0, 0, 0}, client.sendCommand(mysql.ComStmtFetch, cursorID, countOfOne))
 	skipToEOF()

@@ -59,3 +59,25 @@ func TestRandomConditionRunsAfterGrouping(t *testing.T) {
 		session.requireRows("SELECT DISTINCT row_count + 1 AS incremented, 1 FROM "+clauses, "11 1")
 	}
 }
+
+func TestRandomValueIsEvaluatedOnce(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t WITH RECURSIVE n AS (SELECT 0 i UNION ALL SELECT i + 1 FROM n WHERE i < 199) SELECT i FROM n")
+	for _, condition := range []string{
+		"RAND() NOT BETWEEN 0.6 AND 0.4", "(SELECT RAND() FROM t u WHERE u.id = t.id) NOT BETWEEN 0.6 AND 0.4", "FLOOR(RAND() * 2) IN (0, '1')",
+		"(FLOOR(RAND() * 2), 1) IN ((0, 1), (1, 1))", "(FLOOR(RAND() * 2), 1) <= (1, 1)", "FIELD(FLOOR(RAND() * 2), 0, 1) > 0",
+		"STRCMP(RAND(), '0.5') IS NOT NULL", "CASE FLOOR(RAND() * 2) WHEN 0 THEN 1 WHEN 1 THEN 1 END",
+	} {
+		session.requireRows("SELECT SUM("+condition+") FROM t WHERE "+condition, "200")
+	}
+	for _, query := range []string{
+		"s a JOIN s b USING (r)", "(SELECT * FROM s UNION SELECT * FROM s) d", "s WHERE r IN (SELECT r FROM s)",
+	} {
+		session.requireRows("WITH s AS (SELECT id, RAND() r FROM t) SELECT COUNT(*) FROM "+query, "200")
+	}
+	session.requireRows("WITH s (r) AS (SELECT UUID()) SELECT (SELECT r FROM s) = (SELECT r FROM s)", "1")
+	session.requireRows("WITH s AS (SELECT id FROM t) SELECT COUNT(*) FROM (SELECT UUID() r FROM s) a JOIN (SELECT UUID() r FROM s) b USING (r)", "0")
+	for range 2 {
+		session.requireRows("SELECT ROUND(RAND(3), 4), ROUND(RAND(id), 4) FROM t WHERE id < 2", "0.9058 0.1552", "0.3731 0.4054")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -178,6 +179,8 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
 	if err != nil {
 		s.releaseUnreadSnapshot(hadSnapshot)
+	} else if _, isQuery := tree.(sqlparser.SelectStatement); isQuery {
+		s.consumeAccessMode(ctx)
 	}
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }
@@ -257,6 +260,11 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 		s.transaction.Statement = backend.Statement{IsQuery: true, LocksRows: true}
 	}
 	result, err = s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	if err == nil && !s.hasOpenTransaction() && slices.ContainsFunc(tree.Exprs, setsSessionAccessMode) {
+		s.explicit.accessMode = ""
+	} else if err == nil {
+		s.consumeAccessMode(ctx)
+	}
 	if err == nil && !wasAutocommit && isAutocommit(ctx) {
 		err = s.commitImplicitly(ctx)
 	}

@@ -176,6 +176,22 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 	return nil
 }
 
+// consumeAccessMode follows a read. With autocommit, one that uses a table is the next transaction, whose mode ends with it.
+func (s *Session) consumeAccessMode(ctx *sql.Context) {
+	if s.explicit.accessMode != "" && s.transaction.HasSnapshot() && !s.isInTransaction(ctx) {
+		s.explicit.accessMode = ""
+	}
+}
+
+// setsSessionAccessMode reports whether assignment replaces the mode that SET TRANSACTION gave the next transaction.
+func setsSessionAccessMode(assignment *sqlparser.SetVarExpr) bool {
+	if assignment.Scope != sqlparser.SetScope_Session && assignment.Scope != sqlparser.SetScope_None {
+		return false
+	}
+	return assignment.Name.EqualString(readOnlyVariable) || assignment.Name.EqualString(sqlparser.TransactionStr) &&
+		slices.Contains([]string{sqlparser.TxReadOnly, sqlparser.TxReadWrite}, formatCharacteristic(assignment))
+}
+
 // hasOpenTransaction is false without autocommit until a statement has used a table, and under READ locks.
 func (s *Session) hasOpenTransaction() bool {
 	return !s.explicit.isReadLock && (s.explicit.isBegun || s.transaction.HasSnapshot())

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -27,7 +28,8 @@ type updateTarget struct {
 	start             int
 	assignedPositions []int
 	hasTriggers       bool
-	isFirstTable      bool
+	// showsAssignments is true for the one table that MySQL changes while it reads the join, which is at most the first.
+	showsAssignments bool
 	// visitedKeys holds the primary keys that a join has returned. It is nil without a join.
 	visitedKeys map[string]bool
 }
@@ -44,6 +46,7 @@ type updateExecution struct {
 	assignments []sql.Expression
 	// assignedTargets is parallel to assignments, and targets is in the order of the input's columns.
 	assignedTargets, targets []*updateTarget
+	assignedPositions        []int // parallel to assignments, in their targets
 	counts                   plan.UpdateInfo
 }
 
@@ -88,9 +91,9 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 		index := slices.IndexFunc(e.targets, func(target *updateTarget) bool { return target.node.Id() == node.Id() })
 		position := node.Schema(ctx).IndexOfColName(column.Name())
 		if index < 0 {
-			target := &updateTarget{node: node, start: column.Index() - position, isFirstTable: planner.IsFirstTable(source, node)}
+			target := &updateTarget{node: node, start: column.Index() - position, showsAssignments: !isJoined || planner.IsFirstTable(source, node)}
 			if name := e.session.transaction.Statement.RightTableName; name != "" {
-				target.isFirstTable = strings.EqualFold(node.Name(), name)
+				target.showsAssignments = strings.EqualFold(node.Name(), name)
 			}
 			if target.TriggerTable, target.hasTriggers, err = e.session.enableTriggers(ctx, node, source.UpdateExprs); err != nil {
 				return err
@@ -105,10 +108,28 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 			index, e.targets = len(e.targets), append(e.targets, target)
 		}
 		e.targets[index].assignedPositions = append(e.targets[index].assignedPositions, position)
+		e.assignedPositions = append(e.assignedPositions, position)
 		e.assignments, e.assignedTargets = append(e.assignments, assignment), append(e.assignedTargets, e.targets[index])
+	}
+	for _, target := range e.targets {
+		if isJoined && target.showsAssignments && !target.canChangeDuringJoin(source) {
+			target.showsAssignments = false
+		}
 	}
 	slices.SortFunc(e.targets, func(left, right *updateTarget) int { return left.start - right.start })
 	return nil
+}
+
+// canChangeDuringJoin is false if the statement assigns the target's primary key, or joins its table twice.
+func (t *updateTarget) canChangeDuringJoin(source sql.Node) bool {
+	own, useCount := t.GetColumns()[0], 0
+	transform.Inspect(source, func(node sql.Node) bool {
+		if table, isTable := node.(sql.TableNode); isTable && table.Name() == own.Source && strings.EqualFold(table.Database().Name(), own.DatabaseSource) {
+			useCount++
+		}
+		return true
+	})
+	return useCount <= 1 && !slices.ContainsFunc(t.assignedPositions, func(position int) bool { return t.GetColumns()[position].PrimaryKey })
 }
 
 // checkColumns refuses a plan whose rows do not hold the whole row of the target.
@@ -121,8 +142,7 @@ func (t *updateTarget) checkColumns(inputColumns sql.Schema) error {
 	return backend.NewUnsupportedError(fmt.Sprintf("this join in an UPDATE of the table %s", t.node.Name()), "join the tables with ON")
 }
 
-// Next evaluates the assignments in their order. Each sees the earlier ones to its own alias and, as in MySQL, those to the
-// first table of the join, unless that is another alias of its table.
+// Next evaluates the assignments in their order. As in MySQL, each sees only the earlier ones to a target with showsAssignments.
 func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	oldRow, err := e.RowIter.Next(ctx)
 	if err != nil {
@@ -133,7 +153,7 @@ func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	for index, assignment := range e.assignments {
 		target, visible := e.assignedTargets[index], newRow
 		for _, other := range e.targets {
-			if other != target && (!other.isFirstTable || other.IsSameTable(target.TriggerTable)) {
+			if !other.showsAssignments {
 				visible = slices.Clone(visible)
 				copy(other.getColumnsOf(visible), other.getColumnsOf(oldRow))
 			}
@@ -142,7 +162,10 @@ func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil {
 			return nil, err
 		}
-		copy(target.getColumnsOf(newRow), target.getColumnsOf(assigned.(sql.Row)))
+		position := e.assignedPositions[index]
+		if newRow[target.start+position] = assigned.(sql.Row)[target.start+position]; !target.hasTriggers { // which can replace a NULL
+			e.replaceNull(ctx, target, target.getColumnsOf(oldRow), target.getColumnsOf(newRow), position)
+		}
 	}
 	return row, nil
 }
@@ -209,16 +232,21 @@ func (e *updateExecution) completeRow(ctx *sql.Context, target *updateTarget, ol
 	if err == nil && target.hasTriggers {
 		err = e.session.fireBeforeUpdate(ctx, target.TriggerTable, oldRow, newRow, target.assignedPositions)
 	}
-	if err != nil || !target.hasTriggers && !e.update.Ignore {
+	if err != nil || !target.hasTriggers {
 		return isChanged, err
 	}
-	for position, column := range target.GetColumns() {
-		if e.update.Ignore && newRow[position] == nil && oldRow[position] != nil && !column.Nullable && !target.IsGenerated(position) {
-			planner.WarnIfIgnorable(ctx, sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name))
-			newRow[position] = column.Type.Zero()
-		}
+	for position := range newRow {
+		e.replaceNull(ctx, target, oldRow, newRow, position)
 	}
 	return target.IsChanged(oldRow, newRow)
+}
+
+// replaceNull gives a NOT NULL column its zero instead of NULL, under IGNORE or outside strict mode.
+func (e *updateExecution) replaceNull(ctx *sql.Context, target *updateTarget, oldRow, newRow sql.Row, position int) {
+	if column := target.GetColumns()[position]; newRow[position] == nil && oldRow[position] != nil && !column.Nullable && !target.IsGenerated(position) &&
+		(e.update.Ignore || !sql.LoadSqlMode(ctx).Strict()) {
+		newRow[position] = planner.SubstituteForNull(ctx, column.Name, column.Type)
+	}
 }
 
 // summarize also sets ROW_COUNT() and FOUND_ROWS().

@@ -25,8 +25,8 @@ const ruleID analyzer.RuleId = 10_000
 // Simple writes bypass an analyzer's own batches, and run only these global ones.
 func init() {
 	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, rebindWrite, simplifySimpleWrite, alignOperands)...)
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(omitGeneratedAssignments, analyzeUpsertSubqueries)...)
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, resolveInsertedColumns, rebindWrite, simplifySimpleWrite)...)
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(alignOperands, omitGeneratedAssignments, analyzeUpsertSubqueries)...)
 	triggerIndex := findRule(analyzer.OnceAfterAll, "applyTriggers") // the session fires them
 	analyzer.OnceAfterAll = slices.Delete(analyzer.OnceAfterAll, triggerIndex, triggerIndex+1)
 	assignIndexes := &analyzer.OnceAfterAll[findRule(analyzer.OnceAfterAll, "assignExecIndexes")].Apply

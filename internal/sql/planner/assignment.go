@@ -34,18 +34,21 @@ func checkAssignmentRanges(
 			return node, transform.SameTree, nil
 		}
 		if ignoresErrors {
-			return transform.OneNodeExpressions(ctx, node, assignNearestValue)
+			_, isUpsert := node.(*plan.InsertInto)
+			return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				return assignNearestValue(ctx, part, isUpsert)
+			})
 		}
 		return transform.OneNodeExpressions(ctx, node, addRangeCheck)
 	})
 }
 
-func assignNearestValue(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func assignNearestValue(ctx *sql.Context, candidate sql.Expression, isUpsert bool) (sql.Expression, transform.TreeIdentity, error) {
 	if assignment, ok := candidate.(*expression.SetField); ok {
 		if nearest := useNearestValue(assignment.RightChild, assignment.LeftChild.Type(ctx)); nearest != nil {
 			assignment = expression.NewSetField(assignment.LeftChild, nearest).(*expression.SetField)
 		}
-		return ignoringAssignment{assignment}, transform.NewTree, nil
+		return ignoringAssignment{assignment, isUpsert && !assignment.LeftChild.IsNullable(ctx)}, transform.NewTree, nil
 	}
 	return candidate, transform.SameTree, nil
 }
@@ -177,6 +180,14 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 			projections[position], identity = converted, transform.NewTree
 		}
 	}
+	for position, column := range insert.Destination.Schema(ctx) {
+		if declared, isDefault := projections[position].(*sql.ColumnDefaultValue); insert.Ignore && types.IsJSON(column.Type) && !column.Nullable && declared == nil {
+			if isDefault {
+				projections[position] = expression.NewLiteral(nil, column.Type)
+			}
+			projections[position], identity = &nullSubstitution{typing.AddJSONParser(projections[position]), column}, transform.NewTree // the library's zero of JSON is NULL
+		}
+	}
 	if identity == transform.SameTree {
 		return project, identity, nil
 	}
@@ -211,7 +222,7 @@ func getImplicitDefault(ctx *sql.Context, projection sql.Expression, column *sql
 	if types.IsEnum(column.Type) { // the library takes its first label
 		return nil
 	}
-	return expression.NewLiteral(column.Type.Zero(), column.Type)
+	return expression.NewLiteral(getZero(column.Type), column.Type)
 }
 
 // alignDefault also gives a default the values that the other columns will store, instead of those that were written.

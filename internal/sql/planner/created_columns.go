@@ -39,6 +39,9 @@ func widenCreatedColumns(resolve analyzer.RuleFunc) analyzer.RuleFunc {
 				continue
 			}
 			column.Default = findCopiedDefault(origins[position], origins, selected)
+			if origin := origins[position]; origin.IsStored {
+				column.OnUpdate, column.Comment = origin.storedColumn.OnUpdate, origin.storedColumn.Comment
+			}
 			column.Nullable = column.Nullable || hasOuterJoin && !column.PrimaryKey
 			if bound := selected[position].Type; types.IsSigned(bound) && types.IsSigned(column.Type) &&
 				bound.MaxTextResponseByteLength(ctx) > column.Type.MaxTextResponseByteLength(ctx) {

@@ -53,7 +53,7 @@ func restrictJoin(ctx *sql.Context, filter *plan.Filter, node sql.Node, joinCond
 	case *plan.SubqueryAlias:
 		for _, condition := range expression.SplitConjunction(ctx, expression.JoinAnd(joinCondition, filter.Expression)) {
 			column, keys := findRestriction(ctx, filter, node, condition)
-			if column == nil || !node.Columns().Contains(column.Id()) || node.IsLateral || node.Volatile {
+			if column == nil || !node.Columns().Contains(column.Id()) || node.IsLateral || node.Volatile || hasRandomValue(ctx, node.Child) {
 				continue
 			}
 			firstID, _ := node.Columns().Next(1)

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -60,7 +59,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		}
 		switch node := node.(type) {
 		case *plan.SetOp:
-			aligned, identity, err := alignSetColumns(ctx, node)
+			aligned, identity, err := alignSetColumns(ctx, node, root)
 			if err != nil {
 				return nil, identity, err
 			}
@@ -259,7 +258,7 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	return aligned, transform.NewTree, nil
 }
 
-// hasRandomValue reports whether query, outside its derived tables, has RAND() without a seed or UUID().
+// hasRandomValue reports whether query, outside its derived tables, has RAND() or UUID().
 func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
 	isRandom := func(_ *sql.Context, inspected sql.Expression) bool {
 		subquery, isSubquery := inspected.(*plan.Subquery)
@@ -280,12 +279,8 @@ func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
 func canInlineAliases(ctx *sql.Context, query sql.Node) (canInline bool) {
 	canInline = true
 	transform.InspectExpressions(ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
-		switch inspected := inspected.(type) {
-		case *function.Rand, *function.UUIDFunc:
-			canInline = false
-		case *expression.Alias:
-			canInline = canInline && (readsInput(inspected) || !containsNode(query, sql.IsOpaque))
-		}
+		_, isAlias := inspected.(*expression.Alias)
+		canInline = canInline && !typing.IsRandomCall(inspected) && (!isAlias || readsInput(inspected) || !containsNode(query, sql.IsOpaque))
 		return canInline
 	})
 	return canInline

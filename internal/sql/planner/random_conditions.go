@@ -4,7 +4,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -15,20 +14,15 @@ import (
 // This file makes a condition with RAND() or UUID() run for each row. go-mysql-server takes any expression without a column
 // or parameter for a constant, and evaluates it while it plans.
 
-// isRandomCall is false for RAND with a seed, whose result depends only on that seed.
 func isRandomCall(_ *sql.Context, candidate sql.Expression) bool {
-	switch candidate := candidate.(type) {
-	case *function.Rand:
-		return candidate.Child == nil
-	case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes, *deferredRandomCall:
-		return true
-	default:
-		return false
-	}
+	return typing.IsRandomCall(candidate)
 }
 
 // deferredRandomCall hides a call from constant folding by an unused column as its first child. alignOperands removes it.
 type deferredRandomCall struct{ sql.Expression }
+
+// WrapsRandomCall is for typing.IsRandomCall.
+func (*deferredRandomCall) WrapsRandomCall() {}
 
 func (c *deferredRandomCall) Children() []sql.Expression {
 	return append([]sql.Expression{expression.NewGetField(0, types.Int64, "", false)}, c.Expression.Children()...)

@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
@@ -24,7 +25,8 @@ func materializeRandomTables(
 func canRepeatInput(ctx *sql.Context, root sql.Node) (canRepeat bool) {
 	VisitPlan(ctx, root, func(node sql.Node) {
 		_, isRecursion := node.(*plan.RecursiveCte)
-		canRepeat = canRepeat || isRecursion || isJoin(node)
+		_, isSetOperation := node.(*plan.SetOp)
+		canRepeat = canRepeat || isRecursion || isSetOperation || isJoin(node)
 	}, func(_ sql.Node, held sql.Expression) {
 		_, isSubquery := held.(*plan.Subquery)
 		canRepeat = canRepeat || isSubquery
@@ -32,17 +34,17 @@ func canRepeatInput(ctx *sql.Context, root sql.Node) (canRepeat bool) {
 	return canRepeat
 }
 
-// randomTables holds the result of each derived table by the ID of its first column.
+// randomTables holds the result of each derived table by the result of identifyDefinition.
 type randomTables map[sql.ColumnId]*operator.MaterializedResult
 
 func (r randomTables) materializeTables(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		if derived, isDerived := node.(*plan.SubqueryAlias); isDerived && isRandomTable(ctx, derived) {
-			firstID, _ := derived.Columns().Next(1)
-			if r[firstID] == nil {
-				r[firstID] = new(operator.MaterializedResult)
+			id := identifyDefinition(ctx, derived)
+			if r[id] == nil {
+				r[id] = new(operator.MaterializedResult)
 			}
-			query := &operator.MaterializedQuery{UnaryNode: plan.UnaryNode{Child: derived.Child}, Result: r[firstID]}
+			query := &operator.MaterializedQuery{UnaryNode: plan.UnaryNode{Child: derived.Child}, Result: r[id]}
 			return replaceFirstChild(ctx, derived, query), transform.NewTree, nil
 		}
 		sourceIdentity := transform.SameTree
@@ -70,4 +72,24 @@ func isRandomTable(ctx *sql.Context, derived *plan.SubqueryAlias) bool {
 		return false
 	}
 	return !operator.ReadsWorkingTable(derived.Child)
+}
+
+// identifyDefinition returns the least ID of a column that the query of derived defines or takes from a table. The uses of a common
+// table expression share those, but have their own result columns.
+func identifyDefinition(ctx *sql.Context, derived *plan.SubqueryAlias) sql.ColumnId {
+	columns := derived.Columns().Copy()
+	transform.InspectWithOpaque(ctx, derived.Child, func(_ *sql.Context, node sql.Node) bool {
+		if table, isTable := node.(plan.TableIdNode); isTable {
+			columns.UnionWith(table.Columns())
+		} else if projector, isProjector := node.(sql.Projector); isProjector {
+			for _, selected := range projector.ProjectedExprs() {
+				if alias, isAlias := selected.(*expression.Alias); isAlias && alias.Id() != 0 {
+					columns.Add(alias.Id())
+				}
+			}
+		}
+		return !isDerivedTable(node)
+	})
+	id, _ := columns.Next(1)
+	return id
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,16 +16,15 @@ import (
 	"meshdb/internal/sql/operator"
 )
 
-// alignSetColumns gives the sides of a set operation equal types, and its sort keys those types.
-func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
+// alignSetColumns gives the sides of a set operation equal types, and its sort keys those types. operation is a part of root.
+func alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	var merged []sql.Type
 	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
 	for i := range min(len(left), len(right)) {
-		if operation.Distinct || operation.SetOpType != plan.UnionType {
-			isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
-			if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) {
-				return nil, transform.SameTree, err
-			}
+		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
+		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) &&
+			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !backend.ReadsView(ctx)) { // format 3 accepted it in a view
+			return nil, transform.SameTree, err
 		}
 		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
 	}
@@ -52,6 +52,16 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 		return key, transform.SameTree, nil
 	})
 	return aligned, identity && keyIdentity, err
+}
+
+// hasOtherCollatedQuery reports whether another set operation of root has COLLATE in the column at index. MySQL chooses one collation for
+// a whole chain of UNION ALL.
+func hasOtherCollatedQuery(root sql.Node, operation *plan.SetOp, index int) bool {
+	_, isSetOperation := root.(*plan.SetOp)
+	isCollated := func(query sql.Node) bool { return typing.SelectsCollateClause(query, index) }
+	return !slices.ContainsFunc(operation.Children(), isCollated) && slices.ContainsFunc(root.Children(), func(child sql.Node) bool {
+		return isSetOperation && isCollated(child) || hasOtherCollatedQuery(child, operation, index)
+	})
 }
 
 // describeResults returns an expression with the type and coercibility of each column of query.

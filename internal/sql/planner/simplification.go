@@ -78,6 +78,10 @@ func (p filterProtector) protectExpression(ctx *sql.Context, candidate sql.Expre
 	}
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
+		if !candidate.Volatile() && hasRandomValue(ctx, candidate.Query) { // BETWEEN must not repeat it
+			protected, _, err := rewriteSubquery(ctx, candidate.WithVolatile(), p.protectFilters)
+			return protected, transform.NewTree, err
+		}
 		return rewriteSubquery(ctx, candidate, p.protectFilters)
 	case *expression.Like:
 		if protected := protectPattern(ctx, candidate); protected != nil {
