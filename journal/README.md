@@ -72,6 +72,8 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [AUTO_INCREMENT without coordination](auto-increment.md)
 - [LOCK TABLES](table-locks.md)
 - [Trailing spaces under PAD SPACE](pad-space.md)
+- [Two versions of each Unicode collation](collation-versions.md)
+- [Spilling GROUP BY to disk](group-by-spill.md)
 - [Values that MySQL's strict mode refuses or converts](strict-values.md)
 - [Large integers in JSON](json-integers.md)
 

@@ -7,4 +7,6 @@ A lead of the access tester, a model. A search for duplicates in two columns fai
 **Not fixed.** The manual now has the formula. A fix needs more compact buffers, or groups on disk. An index on the grouped columns did not help,
 since the planner scans the table anyway. Grouping one range of a column at a time works.
 
-**Test.** `group_by_of_distinct_rows_exceeds_memory.py`, which is expected to fail.
+**Fix.** [The grouping spills](../group-by-spill.md).
+
+**Test.** `TestSpilledGroupsEqualThoseInMemory`.

@@ -40,6 +40,9 @@ var ErrClosed = errors.New("the SQL engine is closed")
 // The memory for the retained rows of one statement and of all. With a large merge, a node then fits in 4 GB.
 const maxStatementMemoryBytes, maxTotalMemoryBytes = 1024 << 20, 1536 << 20
 
+// maxSpilledBytes bounds the temporary files of one statement.
+const maxSpilledBytes = 16 << 30
+
 // Options configures an Engine. Store, Accounts, RootPassword and Branches are required.
 type Options struct {
 	Store        *store.Store
@@ -103,6 +106,7 @@ func New(options Options) (_ *Engine, err error) {
 	}
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches, options.Keys), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
+	e.memory.MaxSpilledBytes, e.memory.NewSorter = maxSpilledBytes, options.Store.GetDatabase().NewRecordSorter
 	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})

@@ -108,7 +108,7 @@ func TestStatementsHaveMemoryBudget(t *testing.T) {
 	node.memory.MaxStatementBytes = 2 << 20
 	for _, query := range []string{
 		"SELECT k FROM wide ORDER BY k", "SELECT SQL_CALC_FOUND_ROWS k FROM wide ORDER BY k LIMIT 9000", "SELECT DISTINCT k FROM wide",
-		"SELECT COUNT(*) FROM wide GROUP BY k", "SELECT RANK() OVER (ORDER BY k) FROM wide", "SELECT 'a' EXCEPT SELECT k FROM wide",
+		"SELECT RANK() OVER (ORDER BY k) FROM wide", "SELECT 'a' EXCEPT SELECT k FROM wide",
 		"SELECT COUNT(*) FROM wide x JOIN wide y USING (k)", "SELECT 'a' IN (SELECT k FROM wide)",
 		"SELECT COUNT(DISTINCT k) FROM wide", "SELECT GROUP_CONCAT(k) FROM wide",
 		"SELECT JSON_LENGTH(JSON_ARRAYAGG(REPEAT(x.id, 1000))) FROM t x, t y",
@@ -118,6 +118,7 @@ func TestStatementsHaveMemoryBudget(t *testing.T) {
 	} {
 		node.root.requireError(query, 1038)
 	}
+	node.root.requireRows("SELECT COUNT(*) FROM (SELECT COUNT(*) FROM wide GROUP BY k) d", "10000")
 	node.memory.MaxStatementBytes, node.memory.MaxTotalBytes = maxStatementMemoryBytes, 2<<20
 	require.Contains(t, node.root.requireError("SELECT k FROM wide ORDER BY k", 1038).Message, "together")
 	node.root.requireRows("SELECT id FROM wide ORDER BY k LIMIT 1", "100")

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -38,6 +39,8 @@ type grouping struct {
 	groupsByKey map[string][]sql.AggregationBuffer
 	runKey      []byte
 	memory      reservation // of groups
+	// spill holds the rows of the run's groups that did not fit in memory, and finishedSpill those of the previous run. Each can be nil.
+	spill, finishedSpill *spilledRows
 
 	finished    []sql.Row
 	isExhausted bool
@@ -61,16 +64,17 @@ func newGrouping(ctx *sql.Context, node *plan.GroupBy, input sql.RowIter) *group
 
 func (g *grouping) Next(ctx *sql.Context) (row sql.Row, err error) {
 	for len(g.finished) == 0 {
-		if g.isExhausted {
+		if g.finishedSpill != nil {
+			err = g.finishSpilledGroup(ctx)
+		} else if g.isExhausted {
 			return nil, io.EOF
-		}
-		if row, err = g.input.Next(ctx); errors.Is(err, io.EOF) {
+		} else if row, err = g.input.Next(ctx); errors.Is(err, io.EOF) {
 			err = g.finishInput(ctx)
 		} else if err == nil {
 			err = g.addRow(ctx, row)
 		}
 		if err != nil {
-			g.isExhausted, g.finished = true, nil // an IGNORE statement must not get the groups of a part of the rows
+			g.discardGroups(ctx) // an IGNORE statement must not get the groups of a part of the rows
 			return nil, err
 		}
 	}
@@ -79,8 +83,15 @@ func (g *grouping) Next(ctx *sql.Context) (row sql.Row, err error) {
 }
 
 func (g *grouping) Close(ctx *sql.Context) error {
-	g.disposeBuffers(ctx)
+	g.discardGroups(ctx)
 	return g.input.Close(ctx)
+}
+
+func (g *grouping) discardGroups(ctx *sql.Context) {
+	g.disposeBuffers(ctx)
+	g.spill.removeFile(ctx)
+	g.finishedSpill.removeFile(ctx)
+	g.isExhausted, g.finished, g.spill, g.finishedSpill = true, nil, nil, nil
 }
 
 func (g *grouping) finishInput(ctx *sql.Context) error {
@@ -92,18 +103,48 @@ func (g *grouping) finishInput(ctx *sql.Context) error {
 	return g.finishRun(ctx)
 }
 
-func (g *grouping) finishRun(ctx *sql.Context) (err error) {
+func (g *grouping) finishRun(ctx *sql.Context) error {
 	defer g.disposeBuffers(ctx)
 	for _, group := range g.groups {
-		row := make(sql.Row, len(group))
-		for i, buffer := range group {
-			if row[i], err = buffer.Eval(ctx); err != nil {
-				return err
-			}
+		if err := g.finishGroup(ctx, group); err != nil {
+			return err
 		}
-		g.finished = append(g.finished, row)
+	}
+	if g.finishedSpill, g.spill = g.spill, nil; g.finishedSpill != nil {
+		return g.finishedSpill.readRow()
 	}
 	return nil
+}
+
+func (g *grouping) finishGroup(ctx *sql.Context, group []sql.AggregationBuffer) (err error) {
+	row := make(sql.Row, len(group))
+	for i, buffer := range group {
+		if row[i], err = buffer.Eval(ctx); err != nil {
+			return err
+		}
+	}
+	g.finished = append(g.finished, row)
+	return nil
+}
+
+// finishSpilledGroup aggregates the next rows of finishedSpill that have one key.
+func (g *grouping) finishSpilledGroup(ctx *sql.Context) error {
+	group, err := g.newGroup(ctx)
+	if err != nil {
+		return err
+	}
+	defer disposeGroup(ctx, group)
+	spill := g.finishedSpill
+	for key := string(spill.key); spill.row != nil && key == string(spill.key); {
+		if err := cmp.Or(updateGroup(ctx, group, spill.row), spill.readRow(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	if spill.row == nil {
+		spill.removeFile(ctx)
+		g.finishedSpill = nil
+	}
+	return g.finishGroup(ctx, group)
 }
 
 func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
@@ -117,6 +158,13 @@ func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
 		}
 	}
 	group, err := g.findGroup(ctx, row)
+	if err != nil {
+		return err
+	}
+	return updateGroup(ctx, group, row)
+}
+
+func updateGroup(ctx *sql.Context, group []sql.AggregationBuffer, row sql.Row) (err error) {
 	for i := 0; err == nil && i < len(group); i++ {
 		err = group[i].Update(ctx, row)
 	}
@@ -126,6 +174,7 @@ func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
 // bufferBytes estimates the fixed memory of an aggregate's buffer and its result.
 const bufferBytes = 112
 
+// findGroup returns nil if it has spilled row.
 func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBuffer, error) {
 	if len(g.encoder.expressions) == 0 && len(g.groups) > 0 {
 		return g.groups[0], nil
@@ -134,28 +183,41 @@ func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBu
 	if group, exists := g.groupsByKey[string(key)]; exists || err != nil {
 		return group, err
 	}
+	if g.spill == nil && getBudget(ctx).shouldSpill(g.memory.byteCount) {
+		if g.spill, err = newSpilledRows(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if g.spill != nil {
+		return nil, g.spill.addRow(ctx, key, row)
+	}
 	if err := g.memory.addBytes(ctx, len(key)+EstimateRowBytes(row)+len(g.selected)*bufferBytes); err != nil {
 		return nil, err
 	}
-	return g.addGroup(ctx, string(key))
+	group, err := g.newGroup(ctx)
+	g.groups, g.groupsByKey[string(key)] = append(g.groups, group), group
+	return group, err
 }
 
-func (g *grouping) addGroup(ctx *sql.Context, key string) (group []sql.AggregationBuffer, err error) {
+func (g *grouping) newGroup(ctx *sql.Context) (group []sql.AggregationBuffer, err error) {
 	group = make([]sql.AggregationBuffer, len(g.selected))
 	for i, selected := range g.selected {
 		if group[i], err = newBuffer(ctx, selected); err != nil {
 			return nil, err
 		}
 	}
-	g.groups, g.groupsByKey[key] = append(g.groups, group), group
 	return group, nil
+}
+
+func disposeGroup(ctx *sql.Context, group []sql.AggregationBuffer) {
+	for _, buffer := range group {
+		buffer.Dispose(ctx)
+	}
 }
 
 func (g *grouping) disposeBuffers(ctx *sql.Context) {
 	for _, group := range g.groups {
-		for _, buffer := range group {
-			buffer.Dispose(ctx)
-		}
+		disposeGroup(ctx, group)
 	}
 	g.groups = g.groups[:0]
 	clear(g.groupsByKey)

@@ -6,12 +6,17 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/storage/kv"
 )
 
 // MemoryPool bounds the estimated bytes of the rows that a node's running statements retain.
 type MemoryPool struct {
 	MaxStatementBytes, MaxTotalBytes int64
-	totalBytes                       atomic.Int64
+	// MaxSpilledBytes bounds the temporary files of one statement, which NewSorter creates.
+	MaxSpilledBytes int64
+	NewSorter       func(maxBytes int) *kv.RecordSorter
+	totalBytes      atomic.Int64
 }
 
 // budgetStepBytes is the unit in which a statement takes memory from its pool. The first is free, so a small
@@ -20,8 +25,8 @@ const budgetStepBytes = 1 << 20
 
 // MemoryBudget is the share of a MemoryPool that one session's statement holds. It is not safe for concurrent use.
 type MemoryBudget struct {
-	Pool                   *MemoryPool
-	usedBytes, pooledBytes int64
+	Pool                                 *MemoryPool
+	usedBytes, pooledBytes, spilledBytes int64
 	// delegatedNode is the node that go-mysql-server is about to build; see buildRetainingNode.
 	delegatedNode sql.Node
 	caches        []*CacheCharge
@@ -38,7 +43,7 @@ func (b *MemoryBudget) Reset() {
 	if b.pooledBytes > 0 {
 		b.Pool.totalBytes.Add(-b.pooledBytes)
 	}
-	b.usedBytes, b.pooledBytes = 0, 0
+	b.usedBytes, b.pooledBytes, b.spilledBytes = 0, 0, 0
 }
 
 func (b *MemoryBudget) addBytes(byteCount int64) error {
@@ -56,6 +61,12 @@ func (b *MemoryBudget) addBytes(byteCount int64) error {
 			"the running statements together exceed the node's memory limit of %d MiB; run this one again later", b.Pool.MaxTotalBytes>>20)
 	}
 	return nil
+}
+
+// shouldSpill reports whether an operator that holds byteCount should continue on disk.
+func (b *MemoryBudget) shouldSpill(byteCount int64) bool {
+	return byteCount > b.Pool.MaxStatementBytes/sorterDivisor &&
+		(b.usedBytes > b.Pool.MaxStatementBytes/spillThresholdDivisor || b.Pool.totalBytes.Load() > b.Pool.MaxTotalBytes/2)
 }
 
 // reservation is the part of a MemoryBudget that one operator holds. Its zero value is empty.

@@ -26,7 +26,7 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 	case *plan.GroupBy:
 		input, err := builder.Build(ctx, node.Child, outerRow)
 		if HasRollup(node) {
-			return &blockingIterator{input: input, compute: rollup{node}.computeRows}, err
+			return newRollup(ctx, node, input), err
 		}
 		return newGrouping(ctx, node, input), err
 	case *plan.Window:

@@ -1,7 +1,8 @@
 package operator
 
 import (
-	"cmp"
+	"errors"
+	"io"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -33,28 +34,65 @@ func HasRollup(node *plan.GroupBy) bool {
 }
 
 // rollup groups its input by each prefix of the grouping expressions.
-type rollup struct{ *plan.GroupBy }
+type rollup struct {
+	input sql.RowIter
+	// levels is indexed by the length of the prefix. The last one returns its rows first, and is then removed.
+	levels  []*grouping
+	hasRead bool
+}
 
-func (r rollup) computeRows(ctx *sql.Context, input sql.RowIter) (rows []sql.Row, _ error) {
-	levels := make([]*grouping, len(r.GroupByExprs)+1)
+func newRollup(ctx *sql.Context, node *plan.GroupBy, input sql.RowIter) *rollup {
+	levels := make([]*grouping, len(node.GroupByExprs)+1)
 	for keyCount := range levels {
-		outputs := slices.Clone(r.SelectDeps)
+		outputs := slices.Clone(node.SelectDeps)
 		for i, output := range outputs {
 			if value, ok := RemoveAlias(output).(*RollupValue); ok && value.KeyIndex >= keyCount {
 				outputs[i] = expression.NewLiteral(value.Summary, value.Type(ctx))
 			}
 		}
-		levels[keyCount] = newGrouping(ctx, plan.NewGroupBy(outputs, r.GroupByExprs[:keyCount], r.Child), nil)
+		levels[keyCount] = newGrouping(ctx, plan.NewGroupBy(outputs, node.GroupByExprs[:keyCount], node.Child), nil)
+		levels[keyCount].sortedEncoder, levels[keyCount].isExhausted = nil, true // readInput gives it one run
 	}
-	err := forEachRow(ctx, input, func(row sql.Row) (err error) {
-		for i := 0; err == nil && i < len(levels); i++ {
-			err = levels[i].addRow(ctx, row)
+	return &rollup{input: input, levels: levels}
+}
+
+func (r *rollup) readInput(ctx *sql.Context) error {
+	err := forEachRow(ctx, r.input, func(row sql.Row) (err error) {
+		for i := 0; err == nil && i < len(r.levels); i++ {
+			err = r.levels[i].addRow(ctx, row)
 		}
 		return err
 	})
-	for _, level := range slices.Backward(levels) {
-		err = cmp.Or(err, level.finishRun(ctx))
-		rows = append(rows, level.finished...)
+	for i := 0; err == nil && i < len(r.levels); i++ {
+		err = r.levels[i].finishRun(ctx)
 	}
-	return rows, err
+	return err
+}
+
+func (r *rollup) Next(ctx *sql.Context) (sql.Row, error) {
+	if !r.hasRead {
+		r.hasRead = true
+		if err := r.readInput(ctx); err != nil {
+			r.discardLevels(ctx)
+			return nil, err
+		}
+	}
+	for ; len(r.levels) > 0; r.levels = r.levels[:len(r.levels)-1] {
+		if row, err := r.levels[len(r.levels)-1].Next(ctx); !errors.Is(err, io.EOF) {
+			return row, err
+		}
+	}
+	return nil, io.EOF
+}
+
+func (r *rollup) discardLevels(ctx *sql.Context) {
+	for _, level := range r.levels {
+		level.discardGroups(ctx)
+	}
+	r.levels = nil
+}
+
+func (r *rollup) Close(ctx *sql.Context) error {
+	r.discardLevels(ctx)
+	return r.input.Close(ctx)
 }
