@@ -4,7 +4,7 @@ A lead of the access tester, a model. A search for duplicates in two columns fai
 
 **Cause.** A group also has a map entry and a buffer for each selected value. The estimate is right: the process grew by 960 MB for 2,000,000 groups.
 
-**Not fixed.** The manual now has the formula. A fix needs more compact buffers, or groups on disk. An index on the grouped columns did not help,
+**Failed workaround.** An index on the grouped columns did not help,
 since the planner scans the table anyway. Grouping one range of a column at a time works.
 
 **Fix.** [The grouping spills](../group-by-spill.md).
