@@ -46,7 +46,9 @@ func printRowHistory(i *invocation, row history.RowHistory) {
 		i.printLine("")
 		i.printLine("%s in %s %s%s%s", describeAction(event.Action, event.Outcome), event.Commit.ID, describeWriter(event.Commit),
 			describePending(event.IsPending), describeIncomplete(event.IsIncomplete))
-		i.printLine("version vector: %s", strings.Join(vector, " "))
+		if len(vector) > 0 {
+			i.printLine("version vector: %s", strings.Join(vector, " "))
+		}
 		printColumnChanges(i, event.Columns)
 	}
 }

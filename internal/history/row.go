@@ -33,8 +33,9 @@ type RowEvent struct {
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
 	MovedTo json.RawMessage `json:"moved_to,omitempty"`
-	// VersionVector holds, by node, the latest commit to the row up to this one.
-	VersionVector map[string]causal.Dot `json:"version_vector"`
+	// VersionVector holds, by node, the latest commit to the row up to this one. Only the newest event has one of more than
+	// maxRepeatedVectorLength nodes.
+	VersionVector map[string]causal.Dot `json:"version_vector,omitempty"`
 }
 
 // WriteRowHistory writes as JSON the RowHistory of the row whose key is rowKey; see ParseRowKey. It holds one page of

@@ -201,12 +201,13 @@ func (r *rowIndex) appendRecords(records []merge.Supersession, partIndexes map[i
 type vectorScanner struct {
 	index *rowIndex
 	// pending holds, by node, the index of the first entry of each commit that has not been yielded.
-	pending map[string][]int32
+	pending    map[string][]int32
+	hasYielded bool
 }
 
 // newVectorScanner returns a scanner at the newest commit.
-func (r *rowIndex) newVectorScanner() vectorScanner {
-	scanner := vectorScanner{r, map[string][]int32{}}
+func (r *rowIndex) newVectorScanner() *vectorScanner {
+	scanner := &vectorScanner{index: r, pending: map[string][]int32{}}
 	for index, entry := range r.entries {
 		if index == 0 || r.entries[index-1].dot != entry.dot {
 			node := r.view.GetNodeName(entry.dot)
@@ -216,14 +217,19 @@ func (r *rowIndex) newVectorScanner() vectorScanner {
 	return scanner
 }
 
-// takeVector returns the vector of the next commit, which node wrote.
-func (s vectorScanner) takeVector(node string) map[string]causal.Dot {
-	vector := map[string]causal.Dot{}
-	for name, pending := range s.pending {
-		if len(pending) > 0 {
+// maxRepeatedVectorLength keeps the history of a row that many nodes wrote linear in its versions.
+const maxRepeatedVectorLength = 16
+
+// takeVector returns the vector of the next commit, which node wrote. After the first call, it returns nil in place of a long one.
+func (s *vectorScanner) takeVector(node string) (vector map[string]causal.Dot) {
+	if !s.hasYielded || len(s.pending) <= maxRepeatedVectorLength {
+		vector, s.hasYielded = map[string]causal.Dot{}, true
+		for name, pending := range s.pending {
 			vector[name] = s.index.entries[pending[0]].dot
 		}
 	}
-	s.pending[node] = s.pending[node][1:]
+	if s.pending[node] = s.pending[node][1:]; len(s.pending[node]) == 0 {
+		delete(s.pending, node)
+	}
 	return vector
 }

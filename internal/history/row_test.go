@@ -57,3 +57,22 @@ func TestRowHistorySpansPages(t *testing.T) {
 		require.Equal(t, fmt.Sprintf(`"%d" "%d"`, number-1, number), fmt.Sprintf("%s %s", event.Columns[0].Before, event.Columns[0].After))
 	}
 }
+
+func TestRowHistoryOfManyWritersHasOneLongVector(t *testing.T) {
+	t.Parallel()
+	const writerCount = 24
+	clinic, _ := ht.NewClinic(t)
+	for index := range writerCount {
+		laptop := storetest.NewNode(t, fmt.Sprint("writer", index))
+		laptop.Pull(clinic)
+		ht.Update(laptop, "patients", 1, "name", strconv.Itoa(index))
+		clinic.Pull(laptop)
+	}
+	row, err := ht.GetRowHistory(ht.AcquireView(t, clinic), "patients", "1")
+	require.NoError(t, err)
+	var lengths []int
+	for _, event := range row.Events {
+		lengths = append(lengths, len(event.VersionVector))
+	}
+	require.Equal(t, []int{25, 0, 0, 0, 0, 0, 0, 0, 0, 16, 15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, lengths)
+}

@@ -15,11 +15,13 @@ type syncCollector struct{ network *peer.Network }
 func (syncCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
-	sendGauge := func(name, help string, value int64, labels prometheus.Labels) {
-		description := prometheus.NewDesc("meshdb_"+name, help, nil, labels)
-		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, float64(value)); err == nil {
+	sendValue := func(description *prometheus.Desc, value int64, labelValues ...string) {
+		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, float64(value), labelValues...); err == nil {
 			metrics <- metric // it is omitted if a peer's version is not UTF-8
 		}
+	}
+	sendGauge := func(name, help string, value int64, labels prometheus.Labels) {
+		sendValue(prometheus.NewDesc("meshdb_"+name, help, nil, labels), value)
 	}
 	status := c.network.GetSyncStatus()
 	sendGauge("sync_state", "1, with the state of sync and the code of its problem as labels.", 1,
@@ -39,14 +41,20 @@ func (c syncCollector) Collect(metrics chan<- prometheus.Metric) {
 	if err != nil {
 		return // the scrape must still report a damaged store
 	}
+	describe := func(name, help string, labels ...string) *prometheus.Desc {
+		return prometheus.NewDesc("meshdb_member_"+name, help, append([]string{"member"}, labels...), nil)
+	}
+	lastContact := describe("last_contact_timestamp_seconds", "The member's last contact with any member, or 0.")
+	behind := describe("commits_behind", "Commits of this node that the member lacked at that contact.")
+	ahead := describe("commits_ahead", "Commits that the member held at that contact and this node still lacks.")
+	version := describe("info", "1, with the member's version as a label.", "version")
 	for _, member := range members {
 		if member.IsSelf || member.IsRevoked {
 			continue
 		}
-		labels := prometheus.Labels{"member": member.Name}
-		sendGauge("member_last_contact_timestamp_seconds", "The member's last contact with any member, or 0.", max(0, member.LastContact.Unix()), labels)
-		sendGauge("member_commits_behind", "Commits of this node that the member lacked at that contact.", member.CommitsBehind, labels)
-		sendGauge("member_commits_ahead", "Commits that the member held at that contact and this node still lacks.", member.CommitsAhead, labels)
-		sendGauge("member_info", "1, with the member's version as a label.", 1, prometheus.Labels{"member": member.Name, "version": member.Version})
+		sendValue(lastContact, max(0, member.LastContact.Unix()), member.Name)
+		sendValue(behind, member.CommitsBehind, member.Name)
+		sendValue(ahead, member.CommitsAhead, member.Name)
+		sendValue(version, 1, member.Name, member.Version)
 	}
 }

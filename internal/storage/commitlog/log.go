@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/kv"
 )
@@ -34,6 +36,7 @@ type Log struct {
 func Open(database *kv.DB, graph *causal.Graph, workerCount int) (*Log, error) {
 	l := &Log{database: database, graph: graph, workerCount: workerCount, sealer: logSealer{wakeup: make(chan struct{}, 1)}}
 	l.combinedSegments, l.storedSegments = newSegmentCache(maxCombinedSegmentCount), newSegmentCache(maxStoredSegmentCount)
+	l.departures.vectors, _ = lru.New[string, causal.Vector](MaxPendingDepartureCount) // fails only for a size below 1
 	l.departures.positions = map[string]uint64{}
 	lastBodyID, err := loadLastBodyID(database)
 	l.lastBodyID.Store(lastBodyID)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"meshdb/internal/storage/kv"
 )
@@ -53,13 +54,14 @@ func (p *compactionPlan) compactPending(ctx context.Context) (err error) {
 }
 
 // compactLog returns the space of the trimmed log. That first flushes the memtable to a table that spans the log and the
-// rows, and so it can rewrite all rows too.
+// rows, and so it can rewrite all rows and epochs too.
 func (s *Store) compactLog(ctx context.Context, isSmallChange bool) error {
 	rowBytes, err := s.database.EstimateDiskUsage([]byte{kv.KindRow}, []byte{kv.KindLargeValue + 1})
-	if err != nil || isSmallChange && rowBytes > smallCompactionBytes {
+	epochBytes, epochsErr := s.database.EstimateDiskUsage(kv.EpochSpace.GetKey(nil), kv.PathSpace.GetKey(nil))
+	if err = errors.Join(err, epochsErr); err != nil || isSmallChange && rowBytes+epochBytes > smallCompactionBytes {
 		return err
 	}
-	// Only small spaces lie between those of the log.
+	// Only the epochs and small spaces lie between those of the log.
 	_, upper := kv.LogSummarySpace.GetBounds()
 	return s.database.CompactRange(ctx, kv.BodySpace.GetKey(nil), upper)
 }

@@ -57,7 +57,10 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	checkReads := graph.WatchReads()
 	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
 	header.PendingHistory = n.store.GetGaps().ListRanges()
-	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
+	if header.Base, err = n.loadConfirmed(recipient); err != nil {
+		return BundleReport{}, err
+	}
+	header.Base = slices.DeleteFunc(header.Base, func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
 	commitCount := held.CountMissing(base)
 	header.IsSnapshot = commitCount > 0 && n.store.NeedsStateSync(base)
@@ -182,10 +185,11 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() {
 		isNewLoss, acceptedErr = n.recordRefusal(report.Writer, header)
 	}
+	commonCount, isAhead := countCommon(graph, header.Vector)
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
 		if isCurrent {
-			n.recordConfirmedLocked(report.Writer, now, header.Vector)
+			n.recordConfirmedLocked(report.Writer, now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
 		}
 		if isNewLoss {
 			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))

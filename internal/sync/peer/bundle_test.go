@@ -203,7 +203,7 @@ func TestNodeAnswersABundleWriterWhoseEnrolmentItLacks(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownMember)
 	hub.writeNotes(1)
 	hub.network.step(func(now time.Duration) {
-		hub.network.recordConfirmedLocked("site", now, founder.GetGraph().GetVector())
+		hub.network.recordConfirmedLocked("site", now, &contactVectors{confirmed: founder.GetGraph().GetVector()}, 0, true)
 	})
 	refused, _ := hub.writeBundle("site")
 	require.ErrorIs(t, site.tryApplyBundle(refused), ErrBundleOutOfOrder)

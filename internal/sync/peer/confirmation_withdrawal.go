@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"maps"
 	"strconv"
 	"time"
 
@@ -14,10 +13,12 @@ import (
 // node. A failure is logged.
 func (n *Network) withdrawConfirmations() {
 	members, err := n.getMembership()
+	var onlyHere []causal.Range
 	if err == nil {
-		for _, commits := range n.listOnlyHere(members) {
-			err = errors.Join(err, n.store.AddUnconfirmed(commits))
-		}
+		onlyHere, err = n.listOnlyHere(members)
+	}
+	for _, commits := range onlyHere {
+		err = errors.Join(err, n.store.AddUnconfirmed(commits))
 	}
 	if err != nil {
 		n.logger.Warn("withdrawing the confirmations of a member failed", "error", err)
@@ -25,7 +26,7 @@ func (n *Network) withdrawConfirmations() {
 }
 
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
-func (n *Network) listOnlyHere(members *membership) []causal.Range {
+func (n *Network) listOnlyHere(members *membership) ([]causal.Range, error) {
 	graph, self := n.store.GetGraph(), n.identity.GetName()
 	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || members.isRevoked(node) })
 	confirmed := own.Clone()
@@ -34,19 +35,26 @@ func (n *Network) listOnlyHere(members *membership) []causal.Range {
 	for _, c := range n.connections {
 		n.recordContactLocked(c)
 	}
-	contacts := maps.Clone(n.contacts)
+	contacts := n.listLatestContactsLocked()
 	n.mutex.Unlock()
-	var held causal.Vector
-	for member, known := range contacts {
-		if member != self && !members.isRevoked(member) {
-			held = append(held, known.confirmed...)
+	held := graph.NewSet(nil)
+	for _, member := range contacts {
+		if member == self || members.isRevoked(member) {
+			continue
+		} else if confirmed.CountMissing(held) == 0 {
+			break
 		}
+		vector, err := n.loadConfirmed(member)
+		if err != nil {
+			return nil, err
+		}
+		held.Unite(graph.Expand(vector))
 	}
-	onlyHere := confirmed.ListMissing(graph.Expand(held))
+	onlyHere := confirmed.ListMissing(held)
 	for index := range onlyHere {
 		onlyHere[index].Last = own.GetLast(onlyHere[index].Epoch)
 	}
-	return onlyHere
+	return onlyHere, nil
 }
 
 // countRevocations returns a number that grows with each revocation.

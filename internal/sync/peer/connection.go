@@ -19,6 +19,7 @@ import (
 
 // connection carries one link of the machine.
 type connection struct {
+	vectors *contactVectors // of link
 	*channel
 	member     string
 	address    string
@@ -117,9 +118,10 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	n.mutex.Lock()
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
-	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
+	options, err := n.loadLinkOptions(c.member)
+	err = errors.Join(err, c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
-		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
+		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c, options) })
 	}
 	if err != nil {
 		c.socket.Close()
@@ -128,18 +130,18 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	return c, nil
 }
 
-func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
+func (n *Network) addConnectionLocked(now time.Duration, c *connection, options replication.LinkOptions) error {
 	if n.isClosed {
 		return ErrClosed
 	}
 	if len(n.connections) >= maxConnectionCount {
 		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
 	}
-	known := n.getContactLocked(c.member)
-	c.link = n.machine.Connect(now, replication.LinkOptions{
-		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: slices.Concat(known.confirmed, known.lost),
-		IsSiteFallback: n.isFallback(c) && n.enforced.addresses[c.member] != "",
-	})
+	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
+	options.Confirmed = append(options.Confirmed, n.getContactLocked(c.member).lost...)
+	options.IsSiteFallback = n.isFallback(c) && n.enforced.addresses[c.member] != ""
+	c.link = n.machine.Connect(now, options)
+	c.vectors = &contactVectors{link: c.link}
 	n.lastConnectionID++
 	c.id, n.connections[c.link] = n.lastConnectionID, c
 	// A revocation can have been enforced since the authorization.
@@ -292,7 +294,9 @@ func (c *connection) writeGroup(messages []replication.Message) error {
 // removeConnectionLocked is called when the machine has ended c's link.
 func (n *Network) removeConnectionLocked(c *connection) {
 	n.recordContactLocked(c)
-	n.store.RecordPeerDisconnect(c.member, n.contacts[c.member].confirmed)
+	if vectors := n.contacts[c.member].vectors; vectors != nil {
+		n.store.RecordPeerDisconnect(c.member, vectors.getConfirmed())
+	}
 	concurrent.Signal(n.stateChanged)
 	delete(n.connections, c.link)
 	timeout := lingerTimeout

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +14,10 @@ import (
 )
 
 // contactKeyPrefix, with a member's name, is the local key of its contact.
-const contactKeyPrefix = "peer/contact/"
+const contactKeyPrefix = "peer/last-contact/"
+
+// format3ContactKeyPrefix is contactKeyPrefix before format 4, whose value has the confirmed vector in place of its count.
+const format3ContactKeyPrefix = "peer/contact/"
 
 // contact is what this node last learned from a member directly.
 type contact struct {
@@ -23,40 +25,54 @@ type contact struct {
 	// clockSkew is the member's wall time minus this node's.
 	clockSkew time.Duration
 	version   string
-	// confirmed is a vector of commits that the member holds.
-	confirmed causal.Vector
+	// vectors is nil once they are stored; see loadConfirmed.
+	vectors *contactVectors
+	// confirmedCount counts the confirmed commits that this node held too. isAhead means that there were others.
+	confirmedCount int64
+	isAhead        bool
 	// confirmedAt, since Network.startedAt, orders the reports of several links. It is not stored.
 	confirmedAt time.Duration
 	// lost is what the member had confirmed earlier and lacks. The link that told it so can have been cut. It is not stored.
 	lost []causal.Dot
 	// unreceived is Link.ListUnreceived of the last link. It is stored under unreceivedKeyPrefix.
 	unreceived []causal.Dot
-	// linkedAt is when a link last showed confirmed in this process, or zero. It is stored under linkTimeKeyPrefix.
+	// linkedAt is when a link last showed the confirmed commits in this process, or zero. It is stored under linkTimeKeyPrefix.
 	linkedAt time.Time
-	// isReported is true once this process has compared confirmed with its report on the member. It is not stored.
+	// isReported is true once this process has compared confirmedCount with its report on the member. It is not stored.
 	isReported bool
 	isUnsaved  bool
 }
 
 func (c contact) encode() []byte {
-	encoded := causal.AppendDots(binary.AppendVarint(binary.AppendVarint(nil, c.contactedAt.UnixMilli()), int64(c.clockSkew)), c.confirmed)
+	encoded := binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(nil, c.contactedAt.UnixMilli()), int64(c.clockSkew)), c.confirmedCount)
+	if encoded = append(encoded, 0); c.isAhead {
+		encoded[len(encoded)-1] = 1
+	}
 	return append(encoded, c.version...)
 }
 
+// loadContacts returns those of format 3 as unsaved, so that saveContacts replaces them.
 func loadContacts(source *store.Store) (map[string]contact, error) {
-	stored, err := source.ListLocal(contactKeyPrefix)
-	if err != nil {
-		return nil, err
-	}
-	contacts := make(map[string]contact, len(stored))
-	for key, encoded := range stored {
-		reader := wire.NewReader(encoded)
-		contacts[strings.TrimPrefix(key, contactKeyPrefix)] = contact{
-			contactedAt: time.UnixMilli(reader.ReadVarint()), clockSkew: time.Duration(reader.ReadVarint()), confirmed: causal.ReadDots(&reader),
-			version: string(reader.ReadFixed(len(reader.Remaining()))),
+	contacts := map[string]contact{}
+	for _, prefix := range []string{format3ContactKeyPrefix, contactKeyPrefix} {
+		stored, err := source.ListLocal(prefix)
+		if err != nil {
+			return nil, err
 		}
-		if err := reader.Finish(); err != nil {
-			return nil, fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
+		for key, encoded := range stored {
+			reader := wire.NewReader(encoded)
+			loaded := contact{contactedAt: time.UnixMilli(reader.ReadVarint()), clockSkew: time.Duration(reader.ReadVarint())}
+			if prefix == contactKeyPrefix {
+				loaded.confirmedCount, loaded.isAhead = reader.ReadVarint(), reader.ReadUint8() != 0
+			} else {
+				loaded.vectors, loaded.isUnsaved = &contactVectors{confirmed: causal.ReadDots(&reader)}, true
+				loaded.confirmedCount, loaded.isAhead = countCommon(source.GetGraph(), loaded.vectors.confirmed)
+			}
+			loaded.version = string(reader.ReadFixed(len(reader.Remaining())))
+			if err := reader.Finish(); err != nil {
+				return nil, fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
+			}
+			contacts[strings.TrimPrefix(key, prefix)] = loaded
 		}
 	}
 	return contacts, nil
@@ -79,8 +95,8 @@ func (n *Network) getContactLocked(member string) contact {
 
 // recordContactLocked copies a connection's state, unless another has heard from the member since.
 func (n *Network) recordContactLocked(c *connection) {
-	if confirmed := c.link.GetConfirmed(); confirmed != nil && !c.isPeerTemporary && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
-		n.recordConfirmedLocked(c.member, c.lastReceivedAt, confirmed)
+	if commitCount, isCompared := c.link.CountConfirmed(); isCompared && !c.isPeerTemporary && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
+		n.recordConfirmedLocked(c.member, c.lastReceivedAt, c.vectors, commitCount, false)
 		recorded := n.contacts[c.member]
 		recorded.lost, recorded.linkedAt = c.link.ListLostByPeer(), recorded.contactedAt
 		recorded.unreceived = c.link.ListUnreceived()
@@ -88,13 +104,14 @@ func (n *Network) recordContactLocked(c *connection) {
 	}
 }
 
-func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration, confirmed causal.Vector) {
+func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration, vectors *contactVectors, commitCount int64, isAhead bool) {
 	recorded := n.contacts[member]
 	if confirmedAt != recorded.confirmedAt {
 		recorded.contactedAt = n.wallClock.convertInstant(confirmedAt)
 	}
-	recorded.isReported = recorded.isReported && slices.Equal(recorded.confirmed, confirmed)
-	recorded.confirmed, recorded.confirmedAt, recorded.isUnsaved = confirmed, confirmedAt, true
+	recorded.isReported = recorded.isReported && recorded.confirmedCount == commitCount
+	recorded.confirmedCount, recorded.isAhead = commitCount, isAhead
+	recorded.vectors, recorded.confirmedAt, recorded.isUnsaved = vectors, confirmedAt, true
 	n.contacts[member] = recorded
 }
 
@@ -107,25 +124,48 @@ func (n *Network) recordGreetingLocked(member string, received greeting) {
 
 // saveContacts stores the contacts that have changed, with one fsync.
 func (n *Network) saveContacts() error {
-	unsaved := map[string]contact{}
+	n.saveMutex.Lock()
+	defer n.saveMutex.Unlock()
+	unsaved, values, finalVectors := map[string]contact{}, map[string][]byte{}, map[string]*contactVectors{}
 	n.mutex.Lock()
 	for _, c := range n.connections {
 		n.recordContactLocked(c)
 	}
 	for member, recorded := range n.contacts {
-		if recorded.isUnsaved {
+		if recorded.isUnsaved || recorded.vectors != nil {
 			recorded.isUnsaved = false
-			unsaved[member], n.contacts[member] = recorded, recorded
+			if unsaved[member], n.contacts[member] = recorded, recorded; n.encodeVectorsLocked(values, member, recorded) {
+				finalVectors[member] = recorded.vectors
+			}
 		}
 	}
+	for _, member := range n.listExpiredBaselinesLocked(len(unsaved)) {
+		values[baselinesKeyPrefix+member] = nil
+	}
 	n.mutex.Unlock()
-	for member, recorded := range unsaved {
-		delete(unsaved, member)
-		if err := errors.Join(n.saveLinkTime(member, recorded.linkedAt), n.saveUnreceived(member, recorded.unreceived)); err != nil {
+
+	for key, value := range values {
+		if err := n.store.SetLocal(key, value, false); err != nil {
 			return err
 		}
-		if err := n.store.SetLocal(contactKeyPrefix+member, recorded.encode(), len(unsaved) == 0); err != nil {
+	}
+	for member, recorded := range unsaved {
+		delete(unsaved, member)
+		err := errors.Join(n.saveLinkTime(member, recorded.linkedAt), n.saveUnreceived(member, recorded.unreceived))
+		if err := errors.Join(err, n.store.SetLocal(contactKeyPrefix+member, recorded.encode(), false)); err != nil {
 			return err
+		}
+		if err := n.store.SetLocal(format3ContactKeyPrefix+member, nil, len(unsaved) == 0); err != nil {
+			return err
+		}
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for member, vectors := range finalVectors {
+		if recorded := n.contacts[member]; recorded.vectors == vectors {
+			recorded.vectors = nil
+			n.contacts[member] = recorded
 		}
 	}
 	return nil

@@ -138,7 +138,6 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 		IsConnected: link != nil, Version: known.version, Unreceived: known.unreceived,
 	}}
 	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
-	countConfirmed := func() uint64 { return uint64(n.store.GetGraph().Expand(known.confirmed).CountCommits()) }
 	if link != nil {
 		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
 		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
@@ -148,11 +147,11 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 	} else if known.confirmedAt != previous.confirmedAt {
 		isOutdated = true
 	} else if !known.isReported { // the previous process can have stopped between a confirmation and its report
-		isOutdated, known.isReported = isOutdated || countConfirmed() > previous.CommitCount, true
+		isOutdated, known.isReported = isOutdated || uint64(known.confirmedCount) > previous.CommitCount, true
 		n.contacts[member] = known
 	}
 	if isOutdated || next.IsConnected != previous.IsConnected || next.Version != previous.Version {
-		next.confirmedAt, next.CommitCount = known.confirmedAt, countConfirmed()
+		next.confirmedAt, next.CommitCount = known.confirmedAt, uint64(known.confirmedCount)
 		n.reports.put(next)
 	}
 }

@@ -207,7 +207,8 @@ func (n *Network) isEnrolledHere(leaf *certificate) bool {
 func (n *Network) isFirstCopyPending(leaf *certificate) bool {
 	mark, err := n.store.GetLocal(enrolledKeyPrefix + getEnrolmentKey(leaf))
 	dot, isOwn := n.findEnrolmentCommit(leaf)
-	if err != nil || len(mark) == 0 || !isOwn || n.store.GetGraph().Expand(n.getContact(leaf.name).confirmed).Covers(dot) {
+	confirmed, confirmedErr := n.loadConfirmed(leaf.name)
+	if errors.Join(err, confirmedErr) != nil || len(mark) == 0 || !isOwn || n.store.GetGraph().Expand(confirmed).Covers(dot) {
 		return false
 	}
 	reader := wire.NewReader(mark[1:]) // the counts are zero in a mark of format 2

@@ -24,8 +24,10 @@ const format1CommitsKey = "peer/format-1-commits"
 
 // inheritance serializes and counts the writes of that copy.
 type inheritance struct {
-	mutex      sync.Mutex
-	writeCount atomic.Uint64
+	// copiedMembership is the last one for which commitMissingCopies has succeeded.
+	copiedMembership *membership
+	mutex            sync.Mutex
+	writeCount       atomic.Uint64
 }
 
 var unsignedAccountPrefixes = []string{"account/", "dropped/", "grant/"}

@@ -42,9 +42,7 @@ func (n *Network) loadState() (err error) {
 	var reports []*contactReport
 	source := n.store.Store
 	n.contacts, err = loadContacts(source)
-	for member, known := range n.contacts {
-		source.RecordPeerDisconnect(member, known.confirmed)
-	}
+	err = errors.Join(err, n.recordPastDisconnects())
 	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
 	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)

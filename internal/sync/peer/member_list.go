@@ -44,8 +44,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 	n.mutex.Unlock()
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
-	local := graph.SelectAll()
-	commitCount := local.CountCommits()
+	commitCount := int64(graph.GetPaths().CountCommits())
 	listed, byName := make([]Member, len(members.newest)), map[string]*Member{}
 	for index, name := range slices.Sorted(maps.Keys(members.newest)) {
 		member := &listed[index]
@@ -62,7 +61,15 @@ func (n *Network) ListMembers() ([]Member, error) {
 		if !member.LastContact.IsZero() {
 			member.LastContactWith, member.LastDirectContact = self, member.LastContact
 		}
-		member.CommitsBehind = local.CountMissing(graph.Expand(contacts[name].confirmed))
+		commonCount := contacts[name].confirmedCount
+		if contacts[name].isAhead { // more of its commits can have arrived since
+			confirmed, err := n.loadConfirmed(name)
+			if err != nil {
+				return nil, err
+			}
+			commonCount, _ = countCommon(graph, confirmed)
+		}
+		member.CommitsBehind = max(0, commitCount-commonCount)
 	}
 	applyReports(graph, byName, reports, reached, commitCount)
 	return listed, nil

@@ -7,9 +7,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -36,17 +36,18 @@ type membership struct {
 	accountChanges map[string]*accountChange // by ID
 	// records lets the next membership verify only the settings that changed.
 	records map[settingText]membershipRecord
-	// missingCopies lists the immutable copies that the settings lack; see record_copies.go.
-	missingCopies []commit.Setting
 }
 
 type settingText struct{ key, value string }
 
-// membershipRecord is a verified setting. It is zero if the setting is invalid.
+// membershipRecord is the result of verifying a setting. At most one field is set.
 type membershipRecord struct {
 	enrolment     *chain
 	revocation    *revocation
 	accountChange *accountChange
+	// copiedKey is the key of the enrolment of which the setting is a copy. Its signatures are not checked.
+	copiedKey string
+	err       error
 }
 
 func getEnrolmentKey(enrolled *certificate) string {
@@ -63,28 +64,30 @@ func (n *Network) getMembership() (*membership, error) {
 	} else if previous.settingsGeneration == view.GetSettingsGeneration() {
 		return previous, nil
 	}
-	settings := map[string][]byte{}
-	for _, prefix := range []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)} {
-		listed, err := view.ListSettings(prefix)
-		if err != nil {
-			return nil, fmt.Errorf("reading the membership: %w", err)
-		}
-		maps.Copy(settings, listed)
-	}
 	founder := *n.identity.chain
 	founder.certificates = nil
+	settings, digest, err := readMembershipSettings(view, &founder)
+	if err != nil {
+		return nil, err
+	}
 	loaded := &membership{
 		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]*chain{"": &founder}, newest: map[string]*chain{},
-		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: map[settingText]membershipRecord{},
+		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: make(map[settingText]membershipRecord, len(settings)),
 		accountChanges: map[string]*accountChange{},
 	}
-	verifier := newRecordVerifier(&founder)
+	cached, verified := n.loadVerifiedMembership(digest), verifiedMembership{Digest: digest}
+	records, copyVerifier := previous.verifySettings(&founder, settings, cached), newRecordVerifier(&founder)
 	// In this order, an enrolment precedes its copies.
-	for _, key := range slices.Backward(slices.Sorted(maps.Keys(settings))) {
+	for index, setting := range slices.Backward(settings) {
 		// Failing here would disconnect the node permanently, since a commit is immutable.
-		if err := loaded.addSetting(verifier, key, settings[key], previous); err != nil {
-			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
+		if err := loaded.addSetting(copyVerifier, setting, records[index]); err != nil {
+			if verified.InvalidKeys = append(verified.InvalidKeys, setting.key); previous.records[setting].err == nil {
+				n.logger.Error("ignoring an invalid membership setting", "key", setting.key, "error", err)
+			}
 		}
+	}
+	if cached == nil && len(settings) >= minCachedSettingCount {
+		n.saveVerifiedMembership(verified)
 	}
 	for name, revocations := range loaded.revocations {
 		loaded.revocations[name] = raiseConcurrentRevocations(revocations)
@@ -94,52 +97,76 @@ func (n *Network) getMembership() (*membership, error) {
 			loaded.newest[name] = enrolled
 		}
 	}
-	loaded.missingCopies = loaded.listMissingCopies(settings)
 	n.membership.Store(loaded)
 	return loaded, nil
 }
 
-func (m *membership) addSetting(verifier recordVerifier, key string, value []byte, previous *membership) (err error) {
-	if name, isAddress := strings.CutPrefix(key, addressPrefix); isAddress {
-		m.addresses[name] = string(value)
-		return nil
+// verifySettings returns the record of each of settings. It takes over those of m, and checks no signature that cached, if not nil, covers.
+func (m *membership) verifySettings(root *chain, settings []settingText, cached *verifiedMembership) []membershipRecord {
+	const settingsPerTask = 512
+	records := make([]membershipRecord, len(settings))
+	var tasks sync.WaitGroup
+	for first := 0; first < len(settings); first += settingsPerTask {
+		tasks.Go(func() {
+			verifier := newRecordVerifier(root)
+			for index := first; index < min(first+settingsPerTask, len(settings)); index++ {
+				setting, isKnown := settings[index], false
+				if records[index], isKnown = m.records[setting]; !isKnown {
+					verifier.skipsSignatures = cached != nil && !slices.Contains(cached.InvalidKeys, setting.key)
+					records[index] = verifySetting(verifier, setting.key, []byte(setting.value))
+				}
+			}
+		})
 	}
-	if strings.HasPrefix(key, enrolmentCopyPrefix) {
-		copied, err := decodeChain(value)
-		if err != nil || m.enrolments[getEnrolmentKey(copied.getLeaf())] != nil {
-			return err
-		}
-		key = getEnrolmentKey(copied.getLeaf())
-	}
-	text := settingText{key, string(value)}
-	record, isVerified := previous.records[text]
-	switch {
-	case isVerified:
-	case strings.HasPrefix(key, revocationPrefix), strings.HasPrefix(key, commit.GetImmutablePrefix(categoryRevocation)):
-		record.revocation, err = verifyRevocation(verifier, value)
-	case strings.HasPrefix(key, commit.GetImmutablePrefix(categoryAccount)):
-		record.accountChange, err = verifyAccountChange(verifier, value)
-	default:
-		record.enrolment, err = verifyEnrolment(verifier.root, key, value)
-	}
-	m.records[text] = record
-	if added := record.revocation; added != nil {
-		m.revocations[added.Name] = append(m.revocations[added.Name], added)
-	} else if record.enrolment != nil {
-		m.enrolments[key] = record.enrolment
-	} else if record.accountChange != nil {
-		m.accountChanges[record.accountChange.id] = record.accountChange
-	}
-	return err
+	tasks.Wait()
+	return records
 }
 
-func verifyEnrolment(root *chain, key string, value []byte) (*chain, error) {
+func verifySetting(verifier recordVerifier, key string, value []byte) (record membershipRecord) {
+	switch {
+	case strings.HasPrefix(key, addressPrefix):
+	case strings.HasPrefix(key, enrolmentCopyPrefix):
+		var copied *chain
+		if copied, record.err = decodeChain(value); record.err == nil {
+			record.copiedKey = getEnrolmentKey(copied.getLeaf())
+		}
+	case strings.HasPrefix(key, revocationPrefix), strings.HasPrefix(key, commit.GetImmutablePrefix(categoryRevocation)):
+		record.revocation, record.err = verifyRevocation(verifier, value)
+	case strings.HasPrefix(key, commit.GetImmutablePrefix(categoryAccount)):
+		record.accountChange, record.err = verifyAccountChange(verifier, value)
+	default:
+		record.enrolment, record.err = verifyEnrolment(verifier, key, value)
+	}
+	return record
+}
+
+// addSetting takes the result of verifySetting. verifier checks the copy of an enrolment that is missing.
+func (m *membership) addSetting(verifier recordVerifier, setting settingText, record membershipRecord) error {
+	if name, isAddress := strings.CutPrefix(setting.key, addressPrefix); isAddress {
+		m.addresses[name] = setting.value
+	}
+	switch m.records[setting] = record; {
+	case record.copiedKey != "" && m.enrolments[record.copiedKey] == nil:
+		return m.addSetting(verifier, settingText{record.copiedKey, setting.value}, verifySetting(verifier, record.copiedKey, []byte(setting.value)))
+	case record.revocation != nil:
+		m.revocations[record.revocation.Name] = append(m.revocations[record.revocation.Name], record.revocation)
+	case record.enrolment != nil:
+		m.enrolments[setting.key] = record.enrolment
+	case record.accountChange != nil:
+		m.accountChanges[record.accountChange.id] = record.accountChange
+	}
+	return record.err
+}
+
+func verifyEnrolment(verifier recordVerifier, key string, value []byte) (*chain, error) {
 	accepted, err := decodeChain(value)
 	if err != nil {
 		return nil, err
 	}
-	if err := root.verifyPeer(accepted, stageAccepted); err != nil {
-		return nil, err
+	if !verifier.skipsSignatures {
+		if err := verifier.root.verifyPeer(accepted, stageAccepted); err != nil {
+			return nil, err
+		}
 	}
 	if getEnrolmentKey(accepted.getLeaf()) != key {
 		return nil, errors.New("the enrolment is stored under another invitation's key")
@@ -175,7 +202,7 @@ func (m *membership) isRevoked(name string) bool {
 	if m.newest[name] == nil {
 		return m.getMinGeneration(name) > 0
 	}
-	return m.checkRevocations(m.newest[name]) != nil
+	return m.newest[name].getLeaf().generation < m.getMinGeneration(name) || m.checkIssuers(m.newest[name]) != nil
 }
 
 // listKeys returns the node keys of the enrolments that are not revoked.

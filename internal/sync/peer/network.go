@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - No data crosses a connection before the peer's chain is verified. Only enrolment reads a clock.
-//   - Network.mutex guards the machine. Nothing waits for a socket or the disk while holding it.
+//   - Network.mutex guards the machine. Nothing waits for a socket or a write while holding it. The machine reads epoch records.
 //   - A node dials only its configured peers, advertised addresses and the address given to Sync.
 package peer
 

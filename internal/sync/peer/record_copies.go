@@ -2,6 +2,8 @@ package peer
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -35,8 +37,20 @@ func (n *Network) commitMissingCopies() error {
 	n.inheritance.mutex.Lock()
 	defer n.inheritance.mutex.Unlock()
 	members, err := n.getMembershipAsAdministrator()
-	if err == nil && len(members.missingCopies) > 0 {
-		_, err = n.commitSettings(n.lifetime, n.identity.GetName(), "Copy the existing enrolments and revocations", members.missingCopies...)
+	if err != nil || members == n.inheritance.copiedMembership {
+		return err
+	}
+	view := n.store.AcquireView()
+	copies, enrolmentsErr := view.ListSettings(enrolmentCopyPrefix)
+	revocations, revocationsErr := view.ListSettings(commit.GetImmutablePrefix(categoryRevocation))
+	view.Release()
+	maps.Copy(copies, revocations)
+	err = errors.Join(enrolmentsErr, revocationsErr)
+	if missing := members.listMissingCopies(copies); err == nil && len(missing) > 0 {
+		_, err = n.commitSettings(n.lifetime, n.identity.GetName(), "Copy the existing enrolments and revocations", missing...)
+	}
+	if err == nil {
+		n.inheritance.copiedMembership = members
 	}
 	return err
 }

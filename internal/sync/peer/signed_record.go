@@ -37,9 +37,13 @@ func signRecord(signer *Identity, category string, content any) commit.Setting {
 type recordVerifier struct {
 	root    *chain
 	signers map[string]*chain // by encoded chain
+	// skipsSignatures is set for a record that an earlier process has verified.
+	skipsSignatures bool
 }
 
-func newRecordVerifier(root *chain) recordVerifier { return recordVerifier{root, map[string]*chain{}} }
+func newRecordVerifier(root *chain) recordVerifier {
+	return recordVerifier{root: root, signers: map[string]*chain{}}
+}
 
 // verifyRecord decodes a setting's value into content. It does not check whether the signer is revoked.
 func (v recordVerifier) verifyRecord(category string, value []byte, content any) (signer *chain, signature []byte, err error) {
@@ -57,7 +61,7 @@ func (v recordVerifier) verifyRecord(category string, value []byte, content any)
 		v.signers[string(signed.Chain)] = signer
 	}
 	if leaf := signer.getLeaf(); !leaf.isAdministrator ||
-		!isSignatureValid(leaf.nodeKey, getRecordText(v.root, category, signed.Content), signed.Signature) {
+		!v.skipsSignatures && !isSignatureValid(leaf.nodeKey, getRecordText(v.root, category, signed.Content), signed.Signature) {
 		return nil, nil, fmt.Errorf("the %s record in the name of %s is not signed by an administrator", category, leaf.name)
 	}
 	return signer, signed.Signature, json.Unmarshal(signed.Content, content)

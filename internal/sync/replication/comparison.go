@@ -1,15 +1,12 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/causal"
 )
@@ -23,50 +20,16 @@ type comparison struct {
 	hasHello, hasSummary, isQueryAnswered, isComparedByPeer bool
 	// roundTrip is the time from Hello to Summary.
 	roundTrip time.Duration
-	// offeredBaseline is the vector whose digest this side's Hello carried.
-	offeredBaseline []Tip
-	receivedTips    []Tip
+	// acceptorTips is the vector in the Summary of the side that did not dial.
+	receivedTips, acceptorTips []Tip
 	// lost is the part of the peer's Comparison.Lost that this node lacked when it arrived.
 	lost []causal.Dot
 	// lostByPeer is this side's Comparison.Lost, until the peer has acted on that message.
 	lostByPeer []causal.Dot
 }
 
-// baseline is the last pair of summaries exchanged with a member, against which the next pair is encoded.
-type baseline struct {
-	member         string
-	sent, received []Tip
-}
-
-func (m *Machine) getBaseline(member string) *baseline {
-	found := &baseline{member: member}
-	if index := slices.IndexFunc(m.baselines, func(kept *baseline) bool { return kept.member == member }); index >= 0 {
-		found = m.baselines[index]
-		m.baselines = slices.Delete(m.baselines, index, index+1)
-	} else if len(m.baselines) == maxBaselineCount {
-		m.baselines = slices.Delete(m.baselines, 0, 1)
-	}
-	m.baselines = append(m.baselines, found)
-	return found
-}
-
-func digestTips(tips []Tip) uint64 {
-	if len(tips) == 0 {
-		return 0
-	}
-	return xxhash.Sum64(AppendMessage(nil, &Summary{Tips: tips}))
-}
-
-func indexTips(tips []Tip) map[causal.Epoch]Tip {
-	indexed := make(map[causal.Epoch]Tip, len(tips))
-	for _, tip := range tips {
-		indexed[tip.Epoch] = tip
-	}
-	return indexed
-}
-
 func sortTips(tips map[causal.Epoch]Tip) []Tip {
-	return slices.SortedFunc(maps.Values(tips), func(left, right Tip) int { return cmp.Compare(left.Epoch, right.Epoch) })
+	return slices.SortedFunc(maps.Values(tips), compareTips)
 }
 
 func getVector(tips []Tip) causal.Vector {
@@ -78,8 +41,11 @@ func getVector(tips []Tip) causal.Vector {
 }
 
 func (l *Link) sendHello() {
-	l.offeredBaseline = l.machine.getBaseline(l.options.Member).received
-	l.send(&Hello{Version: ProtocolVersion, Baseline: digestTips(l.offeredBaseline)})
+	hello := &Hello{Version: ProtocolVersion}
+	for _, baseline := range l.options.Baselines {
+		hello.Baselines = append(hello.Baselines, baseline.getDigest())
+	}
+	l.send(hello)
 }
 
 func (l *Link) receiveHello(hello *Hello) error {
@@ -96,11 +62,13 @@ func (l *Link) receiveHello(hello *Hello) error {
 	// The graph can change at any time. The second refresh makes m.local cover tips, and announces the rest.
 	l.hasHello, l.awaitedThere = true, getVector(tips)
 	m.refresh()
-	summary, previous := &Summary{Tips: tips}, m.getBaseline(l.options.Member)
-	if hello.Baseline != 0 && hello.Baseline == digestTips(previous.sent) {
-		summary = encodeDelta(previous.sent, tips)
+	summary := &Summary{Tips: tips}
+	for _, baseline := range l.options.Baselines {
+		if index := slices.Index(hello.Baselines, baseline.getDigest()); index >= 0 && summary.Baseline == 0 {
+			summary = baseline.encodeSummary(uint64(index)+1, tips)
+		}
 	}
-	previous.sent = tips
+	l.acceptorTips = tips
 	if len(m.gaps) > 0 {
 		l.send(&PendingHistory{m.gaps.ListRanges()})
 	}
@@ -108,33 +76,16 @@ func (l *Link) receiveHello(hello *Hello) error {
 	return nil
 }
 
-func encodeDelta(previous, current []Tip) *Summary {
-	summary, remaining := &Summary{IsDelta: true}, indexTips(previous)
-	for _, tip := range current {
-		if remaining[tip.Epoch] != tip {
-			summary.Tips = append(summary.Tips, tip)
-		}
-		delete(remaining, tip.Epoch)
-	}
-	summary.Removed = slices.Sorted(maps.Keys(remaining))
-	return summary
-}
-
 func (l *Link) receiveSummary(summary *Summary) error {
 	m := l.machine
-	tips := map[causal.Epoch]Tip{}
-	if summary.IsDelta {
-		tips = indexTips(l.offeredBaseline)
-	}
-	for _, epoch := range summary.Removed {
-		delete(tips, epoch)
-	}
-	maps.Copy(tips, indexTips(summary.Tips))
-	if err := checkEpochCount(len(tips)); err != nil {
+	tips, err := summary.decodeTips(l.options.Baselines)
+	if err != nil {
 		return err
 	}
-	l.hasSummary, l.roundTrip, l.receivedTips = true, m.now-l.openedAt, sortTips(tips)
-	l.awaitedHere, m.getBaseline(l.options.Member).received = getVector(l.receivedTips), l.receivedTips
+	l.hasSummary, l.roundTrip, l.receivedTips, l.awaitedHere, l.options.Baselines = true, m.now-l.openedAt, tips, getVector(tips), nil
+	if l.options.IsOutbound {
+		l.acceptorTips = tips
+	}
 
 	var unknown []causal.Epoch
 	for _, tip := range l.receivedTips {

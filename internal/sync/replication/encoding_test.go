@@ -13,9 +13,9 @@ var (
 	exampleTip = Tip{causal.Dot{Epoch: 7, Sequence: 300}, 9}
 	// ExampleMessages has one message of each type, in the order of messageTypes.
 	ExampleMessages = []Message{
-		&Hello{ProtocolVersion, 5},
+		&Hello{ProtocolVersion, []uint64{5}},
 		&Close{"reason"},
-		&Summary{true, []Tip{exampleTip}, []causal.Epoch{3}},
+		&Summary{1, []Tip{exampleTip}, []uint64{3}},
 		&AncestryQuery{[]causal.Epoch{3, 4}},
 		&Ancestry{[]causal.Dot{exampleTip.Dot}},
 		&Comparison{[]causal.Dot{exampleTip.Dot}, 8},

@@ -76,8 +76,6 @@ const (
 	maxExportCount, maxActiveExportCount = 128, 16
 	// maxHolderEpochCount bounds the epochs with a HolderQuery on one link: one for each SQL connection.
 	maxHolderEpochCount = 1024
-	// maxBaselineCount bounds the members whose last summaries are remembered, at 30 KB each in a fleet of 640.
-	maxBaselineCount = 128
 )
 
 // Relayed segments.

@@ -25,6 +25,8 @@ type LinkOptions struct {
 	IsSiteFallback bool
 	// Confirmed is the last Link.GetConfirmed and Link.ListLostByPeer of earlier links to the member.
 	Confirmed []causal.Dot
+	// Baselines is the last Link.ListBaselines of an earlier link to the member.
+	Baselines []Baseline
 }
 
 // Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
@@ -35,8 +37,9 @@ type Link struct {
 	counts   Counts
 	isClosed bool
 	err      error
-	// finalProgress is GetProgress at the end of the link, after which peerSet is no longer maintained.
+	// These are GetProgress and Machine.localPaths at the end of the link, after which peerSet is no longer maintained.
 	finalProgress Progress
+	finalPaths    *causal.Paths
 
 	comparison
 	peerSet

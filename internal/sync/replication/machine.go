@@ -45,7 +45,6 @@ type Machine struct {
 	checkReads func() error
 	announcer
 	confirmer
-	baselines []*baseline // least recently used first
 
 	// requests holds the log requests that are not wholly applied, oldest first. requested is the last
 	// commit in them of each epoch.
@@ -135,7 +134,7 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	if link.isClosed {
 		return
 	}
-	link.finalProgress = link.GetProgress()
+	link.finalProgress, link.finalPaths = link.GetProgress(), m.localPaths
 	link.isClosed, link.err = true, cause
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
 	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true

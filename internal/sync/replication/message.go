@@ -25,16 +25,17 @@ type Tip struct {
 // Hello opens a link. Its version comes first in every version of the protocol.
 type Hello struct {
 	Version uint64
-	// Baseline is the digest of the last Summary received from the other member, or zero.
-	Baseline uint64
+	// Baselines has the digest of each of the sender's LinkOptions.Baselines.
+	Baselines []uint64
 }
 
 // Summary answers Hello with the sender's version vector.
 type Summary struct {
-	// IsDelta means that the vector is the baseline without Removed, and with Tips added or replaced.
-	IsDelta bool
-	Tips    []Tip
-	Removed []causal.Epoch
+	// Baseline counts from 1 in the receiver's Hello.Baselines, and is zero for an empty one. The vector is Tips, and that baseline without Removed.
+	Baseline uint64
+	Tips     []Tip
+	// Removed has, for each removed entry, the number of kept ones since the previous.
+	Removed []uint64
 }
 
 // AncestryQuery names the epochs in a Summary that the sender has no record of.
@@ -151,16 +152,16 @@ type Close struct{ Reason string }
 func (m *Hello) code(c *coder) {
 	c.codeNumber(&m.Version)
 	if m.Version == ProtocolVersion {
-		c.codeDigest(&m.Baseline)
+		codeBoundedList(c, &m.Baselines, maxBaselineCount, c.codeDigest)
 	} else {
 		c.skipRest()
 	}
 }
 
 func (m *Summary) code(c *coder) {
-	c.codeFlag(&m.IsDelta)
+	c.codeNumber(&m.Baseline)
 	codeEpochList(c, &m.Tips, c.codeTip)
-	codeEpochList(c, &m.Removed, c.codeEpoch)
+	codeEpochList(c, &m.Removed, c.codeNumber)
 }
 
 func (m *AncestryQuery) code(c *coder) { codeEpochList(c, &m.Epochs, c.codeEpoch) }

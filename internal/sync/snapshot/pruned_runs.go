@@ -9,11 +9,11 @@ import (
 )
 
 // runEpochBytes is the part of a pruned epoch that does not compress.
-const runEpochBytes = 8 + causal.HashPrefixBytes
+const runEpochBytes = 8 + causal.HashPrefixBytes + 1
 
-// appendRuns keeps the lengths together, so that they compress:
+// appendRuns keeps the high bits of the lengths together, because only they compress:
 //
-//	runs = run count, (node, continued dot, epoch count)..., (epoch (8 bytes), hash prefix)..., length...
+//	runs = run count, (node, continued dot, epoch count)..., (epoch (8 bytes), hash prefix, low byte of the length)..., length>>8...
 func appendRuns(encoded []byte, runs []causal.Run) []byte {
 	encoded = binary.AppendUvarint(encoded, uint64(len(runs)))
 	byteCount := 0
@@ -30,7 +30,7 @@ func appendRuns(encoded []byte, runs []causal.Run) []byte {
 	for _, run := range runs {
 		for last, hash := range run.Epochs.Iterate() {
 			encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(last.Epoch)), hash[:causal.HashPrefixBytes]...)
-			lengths = binary.AppendUvarint(lengths, last.Sequence)
+			encoded, lengths = append(encoded, byte(last.Sequence)), binary.AppendUvarint(lengths, last.Sequence>>8)
 		}
 	}
 	return append(encoded, lengths...)
@@ -49,8 +49,9 @@ func readRuns(reader *wire.Reader) (runs []causal.Run) {
 		run := &runs[index]
 		run.Epochs = make(causal.EpochList, 0, epochCounts[index]*(runEpochBytes+2))
 		for range epochCounts[index] {
-			last, hash := causal.Dot{Epoch: causal.Epoch(epochs.ReadUint64()), Sequence: reader.ReadUvarint()}, causal.Hash{}
+			last, hash := causal.Dot{Epoch: causal.Epoch(epochs.ReadUint64())}, causal.Hash{}
 			copy(hash[:], epochs.ReadFixed(causal.HashPrefixBytes))
+			last.Sequence = uint64(epochs.ReadUint8()) | reader.ReadUvarint()<<8
 			if run.Epochs = run.Epochs.Append(last, hash); last.Epoch == 0 || last.Sequence == 0 || last.Sequence > causal.MaxSequence {
 				reader.Fail()
 			}

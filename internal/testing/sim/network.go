@@ -19,6 +19,7 @@ var errConnectionReset = errors.New("the connection was reset")
 type syncProcess struct {
 	machine                     *replication.Machine // nil until the first connection
 	waitingTasks, finishedTasks []*replication.Task
+	lastLinks                   map[string]*replication.Link // by member
 	// deadline is when the machine must advance, or zero.
 	deadline time.Duration
 	isPaused bool
@@ -46,9 +47,14 @@ func (n *node) connect(peer *node, isOneShot bool) {
 		end := &opened[index]
 		if end.node.machine == nil {
 			end.node.machine = replication.NewMachine(observedReplica{end.node.Replica, end.node}, 2)
+			end.node.lastLinks = map[string]*replication.Link{}
 		}
 		options := replication.LinkOptions{Member: opened[1-index].node.GetOptions().Node, IsOneShot: isOneShot && index == 0}
+		if last := end.node.lastLinks[options.Member]; last != nil && last.IsCompared() {
+			options.Baselines = last.ListBaselines()
+		}
 		end.link = end.node.machine.Connect(n.now, options)
+		end.node.lastLinks[options.Member] = end.link
 		end.node.advanceMachine()
 	}
 }

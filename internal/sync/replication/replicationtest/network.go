@@ -81,18 +81,20 @@ type Node struct {
 	// TaskDuration can be set by a running task, whose result then arrives that much later.
 	TaskDuration time.Duration
 
-	network  *Network
-	ends     map[*replication.Link]*End
-	deadline time.Duration
-	isPaused bool
-	deferred []func()
+	network   *Network
+	ends      map[*replication.Link]*End
+	lastLinks map[string]*replication.Link // by member
+	deadline  time.Duration
+	isPaused  bool
+	deferred  []func()
 }
 
 // AddNode starts a machine on replica.
 func (n *Network) AddNode(name string, replica replication.Replica) *Node {
 	return &Node{
 		Name: name, Machine: replication.NewMachine(replica, 2), MaxTaskDelay: time.Millisecond,
-		network: n, ends: map[*replication.Link]*End{},
+		network: n, lastLinks: map[string]*replication.Link{},
+		ends: map[*replication.Link]*End{},
 	}
 }
 
@@ -212,7 +214,11 @@ func (n *Network) ConnectWithOptions(from, to *Node, path Path, options replicat
 
 func (e *End) open(options replication.LinkOptions) {
 	e.node.Step(func() {
+		if last := e.node.lastLinks[options.Member]; last != nil && last.IsCompared() {
+			options.Baselines = last.ListBaselines()
+		}
 		e.Link = e.node.Machine.Connect(e.node.network.Now, options)
+		e.node.lastLinks[options.Member] = e.Link
 		e.node.ends[e.Link] = e
 	})
 }
