@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -54,4 +55,17 @@ func TestCopiesOfADirectoryGenerateDistinctKeys(t *testing.T) {
 			keys = append(keys, key)
 		}
 	}
+}
+
+func TestRepairedNodeClaimsHigherRange(t *testing.T) {
+	founder := newCluster(t).initNode("founder")
+	founder.runSQL(noteSchema)
+	require.Equal(t, 1, founder.generateNoteKey())
+	manifests, err := filepath.Glob(filepath.Join(founder.Directory, "store", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, manifest := range manifests {
+		require.NoError(t, os.Remove(manifest))
+	}
+	founder.runCommand("repair", "--offline")
+	require.GreaterOrEqual(t, founder.generateNoteKey(), 1<<26)
 }

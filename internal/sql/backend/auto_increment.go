@@ -16,6 +16,7 @@ import (
 // keyAllocator generates the AUTO_INCREMENT keys of one table for one transaction. It must be closed.
 type keyAllocator struct {
 	generator *autoincrement.Generator
+	isBigint  bool
 	written   keyReader
 	// onNode is set on a branch whose node has the column too, and can have received keys since the fork.
 	onNode *keyReader
@@ -23,7 +24,7 @@ type keyAllocator struct {
 
 func (p *Provider) newKeyAllocator(target *source, table *schema.Table) keyAllocator {
 	position := findAutoIncrementPosition(table)
-	allocator := keyAllocator{generator: p.keys, written: newKeyReader(target.Transaction, table, position)}
+	allocator := keyAllocator{generator: p.keys, isBigint: table.Columns[position].GeneratesBigintKeys(), written: newKeyReader(target.Transaction, table, position)}
 	if target.branchName != "" {
 		node, columnID := p.store.Begin(), table.Columns[position].ID
 		if nodeTable := node.GetCatalog().Tables[table.ID]; nodeTable != nil && nodeTable.Drop == nil && nodeTable.GetPosition(columnID) >= 0 {
@@ -46,12 +47,15 @@ func (a keyAllocator) close() {
 func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStatement bool) (uint64, error) {
 	table, position := a.written.table, a.written.position
 	keys, err := a.generator.GenerateKeys(autoincrement.Request{
-		Table: table.ID, IsBigint: table.Columns[position].GeneratesBigintKeys(), Count: count, ContinuesStatement: continuesStatement,
+		Table: table.ID, IsBigint: a.isBigint, Count: count, ContinuesStatement: continuesStatement,
 		IsTaken: func(key uint64) (isTaken bool, err error) {
 			if isTaken, err = a.written.isKeyTaken(key); !isTaken && err == nil && a.onNode != nil {
 				isTaken, err = a.onNode.isKeyTaken(key)
 			}
-			return isTaken, cmp.Or(err, ctx.Err())
+			if isTaken { // the search can be long
+				err = cmp.Or(err, ctx.Err())
+			}
+			return isTaken, err
 		},
 		FindHighestKey: func() (uint64, error) {
 			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(1), Upper: a.written.encodeKey(autoincrement.FounderRangeEnd), Reverse: true})

@@ -183,7 +183,7 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 				return column.Name, err
 			}
 		} else if column.AutoIncrement {
-			if err := l.recordExplicitKey(column, getPositiveKey(values[position])); err != nil {
+			if err := l.recordExplicitKey(getPositiveKey(values[position])); err != nil {
 				return column.Name, err
 			}
 		}
@@ -201,8 +201,8 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 	return "", l.inserted.Add(record.number, values)
 }
 
-func (l *Load) recordExplicitKey(column *schema.Column, key uint64) error {
-	isBigint := column.GeneratesBigintKeys()
+func (l *Load) recordExplicitKey(key uint64) error {
+	isBigint := l.keys.isBigint
 	if key >= autoincrement.MinBigintKey || !isBigint && key >= autoincrement.FounderRangeEnd {
 		l.explicitIDs[key] = true
 	}

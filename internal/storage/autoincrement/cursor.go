@@ -22,6 +22,8 @@ type position struct {
 type cursor struct {
 	position
 	stored position
+	// isUnsaved is true while the cursor is in Generator.unsavedCursors.
+	isUnsaved bool
 	// isCreatedHere is true if this process created the table.
 	isCreatedHere bool
 	// hasJumped is true once this process has advanced lastBigintKey by a random distance.
@@ -52,8 +54,11 @@ func (g *Generator) getCursorLocked(table commit.TableID) (*cursor, error) {
 
 // trackCursorLocked follows each move of a cursor.
 func (g *Generator) trackCursorLocked(table commit.TableID, moved *cursor) {
+	if moved.isUnsaved {
+		return
+	}
 	if moved.claimSequence != moved.stored.claimSequence || moved.lastIntKey > moved.stored.lastIntKey || moved.lastBigintKey > moved.stored.lastBigintKey {
-		g.unsavedCursors[table] = moved
+		g.unsavedCursors[table], moved.isUnsaved = moved, true
 		g.needsPreparation.Store(true)
 	}
 }
@@ -100,8 +105,9 @@ func (g *Generator) saveCursors(lookahead uint64) error {
 		if err := g.saveCursorLocked(table, unsaved, lookahead); err != nil {
 			return err
 		}
+		unsaved.isUnsaved = false
+		delete(g.unsavedCursors, table)
 	}
-	clear(g.unsavedCursors)
 	g.needsPreparation.Store(false)
 	return nil
 }
