@@ -70,6 +70,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [What go-mysql-server does, and what meshdb does itself](sql-engine.md)
 - [No statement ends the process or blocks sync](statement-limits.md)
 - [AUTO_INCREMENT without coordination](auto-increment.md)
+- [INT keys in claimed ranges](claimed-key-ranges.md)
 - [LOCK TABLES](table-locks.md)
 - [Trailing spaces under PAD SPACE](pad-space.md)
 - [Two versions of each Unicode collation](collation-versions.md)

@@ -1,5 +1,7 @@
 # AUTO_INCREMENT without coordination
 
+This was the design of formats 1 to 3. [Claimed ranges](claimed-key-ranges.md) replaced it, except for hidden keys.
+
 ## Problem
 
 Two disconnected nodes must not generate the same key: two inserts of one key merge into one row, and two patients

@@ -1,4 +1,4 @@
-# Django 5 cannot find rows by a generated key of an `AutoField` (open)
+# Django 5 cannot find rows by a generated key of an `AutoField`
 
 **Found by** the clients tester, a model.
 
@@ -23,6 +23,8 @@ The manual gives the setting that widens Django's range; the script passes with 
   then overlap in 3% of cases. A range that a peer leases to a process is safe, but a laptop that restarts offline has none.
 - Refusing `integer AUTO_INCREMENT` stops the migrations of every Django version, and most hand-written schemas.
 
-**Test.** `test/knownbugs/testdata/django_autofield_key_out_of_range.py`, expected to fail.
+**Fixed in format 4** by [claimed ranges](../claimed-key-ranges.md).
+
+**Test.** `TestMemberGeneratesIntKeysFromItsClaim` in `internal/sql/engine`.
 
 **Cost.** None.

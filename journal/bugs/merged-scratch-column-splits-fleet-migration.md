@@ -13,4 +13,13 @@ schema change. It was not built.
 A node could count a reservation only while it has the unrefreshed branch. That was not built either: two synced nodes, which agree now, would split whenever one of them keeps the branch.
 In format 2 the script ends with one column, and the offline node's value only in a conflict.
 
+**Attempts in format 4.** Both make the script pass, and fail scenarios of `branch_scratch_objects`.
+
+| Rule | Result |
+|---|---|
+| A merge reserves no name | The same migration on the branch and its node gives two of each table and column, and four conflicts. |
+| The same, and a merge that omits a scratch object refreshes the branch, which discards the object | All three agree, and four of six scenarios pass. In the other two the branch can no longer undo its drop, so those rows are lost. The branch also sees the node's changes unasked. |
+
+A conflict that holds both values is better than either. Refusing the branch's second creation until a refresh would avoid both, but would refuse a migration that works now; it was not built.
+
 **Test.** `merged_scratch_column_splits_fleet_migration.py`, expected to fail.

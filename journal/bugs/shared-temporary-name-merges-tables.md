@@ -15,6 +15,9 @@ holds the other rename. With a column, the two values of each row are in an `upd
 
 The writer cannot tell these three apart, and the last two are ordinary migrations, so the copy was rejected.
 
+**Attempt in format 4.** A random part in each table's ID makes the script pass, and fails all 100 seeds of `TestIdenticalMigrationsCountOnce`. No rule for IDs can pass both: until the rename,
+a node has the same history in either case. Separate IDs would need replay to join the rows of two tables, and to part them again when a rename arrives.
+
 **Next.** Replay can tell them apart, but would have to divide the stored rows by the creation that their author had seen. A version does not record that, and the rename that loses can change with
 each late commit. Every operation would have to name the creation, and keep that through collection and state sync. It was not built.
 
