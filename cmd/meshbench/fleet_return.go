@@ -19,6 +19,7 @@ func addFleetSizeFlags(flags *pflag.FlagSet, options *workload.FleetOptions) {
 	flags.IntVar(&options.LaptopCount, "laptops", 15, "laptops of each home clinic")
 	flags.IntVar(&options.Backlog, "backlog", defaultBacklog, "operations of all servers that the laptops missed")
 	flags.IntVar(&options.LaptopBacklog, "laptop-backlog", defaultLaptopBacklog, "operations of each laptop")
+	flags.StringVar(&options.Collation, "collation", workload.BinaryCollation, "collation of the clinic's tables")
 }
 
 func addLinkRatesFlag(flags *pflag.FlagSet, rates *fleetreturn.LinkRates) {

@@ -88,7 +88,7 @@ func BenchmarkLongLog(b *testing.B) {
 	require.NoError(b, err)
 	if _, err := os.Stat(node.Directory); err != nil {
 		require.NoError(b, node.Init(ctx))
-		_, err := node.RunCommand(ctx, "sql", "CREATE TABLE visits (id INT PRIMARY KEY, note TEXT); CREATE TABLE audits LIKE visits")
+		_, err := node.RunCommand(ctx, "sql", "CREATE TABLE visits (id INT PRIMARY KEY, note TEXT) COLLATE=utf8mb4_0900_bin; CREATE TABLE audits LIKE visits")
 		require.NoError(b, err)
 		writeLongLog(b, node)
 	}

@@ -35,7 +35,7 @@ func (r *absenceRun) runUpload() {
 	before, err := r.server.GetClient().GetStatus(r.Context())
 	require.NoError(r, err)
 	const insertCount = 500
-	statements := "CREATE TABLE own_edits (id CHAR(36) PRIMARY KEY, reading DOUBLE);"
+	statements := "CREATE TABLE own_edits (id CHAR(36) PRIMARY KEY, reading DOUBLE) COLLATE=utf8mb4_0900_bin;"
 	for range insertCount {
 		statements += "INSERT INTO own_edits SELECT UUID(), RAND() FROM patients LIMIT 100;"
 	}

@@ -50,9 +50,9 @@ func newBenchmarkNode(b *testing.B) *testNode {
 		*options = store.Options{Directory: "store", Node: "clinic", FileSystem: vfs.Default}
 	}))
 	node.root.execute(`CREATE DATABASE main; USE main;
-		CREATE TABLE patients (id CHAR(36) PRIMARY KEY, number INT NOT NULL UNIQUE, name VARCHAR(80), born DATE, state VARCHAR(9) DEFAULT 'active');
+		CREATE TABLE patients (id CHAR(36) PRIMARY KEY, number INT NOT NULL UNIQUE, name VARCHAR(80), born DATE, state VARCHAR(9) DEFAULT 'active') COLLATE=utf8mb4_0900_bin;
 		CREATE TABLE visits (id BIGINT AUTO_INCREMENT PRIMARY KEY, patient_id CHAR(36) NOT NULL, pulse INT CHECK (pulse >= 0), note TEXT, state VARCHAR(9) DEFAULT 'open',
-			started DATETIME DEFAULT CURRENT_TIMESTAMP, FOREIGN KEY (patient_id) REFERENCES patients (id))`)
+			started DATETIME DEFAULT CURRENT_TIMESTAMP, FOREIGN KEY (patient_id) REFERENCES patients (id)) COLLATE=utf8mb4_0900_bin`)
 	loadGenerated(b, node.root, "patients", benchmarkPatientCount, func(number int) []string {
 		return []string{getUUID(number), strconv.Itoa(number), "Patient " + strconv.Itoa(number), "1980-05-17"}
 	}, "id", "number", "name", "born")
@@ -143,7 +143,7 @@ func BenchmarkSelectivePlan(b *testing.B) {
 // BenchmarkConflictsOfOneTable selects the details of one conflict beside 20,000 of another table.
 func BenchmarkConflictsOfOneTable(b *testing.B) {
 	session := newBenchmarkNode(b).root
-	session.execute(`SET foreign_key_checks = 0; CREATE TABLE notes (patient_id CHAR(36) PRIMARY KEY, FOREIGN KEY (patient_id) REFERENCES patients (id));
+	session.execute(`SET foreign_key_checks = 0; CREATE TABLE notes (patient_id CHAR(36) PRIMARY KEY, FOREIGN KEY (patient_id) REFERENCES patients (id)) COLLATE=utf8mb4_0900_bin;
 		INSERT INTO notes VALUES ('absent'); UPDATE visits SET patient_id = id WHERE id <= 20000`)
 	for b.Loop() {
 		require.Len(b, session.execute("SELECT detail FROM mesh_conflicts WHERE table_name = 'notes'"), 1)

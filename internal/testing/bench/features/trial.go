@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meshdb/internal/history"
+	"meshdb/internal/testing/bench/workload"
 )
 
 // subjectShare is the number of a bulk commit's rows for each subject of a trial.
@@ -41,9 +42,9 @@ func (s *suite) createTrial(name string, sampleCount int) (created trial, sample
 	return created, samplePath, runSteps(
 		func() error { return os.WriteFile(subjectPath, []byte(strings.Join(subjects, "\n")), 0o600) },
 		func() error { return os.WriteFile(samplePath, []byte(strings.Join(samples, "\n")), 0o600) },
-		s.execute(s.server, "CREATE TABLE "+created.subjects+" (id CHAR(32) PRIMARY KEY, label VARCHAR(40) NOT NULL)",
+		s.execute(s.server, "CREATE TABLE "+created.subjects+" (id CHAR(32) PRIMARY KEY, label VARCHAR(40) NOT NULL)"+workload.BinaryTableOption,
 			"CREATE TABLE "+created.samples+" (id CHAR(32) PRIMARY KEY, subject_id CHAR(32) NOT NULL, number INT NOT NULL, note VARCHAR(100), "+
-				"FOREIGN KEY (subject_id) REFERENCES "+created.subjects+" (id) ON DELETE CASCADE)"),
+				"FOREIGN KEY (subject_id) REFERENCES "+created.subjects+" (id) ON DELETE CASCADE)"+workload.BinaryTableOption),
 		s.runCommand(new(any), "import", created.subjects, subjectPath))
 }
 

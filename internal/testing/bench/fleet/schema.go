@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/record"
+	"meshdb/internal/testing/bench/workload"
 )
 
 const (
@@ -30,26 +31,26 @@ var (
 	schema        = []string{
 		"CREATE DATABASE " + databaseName,
 		"USE " + databaseName,
-		"CREATE TABLE counters (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))",
-		"CREATE TABLE mirrors (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))",
+		"CREATE TABLE counters (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))" + workload.BinaryTableOption,
+		"CREATE TABLE mirrors (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))" + workload.BinaryTableOption,
 		`CREATE TABLE patients (id BIGINT PRIMARY KEY, chart VARCHAR(32) NOT NULL, phone VARCHAR(32), address VARCHAR(32),
-			low INT NOT NULL, high INT NOT NULL, UNIQUE (chart), CHECK (low <= high))`,
+			low INT NOT NULL, high INT NOT NULL, UNIQUE (chart), CHECK (low <= high))` + workload.BinaryTableOption,
 		`CREATE TABLE prescriptions (patient_id BIGINT, id VARCHAR(32), PRIMARY KEY (patient_id, id),
-			FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)`,
-		"CREATE TABLE measurements (id VARCHAR(32) PRIMARY KEY, patient_id BIGINT NOT NULL, reading DOUBLE NOT NULL, taken_at DATETIME NOT NULL)",
-		"CREATE TABLE probes (node VARCHAR(64) PRIMARY KEY, sent_at BIGINT NOT NULL)",
+			FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)` + workload.BinaryTableOption,
+		"CREATE TABLE measurements (id VARCHAR(32) PRIMARY KEY, patient_id BIGINT NOT NULL, reading DOUBLE NOT NULL, taken_at DATETIME NOT NULL)" + workload.BinaryTableOption,
+		"CREATE TABLE probes (node VARCHAR(64) PRIMARY KEY, sent_at BIGINT NOT NULL)" + workload.BinaryTableOption,
 		`CREATE TABLE samples (id CHAR(36) PRIMARY KEY, batch VARCHAR(32) NOT NULL, ordinal INT NOT NULL, patient_id BIGINT NOT NULL,
 			revision INT NOT NULL, payload TEXT NOT NULL, note VARCHAR(32), UNIQUE (batch, ordinal), INDEX (note, revision),
-			FOREIGN KEY (patient_id) REFERENCES patients (id))`,
-		"CREATE TABLE forms (id VARCHAR(32) PRIMARY KEY, answer VARCHAR(32) NOT NULL, score INT NOT NULL)",
-		"CREATE TABLE beds (id CHAR(36) PRIMARY KEY, label CHAR(36) NOT NULL UNIQUE, occupant VARCHAR(32) NOT NULL, diet VARCHAR(32))",
+			FOREIGN KEY (patient_id) REFERENCES patients (id))` + workload.BinaryTableOption,
+		"CREATE TABLE forms (id VARCHAR(32) PRIMARY KEY, answer VARCHAR(32) NOT NULL, score INT NOT NULL)" + workload.BinaryTableOption,
+		"CREATE TABLE beds (id CHAR(36) PRIMARY KEY, label CHAR(36) NOT NULL UNIQUE, occupant VARCHAR(32) NOT NULL, diet VARCHAR(32))" + workload.BinaryTableOption,
 		`CREATE TABLE meals (id VARCHAR(32) PRIMARY KEY, occupant VARCHAR(32) NOT NULL, bed_id CHAR(36), bed_label CHAR(36),
-			FOREIGN KEY (bed_id) REFERENCES beds (id) ON DELETE CASCADE, FOREIGN KEY (bed_label) REFERENCES beds (label) ON DELETE CASCADE)`,
+			FOREIGN KEY (bed_id) REFERENCES beds (id) ON DELETE CASCADE, FOREIGN KEY (bed_label) REFERENCES beds (label) ON DELETE CASCADE)` + workload.BinaryTableOption,
 		`CREATE TRIGGER insert_meal AFTER UPDATE ON beds FOR EACH ROW BEGIN
 			IF CRC32(NEW.diet) % 2 = 0 THEN INSERT INTO meals (id, occupant, bed_id) VALUES (NEW.diet, OLD.occupant, NEW.id);
 			ELSE INSERT INTO meals (id, occupant, bed_label) VALUES (NEW.diet, OLD.occupant, NEW.label);
 			END IF; END`,
-		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)",
+		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)" + workload.BinaryTableOption,
 	}
 )
 

@@ -24,8 +24,8 @@ const planFileName = "plan.json"
 
 // benchmarkTables holds the marks through which members wait for each other, and the edits made during the return.
 var benchmarkTables = []string{
-	"CREATE TABLE return_marks (stage VARCHAR(16), member VARCHAR(16), PRIMARY KEY (stage, member))",
-	"CREATE TABLE desk_notes (id BIGINT AUTO_INCREMENT PRIMARY KEY, patient INT, note VARCHAR(100), KEY (patient))",
+	"CREATE TABLE return_marks (stage VARCHAR(16), member VARCHAR(16), PRIMARY KEY (stage, member))" + workload.BinaryTableOption,
+	"CREATE TABLE desk_notes (id BIGINT AUTO_INCREMENT PRIMARY KEY, patient INT, note VARCHAR(100), KEY (patient))" + workload.BinaryTableOption,
 }
 
 // Plan is what every member knows of the fleet.

@@ -19,6 +19,9 @@ import (
 	"meshdb/internal/app/cluster"
 )
 
+// BinaryCollation is the equivalent of utf8mb4_0900_bin, and the default of a started server.
+const BinaryCollation = "utf8mb4_nopad_bin"
+
 // ServerProgram is the name of the server's executable.
 const ServerProgram = "mariadbd"
 
@@ -43,7 +46,7 @@ func Start(ctx context.Context, nodes *cluster.Cluster, cores []int, flags ...st
 	}
 	host, port, _ := net.SplitHostPort(server.address)
 	arguments = append(arguments, "--bind-address="+host, "--port="+port, "--socket=./socket", "--skip-name-resolve", "--log-error="+reserved.LogPath,
-		"--character-set-server=utf8mb4", "--collation-server=utf8mb4_nopad_bin") // the equivalent of meshdb's default collation
+		"--character-set-server=utf8mb4", "--collation-server="+BinaryCollation)
 	arguments = cluster.PinCommand(cores, append([]string{ServerProgram}, arguments...))
 	server.command = exec.Command(arguments[0], arguments[1:]...)
 	if err := server.command.Start(); err != nil {

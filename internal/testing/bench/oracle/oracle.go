@@ -66,17 +66,19 @@ func (e *Expectation) CountConflicts() map[string]int {
 
 // GetPhase orders transactions of different streams in time, which decides the value that an update
 // conflict shows. Every transaction of a phase must commit before the next phase starts: the first half
-// of the server's stream, the laptops' streams, and the second half of the server's.
+// of the server's stream, the laptops' streams, those of LaterLaptops, and the second half of the server's.
 func GetPhase(source *workload.Workload, stream string, transactionIndex int) int {
 	switch {
 	case source.Phases != nil:
 		return source.Phases[stream]
+	case slices.Contains(source.LaterLaptops, stream):
+		return 2
 	case stream != workload.ServerStream:
 		return 1
 	case transactionIndex < source.Streams[stream].Transactions/2:
 		return 0
 	}
-	return 2
+	return 3
 }
 
 // editableRowInterval is the share of rows, one in this many, that are offered for edits during the

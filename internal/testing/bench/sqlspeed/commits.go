@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshdb/internal/testing/bench/client"
+	"meshdb/internal/testing/bench/workload"
 )
 
 func listCommitCases() (cases []benchmarkCase) {
@@ -13,8 +14,8 @@ func listCommitCases() (cases []benchmarkCase) {
 		cases = append(cases, benchmarkCase{
 			name: fmt.Sprintf("commit: INSERT, clients=%d", clientCount),
 			prepare: func(ctx context.Context, target *server) ([]string, error) {
-				_, err := target.pool.ExecContext(ctx, `CREATE TABLE IF NOT EXISTS arrivals (id BIGINT AUTO_INCREMENT PRIMARY KEY,
-					clinic_id BIGINT NOT NULL, remarks VARCHAR(100) NOT NULL, FOREIGN KEY (clinic_id) REFERENCES clinics (id))`)
+				_, err := target.pool.ExecContext(ctx, target.adaptCollation(`CREATE TABLE IF NOT EXISTS arrivals (id BIGINT AUTO_INCREMENT PRIMARY KEY,
+					clinic_id BIGINT NOT NULL, remarks VARCHAR(100) NOT NULL, FOREIGN KEY (clinic_id) REFERENCES clinics (id))`+workload.BinaryTableOption))
 				return nil, err
 			},
 			runRound: func(ctx context.Context, target *server, duration time.Duration) (float64, error) {

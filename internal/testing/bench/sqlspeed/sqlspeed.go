@@ -77,6 +77,12 @@ type server struct {
 	config    *mysql.Config
 	pool      *sql.DB
 	processID int
+	// collation is the server's name for workload.BinaryCollation.
+	collation string
+}
+
+func (s *server) adaptCollation(statement string) string {
+	return strings.ReplaceAll(statement, workload.BinaryCollation, s.collation)
 }
 
 // benchmarkCase is a timed workload.
@@ -115,8 +121,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	defer reference.Close()
 	servers := [2]*server{
-		{config: node.GetSQLConfig(client.DatabaseName), processID: node.GetProcessID()},
-		{config: reference.GetSQLConfig(client.DatabaseName), processID: reference.GetProcessID()},
+		{config: node.GetSQLConfig(client.DatabaseName), processID: node.GetProcessID(), collation: workload.BinaryCollation},
+		{config: reference.GetSQLConfig(client.DatabaseName), processID: reference.GetProcessID(), collation: mariadb.BinaryCollation},
 	}
 	for _, target := range servers {
 		if target.pool, err = client.Open(target.config, maxClientCount); err != nil {
@@ -126,7 +132,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	group, loadCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return source.ImportBase(loadCtx, node) })
-	group.Go(func() error { return loadMariaDB(loadCtx, source, servers[1].pool) })
+	group.Go(func() error { return loadMariaDB(loadCtx, source, servers[1]) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -136,7 +142,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	return runCases(ctx, source, servers, options)
 }
 
-func loadMariaDB(ctx context.Context, source *workload.Workload, pool *sql.DB) error {
+func loadMariaDB(ctx context.Context, source *workload.Workload, target *server) error {
 	statements, err := source.ReadSchema()
 	if err != nil {
 		return err
@@ -153,7 +159,7 @@ func loadMariaDB(ctx context.Context, source *workload.Workload, pool *sql.DB) e
 			path, table.Name, strings.Join(variables, ", "), strings.Join(assignments, ", ")), "ANALYZE TABLE `"+table.Name+"`")
 	}
 	for _, statement := range statements {
-		if _, err := pool.ExecContext(ctx, statement); err != nil {
+		if _, err := target.pool.ExecContext(ctx, target.adaptCollation(statement)); err != nil {
 			return fmt.Errorf("load MariaDB: %s: %w", statement, err)
 		}
 	}

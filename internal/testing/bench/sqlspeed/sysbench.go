@@ -43,7 +43,8 @@ func listSysbenchCases(scale float64) (cases []benchmarkCase) {
 				if _, err := runSysbench(ctx, target, "cleanup"); err != nil {
 					return nil, err
 				}
-				_, err := runSysbench(ctx, target, "prepare")
+				// sysbench 1.0 has no flag for table options, and copies this one into CREATE TABLE.
+				_, err := runSysbench(ctx, target, "--mysql_storage_engine=innodb COLLATE="+target.collation, "prepare")
 				return nil, err
 			},
 			runRound: func(ctx context.Context, target *server, duration time.Duration) (float64, error) {

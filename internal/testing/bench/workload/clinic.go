@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -24,7 +26,15 @@ type ClinicOptions struct {
 	// LaptopBacklog is the number of row operations in each laptop's stream.
 	LaptopBacklog int
 	LaptopCount   int
+	// ScopeCount, unless it is 0, divides the patients among that many clinics. The laptops belong to the one whose size is
+	// nearest to the average, or to the largest if UsesLargestScope.
+	ScopeCount       int
+	UsesLargestScope bool
+	// Collation is that of every table. Empty means BinaryCollation.
+	Collation string
 }
+
+var collationName = regexp.MustCompile(`^\w*$`)
 
 func (o ClinicOptions) validate() error {
 	switch {
@@ -36,6 +46,12 @@ func (o ClinicOptions) validate() error {
 		return fmt.Errorf("laptop backlog must be between 1 and 1,000,000, got %d", o.LaptopBacklog)
 	case o.LaptopCount < 1 || o.LaptopCount > 99:
 		return fmt.Errorf("laptop count must be between 1 and 99, got %d", o.LaptopCount)
+	case !collationName.MatchString(o.Collation):
+		return fmt.Errorf("collation %q is not an identifier", o.Collation)
+	}
+	_, tables := parseClinicTables(ClinicOptions{Scale: o.Scale})
+	if limit := tables[patientTableName].RowCount / minScopePatientCount; o.ScopeCount != 0 && (o.ScopeCount < 2 || o.ScopeCount > limit) {
+		return fmt.Errorf("clinic count must be 0, or between 2 and %d at scale %g, got %d", limit, o.Scale, o.ScopeCount)
 	}
 	return nil
 }
@@ -73,6 +89,8 @@ type generator struct {
 	clinicIndex, clinicCount int
 	// streamKeyInterval separates the UUIDs of streams that give one index to different rows.
 	streamKeyInterval uint64
+	// scopes is nil if options.ScopeCount is 0.
+	scopes *scopeModel
 }
 
 // GenerateClinic writes the clinic workload into directory: 80 tables whose rows form a tree under each
@@ -108,7 +126,7 @@ func newGenerator(directory string, options ClinicOptions) *generator {
 		rows:        make([]row, 1),
 		clinicCount: 1,
 	}
-	g.tables, g.tablesByName = parseClinicTables(options.Scale)
+	g.tables, g.tablesByName = parseClinicTables(options)
 	g.lastNumbers = make([]int32, len(g.tables))
 	for _, table := range g.tables {
 		g.workload.Tables = append(g.workload.Tables, table.Table)
@@ -125,13 +143,16 @@ func newGenerator(directory string, options ClinicOptions) *generator {
 			g.addRow(table, parent, 0)
 		}
 	}
+	if options.ScopeCount > 0 {
+		g.assignPatients()
+	}
 	return g
 }
 
 func (g *generator) writeBase() error {
 	var schema strings.Builder
 	for _, table := range g.tables {
-		schema.WriteString(table.formatCreateStatement())
+		schema.WriteString(table.formatCreateStatement(cmp.Or(g.options.Collation, BinaryCollation)))
 	}
 	var group errgroup.Group
 	for _, table := range g.tables {
@@ -202,6 +223,8 @@ func (g *generator) drawRow(source valueSource, index rowIndex) []string {
 		switch column.Kind {
 		case kindParent:
 			values = append(values, g.getKey(g.rows[index].parent))
+		case kindScope:
+			values = append(values, g.scopes.getClinicID(&g.rows[index]))
 		case KindUnique:
 			// The multiplier is coprime to the modulus, so distinct rows get distinct, unordered numbers.
 			values = append(values, fmt.Sprintf("%s-%09d", strings.ToUpper(table.Name[:2]), int64(g.rows[index].number)*387_420_489%1_000_000_000))

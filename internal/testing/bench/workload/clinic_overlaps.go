@@ -1,14 +1,14 @@
 package workload
 
 const (
-	// overlapShare is the share of a laptop's operations that meet one of the server's.
+	// overlapShare is the share of a laptop's operations that meet another writer's.
 	overlapShare = 0.02
 	// overlapAttemptLimit ends the search for a suitable row when a small base has none left.
 	overlapAttemptLimit = 10_000
 )
 
 // overlap is a pair of concurrent transactions on related rows.
-type overlap struct{ laptop, server encodedTransaction }
+type overlap struct{ laptop, partner encodedTransaction }
 
 // An overlapBuilder returns the two sides of an overlap on a base row, or nil if the row does not suit it.
 type overlapBuilder func(*generator, rowIndex) (first, second encodedTransaction)
@@ -31,7 +31,7 @@ func (g *generator) createOverlaps() (overlaps []overlap) {
 	for index := range scaleCount(g.options.LaptopBacklog, overlapShare) {
 		var first, second encodedTransaction
 		for attempt := 0; first == nil && attempt < overlapAttemptLimit; attempt++ {
-			first, second = overlapBuilders[index%len(overlapBuilders)](g, g.drawBaseRow())
+			first, second = overlapBuilders[index%len(overlapBuilders)](g, g.drawOverlapRow())
 		}
 		if index/len(overlapBuilders)%2 == 1 {
 			first, second = second, first
@@ -41,6 +41,13 @@ func (g *generator) createOverlaps() (overlaps []overlap) {
 		}
 	}
 	return overlaps
+}
+
+func (g *generator) drawOverlapRow() rowIndex {
+	if g.scopes == nil {
+		return g.drawBaseRow()
+	}
+	return g.scopes.treatedRows[g.random.IntN(len(g.scopes.treatedRows))]
 }
 
 func (g *generator) updateSameCell(index rowIndex) (first, second encodedTransaction) {

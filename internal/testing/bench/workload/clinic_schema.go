@@ -21,6 +21,7 @@ const (
 
 	kindParent    = "parent"
 	kindReference = "reference"
+	kindScope     = "scope"
 	kindOptional  = "optional"
 	kindCount     = "count"
 	kindStart     = "start"
@@ -58,22 +59,25 @@ func (t *clinicTable) findKind(kind string) int {
 
 func scaleCount(count int, scale float64) int { return max(1, int(float64(count)*scale+0.5)) }
 
-func parseClinicTables(scale float64) (tables []*clinicTable, byName map[string]*clinicTable) {
+func parseClinicTables(options ClinicOptions) (tables []*clinicTable, byName map[string]*clinicTable) {
 	byName = make(map[string]*clinicTable)
 	var remainderTable *clinicTable
-	remainingRowCount := scaleCount(baseRowCount, scale)
+	remainingRowCount := scaleCount(baseRowCount, options.Scale)
 	for line := range strings.Lines(clinicTableDefinitions) {
 		fields := strings.Fields(line)
 		table := &clinicTable{Table: &Table{Name: fields[0]}, index: len(tables), keyStyle: fields[2], parent: byName[fields[3]]}
 		if rowCount, _ := strconv.Atoi(fields[1]); rowCount == 0 {
 			remainderTable = table
 		} else {
-			table.RowCount = max(3, scaleCount(rowCount, scale))
+			table.RowCount = max(3, scaleCount(rowCount, options.Scale))
+			if table.Name == clinicTableName && options.ScopeCount > 0 {
+				table.RowCount = options.ScopeCount
+			}
 			remainingRowCount -= table.RowCount
 		}
 		table.addKeyColumns()
 		for _, definition := range fields[4:] {
-			table.addColumn(definition)
+			table.addColumn(definition, options.ScopeCount > 0)
 		}
 		tables, byName[table.Name] = append(tables, table), table
 	}
@@ -97,10 +101,13 @@ func (t *clinicTable) addKeyColumns() {
 	}
 }
 
-func (t *clinicTable) addColumn(definition string) {
+func (t *clinicTable) addColumn(definition string, hasScopes bool) {
 	var column Column
 	if name, referenced, isReference := strings.Cut(definition, ">"); isReference {
 		column = Column{Name: name, Type: sqlTypes["int"], Kind: kindReference, References: referenced}
+		if hasScopes && name == clinicColumnName && t.isPatientData() {
+			column.Kind = kindScope
+		}
 	} else {
 		column.Name, column.Kind, _ = strings.Cut(definition, ":")
 		column.Type = sqlTypes[column.Kind]
@@ -108,13 +115,13 @@ func (t *clinicTable) addColumn(definition string) {
 	if column.Kind == kindEnd {
 		column.AtLeast = t.Columns[t.findKind(kindStart)].Name
 	}
-	if column.Kind != KindUnique {
+	if column.Kind != KindUnique && column.Kind != kindScope {
 		t.mutablePositions = append(t.mutablePositions, len(t.Columns))
 	}
 	t.Columns = append(t.Columns, column)
 }
 
-func (t *clinicTable) formatCreateStatement() string {
+func (t *clinicTable) formatCreateStatement(collation string) string {
 	var definitions, keyNames, constraints []string
 	for _, column := range t.Columns {
 		definition := fmt.Sprintf("`%s` %s", column.Name, column.Type)
@@ -141,5 +148,5 @@ func (t *clinicTable) formatCreateStatement() string {
 		}
 	}
 	definitions = append(definitions, "PRIMARY KEY ("+strings.Join(keyNames, ", ")+")")
-	return fmt.Sprintf("CREATE TABLE `%s` (%s);\n", t.Name, strings.Join(append(definitions, constraints...), ", "))
+	return fmt.Sprintf("CREATE TABLE `%s` (%s) COLLATE=%s;\n", t.Name, strings.Join(append(definitions, constraints...), ", "), collation)
 }

@@ -25,17 +25,31 @@ const (
 
 type encodedTransaction []encodedOperation
 
+func getLaptopName(index int) string { return fmt.Sprintf("laptop%02d", index+1) }
+
 func (g *generator) writeStreams() error {
 	laptopOverlaps := make([][]encodedTransaction, g.options.LaptopCount)
 	var serverOverlaps []encodedTransaction
+	if g.scopes != nil {
+		laptopOverlaps[0], serverOverlaps = g.createTransfers()
+	}
 	for laptop := range laptopOverlaps {
+		partner := g.findOverlapPartner(laptop)
+		if partner >= 0 && partner < laptop {
+			g.workload.LaterLaptops = append(g.workload.LaterLaptops, getLaptopName(laptop))
+			continue
+		}
 		for _, overlap := range g.createOverlaps() {
 			laptopOverlaps[laptop] = append(laptopOverlaps[laptop], overlap.laptop)
-			serverOverlaps = append(serverOverlaps, overlap.server)
+			if partner >= 0 {
+				laptopOverlaps[partner] = append(laptopOverlaps[partner], overlap.partner)
+			} else if serverOverlaps = append(serverOverlaps, overlap.partner); g.scopes != nil {
+				g.scopes.MissedOperationCount += len(overlap.partner)
+			}
 		}
 	}
 	for laptop, overlaps := range laptopOverlaps {
-		if err := g.writeStream(fmt.Sprintf("laptop%02d", laptop+1), firstLaptopStreamID+streamID(laptop), g.options.LaptopBacklog, overlaps); err != nil {
+		if err := g.writeStream(getLaptopName(laptop), firstLaptopStreamID+streamID(laptop), g.options.LaptopBacklog, overlaps); err != nil {
 			return err
 		}
 	}
@@ -63,7 +77,8 @@ func (g *generator) writeStream(name string, stream streamID, operationCount int
 		if len(overlaps) > 0 && remainingCount <= max(0, len(overlaps)*interval) {
 			transaction, overlaps = overlaps[0], overlaps[1:]
 		} else {
-			transaction = g.createTransaction(stream, min(remainingCount, 1+DrawSkewed(g.random, maximumTransactionSize, 0.75)))
+			length := min(remainingCount, 1+DrawSkewed(g.random, maximumTransactionSize, 0.75))
+			transaction = g.createTransaction(stream, g.drawPatient(stream, length, remainingCount), length)
 			remainingCount -= len(transaction)
 		}
 		size.addTransaction(transaction)
@@ -87,12 +102,18 @@ func (s *StreamSize) addTransaction(transaction encodedTransaction) {
 	}
 }
 
-// createTransaction returns size operations on the rows of one patient.
-func (g *generator) createTransaction(stream streamID, size int) (transaction encodedTransaction) {
-	patient := g.clinicIndex + g.clinicCount*DrawSkewed(g.random, g.tablesByName[patientTableName].RowCount/g.clinicCount, patientSkewExponent)
+func (g *generator) drawPatient(stream streamID, size, remainingCount int) int {
+	if g.scopes != nil {
+		return g.drawScopedPatient(stream, size, remainingCount)
+	}
+	return g.clinicIndex + g.clinicCount*DrawSkewed(g.random, g.tablesByName[patientTableName].RowCount/g.clinicCount, patientSkewExponent)
+}
+
+// createTransaction returns size operations on the rows of patient.
+func (g *generator) createTransaction(stream streamID, patient, size int) (transaction encodedTransaction) {
 	for len(transaction) < size {
 		rows := g.patientRows[patient]
-		target := rows[g.random.IntN(len(rows))]
+		target := g.drawTarget(stream, rows)
 		switch sample := g.random.Float64(); {
 		case sample < deleteShare:
 			if subtree := g.claimSubtree(stream, target, size-len(transaction)); subtree != nil {

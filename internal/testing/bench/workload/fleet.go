@@ -33,8 +33,8 @@ func (m Member) IsServer() bool { return m.LaptopNumber == 0 }
 
 // Validate returns an error unless the generator supports the options.
 func (o FleetOptions) Validate() error {
-	if o.HomeClinicCount < 1 || o.HomeClinicCount > o.ClinicCount || o.ClinicCount > 99 {
-		return fmt.Errorf("expected 1 <= home clinics <= clinics <= 99, got %d and %d", o.HomeClinicCount, o.ClinicCount)
+	if o.HomeClinicCount < 1 || o.HomeClinicCount > o.ClinicCount || o.ClinicCount > 100 {
+		return fmt.Errorf("expected 1 <= home clinics <= clinics <= 100, got %d and %d", o.HomeClinicCount, o.ClinicCount)
 	}
 	return o.validate()
 }

@@ -23,6 +23,15 @@ import (
 // ServerStream is the name of the stream that the laptops missed.
 const ServerStream = "fleet"
 
+// Every benchmark's tables name their collation, so that two builds with different defaults do equal work.
+const (
+	BinaryCollation = "utf8mb4_0900_bin"
+	// MySQLCollation is MySQL's default.
+	MySQLCollation = "utf8mb4_0900_ai_ci"
+	// BinaryTableOption ends a CREATE TABLE statement.
+	BinaryTableOption = " COLLATE=" + BinaryCollation
+)
+
 const (
 	manifestFileName = "manifest.json"
 	schemaFileName   = "schema.sql"
@@ -105,6 +114,10 @@ type Workload struct {
 	Tables  []*Table              `json:"tables"`
 	// Phases, if set, orders whole streams by the clocks of their commits.
 	Phases map[string]int `json:"phases,omitempty"`
+	// LaterLaptops names the laptops whose streams follow those of the other laptops, with which they overlap.
+	LaterLaptops []string `json:"later_laptops,omitempty"`
+	// Scope, if not nil, holds every row that a laptop writes.
+	Scope *Scope `json:"scope,omitempty"`
 	// IsPartial means that the database also holds other rows, which no stream writes and no constraint relates to these.
 	IsPartial bool `json:"-"`
 }
@@ -137,9 +150,12 @@ func (w *Workload) GetLaptopStreams() []string {
 	return names
 }
 
-var sqliteKeyColumn = regexp.MustCompile(`\b(id|\w+_id) TEXT`)
+var (
+	sqliteKeyColumn = regexp.MustCompile(`\b(id|\w+_id) TEXT`)
+	tableCollation  = regexp.MustCompile(`(?i)\b(COLLATE|CHARSET|CHARACTER SET)\b[^)]*$`)
+)
 
-// ReadSchema returns the statements that create the tables, in MySQL's dialect.
+// ReadSchema returns the statements that create the tables, in MySQL's dialect. A table that names no collation gets BinaryCollation.
 func (w *Workload) ReadSchema() ([]string, error) {
 	content, err := os.ReadFile(filepath.Join(w.Directory, schemaFileName))
 	if err != nil {
@@ -154,7 +170,10 @@ func (w *Workload) ReadSchema() ([]string, error) {
 			}
 			line = strings.ReplaceAll(sqliteKeyColumn.ReplaceAllString(line, "$1 VARCHAR(36)"), " TEXT", " VARCHAR(750)")
 		}
-		statements = append(statements, strings.TrimRight(line, ";\n"))
+		if line = strings.TrimRight(line, ";\n"); strings.HasPrefix(line, "CREATE TABLE") && !tableCollation.MatchString(line) {
+			line += BinaryTableOption
+		}
+		statements = append(statements, line)
 	}
 	return statements, nil
 }
