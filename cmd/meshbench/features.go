@@ -8,8 +8,7 @@ import (
 )
 
 func newFeaturesCommand(global *globalOptions) *cobra.Command {
-	c := &returnCommand{globalOptions: global}
-	c.specification.Clinic.LaptopCount = 1
+	c := newFixtureCommand(global)
 	runFeatures := func(command *cobra.Command, fixture *reconcile.Fixture) error {
 		return features.Run(command.Context(), fixture, c.options, func(result features.Result) error {
 			return c.printResult(command, result)

@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "meshbench", Short: "Measure meshdb and check its answers", SilenceUsage: true}
 	root.PersistentFlags().StringVar(&options.binary, "meshdb", "bin/meshdb", "path of the meshdb executable")
 	root.PersistentFlags().BoolVar(&options.isJSON, "json", false, "print each result as one line of JSON")
-	root.AddCommand(newReturnCommand(options), newFeaturesCommand(options), newFleetCommand(options), newSQLCommand(options))
+	root.AddCommand(newReturnCommand(options), newTargetCommand(options), newFeaturesCommand(options), newFleetCommand(options), newSQLCommand(options))
 	return root
 }
 

@@ -23,7 +23,7 @@ import (
 
 func createReturnFixture(c *testCluster, laptopCount int) (fixture *reconcile.Fixture, directory string) {
 	directory = c.t.TempDir()
-	_, err := reconcile.CreateFixture(c.ctx, binaryPath, directory, reconcile.Specification{
+	_, err := reconcile.CreateFixture(c.ctx, reconcile.Programs{Binary: binaryPath}, directory, reconcile.Specification{
 		Clinic:      workload.ClinicOptions{Seed: 1, Scale: 0.01, Backlog: 3000, LaptopBacklog: 900, LaptopCount: laptopCount},
 		AuthorCount: 4,
 	})

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -21,6 +22,8 @@ type ServeOptions struct {
 	CPUs []int
 	// Flags are added to the serve command.
 	Flags []string
+	// Wrapper, if not empty, precedes the serve command. It must run that command in its own process, as exec does.
+	Wrapper []string
 }
 
 // process is one run of the serve command.
@@ -90,7 +93,7 @@ func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
 	if options.Advertise {
 		arguments = append(arguments, "--advertise", n.SyncAddress)
 	}
-	arguments = PinCommand(options.CPUs, append(arguments, options.Flags...))
+	arguments = PinCommand(options.CPUs, slices.Concat(options.Wrapper, arguments, options.Flags))
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.SysProcAttr = getProcessGroupAttributes()
 	return command

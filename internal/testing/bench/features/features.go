@@ -85,8 +85,8 @@ type suite struct {
 
 // Run calls report with the result of each measure, and stops at the first failure or wrong answer.
 func Run(ctx context.Context, fixture *reconcile.Fixture, options reconcile.Options, report func(Result) error) error {
-	if fixture.Specification.WorkloadDirectory != "" || len(fixture.LaptopNames) != 1 {
-		return errors.New("the features need a fixture of the generated workload with one laptop")
+	if fixture.Specification.WorkloadDirectory != "" || len(fixture.LaptopNames) != 1 || fixture.Specification.HasLinkedServer {
+		return errors.New("the features need a fixture of the generated workload with one laptop and one server")
 	}
 	directory, err := os.MkdirTemp("", "meshbench")
 	if err != nil {

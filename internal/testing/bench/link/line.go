@@ -38,6 +38,16 @@ func (l *Line) reserveBandwidth(byteCount int) (start, end time.Time) {
 	return start, l.busyUntil
 }
 
+func getChunkBytes(lines []*Line) int {
+	byteCount := maxChunkBytes
+	for _, line := range lines {
+		if line.bitsPerSecond > 0 {
+			byteCount = min(byteCount, int(line.bitsPerSecond/8*maxChunkDuration.Seconds()))
+		}
+	}
+	return max(byteCount, minChunkBytes)
+}
+
 // transmitChunk waits until a chunk has started on each of lines, and returns when it will have crossed them all. The
 // caller thus reads one chunk ahead, which keeps the lines busy although timers fire late.
 func transmitChunk(ctx context.Context, lines []*Line, byteCount int) (time.Time, error) {

@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	chunkBytes = 16 << 10
+	minChunkBytes, maxChunkBytes = 1500, 16 << 10
+	// maxChunkDuration shortens the chunks of a slow line, because a chunk's first byte is delivered with its last.
+	maxChunkDuration = 250 * time.Millisecond
 	// queueLength bounds the chunks in flight on one connection, as a TCP window does.
 	queueLength = 1024
 )
@@ -28,6 +30,11 @@ type Conditions struct {
 	// BitsPerSecond is the bandwidth of each direction, unless UplinkBitsPerSecond gives that towards the target.
 	BitsPerSecond, UplinkBitsPerSecond float64
 	RoundTrip                          time.Duration
+}
+
+// NewRoute returns a route with lines of its own.
+func (c Conditions) NewRoute() Route {
+	return Route{[]*Line{NewLine(cmp.Or(c.UplinkBitsPerSecond, c.BitsPerSecond))}, []*Line{NewLine(c.BitsPerSecond)}, c.RoundTrip}
 }
 
 // Link forwards the connections made to its address to one target.
@@ -58,8 +65,7 @@ func (f Filter) isRefused(client net.Conn) bool {
 
 // Listen starts a link to the address target. The caller closes it.
 func Listen(target string, conditions Conditions) (*Link, error) {
-	uplink := NewLine(cmp.Or(conditions.UplinkBitsPerSecond, conditions.BitsPerSecond))
-	route := Route{[]*Line{uplink}, []*Line{NewLine(conditions.BitsPerSecond)}, conditions.RoundTrip}
+	route := conditions.NewRoute()
 	return ListenWithRoutes(target, func(int) Route { return route })
 }
 
@@ -173,7 +179,7 @@ func forwardBytes(
 	queue := make(chan chunk, queueLength)
 	go func() {
 		defer close(queue)
-		for content := make([]byte, chunkBytes); ; {
+		for content := make([]byte, getChunkBytes(lines)); ; {
 			length, err := source.Read(content)
 			if err != nil {
 				return

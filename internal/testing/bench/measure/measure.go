@@ -72,6 +72,14 @@ type Usage struct {
 	WrittenMegabytes float64 `json:"written_mb"`
 }
 
+// AddEarlierProcess adds the use of the process that this one replaced.
+func (u *Usage) AddEarlierProcess(earlier Usage) {
+	u.CPUSeconds += earlier.CPUSeconds
+	u.PeakMegabytes = max(u.PeakMegabytes, earlier.PeakMegabytes)
+	u.ReadMegabytes += earlier.ReadMegabytes
+	u.WrittenMegabytes += earlier.WrittenMegabytes
+}
+
 // ReadUsage returns the resource use of a running process. It is zero on systems other than Linux.
 func ReadUsage(processID int) (Usage, error) {
 	if runtime.GOOS != "linux" {

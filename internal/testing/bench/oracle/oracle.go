@@ -25,6 +25,8 @@ type Conflict struct {
 type EditableRow struct {
 	Values   []string
 	Position int
+	// IsWrittenByLaptop means that a laptop wrote another column, so the row is in the laptops' scope.
+	IsWrittenByLaptop bool
 }
 
 // Table is the expected content of one table.
@@ -36,6 +38,9 @@ type Table struct {
 	// keys holds the shown and the hidden rows of a partial workload, and is nil for any other.
 	keys map[string]bool
 }
+
+// ExpectRow adds a row that is in no conflict.
+func (t *Table) ExpectRow(values []string) { t.RowHashes = append(t.RowHashes, hashRow(values)) }
 
 // coversKey reports whether the expectation says anything about the row with key.
 func (t *Table) coversKey(key string) bool { return t.keys == nil || t.keys[key] }
@@ -154,7 +159,7 @@ func (b *tableBuilder) addRow(key string, base []string, history []event) {
 		}
 	}
 	if base != nil && editablePosition >= 0 && (len(merged.laptopPositions) > 0 || hash%editableRowInterval == 0) {
-		b.EditableRows = append(b.EditableRows, EditableRow{slices.Clone(merged.values), editablePosition})
+		b.EditableRows = append(b.EditableRows, EditableRow{slices.Clone(merged.values), editablePosition, len(merged.laptopPositions) > 0})
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/testing/bench/client"
@@ -48,9 +50,20 @@ func (w *backlogWriter) createAuthors(ctx context.Context, server *cluster.Node)
 func (w *backlogWriter) writeBacklogs(ctx context.Context, server *cluster.Node, laptops []*cluster.Node) error {
 	defer logDuration("wrote the backlogs")()
 	writeLaptops := func() error {
-		return cluster.ForEach(ctx, laptops, func(ctx context.Context, laptop *cluster.Node) error {
-			return w.writeStream(ctx, laptop, laptop.Name, nil)
-		})
+		phases := map[int][]*cluster.Node{}
+		for _, laptop := range laptops {
+			phase := oracle.GetPhase(w.source, laptop.Name, 0)
+			phases[phase] = append(phases[phase], laptop)
+		}
+		for _, phase := range slices.Sorted(maps.Keys(phases)) {
+			err := cluster.ForEach(ctx, phases[phase], func(ctx context.Context, laptop *cluster.Node) error {
+				return w.writeStream(ctx, laptop, laptop.Name, nil)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return w.writeStream(ctx, server, workload.ServerStream, writeLaptops)
 }

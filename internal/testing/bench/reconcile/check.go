@@ -7,22 +7,19 @@ import (
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
-	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/oracle"
 )
-
-const checkConnectionCount = 8
 
 // checkConflictCounts runs as soon as the sync returns, to catch a node that answers before it shows the
 // merge. Of several laptops, none need have the others' edits yet.
 func (r *run) checkConflictCounts(ctx context.Context) error {
 	var expectedCount int64
-	for _, count := range r.result.CheckedConflicts {
+	for _, count := range r.expectation.CountConflicts() {
 		expectedCount += int64(count)
 	}
-	completeNodes := r.nodes
-	if len(r.nodes) > 2 {
-		completeNodes = r.nodes[:1]
+	completeNodes := r.listSurvivingServers()[:1]
+	if len(r.laptops) == 1 {
+		completeNodes = append(completeNodes, r.laptops[0])
 	}
 	return cluster.ForEach(ctx, completeNodes, func(ctx context.Context, node *cluster.Node) error {
 		status, err := node.GetClient().GetStatus(ctx)
@@ -35,11 +32,15 @@ func (r *run) checkConflictCounts(ctx context.Context) error {
 
 // checkNodes compares every node with the expectation. A single laptop is checked as the timed sync left
 // it. Several need another sync first, because each may have finished before the others' edits arrived.
-func (r *run) checkNodes(ctx context.Context, edits *EditLoad) error {
+func (r *run) checkNodes(ctx context.Context) error {
 	defer logDuration("checked the nodes")()
-	server, laptops := r.nodes[0], r.nodes[1:]
+	servers, laptops := r.listSurvivingServers(), r.laptops
+	nodes := slices.Concat(servers, laptops)
+	if err := cluster.WaitUntilConverged(ctx, servers...); err != nil {
+		return err
+	}
 	syncLaptop := func(ctx context.Context, laptop *cluster.Node) error {
-		_, err := laptop.GetClient().SyncWith(ctx, server.SyncAddress)
+		_, err := laptop.GetClient().SyncWith(ctx, servers[0].SyncAddress)
 		return err
 	}
 	if len(laptops) > 1 {
@@ -47,13 +48,9 @@ func (r *run) checkNodes(ctx context.Context, edits *EditLoad) error {
 			return err
 		}
 	}
-	err := cluster.ForEach(ctx, r.nodes, func(ctx context.Context, node *cluster.Node) error {
-		database, err := client.Open(node.GetSQLConfig(client.DatabaseName), checkConnectionCount)
-		if err != nil {
-			return err
-		}
-		defer database.Close()
-		return r.fixture.Expectation.Check(ctx, database, edits.ListEdits(node == server))
+	edits := map[bool]oracle.Edits{true: r.edits.ListEdits(true), false: r.edits.ListEdits(false)}
+	err := cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) error {
+		return r.expectation.Check(ctx, r.databases[node], edits[slices.Contains(servers, node)])
 	})
 	if err != nil {
 		return err
@@ -62,9 +59,9 @@ func (r *run) checkNodes(ctx context.Context, edits *EditLoad) error {
 	if err := cluster.ForEach(ctx, laptops, syncLaptop); err != nil {
 		return err
 	}
-	digests := make([]api.Digest, len(r.nodes))
-	err = cluster.ForEach(ctx, r.nodes, func(ctx context.Context, node *cluster.Node) (err error) {
-		digests[slices.Index(r.nodes, node)], err = node.GetClient().GetDigest(ctx)
+	digests := make([]api.Digest, len(nodes))
+	err = cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) (err error) {
+		digests[slices.Index(nodes, node)], err = node.GetClient().GetDigest(ctx)
 		return err
 	})
 	if err == nil && len(slices.Compact(slices.Clone(digests))) > 1 {

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ type editTarget struct {
 	mutex sync.Mutex
 	// values holds the original value and each acknowledged one.
 	values []string
+	// mayBeLost is set if the edits went to a server that was then destroyed.
+	mayBeLost bool
 }
 
 type editSample struct {
@@ -37,15 +40,25 @@ type EditLoad struct {
 	targets []*editTarget
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
+	outage  outage
 
-	mutex   sync.Mutex
-	samples []editSample
-	err     error
+	mutex sync.Mutex
+	// The load writes activeTargets, in turn, on database.
+	activeTargets []*editTarget
+	database      *sql.DB
+	samples       []editSample
+	err           error
 }
 
 // StartEdits makes rate edits a second of the editable rows of expectation, until StopEdits.
 func StartEdits(ctx context.Context, database *sql.DB, expectation *oracle.Expectation, rate float64) *EditLoad {
-	load := &EditLoad{}
+	load := newEditLoad(expectation, outage{})
+	load.startSchedule(ctx, database, rate)
+	return load
+}
+
+func newEditLoad(expectation *oracle.Expectation, serverOutage outage) *EditLoad {
+	load := &EditLoad{outage: serverOutage}
 	for _, table := range expectation.Tables {
 		for index := range table.EditableRows {
 			row := &table.EditableRows[index]
@@ -55,21 +68,64 @@ func StartEdits(ctx context.Context, database *sql.DB, expectation *oracle.Expec
 	rand.Shuffle(len(load.targets), func(left, right int) {
 		load.targets[left], load.targets[right] = load.targets[right], load.targets[left]
 	})
+	load.activeTargets = slices.Clone(load.targets)
+	return load
+}
+
+// reserveTargets returns up to count targets that isSuitable accepts, which the load then does not write. It precedes startSchedule.
+func (l *EditLoad) reserveTargets(count int, isSuitable func(*editTarget) bool) (reserved []*editTarget) {
+	l.activeTargets = slices.DeleteFunc(l.activeTargets, func(target *editTarget) bool {
+		if len(reserved) == count || !isSuitable(target) {
+			return false
+		}
+		reserved = append(reserved, target)
+		return true
+	})
+	return reserved
+}
+
+func (l *EditLoad) startSchedule(ctx context.Context, database *sql.DB, rate float64) {
 	var scheduleContext context.Context
-	scheduleContext, load.cancel = context.WithCancel(ctx)
-	load.group.Go(func() {
+	scheduleContext, l.cancel = context.WithCancel(ctx)
+	l.database = database
+	l.group.Go(func() {
 		measure.RunOpenLoop(scheduleContext, rate, func(index int, scheduled time.Time) {
-			err := load.targets[index%len(load.targets)].writeValue(ctx, database, fmt.Sprintf("reviewed at the desk, entry %d", index))
+			err := l.writeEdit(ctx, index)
+			if err != nil && l.outage.waitForEnd() {
+				err = l.writeEdit(ctx, index)
+			}
 			sample := editSample{scheduled, time.Since(scheduled)}
-			load.mutex.Lock()
-			defer load.mutex.Unlock()
-			load.samples = append(load.samples, sample)
-			if load.err == nil {
-				load.err = err
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.samples = append(l.samples, sample)
+			if l.err == nil {
+				l.err = err
 			}
 		})
 	})
-	return load
+}
+
+func (l *EditLoad) writeEdit(ctx context.Context, index int) error {
+	l.mutex.Lock()
+	target, database := l.activeTargets[index%len(l.activeTargets)], l.database
+	l.mutex.Unlock()
+	return target.writeValue(ctx, database, fmt.Sprintf("reviewed at the desk, entry %d", index))
+}
+
+// failOver moves the load to database and to spare targets, whose edits cannot conflict with those that only a laptop received.
+func (l *EditLoad) failOver(database *sql.DB, spare []*editTarget) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.database, l.activeTargets = database, spare
+}
+
+// reserveSpareTargets returns half of the targets for failOver, and allows the loss of the others' edits.
+func (l *EditLoad) reserveSpareTargets() []*editTarget {
+	spare := l.reserveTargets(len(l.activeTargets)/2, func(*editTarget) bool { return true })
+	for _, target := range l.activeTargets {
+		target.mayBeLost = true
+	}
+	return spare
 }
 
 func (t *editTarget) writeValue(ctx context.Context, database *sql.DB, value string) error {
@@ -82,6 +138,12 @@ func (t *editTarget) writeValue(ctx context.Context, database *sql.DB, value str
 	defer t.mutex.Unlock()
 	t.values = append(t.values, value)
 	return client.WriteRow(ctx, database, statement, arguments...)
+}
+
+// writeBacklogValue is writeValue before the timed sync, after which no node may show an earlier value.
+func (t *editTarget) writeBacklogValue(ctx context.Context, database *sql.DB, value string) error {
+	t.values = nil
+	return t.writeValue(ctx, database, value)
 }
 
 // StopEdits waits for the edits in progress, and fails if any edit did.
@@ -107,7 +169,7 @@ func (l *EditLoad) SummarizeLatency(start, end time.Time) measure.Latency {
 func (l *EditLoad) ListEdits(hasEveryEdit bool) oracle.Edits {
 	edits := make(oracle.Edits)
 	for _, target := range l.targets {
-		if edits[target.row] = target.values; hasEveryEdit {
+		if edits[target.row] = target.values; hasEveryEdit && !target.mayBeLost {
 			edits[target.row] = target.values[len(target.values)-1:]
 		}
 	}

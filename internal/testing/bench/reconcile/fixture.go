@@ -18,13 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/app/cluster"
-	"meshdb/internal/testing/bench/measure"
+	"meshdb/internal/testing/aging"
 	"meshdb/internal/testing/bench/oracle"
 	"meshdb/internal/testing/bench/workload"
 )
 
 const (
-	serverName = "server"
+	serverName       = "server"
+	linkedServerName = "linked-server"
 	// fixtureFileName is written last, so a directory that has it is complete.
 	fixtureFileName = "fixture.gob"
 )
@@ -36,6 +37,18 @@ type Specification struct {
 	Clinic            workload.ClinicOptions
 	// AuthorCount is the number of SQL accounts that write the backlogs.
 	AuthorCount int
+	// Age adds members that take no part in a run, and their pruned epochs.
+	Age aging.Options
+	// HasLinkedServer adds a second server, which has the first one's commits and keeps a link to it.
+	HasLinkedServer bool
+}
+
+// Programs holds the paths of the executables that create a fixture.
+type Programs struct {
+	Binary string
+	// Aging, if not empty, replaces package aging, which writes the disk format of this build. Its arguments are a data
+	// directory, a member count and an epoch count.
+	Aging string
 }
 
 // Fixture is a directory of stopped nodes that have not yet exchanged their backlogs.
@@ -44,6 +57,9 @@ type Fixture struct {
 	LaptopNames                  []string
 	OperationsUp, OperationsDown int
 	Expectation                  *oracle.Expectation
+	Scope                        *workload.Scope
+	// FirstLaptop, if not nil, describes the return of the first laptop alone.
+	FirstLaptop *Fixture
 
 	directory string
 }
@@ -62,14 +78,18 @@ func OpenFixture(directory string) (*Fixture, error) {
 	return fixture, nil
 }
 
-// CreateFixture prepares nodes with the meshdb executable binary in directory, which must be empty or absent.
-func CreateFixture(ctx context.Context, binary, directory string, specification Specification) (*Fixture, error) {
+// CreateFixture prepares nodes in directory, which must be empty or absent.
+func CreateFixture(ctx context.Context, programs Programs, directory string, specification Specification) (*Fixture, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return nil, fmt.Errorf("fixture directory %s is not empty and holds no complete fixture", directory)
 	}
 	if specification.AuthorCount < 1 {
 		return nil, fmt.Errorf("author count must be at least 1, got %d", specification.AuthorCount)
 	}
+	if age := specification.Age; age != (aging.Options{}) && (age.MemberCount < 1 || age.EpochCount < age.MemberCount) {
+		return nil, fmt.Errorf("expected 1 <= members <= epochs, or 0 of both, got %d and %d", age.MemberCount, age.EpochCount)
+	}
+	defer logDuration("finished the preparation")()
 	var source *workload.Workload
 	var err error
 	if specification.WorkloadDirectory != "" {
@@ -82,23 +102,37 @@ func CreateFixture(ctx context.Context, binary, directory string, specification 
 	if err != nil {
 		return nil, err
 	}
-	fixture := &Fixture{
-		Specification: specification, LaptopNames: source.GetLaptopStreams(), directory: directory,
-		OperationsDown: source.Streams[workload.ServerStream].CountOperations(),
-	}
-	for _, name := range fixture.LaptopNames {
-		fixture.OperationsUp += source.Streams[name].CountOperations()
-	}
+	fixture := newFixture(directory, specification, source)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		fixture.Expectation, err = oracle.Build(source)
 		return err
 	})
-	group.Go(func() error { return fixture.prepareNodes(ctx, binary, source) })
+	if source.Scope != nil && len(fixture.LaptopNames) > 1 {
+		part, name := *source, fixture.LaptopNames[0]
+		part.Streams = map[string]workload.StreamSize{workload.ServerStream: source.Streams[workload.ServerStream], name: source.Streams[name]}
+		fixture.FirstLaptop = newFixture(directory, specification, &part)
+		group.Go(func() (err error) {
+			fixture.FirstLaptop.Expectation, err = oracle.Build(&part)
+			return err
+		})
+	}
+	group.Go(func() error { return fixture.prepareNodes(ctx, programs, source) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	return fixture, fixture.writeFile()
+}
+
+func newFixture(directory string, specification Specification, source *workload.Workload) *Fixture {
+	fixture := &Fixture{
+		Specification: specification, LaptopNames: source.GetLaptopStreams(), Scope: source.Scope, directory: directory,
+		OperationsDown: source.Streams[workload.ServerStream].CountOperations(),
+	}
+	for _, name := range fixture.LaptopNames {
+		fixture.OperationsUp += source.Streams[name].CountOperations()
+	}
+	return fixture
 }
 
 func (f *Fixture) writeFile() error {
@@ -109,45 +143,27 @@ func (f *Fixture) writeFile() error {
 	return errors.Join(gob.NewEncoder(file).Encode(f), file.Close())
 }
 
-func (f *Fixture) prepareNodes(ctx context.Context, binary string, source *workload.Workload) error {
-	nodes, err := cluster.New(cluster.Options{Binary: binary, Directory: f.directory})
-	if err != nil {
-		return err
+// SelectFirstLaptop returns the fixture without its other laptops. It fails unless the workload has a scope or one laptop.
+func (f *Fixture) SelectFirstLaptop() (*Fixture, error) {
+	if len(f.LaptopNames) == 1 {
+		return f, nil
 	}
-	defer nodes.Close()
-	server, err := nodes.InitNode(ctx, serverName)
-	if err != nil {
-		return err
+	if f.FirstLaptop == nil {
+		return nil, fmt.Errorf("fixture %s has %d laptops and no clinics, so they can only return together", f.directory, len(f.LaptopNames))
 	}
-	if err := server.Start(ctx, cluster.ServeOptions{}); err != nil {
-		return err
-	}
-	if err := source.ImportBase(ctx, server); err != nil {
-		return err
-	}
-	writer := backlogWriter{source: source, authorCount: f.Specification.AuthorCount}
-	if err := writer.createAuthors(ctx, server); err != nil {
-		return err
-	}
-	if err := f.joinLaptops(ctx, nodes, server); err != nil {
-		return err
-	}
-	if err := writer.writeBacklogs(ctx, server, nodes.ListNodes()[1:]); err != nil {
-		return err
-	}
-	return cluster.ForEach(ctx, nodes.ListNodes(), func(ctx context.Context, node *cluster.Node) error {
-		return errors.Join(measure.WaitForCompactions(ctx, node.GetProcessID()), node.Stop(ctx))
-	})
+	selected := *f.FirstLaptop
+	selected.directory = f.directory
+	return &selected, nil
 }
 
-func (f *Fixture) joinLaptops(ctx context.Context, nodes *cluster.Cluster, server *cluster.Node) error {
-	defer logDuration("joined the laptops")()
-	for _, name := range f.LaptopNames {
-		laptop, err := nodes.JoinNode(ctx, name, server, server)
-		if err != nil {
-			return err
-		}
-		if err := laptop.Start(ctx, cluster.ServeOptions{}); err != nil {
+// addNodes adds the server, the laptops and the linked server, in that order.
+func (f *Fixture) addNodes(nodes *cluster.Cluster) error {
+	names := append([]string{serverName}, f.LaptopNames...)
+	if f.Specification.HasLinkedServer {
+		names = append(names, linkedServerName)
+	}
+	for _, name := range names {
+		if _, err := nodes.AddNode(name); err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,14 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"meshdb/internal/testing/bench/link"
 	"meshdb/internal/testing/bench/measure"
+	"meshdb/internal/testing/bench/workload"
 )
 
 // NodeResult is the resource use of one node in a run.
@@ -32,8 +34,16 @@ type Result struct {
 	BytesPerOperation float64 `json:"bytes_per_operation"`
 	// LinkUtilization is the share of the downlinks' bandwidth that was used.
 	LinkUtilization float64 `json:"link_utilization,omitempty"`
-	CutCount        int     `json:"cuts,omitempty"`
-	// RepeatedByteShare is the traffic beyond that of an uncut run, as a share of the latter.
+	// UplinkUtilization is the same for the uplinks.
+	UplinkUtilization float64 `json:"uplink_utilization,omitempty"`
+	// Scope is nil unless the patients are divided among clinics.
+	Scope *workload.Scope `json:"scope,omitempty"`
+	// PrescriptionSeconds is the time until the prescription that follows the photos is shown.
+	PrescriptionSeconds float64 `json:"prescription_seconds,omitempty"`
+	Fault               Fault   `json:"fault,omitempty"`
+	FaultSeconds        float64 `json:"fault_seconds,omitempty"`
+	CutCount            int     `json:"cuts,omitempty"`
+	// RepeatedByteShare is the traffic beyond that of a run without cuts or a fault, as a share of the latter.
 	RepeatedByteShare float64 `json:"repeated_byte_share,omitempty"`
 
 	// Acknowledgement covers the sync and the tail.
@@ -56,19 +66,39 @@ func (r *Result) addTransfers(transfers []transfer, duration time.Duration, cond
 	if conditions.BitsPerSecond > 0 {
 		r.LinkUtilization = float64(8*r.BytesDown) / (conditions.BitsPerSecond * r.Seconds * float64(len(transfers)))
 	}
+	if uplink := cmp.Or(conditions.UplinkBitsPerSecond, conditions.BitsPerSecond); uplink > 0 {
+		r.UplinkUtilization = float64(8*r.BytesUp) / (uplink * r.Seconds * float64(len(transfers)))
+	}
 }
 
-// CompareWithUncut sets RepeatedByteShare from a run of the same fixture without cuts.
-func (r *Result) CompareWithUncut(uncut Result) {
-	r.RepeatedByteShare = float64(r.BytesUp+r.BytesDown)/float64(uncut.BytesUp+uncut.BytesDown) - 1
+// CompareWithUndisturbed sets RepeatedByteShare from a run of the same fixture without cuts or a fault.
+func (r *Result) CompareWithUndisturbed(undisturbed Result) {
+	r.RepeatedByteShare = float64(r.BytesUp+r.BytesDown)/float64(undisturbed.BytesUp+undisturbed.BytesDown) - 1
+}
+
+// GetHalfDuration returns the default Options.FaultDelay for a run that differs from this one by its fault.
+func (r Result) GetHalfDuration() time.Duration {
+	return time.Duration(r.Seconds * float64(time.Second) / 2)
 }
 
 func (r Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "reconciled in %.2f s: %d operations up, %d down\n", r.Seconds, r.OperationsUp, r.OperationsDown)
 	fmt.Fprintf(&text, "  bytes            %d up, %d down, %.1f per operation\n", r.BytesUp, r.BytesDown, r.BytesPerOperation)
+	if r.Scope != nil {
+		fmt.Fprintf(&text, "  scope            %d rows, %d of the operations down\n", r.Scope.RowCount, r.Scope.MissedOperationCount)
+	}
 	if r.LinkUtilization > 0 {
 		fmt.Fprintf(&text, "  link             %.1f%% busy\n", 100*r.LinkUtilization)
+	}
+	if r.UplinkUtilization > 0 {
+		fmt.Fprintf(&text, "  uplink           %.1f%% busy\n", 100*r.UplinkUtilization)
+	}
+	if r.PrescriptionSeconds > 0 {
+		fmt.Fprintf(&text, "  prescription     shown after %.2f s\n", r.PrescriptionSeconds)
+	}
+	if r.Fault != "" {
+		fmt.Fprintf(&text, "  fault            %s after %.2f s, %.1f%% more bytes than without\n", r.Fault, r.FaultSeconds, 100*r.RepeatedByteShare)
 	}
 	if r.CutCount > 0 {
 		fmt.Fprintf(&text, "  cuts             %d, %.1f%% more bytes than without\n", r.CutCount, 100*r.RepeatedByteShare)

@@ -1,14 +1,15 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,70 +19,93 @@ import (
 	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/link"
 	"meshdb/internal/testing/bench/measure"
+	"meshdb/internal/testing/bench/oracle"
 )
 
 // WarmUpDuration is how long the edits run before the timed part, to open connections.
 const WarmUpDuration = time.Second
 
-// Options configures a run.
-type Options struct {
-	// Binary is the path of the meshdb executable.
-	Binary string
-	// CoreCount is the number of cores of each node, starting with the server at FirstCore. 0 pins nothing.
-	CoreCount, FirstCore int
-	// LaptopCoreCount replaces CoreCount for the laptops, unless it is 0.
-	LaptopCoreCount int
-	// EditRate is the number of edits a second on the server.
-	EditRate float64
-	// Tail is how long the edits continue after the sync.
-	Tail time.Duration
-	// Link and CutInterval describe each laptop's link. If both are zero, laptops dial the server directly.
-	Link        link.Conditions
-	CutInterval time.Duration
-	// IsCold evicts each node's files from the page cache once it has started.
-	IsCold bool
-	// ProfilePrefix, if not empty, is followed by NODE.pprof in the path of each node's CPU profile.
-	ProfilePrefix string
-}
-
-// ListCores returns the cores of the node at nodeIndex, where the server is 0.
-func (o Options) ListCores(nodeIndex int) (cores []int) {
-	first, count := o.FirstCore, o.CoreCount
-	if nodeIndex > 0 && count > 0 {
-		count = cmp.Or(o.LaptopCoreCount, count)
-		first += o.CoreCount + (nodeIndex-1)*count
-	}
-	for offset := range count {
-		cores = append(cores, first+offset)
-	}
-	return cores
-}
-
 // run is one timed return on a copy of a fixture.
 type run struct {
 	Options
-	fixture *Fixture
-	// nodes holds the server, then the laptops.
-	nodes           []*cluster.Node
+	fixture     *Fixture
+	expectation *oracle.Expectation
+	// nodes holds the server, the laptops and, unless it is nil, the linked server.
+	nodes, laptops       []*cluster.Node
+	server, linkedServer *cluster.Node
+	databases            map[*cluster.Node]*sql.DB
+	sharedRoute          link.Route
+
+	edits *EditLoad
+	// spareTargets takes the edits after FaultDestroy.
+	spareTargets []*editTarget
+	// prescription is nil in a run without photos.
+	prescription *editTarget
+
+	outage              outage
+	finishedLaptopCount atomic.Int64
+	// killedUsage is that of the server's process that a Fault ended.
+	killedUsage     measure.Usage
 	usagesAfterSync []measure.Usage
 	result          Result
 }
 
 // Run times one return on a copy of the fixture, and checks its outcome.
 func (f *Fixture) Run(ctx context.Context, options Options) (Result, error) {
-	r := &run{Options: options, fixture: f, result: Result{
-		OperationsUp: f.OperationsUp, OperationsDown: f.OperationsDown,
-		CheckedRows: f.Expectation.CountRows(), CheckedConflicts: f.Expectation.CountConflicts(),
-	}}
-	err := f.RunOnCopy(ctx, options, func(nodes *cluster.Cluster) error {
-		r.nodes = nodes.ListNodes()
-		edits, err := r.measureUnderLoad(ctx)
+	if err := f.ValidateOptions(options); err != nil {
+		return Result{}, err
+	}
+	r := &run{
+		Options: options, fixture: f, expectation: f.Expectation, databases: map[*cluster.Node]*sql.DB{},
+		sharedRoute: link.Conditions{BitsPerSecond: options.SharedBitsPerSecond}.NewRoute(),
+		outage:      outage{make(chan struct{}), make(chan struct{})},
+		result:      Result{OperationsUp: f.OperationsUp, OperationsDown: f.OperationsDown, Scope: f.Scope, Fault: options.Fault},
+	}
+	if r.Fault != "" {
+		r.result.FaultSeconds = r.FaultDelay.Seconds()
+	}
+	err := f.RunOnCopy(ctx, options, func(nodes *cluster.Cluster) error { return r.measureAndCheck(ctx, nodes.ListNodes()) })
+	r.result.CheckedRows, r.result.CheckedConflicts = r.expectation.CountRows(), r.expectation.CountConflicts()
+	return r.result, err
+}
+
+func (r *run) measureAndCheck(ctx context.Context, nodes []*cluster.Node) error {
+	r.nodes, r.server, r.laptops = nodes, nodes[0], nodes[1:1+len(r.fixture.LaptopNames)]
+	if r.fixture.Specification.HasLinkedServer {
+		r.linkedServer = nodes[len(nodes)-1]
+	}
+	for _, node := range nodes {
+		database, err := client.Open(node.GetSQLConfig(client.DatabaseName), EditConnectionCount)
 		if err != nil {
 			return err
 		}
-		return r.checkNodes(ctx, edits)
+		defer database.Close()
+		r.databases[node] = database
+	}
+	if r.edits = newEditLoad(r.expectation, r.outage); r.isLaterSync() {
+		if err := r.prepareLaterSync(ctx); err != nil {
+			return err
+		}
+	}
+	if r.Fault == FaultDestroy {
+		r.spareTargets = r.edits.reserveSpareTargets()
+	}
+	if r.IsCold {
+		if err := cluster.ForEach(ctx, nodes, func(_ context.Context, node *cluster.Node) error { return measure.EvictFiles(node.Directory) }); err != nil {
+			return err
+		}
+	}
+	if err := r.measureUnderLoad(ctx); err != nil {
+		return err
+	}
+	return r.checkNodes(ctx)
+}
+
+// listSurvivingServers returns the servers that run at the end. The laptops' last sync is with the first.
+func (r *run) listSurvivingServers() []*cluster.Node {
+	return slices.DeleteFunc([]*cluster.Node{r.server, r.linkedServer}, func(node *cluster.Node) bool {
+		return node == nil || node == r.server && r.Fault == FaultDestroy
 	})
-	return r.result, err
 }
 
 // RunOnCopy starts a copy of the fixture, calls action with its idle nodes, of which the first is the
@@ -104,41 +128,38 @@ func (f *Fixture) RunOnCopy(ctx context.Context, options Options, action func(*c
 }
 
 func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluster.Cluster) error {
-	for _, name := range append([]string{serverName}, f.LaptopNames...) {
-		if _, err := nodes.AddNode(name); err != nil {
-			return err
-		}
+	if err := f.addNodes(nodes); err != nil {
+		return err
 	}
 	return cluster.ForEach(ctx, nodes.ListNodes(), func(ctx context.Context, node *cluster.Node) error {
 		if err := cluster.CopyDirectory(filepath.Join(f.directory, node.Name), node.Directory); err != nil {
 			return err
 		}
-		cores := options.ListCores(slices.Index(nodes.ListNodes(), node))
-		if len(cores) > 0 && slices.Max(cores) >= runtime.NumCPU() {
-			return fmt.Errorf("cores %v are not among this machine's %d", cores, runtime.NumCPU())
+		serveOptions := cluster.ServeOptions{CPUs: options.ListCores(slices.Index(nodes.ListNodes(), node))}
+		switch node.Name {
+		case serverName:
+			serveOptions.Wrapper = getFsyncDelayWrapper(options.FsyncDelay)
+		case linkedServerName:
+			// Neither server advertises its address, because the laptops would then dial it past their proxies.
+			serveOptions.CPUs, serveOptions.Peers = options.listLinkedServerCores(len(f.LaptopNames)), []string{nodes.ListNodes()[0].SyncAddress}
 		}
-		serveOptions := cluster.ServeOptions{CPUs: cores}
 		if options.ProfilePrefix != "" {
 			serveOptions.Flags = []string{"--pprof"}
+		}
+		if err := validateCores(ctx, serveOptions.CPUs); err != nil {
+			return err
 		}
 		if err := node.Start(ctx, serveOptions); err != nil {
 			return err
 		}
-		if err := measure.WaitUntilIdle(ctx, node.GetProcessID()); err != nil || !options.IsCold {
-			return err
-		}
-		return measure.EvictFiles(node.Directory)
+		return measure.WaitUntilIdle(ctx, node.GetProcessID())
 	})
 }
 
-func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
-	database, err := client.Open(r.nodes[0].GetSQLConfig(client.DatabaseName), EditConnectionCount)
-	if err != nil {
-		return nil, err
-	}
-	defer database.Close()
-	edits := StartEdits(ctx, database, r.fixture.Expectation, r.EditRate)
-	err = concurrent.Sleep(ctx, WarmUpDuration)
+func (r *run) measureUnderLoad(ctx context.Context) error {
+	runtime.GC() // a collection of the expectation's heap would delay the schedule
+	r.edits.startSchedule(ctx, r.databases[r.server], r.EditRate)
+	err := concurrent.Sleep(ctx, WarmUpDuration)
 	var start, end time.Time
 	if err == nil {
 		start, end, err = r.measureSync(ctx)
@@ -149,11 +170,11 @@ func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
 	if err == nil {
 		err = concurrent.Sleep(ctx, r.Tail)
 	}
-	if err := errors.Join(err, edits.StopEdits()); err != nil {
-		return nil, err
+	if err := errors.Join(err, r.edits.StopEdits()); err != nil {
+		return err
 	}
-	r.result.AcknowledgementDuringSync = edits.SummarizeLatency(start, end)
-	r.result.Acknowledgement = edits.SummarizeLatency(start, time.Now())
+	r.result.AcknowledgementDuringSync = r.edits.SummarizeLatency(start, end)
+	r.result.Acknowledgement = r.edits.SummarizeLatency(start, time.Now())
 	usages, err := r.readUsages()
 	for index, usage := range usages {
 		node := &r.result.Nodes[index]
@@ -161,17 +182,21 @@ func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
 		node.WrittenMegabytes += usage.WrittenMegabytes - r.usagesAfterSync[index].WrittenMegabytes
 		node.TailCPUSeconds = usage.CPUSeconds - r.usagesAfterSync[index].CPUSeconds
 	}
-	return edits, err
+	return err
 }
 
 func (r *run) readUsages() ([]measure.Usage, error) {
 	usages := make([]measure.Usage, len(r.nodes))
 	for index, node := range r.nodes {
+		if node.GetProcessID() == 0 {
+			continue
+		}
 		var err error
 		if usages[index], err = measure.ReadUsage(node.GetProcessID()); err != nil {
 			return nil, fmt.Errorf("node %s: %w", node.Name, err)
 		}
 	}
+	usages[0].AddEarlierProcess(r.killedUsage)
 	return usages, nil
 }
 
@@ -190,14 +215,17 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	if err != nil {
 		return start, end, err
 	}
-	transfers := make([]transfer, len(r.nodes))
+	transfers := make([]transfer, len(r.laptops))
 	start = time.Now()
 	group, syncContext := errgroup.WithContext(ctx)
-	for index := 1; index < len(r.nodes); index++ {
-		group.Go(func() (err error) {
-			transfers[index], err = r.syncLaptop(syncContext, r.nodes[index])
-			return err
-		})
+	for index, laptop := range r.laptops {
+		group.Go(func() error { return r.returnLaptop(syncContext, laptop, &transfers[index]) })
+	}
+	if r.Fault != "" {
+		group.Go(func() error { return r.injectFault(syncContext) })
+	}
+	if r.prescription != nil {
+		group.Go(func() error { return r.measurePrescription(syncContext, start) })
 	}
 	if err := group.Wait(); err != nil {
 		return start, end, err
@@ -210,6 +238,6 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 			ReadMegabytes: usage.ReadMegabytes - before[index].ReadMegabytes, WrittenMegabytes: usage.WrittenMegabytes - before[index].WrittenMegabytes,
 		})
 	}
-	r.result.addTransfers(transfers[1:], end.Sub(start), r.Link)
+	r.result.addTransfers(transfers, end.Sub(start), r.Link)
 	return start, end, err
 }

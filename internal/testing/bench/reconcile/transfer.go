@@ -14,24 +14,55 @@ type transfer struct {
 	cutCount           int
 }
 
-// syncLaptop reconciles laptop with the server, and dials again at once after each cut of its link.
-func (r *run) syncLaptop(ctx context.Context, laptop *cluster.Node) (result transfer, err error) {
-	if r.Link == (link.Conditions{}) && r.CutInterval == 0 {
-		response, err := laptop.GetClient().SyncWith(ctx, r.nodes[0].SyncAddress)
-		return transfer{bytesUp: response.BytesSent, bytesDown: response.BytesReceived}, err
+// returnLaptop starts laptop if it is stopped, and reconciles it with the server that survives the run.
+func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, total *transfer) error {
+	if r.DailyEditCount > 0 {
+		if err := laptop.Restart(ctx); err != nil {
+			return err
+		}
 	}
-	proxy, err := link.Listen(r.nodes[0].SyncAddress, r.Link)
+	err := r.syncLaptop(ctx, laptop, r.server, total)
+	if err == nil {
+		if r.finishedLaptopCount.Add(1); r.Fault != FaultDestroy {
+			return nil
+		}
+		// The server may be destroyed before it has passed this laptop's edits on.
+		select {
+		case <-r.outage.started:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	if !r.outage.waitForEnd() {
+		return err
+	}
+	return r.syncLaptop(ctx, laptop, r.listSurvivingServers()[0], total)
+}
+
+// syncLaptop adds a sync of laptop with server to total. It dials again at once after each cut of its link.
+func (r *run) syncLaptop(ctx context.Context, laptop, server *cluster.Node, total *transfer) error {
+	// A sync that a fault interrupts reports no bytes, so the proxy counts them.
+	if r.Link == (link.Conditions{}) && r.SharedBitsPerSecond == 0 && r.CutInterval == 0 && r.Fault == "" {
+		response, err := laptop.GetClient().SyncWith(ctx, server.SyncAddress)
+		total.bytesUp, total.bytesDown = response.BytesSent, response.BytesReceived
+		return err
+	}
+	route := r.Link.NewRoute()
+	route.Up, route.Down = append(route.Up, r.sharedRoute.Up...), append(route.Down, r.sharedRoute.Down...)
+	proxy, err := link.ListenWithRoutes(server.SyncAddress, func(int) link.Route { return route })
 	if err != nil {
-		return result, err
+		return err
 	}
 	defer proxy.Close()
 	for {
 		wasCut, err := r.syncUntilCut(ctx, laptop, proxy)
 		if err == nil || !wasCut || ctx.Err() != nil {
-			result.bytesUp, result.bytesDown = proxy.CountBytes()
-			return result, err
+			bytesUp, bytesDown := proxy.CountBytes()
+			total.bytesUp += bytesUp
+			total.bytesDown += bytesDown
+			return err
 		}
-		result.cutCount++
+		total.cutCount++
 	}
 }
 

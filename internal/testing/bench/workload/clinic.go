@@ -34,6 +34,9 @@ type ClinicOptions struct {
 	Collation string
 }
 
+// GetCollation returns the collation of the tables.
+func (o ClinicOptions) GetCollation() string { return cmp.Or(o.Collation, BinaryCollation) }
+
 var collationName = regexp.MustCompile(`^\w*$`)
 
 func (o ClinicOptions) validate() error {
@@ -152,7 +155,7 @@ func newGenerator(directory string, options ClinicOptions) *generator {
 func (g *generator) writeBase() error {
 	var schema strings.Builder
 	for _, table := range g.tables {
-		schema.WriteString(table.formatCreateStatement(cmp.Or(g.options.Collation, BinaryCollation)))
+		schema.WriteString(table.formatCreateStatement(g.options.GetCollation()))
 	}
 	var group errgroup.Group
 	for _, table := range g.tables {
