@@ -45,7 +45,8 @@ CPU seconds of the server, three alternating runs each, on a busy machine:
 | 300 inserts of 500 rows | 1.84, 2.02, 2.09 | 1.69, 2.05, 2.07 | 1.97, 1.97, 1.76 | 2.05, 1.91, 1.87 |
 | Import of 1,000,000 rows without keys | 5.14, 5.49, 5.06 | 4.92, 4.93, 6.14 | 5.02, 4.91, 4.75 | 5.59, 5.51, 5.01 |
 
-The import then lost a map write, a type comparison and a context check for each key. A process that makes 2,000 inserts calls fsync 4,030 times, against 4,026: each start
+The import then lost a map write, a type comparison and a context check for each key, which gained nothing measurable. In a second series, single inserts took 5.72, 5.97 and 6.32 s before and
+6.30, 6.02 and 6.63 s after for `INT`, so those may cost 5% more; the runs of one build differ by more than that. A process that makes 2,000 inserts calls fsync 4,030 times, against 4,026: each start
 replaces and records the `instance` file.
 
 ## Wrong guesses, and what is open
@@ -53,5 +54,8 @@ replaces and records the `instance` file.
 - `TestGeneratedKeyHistories` first required one ascending sequence for each table. A branch can still have `INT` after its node has changed the column to `BIGINT`, so it is one for each type.
 - A generated insert below 2^40 marks one cell as computed, so that it conflicts with an equal insert from a disk image. That was expected to cost nothing else, but seed 79 has a restored node that merges
   its branch a second time, and each such row is then in a conflict of equal values. Nothing is lost, and `keep` closes it.
+- Only the founder's cursor first started above a table's rows. After `CREATE TABLE ... LIKE` and a copy, a laptop then gave a new row the key of a deleted one. Now every new `INT` cursor does.
+  A cursor inside a claim never does, because scattered explicit keys would use up a range at each start.
+- An equal update of the marked cell on both images removes the mark. It belongs on the row's presence.
 - A table has no such cell if all its columns are in the key or merge by maximum. A key that an image repeats there is one row, without a conflict.
 - Plain copies of a founder's directory of format 3 all count from 1 after their upgrade, as disk images do.

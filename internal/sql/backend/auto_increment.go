@@ -57,8 +57,8 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 			}
 			return isTaken, err
 		},
-		FindHighestKey: func() (uint64, error) {
-			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(1), Upper: a.written.encodeKey(autoincrement.FounderRangeEnd), Reverse: true})
+		FindHighestKey: func(start, end uint64) (uint64, error) {
+			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(start), Upper: a.written.encodeKey(end), Reverse: true})
 		},
 	})
 	if keys.Warning != "" {

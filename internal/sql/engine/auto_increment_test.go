@@ -43,6 +43,8 @@ func TestMemberGeneratesIntKeysFromItsClaim(t *testing.T) {
 	peer.execute(fmt.Sprintf("INSERT INTO t VALUES (%d), (%d), (%d), (7); DELETE FROM t WHERE id = %[2]d", first+2, first+3, first+1000))
 	peer.assertInsertID("INSERT INTO `main@w`.t VALUES ()", first+4)
 	peer.assertInsertID("INSERT INTO t VALUES ()", first+5)
+	peer.execute("CREATE TABLE copied LIKE t; INSERT INTO copied SELECT * FROM t")
+	peer.assertInsertID("INSERT INTO copied VALUES ()", first+1001)
 
 	claims := peer.execute("SELECT id FROM mesh_commits WHERE kind = 'membership'")
 	require.Len(t, claims, 1)

@@ -83,8 +83,8 @@ type Request struct {
 	ContinuesStatement bool
 	// IsTaken reports whether a row has or had key.
 	IsTaken func(key uint64) (bool, error)
-	// FindHighestKey returns the highest key below FounderRangeEnd that a row has, or zero.
-	FindHighestKey func() (uint64, error)
+	// FindHighestKey returns the highest key from start and below end that a row has, or zero.
+	FindHighestKey func(start, end uint64) (uint64, error)
 }
 
 // Keys is the answer to a Request.
@@ -130,12 +130,10 @@ func (g *Generator) advanceCursor(request *Request, followsTakenKey bool) (Keys,
 	}
 	defer g.trackCursorLocked(request.Table, moved)
 	isInFounderRange := g.isInFounderRangeLocked(moved, request.IsBigint)
-	if isInFounderRange && !moved.hasReadTable {
-		highestKey, err := request.FindHighestKey()
-		if err != nil {
+	if !moved.hasReadTable && moved.claimSequence == 0 && (isInFounderRange || !request.IsBigint) {
+		if err := g.advancePastRowsLocked(moved, request); err != nil {
 			return Keys{}, err
 		}
-		moved.lastIntKey, moved.hasReadTable = max(moved.lastIntKey, highestKey), true
 	}
 	if !request.IsBigint || isInFounderRange && moved.lastIntKey+request.Count < FounderRangeEnd {
 		return g.takeIntKeysLocked(moved, request)

@@ -19,7 +19,7 @@ func openGenerator(t *testing.T, node *storetest.Node, options Options) *Generat
 
 func newRequest(count uint64) Request {
 	return Request{
-		Table: 1, Count: count, IsTaken: func(uint64) (bool, error) { return false, nil }, FindHighestKey: func() (uint64, error) { return 0, nil },
+		Table: 1, Count: count, IsTaken: func(uint64) (bool, error) { return false, nil }, FindHighestKey: func(_, _ uint64) (uint64, error) { return 0, nil },
 	}
 }
 

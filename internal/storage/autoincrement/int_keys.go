@@ -57,6 +57,27 @@ func (p position) getUnusedKeys(owned claim) keyRange {
 	}
 }
 
+// advancePastRowsLocked moves a cursor past the table's keys in the node's ranges. They can be copies from another table, and a gap
+// between them is then the key of a deleted row.
+func (g *Generator) advancePastRowsLocked(moved *cursor, request *Request) error {
+	if err := g.refreshClaimsLocked(); err != nil {
+		return err
+	}
+	for _, owned := range g.usableClaims {
+		unused := moved.getUnusedKeys(owned)
+		if unused.getLength() == 0 || request.IsBigint && owned.sequence > 0 {
+			continue
+		}
+		if highestKey, err := request.FindHighestKey(unused.start, unused.end); err != nil {
+			return err
+		} else if highestKey != 0 {
+			moved.claimSequence, moved.lastIntKey = owned.sequence, highestKey
+		}
+	}
+	moved.hasReadTable = true
+	return nil
+}
+
 func (g *Generator) takeIntKeysLocked(moved *cursor, request *Request) (keys Keys, err error) {
 	if !request.ContinuesStatement || !g.areClaimsLoaded {
 		if err := g.refreshClaimsLocked(); err != nil {
