@@ -35,7 +35,7 @@ In a plan, the library's table of collation IDs is private and has no free entry
 
 The `PAD SPACE` collations already had a comparison type of ours, so version 2 uses that path. Running 4,760 statements under seven collations against MySQL showed three places that
 the path had missed, for trailing spaces too: a condition that moves into a view with a renamed or computed column, `IN` with over 256 rows, and a recursive `UNION`. Six statements still differ:
-four range joins of which MySQL, with a prefix index, returns one row fewer, and two of `FIND_IN_SET`. With version 1 columns, 4,606 statements give the results of format 3, but for the recursive `UNION`.
+four range joins of which MySQL, only with its prefix index, returns one row fewer, and two of `FIND_IN_SET`. With version 1 columns, 4,606 statements give the results of format 3, but for the recursive `UNION`.
 
 **Prefix indexes.** `Straß` and `Stras` start equal texts. Counting weights in place of characters would fix lookups, but make a `UNIQUE` prefix refuse distinct Chinese names, whose
 characters have two weights. So the key has the first N characters that are not ignored, and a lookup scans the range of the first N primary weights.

@@ -112,3 +112,16 @@ no statistics on values, so each new plan decides while it runs, and returns to 
 | `UPDATE ... JOIN` of one clinic | 3 | The library's row splitting, and a second read of each row |
 | Large `OFFSET`; a correlated subquery for each of 20,000 rows | 3.1; 2.2 | Skipped rows are converted; a subquery's iterators are built for each row |
 | A correlated range, `WHERE c.id > b.id` | 1.1 | Quadratic in both systems |
+
+## Four joins that compared every pair
+
+Elapsed seconds on a table of 1,000 rows, in three alternating runs with equal results:
+
+| Query | Format 3 | Now | Change |
+|---|---|---|---|
+| `a.price * 0.5 = b.price * 0.5` on `DOUBLE(9,2)` | 1.3 to 1.5 | 0.012 to 0.023 | The equality has a tolerance, so no hash key fits. `bandIndex` sorts the right rows after the fourth left row. |
+| `p LEFT JOIN (q, r) ON ...`, for 20 rows of `p` | 10.0 to 10.4 | 0.003 to 0.011 | A conjunct of `ON` that joins `q` and `r` moves into their join. |
+| A recursive CTE on an unindexed column | 0.36 to 0.50 | 0.003 to 0.004 | The iterations share one hash table, of up to 500,000 rows. A larger table is still scanned for each row. |
+| `LATERAL` with an indexed equality | 0.25 | 0.008 to 0.012 | The rule for correlated keys took the scope of a lateral table for none. |
+
+The last cause also gave a wrong answer, which comparing the new plans with MySQL found: `a.id = 5` inside a `LATERAL` query became a range on the `id` of its own table.

@@ -150,11 +150,24 @@ func (o *scaledOrder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return int64(0), nil
 	case err != nil || left == nil || right == nil:
 		return nil, err
-	case math.Abs(left.(float64)-right.(float64)) < 5/math.Pow10(o.scale+1):
+	case math.Abs(left.(float64)-right.(float64)) < o.getTolerance():
 		return int64(0), nil
 	}
 	return int64(cmp.Compare(left.(float64), right.(float64))), nil
 }
+
+// SplitTolerantEquality returns the operands, as DOUBLEs, of a condition that is true only if they differ by less than tolerance.
+// It returns nil for any other condition.
+func SplitTolerantEquality(condition sql.Expression) (left, right sql.Expression, tolerance float64) {
+	if equality, isEquality := condition.(*expression.Equals); isEquality {
+		if order, isScaled := equality.Left().(*scaledOrder); isScaled && !order.isNullSafe {
+			return &Conversion{order.left, types.Float64}, &Conversion{order.right, types.Float64}, order.getTolerance()
+		}
+	}
+	return nil, nil, 0
+}
+
+func (o *scaledOrder) getTolerance() float64 { return 5 / math.Pow10(o.scale+1) }
 
 // narrowLiteral returns the number that a FLOAT with scale stores for literal, or literal if that shows as another.
 func narrowLiteral(ctx *sql.Context, literal sql.Expression, scale int) sql.Expression {

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sql/backend"
 )
@@ -26,8 +25,8 @@ func buildJoin(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.JoinNod
 	if node.Op.IsFullOuter() || node.Op.IsLateral() || node.Op.IsRange() || node.Op.IsPlaceholder() {
 		return nil, nil
 	}
-	hashesWorkingTable := isHashed && ReadsWorkingTable(hashed) // each iteration needs a new hash table
-	if !hashesWorkingTable && (node.Op.IsCross() || node.Filter == nil && !node.Op.IsLookup() || isHashed && isRecursive(ctx, node)) {
+	isRecursiveHashJoin := isHashed && ReadsWorkingTable(node) // go-mysql-server would keep one hash table for all executions
+	if !isRecursiveHashJoin && (node.Op.IsCross() || node.Filter == nil && !node.Op.IsLookup()) {
 		return nil, nil
 	}
 	left, err := builder.Build(ctx, node.Left(), outerRow)
@@ -44,22 +43,16 @@ func buildJoin(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.JoinNod
 	if node.Filter != nil {
 		join.condition = compileExpression(ctx, node.Filter)
 	}
-	if isHashed {
+	if join.table, join.sharesTable = getBudget(ctx).recursionTables[hashed]; join.sharesTable {
+		return join, nil
+	} else if isHashed {
 		join.table = &hashTable{node: hashed}
+	} else if join.band = findBandIndex(ctx, join); join.band != nil {
+		return join, nil
 	} else if filter, isFiltered := join.right.(*plan.Filter); isFiltered {
 		join.right = plan.NewFilter(ctx, compileExpression(ctx, filter.Expression), filter.Child)
 	}
 	return join, nil
-}
-
-// isRecursive reports whether a recursive CTE runs join once per level. go-mysql-server keeps one hash table for all.
-func isRecursive(ctx *sql.Context, join *plan.JoinNode) (found bool) {
-	transform.InspectWithOpaque(ctx, join, func(_ *sql.Context, node sql.Node) bool {
-		_, isWorkingTable := node.(*plan.RecursiveTable)
-		found = found || isWorkingTable
-		return !found
-	})
-	return found
 }
 
 // ReadsWorkingTable reports whether the rows of node depend on the iteration of an enclosing recursive query.
@@ -77,6 +70,9 @@ type joinIterator struct {
 	condition sql.Expression // nil if a lookup finds only matches
 	right     sql.Node
 	table     *hashTable // nil unless right is a plan.HashLookup
+	// sharesTable is true if a recursion owns table.
+	sharesTable bool
+	band        *bandIndex // nil unless findBandIndex applies
 
 	// isPartial is true if the result has no right columns. keepsUnmatched is true for a left or anti join, and
 	// rejectsMatched if only the left rows without a match are returned.
@@ -155,6 +151,8 @@ func (j *joinIterator) advanceLeft(ctx *sql.Context) error {
 	probe := j.row[:j.rightStart:j.rightStart]
 	if j.hasMatch = false; j.table != nil {
 		j.candidates, err = j.table.findRows(ctx, j.builder, probe)
+	} else if j.band != nil {
+		j.candidates, err = j.band.findRows(ctx, j)
 	} else {
 		j.candidates, err = j.builder.Build(ctx, j.right, probe)
 	}
@@ -170,7 +168,7 @@ func (j *joinIterator) findMatch(ctx *sql.Context) (bool, error) {
 		} else if err != nil {
 			return false, err
 		}
-		copy(j.row[j.rightStart:], rightRow[len(rightRow)-(len(j.row)-j.rightStart):])
+		j.setRightRow(rightRow)
 		if j.condition == nil {
 			return true, nil
 		}
@@ -182,6 +180,10 @@ func (j *joinIterator) findMatch(ctx *sql.Context) (bool, error) {
 			return false, nil
 		}
 	}
+}
+
+func (j *joinIterator) setRightRow(rightRow sql.Row) {
+	copy(j.row[j.rightStart:], rightRow[len(rightRow)-(len(j.row)-j.rightStart):])
 }
 
 func (j *joinIterator) copyResult() sql.Row {
@@ -204,8 +206,10 @@ func (j *joinIterator) closeCandidates(ctx *sql.Context) error {
 }
 
 func (j *joinIterator) Close(ctx *sql.Context) error {
-	if j.table != nil {
+	if j.table != nil && !j.sharesTable {
 		j.table.memory.releaseBytes(ctx)
+	} else if j.band != nil {
+		j.band.memory.releaseBytes(ctx)
 	}
 	return errors.Join(j.closeCandidates(ctx), j.left.Close(ctx))
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -30,6 +31,8 @@ type MemoryBudget struct {
 	// delegatedNode is the node that go-mysql-server is about to build; see buildRetainingNode.
 	delegatedNode sql.Node
 	caches        []*CacheCharge
+	// recursionTables holds the hash tables that the iterations of each running recursive query share.
+	recursionTables map[*plan.HashLookup]*hashTable
 }
 
 // Session is what the sql.Session of every context given to this package must implement.
@@ -40,6 +43,7 @@ func getBudget(ctx *sql.Context) *MemoryBudget { return ctx.Session.(Session).Ge
 // Reset returns all memory to the pool, at the end of a statement.
 func (b *MemoryBudget) Reset() {
 	b.ReleaseCaches(0)
+	b.recursionTables = nil
 	if b.pooledBytes > 0 {
 		b.Pool.totalBytes.Add(-b.pooledBytes)
 	}

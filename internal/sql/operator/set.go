@@ -1,14 +1,9 @@
 package operator
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-
-	"meshdb/internal/model/typing"
 )
 
 // filteredIterator returns the rows of its input that isKept accepts.
@@ -152,28 +147,3 @@ func (c *ResultColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expres
 func (c *ResultColumn) Eval(_ *sql.Context, row sql.Row) (any, error) {
 	return row[len(row)-c.columnCount+c.Index], nil
 }
-
-// buildRecursion removes the duplicates of a recursive UNION, which go-mysql-server compares without their collations.
-func buildRecursion(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.RecursiveCte, outerRow sql.Row) (sql.RowIter, error) {
-	columns := node.Schema(ctx)
-	if getBudget(ctx).delegatedNode == node || !node.Union().Distinct ||
-		!slices.ContainsFunc(columns, func(column *sql.Column) bool { return typing.IsCollated(column.Type) }) {
-		return buildRetainingNode(ctx, builder, node, outerRow)
-	}
-	distinct := newDistinctIterator(ctx, nil, columns, nil).(*filteredIterator)
-	isFirst := &rowTest{expression.NewTrue(), distinct.isKept}
-	filtered, err := node.WithChildren(ctx, plan.NewHaving(isFirst, node.Left()), plan.NewHaving(isFirst, node.Right())) // a Filter could move into a scan
-	if err != nil {
-		return nil, err
-	}
-	rows, err := buildRetainingNode(ctx, builder, filtered, outerRow)
-	return &filteredIterator{rows, func(*sql.Context, sql.Row) (bool, error) { return true, nil }, distinct.memory}, err
-}
-
-// rowTest is a condition on a whole row.
-type rowTest struct {
-	sql.Expression
-	isKept func(*sql.Context, sql.Row) (bool, error)
-}
-
-func (t *rowTest) Eval(ctx *sql.Context, row sql.Row) (any, error) { return t.isKept(ctx, row) }

@@ -30,6 +30,9 @@ const (
 	rangeSelectivity  = 0.25
 )
 
+// maxRecursionHashRowCount keeps the hash table of a recursive query well within the memory of a statement.
+const maxRecursionHashRowCount = 500_000
+
 // coster is a memo.Coster. go-mysql-server's own assumes that an equality on a non-unique index keeps half
 // of a table, so it scans every table to join the visits of one patient.
 type coster struct {
@@ -71,8 +74,11 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 	case *memo.MergeJoin:
 		return getOrderedScanCost(ctx, join.InnerScan) + getOrderedScanCost(ctx, join.OuterScan), nil
 	case *memo.HashJoin:
-		if hasWorkingTableKey(ctx, join) { // its row count is unknown, and a scan in place of a lookup could recur in each iteration
-			return prohibitiveCost, nil
+		if hasWorkingTableKey(ctx, join) { // its row count is unknown
+			if right.rowCount > maxRecursionHashRowCount || slices.ContainsFunc(join.Right.RelProps.TableIdNodes(), func(table plan.TableIdNode) bool { return getWorkingTable(table) != nil }) {
+				return prohibitiveCost, nil // a scan in place of a lookup could recur in each iteration
+			}
+			return left.readCost + right.readCost + right.rowCount, nil // all iterations share the table, so it beats a nested loop
 		}
 		return left.readCost + right.readCost + left.rowCount*hashProbeCost + right.rowCount*hashBuildCost, nil
 	case *memo.RangeHeapJoin: // it sorts its ranges again for each left row, and never closes them

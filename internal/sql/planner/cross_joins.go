@@ -17,6 +17,30 @@ import (
 func convertCrossJoins(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
+	root, joinIdentity, err := transform.Node(ctx, root, convertJoinedInputs)
+	if err != nil {
+		return nil, joinIdentity, err
+	}
+	root, filterIdentity, err := convertFilteredInputs(ctx, root)
+	return root, joinIdentity && filterIdentity, err
+}
+
+// convertJoinedInputs does the same for the condition of a left join and its optional input, which that condition filters.
+func convertJoinedInputs(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	join, isJoined := node.(*plan.JoinNode)
+	if !isJoined || join.Op != plan.JoinTypeLeftOuter || join.Filter == nil || !containsNode(join.Right(), isCrossJoin) {
+		return node, transform.SameTree, nil
+	}
+	mover := conjunctMover{expression.SplitConjunction(ctx, join.Filter), join}
+	right, identity, err := mover.convertJoins(ctx, join.Right())
+	if err != nil || identity == transform.SameTree || len(mover.conjuncts) == 0 {
+		return node, transform.SameTree, err
+	}
+	converted, err := join.WithFilter(expression.JoinAnd(mover.conjuncts...)).WithChildren(ctx, join.Left(), right)
+	return converted, transform.NewTree, err
+}
+
+func convertFilteredInputs(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
 		if !containsNode(filter, isCrossJoin) {
 			return filter, transform.SameTree, nil

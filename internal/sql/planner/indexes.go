@@ -55,12 +55,12 @@ func isOuterCondition(condition sql.Expression, isOuter func(*expression.GetFiel
 	return isIndexable && (isLeftField && !isRightField && isOuter(leftField) || isRightField && !isLeftField && isOuter(rightField))
 }
 
-// hideOuterConditions hides a subquery's conditions on columns of the outer query from index selection.
+// hideOuterConditions hides the conditions of a subquery or LATERAL table on columns of the outer query from index selection.
 func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		if scope.IsEmpty() {
+		if scope.IsEmpty() && !scope.InLateralJoin() {
 			return chooseIndexes(ctx, a, root, scope, selector, flags)
 		}
 		hidden, hiddenIdentity, err := rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
@@ -95,12 +95,12 @@ func indexComputedKeys(
 	}, false)
 }
 
-// indexCorrelatedKeys uses an index for "WHERE patient_id = outer.id" in a subquery. go-mysql-server's rule misses
+// indexCorrelatedKeys uses an index for "WHERE patient_id = outer.id" in a subquery or LATERAL table. go-mysql-server's rule misses
 // many such conditions, and applies others to a table below a LIMIT or a window.
 func indexCorrelatedKeys(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
-	if scope.IsEmpty() || scope.Correlated().Empty() {
+	if scope.IsEmpty() && !scope.InLateralJoin() || scope.Correlated().Empty() {
 		return root, transform.SameTree, nil
 	}
 	hasMergeJoin := containsNode(root, func(node sql.Node) bool {
