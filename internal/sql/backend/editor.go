@@ -73,7 +73,10 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 			return err
 		}
 	}
-	return e.writeRow(ctx, writer, sqlparser.InsertStr, nil, nil, values)
+	if err := e.writeRow(ctx, writer, sqlparser.InsertStr, nil, nil, values); err != nil {
+		return err
+	}
+	return e.table.decodeColumns(row, values, TriggerTable{stored: e.table}.listGenerated()) // RETURNING shows the stored results
 }
 
 // Update writes only the columns that differ between the rows, over the current row: a cascade of the

@@ -88,14 +88,18 @@ func (t TriggerTable) CorrectUpdateTimes(ctx *sql.Context, oldRow, newRow sql.Ro
 	return t.SetUpdateTimes(ctx, newRow, assignedPositions)
 }
 
-// ComputeGenerated sets the generated columns of row.
-func (t TriggerTable) ComputeGenerated(ctx *sql.Context, row sql.Row) (err error) {
-	var generated []int
-	for position := range row {
+func (t TriggerTable) listGenerated() (positions []int) {
+	for position := range t.stored.definition.Columns {
 		if t.IsGenerated(position) {
-			generated = append(generated, position)
+			positions = append(positions, position)
 		}
 	}
+	return positions
+}
+
+// ComputeGenerated sets the generated columns of row.
+func (t TriggerTable) ComputeGenerated(ctx *sql.Context, row sql.Row) (err error) {
+	generated := t.listGenerated()
 	if generated == nil {
 		return nil
 	}

@@ -108,3 +108,25 @@ func TestForeignKeyColumnsShareCollationVersion(t *testing.T) {
 func TestLocateFindsExpansionOfEqualLength(t *testing.T) {
 	newTestNode(t).root.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci; SELECT LOCATE('ss', 'Fuß'), LOCATE('ß', 'éssass', 3), LOCATE('s', 'ß')", "3 5 0")
 }
+
+func TestStoredExpressionKeepsVersionOfNamedCollation(t *testing.T) {
+	const columns = " (id INT PRIMARY KEY, name VARCHAR(9), is_equal INT AS (name = 'ss' COLLATE utf8mb4_unicode_ci), CHECK (name <> 'ae' COLLATE utf8mb4_0900_ai_ci))"
+	node := newTestNode(t)
+	node.node.ChangeSchema("CREATE TABLE earlier" + columns) // without NamesCurrentCollation, like format 3
+	node.root.requireRows("INSERT INTO earlier (id, name) VALUES (1, 'ß'), (2, 'æ') RETURNING is_equal", "0", "0")
+	node.root.requireRows("ALTER TABLE earlier RENAME COLUMN name TO label; SELECT is_equal FROM earlier", "0", "0")
+	node.root.requireRows("CREATE TABLE t"+columns+"; INSERT INTO t (id, name) VALUES (1, 'ß'); SELECT is_equal FROM t", "1")
+	node.root.requireError("INSERT INTO t (id, name) VALUES (2, 'æ')", 3819)
+}
+
+func TestMigrationUnderBothCollationVersionsOpensNoConflict(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, a VARCHAR(5))")
+	laptop := node.newPeer()
+	for columnType, session := range map[string]testSession{currentText: node.root, legacyText: laptop.root} {
+		session.execute("ALTER TABLE t MODIFY a " + columnType + ", ADD b " + columnType + "; CREATE TABLE u (id INT PRIMARY KEY, c " + columnType + ")")
+	}
+	node.syncWith(laptop)
+	node.root.requireRows("SELECT kind FROM mesh_conflicts")
+	node.root.requireRows("SHOW CREATE TABLE t", laptop.root.execute("SHOW CREATE TABLE t")...)
+}
