@@ -110,13 +110,13 @@ func TestLocateFindsExpansionOfEqualLength(t *testing.T) {
 }
 
 func TestStoredExpressionKeepsVersionOfNamedCollation(t *testing.T) {
-	const columns = " (id INT PRIMARY KEY, name VARCHAR(9), is_equal INT AS (name = 'ss' COLLATE utf8mb4_unicode_ci), CHECK (name <> 'ae' COLLATE utf8mb4_0900_ai_ci))"
+	const columns = " (id INT PRIMARY KEY, city VARCHAR(9), is_equal INT AS (city = 'ss' COLLATE utf8mb4_unicode_ci), CHECK (city <> 'ae' COLLATE utf8mb4_0900_ai_ci))"
 	node := newTestNode(t)
 	node.node.ChangeSchema("CREATE TABLE earlier" + columns) // without NamesCurrentCollation, like format 3
-	node.root.requireRows("INSERT INTO earlier (id, name) VALUES (1, 'ß'), (2, 'æ') RETURNING is_equal", "0", "0")
-	node.root.requireRows("ALTER TABLE earlier RENAME COLUMN name TO label; SELECT is_equal FROM earlier", "0", "0")
-	node.root.requireRows("CREATE TABLE t"+columns+"; INSERT INTO t (id, name) VALUES (1, 'ß'); SELECT is_equal FROM t", "1")
-	node.root.requireError("INSERT INTO t (id, name) VALUES (2, 'æ')", 3819)
+	node.root.requireRows("INSERT INTO earlier (id, city) VALUES (1, 'ß'), (2, 'æ') RETURNING is_equal", "0", "0")
+	node.root.requireRows("ALTER TABLE earlier RENAME COLUMN city TO town; SELECT is_equal FROM earlier", "0", "0")
+	node.root.requireRows("CREATE TABLE t"+columns+"; INSERT INTO t (id, city) VALUES (1, 'ß'); SELECT is_equal FROM t", "1")
+	node.root.requireError("INSERT INTO t (id, city) VALUES (2, 'æ')", 3819)
 }
 
 func TestMigrationUnderBothCollationVersionsOpensNoConflict(t *testing.T) {

@@ -75,8 +75,8 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 		return getOrderedScanCost(ctx, join.InnerScan) + getOrderedScanCost(ctx, join.OuterScan), nil
 	case *memo.HashJoin:
 		if hasWorkingTableKey(ctx, join) { // its row count is unknown
-			if right.rowCount > maxRecursionHashRowCount || slices.ContainsFunc(join.Right.RelProps.TableIdNodes(), func(table plan.TableIdNode) bool { return getWorkingTable(table) != nil }) {
-				return prohibitiveCost, nil // a scan in place of a lookup could recur in each iteration
+			if right.rowCount > maxRecursionHashRowCount || !shouldShareHashTable(ctx, join) {
+				return prohibitiveCost, nil
 			}
 			return left.readCost + right.readCost + right.rowCount, nil // all iterations share the table, so it beats a nested loop
 		}
@@ -86,6 +86,16 @@ func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.Sta
 	default: // a nested loop, which runs its right side for each left row
 		return left.readCost + left.rowCount*(seekCost+right.readCost+right.rowCount+base.Right.Cost), nil
 	}
+}
+
+// shouldShareHashTable is false if the right rows of join differ between iterations, or if an index serves the join.
+func shouldShareHashTable(ctx *sql.Context, join *memo.HashJoin) bool {
+	for operator := join.Group().First; operator != nil; operator = operator.Next() {
+		if lookup, isLookup := operator.(*memo.LookupJoin); isLookup && getLookupCost(ctx, lookup.Lookup) < prohibitiveCost {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(join.Right.RelProps.TableIdNodes(), func(table plan.TableIdNode) bool { return getWorkingTable(table) != nil })
 }
 
 // hasWorkingTableKey reports whether a key of join reads the working table of a recursive query.
