@@ -206,7 +206,8 @@ func collateOperand(ctx *sql.Context, operand sql.Expression, collation value.Co
 
 // LacksComparisonType reports whether an operand of comparison is text whose type does not compare as its collation does.
 func LacksComparisonType(ctx *sql.Context, comparison expression.Comparer) bool {
-	return slices.ContainsFunc(comparison.Children(), func(operand sql.Expression) bool {
+	_, isList := comparison.Right().(expression.Tuple) // an aligned IN compares bytes
+	return !isList && slices.ContainsFunc(comparison.Children(), func(operand sql.Expression) bool {
 		operandType := GetCollatedType(ctx, operand)
 		return IsCollated(operandType) && !value.GetCollation(operandType).GetComparisonType().Equals(operand.Type(ctx))
 	})

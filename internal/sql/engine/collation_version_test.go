@@ -110,7 +110,7 @@ func TestLocateFindsExpansionOfEqualLength(t *testing.T) {
 }
 
 func TestStoredExpressionKeepsVersionOfNamedCollation(t *testing.T) {
-	const columns = " (id INT PRIMARY KEY, city VARCHAR(9), is_equal INT AS (city = 'ss' COLLATE utf8mb4_unicode_ci), CHECK (city <> 'ae' COLLATE utf8mb4_0900_ai_ci))"
+	const columns = " (id INT PRIMARY KEY, city VARCHAR(9), is_equal INT AS ((city = 'ss' COLLATE utf8mb4_unicode_ci)), CHECK (city <> 'ae' COLLATE utf8mb4_0900_ai_ci))"
 	node := newTestNode(t)
 	node.node.ChangeSchema("CREATE TABLE earlier" + columns) // without NamesCurrentCollation, like format 3
 	node.root.requireRows("INSERT INTO earlier (id, city) VALUES (1, 'ß'), (2, 'æ') RETURNING is_equal", "0", "0")
@@ -129,4 +129,9 @@ func TestMigrationUnderBothCollationVersionsOpensNoConflict(t *testing.T) {
 	node.syncWith(laptop)
 	node.root.requireRows("SELECT kind FROM mesh_conflicts")
 	node.root.requireRows("SHOW CREATE TABLE t", laptop.root.execute("SHOW CREATE TABLE t")...)
+}
+
+func TestMovedListKeepsItsSingleElement(t *testing.T) {
+	newTestNode(t).root.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9)); INSERT INTO t VALUES (1, 'a'), (2, 'A');
+		SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci; SELECT id FROM t JOIN (SELECT * FROM t) d USING (id) WHERE t.code IN ('a') AND d.code IN ('a')`, "1")
 }
