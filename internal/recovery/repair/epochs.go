@@ -58,9 +58,13 @@ func (r *storeRepair) addLastCommit(dot causal.Dot, commitCount uint64) {
 // format 3, a wholly confirmed epoch left no trace in the files.
 func (r *storeRepair) addConfirmations() {
 	_, isRolledBack := r.target.GetDamage().Find(damage.EffectRolledBack)
-	confirmed := r.getCoverage()
+	checkReads := r.target.GetGraph().WatchReads()
+	confirmed, records := r.getCoverage(), r.target.GetGraph().ListRecords()
+	if checkReads() != nil {
+		return // loadEpochs reads what is intact, as for a store that does not open
+	}
 	confirmed.Truncate(r.target.ListUnconfirmed())
-	for _, record := range r.target.GetGraph().ListRecords() {
+	for _, record := range records {
 		if record.Node == r.Store.Node {
 			evidence := r.addCommit(record.GetTip())
 			evidence.isWrittenHere, evidence.confirmedSequence, evidence.isConfirmationCurrent = true, confirmed[record.Epoch], !isRolledBack

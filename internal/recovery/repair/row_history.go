@@ -51,20 +51,30 @@ func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
 		return err
 	}
 	source, err := store.Open(options)
-	if selectResourceError(err) != nil {
-		return err
-	} else if err != nil {
-		return cmp.Or(r.restoreKeptRecords(kept), r.restoreLastStates())
+	if err != nil {
+		return r.restoreWithoutSource(kept, err)
 	}
 	defer func() { err = errors.Join(err, selectResourceError(source.Close())) }()
+	checkReads := source.GetGraph().WatchReads()
 	restoration := historyRestoration{r, source.AcquireView(), source.GetGraph().SelectAll().ToCoverage(), r.getCoverage()}
 	defer restoration.source.Release()
+	if err := checkReads(); err != nil {
+		return r.restoreWithoutSource(kept, err)
+	}
 	for _, table := range derive.ListTables(restoration.source.GetCatalog()) {
 		if err := restoration.restoreTable(table.ID); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// restoreWithoutSource is restoreRowHistory for a damaged store whose commit set is unreadable because of cause.
+func (r *storeRepair) restoreWithoutSource(kept commitlog.RangeSet, cause error) error {
+	if selectResourceError(cause) != nil {
+		return cause
+	}
+	return cmp.Or(r.restoreKeptRecords(kept), r.restoreLastStates())
 }
 
 // selectResourceError returns nil unless err, of reading the source, would not recur with more memory, files or disk space.

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,7 +34,11 @@ func (l *Log) Trim(ctx context.Context) (isTrimmed bool, err error) {
 	defer l.sealer.mutex.Unlock()
 	snapshot := l.database.NewSnapshot()
 	defer snapshot.Close()
-	source := kv.State{Snapshot: snapshot}
+	source, checkReads := kv.State{Snapshot: snapshot}, l.graph.WatchReads()
+	// The scan reads the record of every retained epoch.
+	if mark, err := kv.GetValue(snapshot, kv.UntrimmedKey); mark == nil {
+		return false, err
+	}
 
 	var partlyPruned []uint64
 	err = ScanEntries(source, 0, func(position uint64, stored *Entry) error {
@@ -50,7 +55,7 @@ func (l *Log) Trim(ctx context.Context) (isTrimmed bool, err error) {
 		}
 		return l.editLog(ctx, disk.WriterMaintenance, func(batch *pebble.Batch) error { return stored.delete(batch, position) })
 	})
-	if err != nil || !isTrimmed {
+	if err != nil {
 		return isTrimmed, err
 	}
 	err = concurrent.Pool{Context: ctx, Size: l.workerCount}.Run(len(partlyPruned), func(index int) error {
@@ -59,10 +64,12 @@ func (l *Log) Trim(ctx context.Context) (isTrimmed bool, err error) {
 		})
 	})
 	// A rewrite needs room before it frees any, so on a full disk it is left to a later collection.
-	if err != nil && !errors.Is(err, disk.ErrFull) {
-		return true, err
+	if errors.Is(err, disk.ErrFull) {
+		return isTrimmed, nil
+	} else if err = cmp.Or(err, checkReads()); err != nil {
+		return isTrimmed, err
 	}
-	return true, nil
+	return isTrimmed, l.editLog(ctx, disk.WriterMaintenance, func(batch *pebble.Batch) error { return batch.Delete(kv.UntrimmedKey, nil) })
 }
 
 // editLog commits the batch that edit fills. A crash can undo it.

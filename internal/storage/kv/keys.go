@@ -62,6 +62,8 @@ var (
 	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))
 	SummaryKey   = metadataSpace.GetKey([]byte("summary"))
 	SealedKey    = metadataSpace.GetKey([]byte("sealed"))
+	// UntrimmedKey exists while the log can hold expired commits.
+	UntrimmedKey = metadataSpace.GetKey([]byte("untrimmed"))
 	redoKey      = redoSpace.GetKey(nil)
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/kv"
 )
 
 // unsealedTailWeight is how much of the log's end stays in small entries: over half a second at 12,000 edits
@@ -123,5 +124,8 @@ func (s *Store) commitRecordsLocked(admitted *Admission) error {
 	admitted.isCollection = true
 	batch := s.database.NewBatch()
 	defer batch.Close()
+	if err := batch.Set(kv.UntrimmedKey, kv.EmptyValue, nil); err != nil {
+		return err
+	}
 	return s.commitLocked(batch, nil, admitted, s.written.state, nil)
 }

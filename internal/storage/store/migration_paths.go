@@ -33,8 +33,8 @@ func locateEpochs(s *Store, completion *pebble.Batch) error {
 	err = s.writeInBatches(func(set epochstore.Setter) error {
 		return errors.Join(epochstore.WriteRecords(extension, set), epochstore.WriteBlocks(extension, set))
 	})
-	// Its list of all epochs only lets a collection skip rows, and the next one writes a commit set.
-	return errors.Join(err, completion.Delete(kv.CollectedKey, nil))
+	// The list of all epochs under kv.CollectedKey only lets a collection skip rows, and the next one writes a commit set.
+	return errors.Join(err, completion.Delete(kv.CollectedKey, nil), completion.Set(kv.UntrimmedKey, kv.EmptyValue, nil))
 }
 
 // writeInBatches durably commits the keys that write sets, in batches of bounded size.

@@ -159,7 +159,7 @@ func (l *Link) canTakeOver(pending *request) bool {
 func (l *Link) holdsMissing(pending *request) bool {
 	for epoch, missing := range pending.missing {
 		if l.ahead[epoch] >= missing.First {
-			return true
+			return len(l.expired) == 0 // or else its listed commits are not causally closed
 		}
 	}
 	return false

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,8 @@ func newChecker(t testing.TB) *checker { return &checker{newCommitRegistry(t), m
 // that its disk has shown or acknowledged before.
 func (c *checker) checkStore(source *store.Store, durable causal.Coverage) causal.Coverage {
 	coverage, actual := getCoverage(source), readSnapshot(c.t, source)
-	expected := c.getState(coverage)
+	expected, graph := c.getState(coverage), source.GetGraph()
+	require.Equal(c.t, coverage, graph.Expand(graph.GetVector()).ToCoverage(), "the paths differ from the epoch records")
 	failures := slices.Concat(
 		labelFailures(promiseDurability, findLostCommits(durable, coverage)),
 		labelFailures(promiseConvergence, c.findDivergence(coverage, computeDigest(c.t, source))),
