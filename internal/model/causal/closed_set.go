@@ -1,14 +1,17 @@
 package causal
 
+import "slices"
+
 // The methods in this file need sets that are causally closed and within the graph: those of its Select methods, and of
 // AddWithPredecessors for commits that it has.
 
-// ListCommonTips returns a vector of the commits in both sets, in the order of their paths.
+// ListCommonTips returns a vector of the commits in both sets.
 func (s *CommitSet) ListCommonTips(other *CommitSet) Vector {
 	vector := make(Vector, 0, len(s.positions))
-	for id, position := range s.positions {
-		vector = s.appendCommit(vector, PathID(id), min(position, other.getPosition(PathID(id))))
+	for _, id := range s.graph.GetPaths().getEpochOrder() { // which mostly leaves nothing to sort
+		vector = s.appendCommit(vector, id, min(s.getPosition(id), other.getPosition(id)))
 	}
+	slices.SortFunc(vector, Dot.Compare)
 	return vector
 }
 

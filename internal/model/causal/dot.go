@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -80,7 +81,8 @@ func ReadDot(reader *wire.Reader) Dot { return Dot{Epoch(reader.ReadUint64()), r
 
 // AppendDots appends a length-prefixed list of dots.
 func AppendDots(buffer []byte, dots []Dot) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(dots)))
+	const typicalDotBytes = 10
+	buffer = binary.AppendUvarint(slices.Grow(buffer, len(dots)*typicalDotBytes), uint64(len(dots)))
 	for _, dot := range dots {
 		buffer = AppendDot(buffer, dot)
 	}

@@ -3,7 +3,6 @@ package causal
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync/atomic"
 )
 
@@ -87,12 +86,9 @@ func (g *Graph) ListRecords() (records []EpochRecord) {
 
 // ListTipRecords returns the records of the version vector's epochs, as of one instant, ordered by epoch.
 func (g *Graph) ListTipRecords() (records []EpochRecord) {
-	for _, path := range g.GetPaths().Iterate() {
-		if !path.IsContinued {
-			records = append(records, path.Last.EpochRecord)
-		}
+	for path := range g.GetPaths().IterateTips() {
+		records = append(records, path.Last.EpochRecord)
 	}
-	slices.SortFunc(records, func(left, right EpochRecord) int { return cmp.Compare(left.Epoch, right.Epoch) })
 	return records
 }
 

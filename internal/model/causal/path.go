@@ -55,6 +55,8 @@ type Paths struct {
 	splits map[Epoch][]PathID
 	// getLastEpochs maps the last epoch of each path to that path.
 	getLastEpochs func() map[Epoch]PathID
+	// getEpochOrder lists the paths by their last epochs.
+	getEpochOrder func() []PathID
 }
 
 // NewPaths returns the paths of list, which is indexed by PathID.
@@ -94,15 +96,26 @@ func (p *Paths) CountCommits() uint64 { return p.commitCount }
 // GetTipDigest returns the XOR of the hashes of the version vector's commits, with zeros in the first HashPrefixBytes.
 func (p *Paths) GetTipDigest() Hash { return p.tipDigest }
 
+// IterateTips yields the paths that end with a commit of the version vector, ordered by its epoch.
+func (p *Paths) IterateTips() iter.Seq[*Path] {
+	return func(yield func(*Path) bool) {
+		for _, id := range p.getEpochOrder() {
+			if path := p.Get(id); !path.IsContinued && !yield(path) {
+				return
+			}
+		}
+	}
+}
+
+// CountPaths returns the number of paths.
+func (p *Paths) CountPaths() int { return p.count }
+
 // GetVector returns the version vector of the set.
 func (p *Paths) GetVector() Vector {
 	vector := make(Vector, 0, p.count)
-	for _, path := range p.Iterate() {
-		if !path.IsContinued {
-			vector = append(vector, path.Last.GetTip())
-		}
+	for path := range p.IterateTips() {
+		vector = append(vector, path.Last.GetTip())
 	}
-	slices.SortFunc(vector, Dot.Compare)
 	return vector
 }
 
@@ -145,6 +158,13 @@ func (p *Paths) finishChanges() *Paths {
 				lastEpochs[path.Last.Epoch] = id
 			}
 			return lastEpochs
+		})
+		p.getEpochOrder = sync.OnceValue(func() []PathID {
+			order, lastEpochs := make([]PathID, 0, p.count), p.getLastEpochs()
+			for _, epoch := range slices.Sorted(maps.Keys(lastEpochs)) {
+				order = append(order, lastEpochs[epoch])
+			}
+			return order
 		})
 	}
 	return p

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -46,7 +45,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 	self, graph := n.identity.GetName(), n.store.GetGraph()
 	commitCount := int64(graph.GetPaths().CountCommits())
 	listed, byName := make([]Member, len(members.newest)), map[string]*Member{}
-	for index, name := range slices.Sorted(maps.Keys(members.newest)) {
+	for index, name := range members.listNames() {
 		member := &listed[index]
 		*member = Member{
 			Name: name, IsAdministrator: members.newest[name].getLeaf().isAdministrator, IsRevoked: members.isRevoked(name),

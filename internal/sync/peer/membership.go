@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ type membership struct {
 	revocations    map[string][]*revocation // by name
 	addresses      map[string]string
 	accountChanges map[string]*accountChange // by ID
+	// listNames returns the sorted keys of newest.
+	listNames func() []string
 	// records lets the next membership verify only the settings that changed.
 	records map[settingText]membershipRecord
 }
@@ -97,6 +100,7 @@ func (n *Network) getMembership() (*membership, error) {
 			loaded.newest[name] = enrolled
 		}
 	}
+	loaded.listNames = sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(loaded.newest)) })
 	n.membership.Store(loaded)
 	return loaded, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
 )
 
 // maxBaselineCount is the length of Link.ListBaselines.
@@ -21,19 +22,29 @@ type Baseline []Tip
 // The first is this node's tips that the peer holds, which equals the peer's if no announcement was on its way. The second is the Summary
 // of the side that accepted the link, which is older and always equal.
 func (l *Link) ListBaselines() []Baseline {
-	var common Baseline
-	for _, path := range cmp.Or(l.finalPaths, l.machine.localPaths).Iterate() {
-		if !path.IsContinued && l.common.Covers(path.Last.GetTip()) {
-			common = append(common, getTip(path.Last.EpochRecord))
-		}
-	}
-	slices.SortFunc(common, compareTips)
+	common := slices.DeleteFunc(listTips(cmp.Or(l.finalPaths, l.machine.localPaths)), func(tip Tip) bool { return !l.common.Covers(tip.Dot) })
 	return []Baseline{common, l.acceptorTips}
+}
+
+func listTips(paths *causal.Paths) []Tip {
+	tips := make([]Tip, 0, paths.CountPaths())
+	for path := range paths.IterateTips() {
+		tips = append(tips, getTip(path.Last.EpochRecord))
+	}
+	return tips
 }
 
 func compareTips(left, right Tip) int { return cmp.Compare(left.Epoch, right.Epoch) }
 
-func (b Baseline) getDigest() uint64 { return xxhash.Sum64(AppendMessage(nil, &Summary{Tips: b})) }
+func (b Baseline) getDigest() uint64 {
+	digest, encoder := xxhash.New(), coder{}
+	for index := range b {
+		encoder.output = encoder.output[:0]
+		encoder.codeTip(&b[index])
+		_, _ = digest.Write(encoder.output) // cannot fail
+	}
+	return digest.Sum64()
+}
 
 // encodeSummary returns the Summary of tips against the baseline that has number.
 func (b Baseline) encodeSummary(number uint64, tips []Tip) *Summary {
@@ -59,14 +70,24 @@ func (s *Summary) decodeTips(baselines []Baseline) (tips []Tip, _ error) {
 	} else if s.Baseline > 0 {
 		remaining = baselines[s.Baseline-1]
 	}
+	tips, added := make([]Tip, 0, len(remaining)+len(s.Tips)), slices.SortedFunc(slices.Values(s.Tips), compareTips)
+	mergeTips := func(kept []Tip) {
+		for _, tip := range kept {
+			for len(added) > 0 && added[0].Epoch < tip.Epoch {
+				tips, added = append(tips, added[0]), added[1:]
+			}
+			tips = append(tips, tip)
+		}
+	}
 	for _, keptCount := range s.Removed {
 		if keptCount >= uint64(len(remaining)) {
 			return nil, fmt.Errorf("%w: a summary removes an entry after the end of its baseline", ErrProtocol)
 		}
-		tips, remaining = append(tips, remaining[:keptCount]...), remaining[keptCount+1:]
+		mergeTips(remaining[:keptCount])
+		remaining = remaining[keptCount+1:]
 	}
-	tips = slices.Concat(tips, remaining, s.Tips)
-	slices.SortFunc(tips, compareTips)
+	mergeTips(remaining)
+	tips = append(tips, added...)
 	return tips, checkEpochCount(len(tips))
 }
 

@@ -55,17 +55,13 @@ func (l *Link) receiveHello(hello *Hello) error {
 	}
 	m := l.machine
 	m.refresh()
-	var tips []Tip
-	for _, record := range m.graph.ListTipRecords() {
-		tips = append(tips, getTip(record))
-	}
-	// The graph can change at any time. The second refresh makes m.local cover tips, and announces the rest.
+	tips := listTips(m.localPaths)
 	l.hasHello, l.awaitedThere = true, getVector(tips)
-	m.refresh()
 	summary := &Summary{Tips: tips}
 	for _, baseline := range l.options.Baselines {
-		if index := slices.Index(hello.Baselines, baseline.getDigest()); index >= 0 && summary.Baseline == 0 {
+		if index := slices.Index(hello.Baselines, baseline.getDigest()); index >= 0 {
 			summary = baseline.encodeSummary(uint64(index)+1, tips)
+			break
 		}
 	}
 	l.acceptorTips = tips
@@ -132,12 +128,15 @@ func (l *Link) compare(ancestry []causal.Dot) error {
 	}
 	m.refreshAndScheduleAnnouncement() // for the epochs that receiveSummary has found in the graph
 	l.common, l.ahead = m.graph.NewSet(nil), causal.Coverage{}
-	for _, dot := range append(getVector(l.receivedTips), ancestry...) {
+	for _, tip := range l.receivedTips {
+		l.addHeld(tip.Dot)
+	}
+	for _, dot := range ancestry {
 		l.addHeld(dot)
 	}
 	lost := causal.Coverage{}
 	for _, dot := range l.options.Confirmed {
-		if m.local.Covers(dot) && !l.common.Covers(dot) {
+		if !l.common.Covers(dot) && m.local.Covers(dot) {
 			lost.Add(dot)
 		}
 	}

@@ -99,9 +99,7 @@ func (l *Link) GetConfirmed() causal.Vector {
 	if l.common == nil {
 		return nil
 	}
-	vector := l.common.ListCommonTips(l.common)
-	slices.SortFunc(vector, causal.Dot.Compare)
-	return vector
+	return l.common.ListCommonTips(l.common)
 }
 
 // CountConfirmed returns the number of commits in GetConfirmed. isKnown is false before the comparison.
