@@ -20,14 +20,18 @@ no longer counts, even if it brings the commits that another old bundle named.
 
 **Decisions.**
 
-- The witness applies only to backups. A loss that a peer or `repair` reports names its commits already. The earlier attempt applied its rule to `repair` too, and failed a test there.
+- The witness applies to backups and emptied servers. A loss that a peer or `repair` reports names its commits already. The earlier attempt applied its rule to `repair` too, and failed a test there.
 - A server counts as asked once its link has compared, without a download: the comparison names the lost commits that it holds, and the loss then waits for those.
 - The members that were asked are stored, so bundles and `meshdb sync` commands add up across processes.
 
+**Wrong guesses.** A model that tested the first version found two more shapes. Two restored servers were each other's witness, so a greeting and a bundle now say
+whether their sender has lost commits. And I had taken an empty store's loss for a named one. But every stale laptop names some of its commits, so for it that proves nothing.
+The test of that found a third: an emptied founder with `--advertise` committed its address at once, and was then no longer empty.
+
 **Cost.** One connection to each server for each loss. A server that accepts no packets delays the end by the dial's timeout.
 
-**Still possible.** With every other server out of reach, a witness can hold only part of the lost commits; so can a server that was restored itself.
-The node then answers until a peer names more.
+**Still possible.** With every other server out of reach, a witness can hold only part of the lost commits.
+So can the peer of an emptied laptop, of the only server, or of a directory that was copied without `meshdb backup`. The node then answers until a peer names more.
 
 **A store with only its manifest** made Pebble refuse to create a database, in `repair` and at a start. Such a manifest lists files that no longer exist,
 so recovery now removes it, and the loss is reported as for an empty directory.

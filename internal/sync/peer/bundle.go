@@ -56,6 +56,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	graph := n.store.GetGraph()
 	checkReads := graph.WatchReads()
 	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
+	n.step(func(time.Duration) { header.HasLostCommits = n.hasLostCommitsLocked() })
 	header.PendingHistory = n.store.GetGaps().ListRanges()
 	if header.Base, err = n.loadConfirmed(recipient); err != nil {
 		return BundleReport{}, err
@@ -200,12 +201,12 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
 		}
 		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
-		hasReturnedCommits := !slices.Equal(ownTips, n.listOwnTips())
+		source := catchUpSource{member: report.Writer, hasLostCommits: header.HasLostCommits, hasReturnedCommits: !slices.Equal(ownTips, n.listOwnTips())}
 		if err == nil && n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt) {
-			n.recordRestoreCatchUpLocked(report.Writer, hasReturnedCommits)
+			n.recordRestoreCatchUpLocked(source)
 		}
 		if err == nil && isAfterLoss {
-			n.recordCatchUpLocked(report.Writer, hasReturnedCommits)
+			n.recordCatchUpLocked(source)
 		}
 	})
 	concurrent.Signal(n.stateChanged)

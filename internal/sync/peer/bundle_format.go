@@ -44,6 +44,8 @@ type bundleHeader struct {
 	// WithheldHistory is the part of Vector that can depend on a commit of History which the writer's log lacks. It fills no gap,
 	// and the items include only its commits after Base.
 	WithheldHistory []causal.Range `json:"withheld_history,omitempty"`
+	// HasLostCommits is as in a greeting.
+	HasLostCommits bool `json:"lost_commits,omitempty"`
 	// UnixMicros is the writer's wall time. Earlier releases omit it.
 	UnixMicros int64 `json:"time,omitempty"`
 	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.

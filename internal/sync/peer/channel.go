@@ -81,6 +81,8 @@ type greeting struct {
 	Site       siteMember                   `json:"site,omitzero"`
 	// WaitsForHistory means that the dialler gains nothing from rows that precede their history.
 	WaitsForHistory bool `json:"waits_for_history,omitempty"`
+	// HasLostCommits is set while the sender waits for commits that it once had.
+	HasLostCommits bool `json:"lost_commits,omitempty"`
 	// IsTemporary is that of Options.
 	IsTemporary bool `json:"temporary,omitempty"`
 	// RelayFault is the Fault of the link's first replication.RelayStatus, so that the dialler keeps its substitute.

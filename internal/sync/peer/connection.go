@@ -38,7 +38,9 @@ type connection struct {
 	link            *replication.Link
 	isOneShot       bool
 	isPeerTemporary bool
-	lastReceivedAt  time.Duration // since Network.startedAt
+	// hasPeerLostCommits is the HasLostCommits of the peer's greeting.
+	hasPeerLostCommits bool
+	lastReceivedAt     time.Duration // since Network.startedAt
 	// isLossRecorded is set once the link's ListLost is in the Loss.
 	isLossRecorded  bool
 	id              uint64
@@ -116,6 +118,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
 	n.mutex.Lock()
+	sent.HasLostCommits = n.hasLostCommitsLocked()
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
 	options, err := n.loadLinkOptions(c.member)
@@ -182,6 +185,7 @@ func (n *Network) readMessages(c *connection) error {
 	n.step(func(time.Duration) {
 		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
 		n.recordSiteLocked(c, received)
+		c.hasPeerLostCommits = received.HasLostCommits
 		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
 			c.link.SetPeerProvisional()
 		}

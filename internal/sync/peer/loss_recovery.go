@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -19,23 +20,31 @@ func (n *Network) updateLossLocked() {
 	}
 	for link, c := range n.connections {
 		if link.HasCaughtUp() && link.IsCompared() {
-			n.recordRestoreCatchUpLocked(c.member, false)
-			n.recordCatchUpLocked(c.member, false)
+			source := catchUpSource{member: c.member, hasLostCommits: c.hasPeerLostCommits}
+			n.recordRestoreCatchUpLocked(source)
+			n.recordCatchUpLocked(source)
 		}
 	}
 	n.endLossIfRecoveredLocked()
 }
 
-// recordCatchUpLocked records that this node shows all that member did at some time since the Loss. hasReturnedCommits means
-// that member has delivered commits of this node without naming them first, as a bundle does.
-func (n *Network) recordCatchUpLocked(member string, hasReturnedCommits bool) {
+// catchUpSource is a member whose commits this node shows.
+type catchUpSource struct {
+	member         string
+	hasLostCommits bool
+	// hasReturnedCommits means that it has delivered commits of this node without naming them first, as a bundle does.
+	hasReturnedCommits bool
+}
+
+// recordCatchUpLocked records that this node shows all that source did at some time since the Loss.
+func (n *Network) recordCatchUpLocked(source catchUpSource) {
 	loss := n.loss.Load()
 	if loss == nil || !loss.NeedsSync {
 		return
 	}
 	updated := *loss
-	updated.AskedMembers = addMember(loss.AskedMembers, member)
-	updated.NeedsSync = loss.NeedsWitness && !hasReturnedCommits && !n.hasWitnessLocked(updated.AskedMembers)
+	updated.AskedMembers = addMember(loss.AskedMembers, source.member)
+	updated.NeedsSync = loss.NeedsWitness && !n.isWitnessLocked(source, updated.AskedMembers)
 	if !updated.NeedsSync || len(updated.AskedMembers) > len(loss.AskedMembers) {
 		n.loss.Store(&updated)
 	}
@@ -49,26 +58,35 @@ func addMember(members []string, member string) []string {
 	return append(slices.Clip(members), member)
 }
 
-// hasWitnessLocked reports whether askedMembers can tell a backup what its node did later: some peer has named later commits,
-// one of them is a server, or they are all members. Any other member can have been offline since the backup.
-func (n *Network) hasWitnessLocked(askedMembers []string) bool {
-	if loss := n.loss.Load(); loss != nil && len(loss.Commits) > 0 {
-		return true
-	}
+// isWitnessLocked reports whether a member can tell this node what it did before a loss of unknown extent: it holds commits from
+// after the backup, it is a server that has lost none itself, or askedMembers are all members. Any other can have been offline meanwhile.
+func (n *Network) isWitnessLocked(source catchUpSource, askedMembers []string) bool {
 	members, err := n.getMembership()
 	if err != nil {
 		return false
 	}
-	self := n.identity.GetName()
-	if slices.ContainsFunc(askedMembers, func(name string) bool { return name != self && members.addresses[name] != "" }) {
-		return true
-	}
+	self, loss := n.identity.GetName(), cmp.Or(n.loss.Load(), &Loss{})
+	hasAskedAll, hasOtherServer := true, false
 	for name := range members.newest {
-		if name != self && !members.isRevoked(name) && !slices.Contains(askedMembers, name) {
-			return false
+		if name != self && !members.isRevoked(name) {
+			hasAskedAll = hasAskedAll && slices.Contains(askedMembers, name)
+			hasOtherServer = hasOtherServer || members.addresses[name] != ""
 		}
 	}
-	return true
+	switch {
+	case hasAskedAll || source.member != self && members.addresses[source.member] != "" && !source.hasLostCommits:
+		return true
+	case loss.WasEmpty:
+		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
+		return members.addresses[self] == "" || !hasOtherServer
+	default:
+		return source.hasReturnedCommits || len(loss.Commits) > 0
+	}
+}
+
+// hasLostCommitsLocked reports whether this node has a Loss, is empty, or is a backup that has not caught up.
+func (n *Network) hasLostCommitsLocked() bool {
+	return n.loss.Load() != nil || n.hasStartedEmpty && len(n.store.GetGraph().GetVector()) == 0 || n.restore != nil && !n.restore.HasCaughtUp
 }
 
 func (n *Network) endLossIfRecoveredLocked() {
@@ -83,9 +101,20 @@ func (n *Network) endLossIfRecoveredLocked() {
 	}
 	if n.hasAskedServersLocked() {
 		n.logger.Info("this node has its lost commits back")
-		n.loss.Store(nil)
-		n.updateDialersLocked()
+		n.endLossLocked()
 	}
+}
+
+// endLossLocked returns the Loss that it ends, or nil. A peer that waits for a witness learns of the end from the greeting of a new link.
+func (n *Network) endLossLocked() *Loss {
+	ended := n.loss.Swap(nil)
+	for link, c := range n.connections {
+		if ended != nil && c.hasPeerLostCommits && !c.isOneShot {
+			n.machine.Abort(link, errLinkReplaced)
+		}
+	}
+	n.updateDialersLocked()
+	return ended
 }
 
 // hasAskedServersLocked reports whether each server and configured peer has named the lost commits that it holds, or is out of reach.

@@ -18,6 +18,16 @@ func serveBackup(original, source *testNode, options Options) *testNode {
 	return restored
 }
 
+// addStoppedServer adds a member whose address n knows.
+func (n *testNode) addStoppedServer(name string) *testNode {
+	server := n.addMember(name)
+	server.start(Options{AdvertisedAddress: "self"})
+	server.network.WaitUntilReady(server.getContext())
+	server.syncWith(n)
+	server.stop()
+	return server
+}
+
 func (n *testNode) waitUntilLossEnds() {
 	n.t.Helper()
 	waitUntil(n.t, "the loss ends", func() bool { return n.network.GetLoss() == nil })
@@ -59,12 +69,7 @@ func TestBackupAsksEveryServerInReach(t *testing.T) {
 	clinic := createFounder(t, "clinic")
 	names, servers := []string{"east", "north", "south", "west"}, map[string]*testNode{}
 	for _, name := range names {
-		server := clinic.addMember(name)
-		server.start(Options{AdvertisedAddress: "self"})
-		server.network.WaitUntilReady(server.getContext())
-		server.syncWith(clinic)
-		server.stop()
-		servers[name] = server
+		servers[name] = clinic.addStoppedServer(name)
 	}
 	stale := clinic.addMember("stale")
 	stale.stop()
@@ -81,4 +86,31 @@ func TestBackupAsksEveryServerInReach(t *testing.T) {
 	stale.start(Options{Peers: []string{restored.address}})
 	restored.waitUntilLossEnds()
 	require.True(t, restored.GetGraph().Covers(early) && restored.GetGraph().Covers(late))
+}
+
+func TestEmptiedServerWaitsForAServerThatHasLostNothing(t *testing.T) {
+	t.Parallel()
+	clinic, advertised := createFounder(t, "clinic"), Options{AdvertisedAddress: "self"}
+	clinic.start(advertised)
+	clinic.network.WaitUntilReady(clinic.getContext())
+	holder, restored, stale := clinic.addStoppedServer("holder"), clinic.addStoppedServer("restored"), clinic.addMember("stale")
+	stale.stop()
+	lost := clinic.writeNote(1)
+	holder.Pull(clinic.Node)
+	clinic.stop()
+	stale.start(Options{})
+	emptied := newTestNode(t, "clinic")
+	emptied.directory, emptied.address = clinic.directory, clinic.address
+	emptied.start(advertised)
+	require.NoError(t, RecordRestore(restored.Store, "it started from a backup"))
+	restored.start(advertised)
+
+	emptied.syncWith(stale)
+	emptied.syncWith(restored)
+	require.NotNil(t, emptied.network.GetLoss())
+	require.NotNil(t, restored.network.GetLoss())
+	holder.start(advertised)
+	emptied.waitUntilLossEnds()
+	restored.waitUntilLossEnds()
+	require.True(t, emptied.GetGraph().Covers(lost))
 }

@@ -26,8 +26,10 @@ type Loss struct {
 	// Commits has the last lost commit of each epoch that a peer or a repair has named.
 	Commits   []causal.Dot `json:"commits,omitempty"`
 	NeedsSync bool         `json:"needs_sync"`
-	// NeedsWitness is set for a backup, which cannot name what it lacks. Only a witness then ends NeedsSync; see hasWitnessLocked.
+	// NeedsWitness is set for a backup or an empty store, which cannot name what it lacks. Only a witness then ends NeedsSync; see isWitnessLocked.
 	NeedsWitness bool `json:"needs_witness,omitempty"`
+	// WasEmpty is set if the store had no commit when the network started.
+	WasEmpty bool `json:"was_empty,omitempty"`
 	// AskedMembers are those that the node has caught up with since RecordedAt.
 	AskedMembers []string `json:"asked_members,omitempty"`
 	// RecordedAt is when the node last learned of a loss.
@@ -67,7 +69,7 @@ func WithdrawLostCommits(target *store.Store, reason string) error {
 func (n *Network) AcceptLoss() (*Loss, error) {
 	var accepted *Loss
 	n.step(func(time.Duration) {
-		if accepted = n.loss.Swap(nil); accepted != nil {
+		if accepted = n.endLossLocked(); accepted != nil {
 			n.acceptedCommits = append(n.acceptedCommits, accepted.Commits...)
 		}
 	})
@@ -98,10 +100,12 @@ func (n *Network) GetLoss() *Loss { return n.loss.Load() }
 func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
 	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true, RecordedAt: n.getWallTime().Round(0)}
 	if previous := n.loss.Load(); previous != nil {
-		added.Reason, added.NeedsWitness, added.Commits = previous.Reason, previous.NeedsWitness, slices.Concat(previous.Commits, commits)
+		added.Reason, added.NeedsWitness, added.WasEmpty = previous.Reason, previous.NeedsWitness, previous.WasEmpty
+		added.Commits = slices.Concat(previous.Commits, commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
 	} else {
+		added.NeedsWitness, added.WasEmpty, n.hasStartedEmpty = n.hasStartedEmpty, n.hasStartedEmpty, false
 		n.reportLoss(added)
 	}
 	n.loss.Store(added)

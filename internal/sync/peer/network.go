@@ -110,6 +110,8 @@ type Network struct {
 	relayFault            string // see sendRelayStatusLocked
 	// restore is Options.Restore.
 	restore *RestoreProgress
+	// hasStartedEmpty becomes the WasEmpty of the first Loss.
+	hasStartedEmpty bool
 	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
 	acceptedCommits []causal.Dot
 	// storedFirstCopy is the value of initialSyncHeadsKey. It does not change after Start.
@@ -140,6 +142,7 @@ func Start(options Options) (*Network, error) {
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
 	n.awaited = map[string][]causal.Dot{}
+	n.hasStartedEmpty = len(replica.GetGraph().GetVector()) == 0
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)

@@ -13,10 +13,10 @@ type RestoreProgress struct {
 }
 
 // recordRestoreCatchUpLocked is recordCatchUpLocked for a backup that has not been served.
-func (n *Network) recordRestoreCatchUpLocked(member string, hasReturnedCommits bool) {
+func (n *Network) recordRestoreCatchUpLocked(source catchUpSource) {
 	if n.restore != nil && !n.restore.HasCaughtUp {
-		n.restore.AskedMembers = addMember(n.restore.AskedMembers, member)
-		n.restore.HasCaughtUp = hasReturnedCommits || n.hasWitnessLocked(n.restore.AskedMembers)
+		n.restore.AskedMembers = addMember(n.restore.AskedMembers, source.member)
+		n.restore.HasCaughtUp = n.isWitnessLocked(source, n.restore.AskedMembers)
 	}
 }
 

@@ -62,7 +62,8 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 	if n.loss.Load() != nil {
 		n.step(markStarted)
 	}
-	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return n.loss.Load() == nil }) == nil {
+	// A founder has no first copy to wait for. If its store was lost, a commit of its address would make it appear complete.
+	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return !n.hasLostCommitsLocked() }) == nil {
 		if _, err := n.publishAddress(nil); err != nil {
 			n.logger.Error("publishing the advertised address failed", "error", err)
 		}
