@@ -41,7 +41,8 @@ four range joins of which MySQL, only with its prefix index, returns one row few
 characters have two weights. So the key has the first N characters that are not ignored, and a lookup scans the range of the first N primary weights.
 
 **Conversion.** `MODIFY` converts, except in a key, where widening must go on working. A new child of an old parent takes the parent's version, or no application could add a table after the upgrade.
-The version is shown in the comment, because MySQL accepts that in a dump.
+The version is shown in the comment, because MySQL accepts that in a dump. At first a conversion merged as a change of the type. A tester, a model, showed that a `MODIFY`
+which only set a default then voided a concurrent widening, whose long values showed as NULL. The version now merges as an attribute of its own.
 
 ## Keys
 

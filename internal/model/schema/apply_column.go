@@ -50,9 +50,7 @@ func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) 
 	var merge attributeMerge
 	previous := *d
 	mergeAttribute(&merge, "name", &d.Name, expected.Name, desired.Name)
-	if isRepeated := !d.Type.Equals(expected.Type) && d.Type.Equals(desired.Type.WithLegacyCollation(d.Type.HasLegacyCollation())); !isRepeated {
-		mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
-	}
+	d.Type = mergeType(&merge, d.Type, expected.Type, desired.Type)
 	mergeAttribute(&merge, "nullability", &d.NotNull, expected.NotNull, desired.NotNull)
 	mergeAttribute(&merge, "AUTO_INCREMENT", &d.AutoIncrement, expected.AutoIncrement, desired.AutoIncrement)
 	mergeAttributeFunc(&merge, "default", &d.Default, expected.Default, desired.Default, Expression.isEquivalent)
@@ -68,6 +66,18 @@ func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) 
 		}
 	}
 	return merge.getError()
+}
+
+// mergeType merges the version of a collation apart from the rest of the type. Any MODIFY converts a column, which must not compete with
+// a concurrent change of its length.
+func mergeType(merge *attributeMerge, current, expected, desired *value.Type) *value.Type {
+	oldCurrent, oldExpected, oldDesired := current.WithLegacyCollation(true), expected.WithLegacyCollation(true), desired.WithLegacyCollation(true)
+	merged, versionSource := oldCurrent, current
+	mergeAttributeFunc(merge, "type", &merged, oldExpected, oldDesired, (*value.Type).Equals)
+	if !merged.HasSameKeys(oldCurrent) || merged.HasSameKeys(oldDesired) && oldExpected.HasSameKeys(oldDesired) && !expected.HasSameKeys(desired) {
+		versionSource = desired
+	}
+	return merged.WithLegacyCollation(versionSource.HasLegacyCollation())
 }
 
 // automaticAttributes lists the attributes that produce values. fitsType reports whether the attribute of merged
@@ -89,7 +99,7 @@ var automaticAttributes = []struct {
 
 // fitsType reports whether e is known to fit columnType, given that valid fits validType.
 func (e Expression) fitsType(columnType *value.Type, valid Expression, validType *value.Type) bool {
-	if !e.IsSet() || e.isEquivalent(valid) && columnType.Contains(validType) {
+	if !e.IsSet() || e.isEquivalent(valid) && columnType.WithLegacyCollation(true).Contains(validType.WithLegacyCollation(true)) {
 		return true
 	}
 	if len(e.Columns) > 0 {

@@ -83,7 +83,7 @@ func (t *tableState) findSeenType(column *columnState, drop *Change) *value.Type
 		switch {
 		case !applied.isLostWith(column.id):
 		case slices.Contains(drop.SeenChanges, applied.ID):
-			mergeAttributeFunc(new(attributeMerge), "type", &seenType, applied.Expected.Column.Type, applied.NewColumn.Type, (*value.Type).Equals)
+			seenType = mergeType(new(attributeMerge), seenType, applied.Expected.Column.Type, applied.NewColumn.Type)
 		default:
 			hasUnseenChange = true
 		}

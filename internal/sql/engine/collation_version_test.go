@@ -135,3 +135,20 @@ func TestMovedListKeepsItsSingleElement(t *testing.T) {
 	newTestNode(t).root.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9)); INSERT INTO t VALUES (1, 'a'), (2, 'A');
 		SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci; SELECT id FROM t JOIN (SELECT * FROM t) d USING (id) WHERE t.code IN ('a') AND d.code IN ('a')`, "1")
 }
+
+func TestCollationConversionKeepsConcurrentWidening(t *testing.T) {
+	statements := []string{
+		"ALTER TABLE t MODIFY a " + currentText + " DEFAULT (LEFT(UUID(), 9))",
+		"ALTER TABLE t MODIFY a " + strings.Replace(legacyText, "20", "90", 1) + "; INSERT INTO t VALUES (1, REPEAT('ß', 40))",
+	}
+	for firstIndex := range statements {
+		node := newTestNode(t)
+		node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, a " + legacyText + ")")
+		laptop := node.newPeer()
+		node.root.execute(statements[firstIndex])
+		laptop.root.execute("CREATE TABLE later (id INT);" + statements[1-firstIndex])
+		node.syncWith(laptop)
+		node.root.requireRows("SELECT a = REPEAT('ss', 40) FROM t", "1")
+		node.root.requireRows("SELECT kind FROM mesh_conflicts")
+	}
+}
