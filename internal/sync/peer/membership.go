@@ -74,7 +74,7 @@ func (n *Network) getMembership() (*membership, error) {
 		return nil, err
 	}
 	loaded := &membership{
-		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]*chain{"": &founder}, newest: map[string]*chain{},
+		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]*chain{"": &founder}, newest: make(map[string]*chain, len(settings)/2),
 		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: make(map[settingText]membershipRecord, len(settings)),
 		accountChanges: map[string]*accountChange{},
 	}

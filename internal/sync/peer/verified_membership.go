@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
 
@@ -30,20 +33,32 @@ type verifiedMembership struct {
 func readMembershipSettings(view *store.View, root *chain) (settings []settingText, digest []byte, _ error) {
 	prefixes := []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)}
 	slices.Sort(prefixes)
-	hash, encoded := sha256.New(), root.appendRoot(nil)
-	hash.Write(encoded)
-	for _, prefix := range prefixes {
-		err := view.ScanSettings(prefix, func(key string, version store.SettingVersion) {
-			if len(version.Value) > 0 {
-				settings, encoded = append(settings, settingText{key, string(version.Value)}), wire.AppendBytes(wire.AppendBytes(encoded[:0], key), version.Value)
-				hash.Write(encoded)
-			}
+	groups, digests := make([][]settingText, len(prefixes)), make([][]byte, len(prefixes))
+	var readers errgroup.Group
+	for index, prefix := range prefixes {
+		readers.Go(func() (err error) {
+			groups[index], digests[index], err = readSettings(view, prefix)
+			return err
 		})
-		if err != nil {
-			return nil, nil, fmt.Errorf("reading the membership: %w", err)
-		}
 	}
-	return settings, hash.Sum(nil), nil
+	if err := readers.Wait(); err != nil {
+		return nil, nil, fmt.Errorf("reading the membership: %w", err)
+	}
+	combined := sha256.Sum256(root.appendRoot(slices.Concat(digests...)))
+	return slices.Concat(groups...), combined[:], nil
+}
+
+// readSettings returns the settings whose keys start with prefix, and their SHA-256.
+func readSettings(view *store.View, prefix string) (settings []settingText, digest []byte, err error) {
+	hash, encoded := sha256.New(), []byte{}
+	err = view.GetState().ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
+		if value := store.DecodeSetting(stored).Value; len(value) > 0 {
+			settings, encoded = append(settings, settingText{string(key), string(value)}), wire.AppendBytes(wire.AppendBytes(encoded[:0], key), value)
+			hash.Write(encoded)
+		}
+		return nil
+	})
+	return settings, hash.Sum(nil), err
 }
 
 // loadVerifiedMembership returns the stored result for the settings with digest, or nil.
