@@ -7,6 +7,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 
 - [Baseline](baseline.md)
 - [Replication model: commits of explicit supersessions, identified by dots](replication-model.md)
+- [Holding a commit set as one position for each path](commit-sets.md)
 - [Prior values: captured on apply, inside the row](prior-values.md)
 - [What `restore` writes](restore-rule.md)
 - [Reverting any commit with one set of rules](revert-rules.md)
