@@ -114,3 +114,18 @@ func TestEmptiedServerWaitsForAServerThatHasLostNothing(t *testing.T) {
 	restored.waitUntilLossEnds()
 	require.True(t, emptied.GetGraph().Covers(lost))
 }
+
+func TestEndOfALossIsDurableOnceTheNodeIsReady(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	clinic.stop()
+	require.NoError(t, RecordRestore(clinic.Store, "it started from a backup"))
+	clinic.start(Options{})
+	clinic.network.WaitUntilReady(clinic.getContext())
+	clinic.stop() // so that no background save follows
+	clinic.network.loss.Store(nil)
+	require.NoError(t, clinic.network.CheckReady())
+	clinic.CutPower()
+	clinic.start(Options{})
+	require.Nil(t, clinic.network.GetLoss())
+}

@@ -23,6 +23,8 @@ func (n *Network) CheckReady() error {
 	if !n.hasStarted.Load() {
 		return errors.New("it is catching up with its peers; retry shortly")
 	}
+	// A node that has answered must not find the Loss again after a crash. After a failure, saveStateInBackground retries.
+	_ = n.saveLoss()
 	return nil
 }
 
