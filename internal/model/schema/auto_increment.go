@@ -130,8 +130,21 @@ func (s *state) getModifiedWidth(table *tableState, column *columnState, desired
 		return max(width, column.keyWidth)
 	} else if isRestated {
 		return max(width, min(column.keyWidth, s.getReferencedWidth(table, column.id, true)))
+	} else if column.keyWidth == widthNone && desired.Type != nil && desired.getFormat3Type(table.hasAutoIncrement()).Equals(column.Type) &&
+		s.generatesBigintKeys() { // without a foreign key, any table can be the parent
+		return widthBigint
 	}
 	return width
+}
+
+// generatesBigintKeys reports whether a live table has a BIGINT AUTO_INCREMENT column.
+func (s *state) generatesBigintKeys() bool {
+	for _, table := range s.tables {
+		if table.drop == nil && slices.ContainsFunc(table.columns, func(column columnState) bool { return column.drop == nil && column.GeneratesBigintKeys() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // widenForeignKeys makes every column that refers to AUTO_INCREMENT keys, directly or not, wide enough for them.

@@ -54,3 +54,13 @@ func TestWiderConcurrentDefinitionOfGeneratedKeyStands(t *testing.T) {
 		}
 	}
 }
+
+func TestRestatedIntKeepsBigintReferenceWithoutForeignKey(t *testing.T) {
+	n := newNode(1)
+	n.run(t, "create table patients (id bigint auto_increment primary key)")
+	n.run(t, "create table notes (id int auto_increment primary key, patient_id bigint, amount bigint)")
+	n.run(t, "alter table notes modify patient_id int default 0; alter table notes modify amount int")
+	require.Equal(t, []string{"int", "bigint", "int"}, n.listColumnTypes("notes"))
+	n.run(t, "drop table patients; alter table notes modify patient_id int")
+	require.Equal(t, []string{"int", "int", "int"}, n.listColumnTypes("notes"))
+}
