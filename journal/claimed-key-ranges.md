@@ -58,4 +58,8 @@ replaces and records the `instance` file.
   A cursor inside a claim never does, because scattered explicit keys would use up a range at each start.
 - An equal update of the marked cell on both images removes the mark. It belongs on the row's presence.
 - A table has no such cell if all its columns are in the key or merge by maximum. A key that an image repeats there is one row, without a conflict.
-- Plain copies of a founder's directory of format 3 all count from 1 after their upgrade, as disk images do.
+- The first start after an upgrade counted as the member's first. But a directory of format 3 has no `instance` file, so a restored copy of it passed too, and repeated key 1.
+  Every upgraded directory now takes a random owner. The cost is that an upgraded founder never counts from 1. Comparing a file's birth time with the first commit was not built, since it trusts the clock.
+- One invitation, redeemed through two disconnected servers, gave both directories the same first key. An enrolment now omits up to 8,191 keys, by a hash of the node's key. Two directories that each insert
+  n rows into one table before the servers sync still collide with a probability of about 2n / 8,192. A range for each server cannot be checked by the inviter, and a larger offset makes every member claim twice.
+- A new `BIGINT` cursor started at random, so a copied table could continue below the node's own keys. It now jumps from the node's highest cursor. Starting above the table's rows would put all nodes close together.

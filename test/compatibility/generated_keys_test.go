@@ -15,6 +15,19 @@ func TestUpgradedMembersGenerateIntKeys(t *testing.T) {
 			member.execute("INSERT INTO tickets VALUES ()")
 		}
 		laptop.syncWith(clinic)
-		require.Equal(t, "2 | 1", clinic.execute("SELECT COUNT(*), MIN(id) FROM tickets"))
+		require.Equal(t, "2 | 1", clinic.execute("SELECT COUNT(*), MIN(id) >= 1 << 26 FROM tickets"))
+	})
+}
+
+func TestCopiesFromBeforeTheUpgradeGenerateDistinctKeys(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, fixtures string) {
+		generateKey := func() string {
+			founder := openCopy(t, fixtures, "clinic")
+			founder.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY)")
+			founder.execute("INSERT INTO tickets VALUES ()")
+			return founder.execute("SELECT id FROM tickets")
+		}
+		originalKey := generateKey()
+		require.NotEqual(t, originalKey, generateKey())
 	})
 }

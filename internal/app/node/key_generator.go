@@ -31,7 +31,8 @@ func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 	isUpgraded := n.Store.GetInitialFormatVersion() < firstClaimingFormatVersion
 	return autoincrement.Open(n.Store, autoincrement.Options{
 		NodeKey: n.Identity.GetPublicKey(), IsFounder: n.Identity.IsFounder(), IsUpgraded: isUpgraded, DirectoryIdentity: identity,
-		IsFirstStart: errors.Is(err, fs.ErrNotExist) && (n.isNewMember || isUpgraded) && !hasBackupMark(n.options.Directory),
+		// An upgraded directory can be a copy of one that was upgraded earlier, and has generated keys.
+		IsFirstStart: errors.Is(err, fs.ErrNotExist) && n.isNewMember && !isUpgraded && !hasBackupMark(n.options.Directory),
 		RenewDirectoryIdentity: func() (string, error) {
 			if err := atomicfile.Write(path, []byte(rand.Text())); err != nil {
 				return "", err

@@ -34,8 +34,36 @@ type cursor struct {
 	lastUnclaimedKey uint64
 }
 
+const cursorPrefix = "keys/cursor/"
+
 func getCursorKey(table commit.TableID) string {
-	return fmt.Sprintf("keys/cursor/%016x", uint64(table))
+	return fmt.Sprintf("%s%016x", cursorPrefix, uint64(table))
+}
+
+func decodePosition(encoded []byte) position {
+	reader := wire.NewReader(encoded)
+	return position{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+}
+
+// findHighestBigintCursorLocked returns Generator.highestBigintKey, after including the cursors of earlier processes.
+func (g *Generator) findHighestBigintCursorLocked() (uint64, error) {
+	if !g.hasScannedCursors {
+		stored, err := g.node.ListLocal(cursorPrefix)
+		if err != nil {
+			return 0, err
+		}
+		for _, encoded := range stored {
+			g.recordBigintKeyLocked(decodePosition(encoded).lastBigintKey)
+		}
+		g.hasScannedCursors = true
+	}
+	return g.highestBigintKey, nil
+}
+
+func (g *Generator) recordBigintKeyLocked(key uint64) {
+	if key < BigintKeyLimit/4*3 { // a new table needs room to ascend
+		g.highestBigintKey = max(g.highestBigintKey, key)
+	}
 }
 
 func (g *Generator) getCursorLocked(table commit.TableID) (*cursor, error) {
@@ -46,8 +74,7 @@ func (g *Generator) getCursorLocked(table commit.TableID) (*cursor, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := wire.NewReader(encoded)
-	stored := position{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+	stored := decodePosition(encoded)
 	g.cursors[table] = &cursor{position: stored, stored: stored}
 	return g.cursors[table], nil
 }

@@ -19,6 +19,10 @@ const proposalPrefix = "keys/proposal/"
 // maxProposalAttemptCount ends the search in a key space that is nearly full. An empty one takes startFractionDivisor attempts on average.
 const maxProposalAttemptCount = 4096
 
+// enrolmentOffsetLimit bounds the keys that an enrolment omits at the start of its proposal. Two directories that redeem one invitation
+// through disconnected servers then count from different keys, until a sync shows that their claims overlap.
+const enrolmentOffsetLimit = minClaimLength / 8
+
 func getProposal(invitationKey []byte) keyRange {
 	start := FounderRangeEnd + xxhash.Sum64(invitationKey)%(intKeyLimit-FounderRangeEnd-minClaimLength+1)
 	return keyRange{start, start + minClaimLength}
@@ -64,7 +68,7 @@ func ClaimForEnrolment(node *store.Store, member string, invitationKey, nodeKey 
 	}
 	proposal := getProposal(invitationKey)
 	if chosen.owner = owner; !slices.ContainsFunc(space.claims, func(existing claim) bool { return existing.overlaps(proposal) }) {
-		chosen.keyRange = proposal
+		chosen.keyRange = keyRange{proposal.start + owner%enrolmentOffsetLimit, proposal.end}
 	}
 	return []commit.Setting{chosen.encodeSetting()}, nil
 }

@@ -58,6 +58,9 @@ type Generator struct {
 	ownership
 	isOwnershipSaved, needsNewOwner bool
 	cursors, unsavedCursors         map[commit.TableID]*cursor
+	// highestBigintKey is where a new BIGINT cursor starts, or zero for a random start.
+	highestBigintKey  uint64
+	hasScannedCursors bool
 	claimCache
 }
 
@@ -149,7 +152,12 @@ func (g *Generator) isInFounderRangeLocked(table *cursor, isBigint bool) bool {
 	return table.claimSequence == 0 && (!isBigint || table.isCreatedHere && table.lastBigintKey == 0) && g.ownsFounderRangeLocked()
 }
 
-func (g *Generator) takeBigintKeysLocked(moved *cursor, request *Request) (keys Keys, _ error) {
+func (g *Generator) takeBigintKeysLocked(moved *cursor, request *Request) (keys Keys, err error) {
+	if moved.lastBigintKey == 0 { // the table can hold copies of the keys that this node generated for another
+		if moved.lastBigintKey, err = g.findHighestBigintCursorLocked(); err != nil {
+			return keys, err
+		}
+	}
 	if keys.First = moved.lastBigintKey + 1; !request.ContinuesStatement {
 		keys.First = moved.lastBigintKey + statementStride
 	}
@@ -168,6 +176,7 @@ func (g *Generator) takeBigintKeysLocked(moved *cursor, request *Request) (keys 
 		}
 	}
 	moved.lastBigintKey, moved.hasJumped = keys.First+request.Count-1, true
+	g.recordBigintKeyLocked(moved.lastBigintKey)
 	return keys, nil
 }
 

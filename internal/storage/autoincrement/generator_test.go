@@ -142,3 +142,30 @@ func TestUpgradedMemberClaimsOnceBeforeItsFirstCommit(t *testing.T) {
 		require.Equal(t, 1, countClaims(t, node))
 	}
 }
+
+func TestReusedInvitationGivesDistinctFirstKeys(t *testing.T) {
+	generateFirstKey := func(nodeKey string) uint64 {
+		server := storetest.NewNode(t, "server")
+		settings, err := ClaimForEnrolment(server.Store, "laptop", []byte("invitation"), []byte(nodeKey))
+		require.NoError(t, err)
+		require.NoError(t, server.CommitSettings(store.CommitOptions{Settings: settings}))
+		return generateKeys(t, openGenerator(t, server, Options{NodeKey: []byte(nodeKey), IsFirstStart: true}), newRequest(1)).First
+	}
+	require.NotEqual(t, generateFirstKey("first disk"), generateFirstKey("second disk"))
+}
+
+func TestNewBigintTableContinuesAboveTheKeysOfOtherTables(t *testing.T) {
+	node, request := storetest.NewNode(t, "laptop"), newRequest(1)
+	request.IsBigint = true
+	var lastKey uint64
+	for range 10 {
+		generator := openGenerator(t, node, Options{})
+		for range 3 {
+			request.Table++
+			key := generateKeys(t, generator, request).First
+			require.Greater(t, key, lastKey)
+			lastKey = key
+		}
+		generator.Close()
+	}
+}
