@@ -27,8 +27,18 @@ A refusal for each changed conflict would take one round trip each, so `--skip-c
 The console's polls used to count as listings although nobody sees their results. They now send `poll`.
 
 **Limits.** An account keeps 16 commit sets. The first to go are those that found no more conflicts than their predecessor, so 40 reloads lose nothing in
-`TestBulkResolutionRefusesALaterVersionOfAnUnshownConflict`. A conflict that both arose and changed between two remaining sets passes for new. So does a
-`foreign_key` or `unique` conflict whose own columns were written again. Shown conflicts still take 8 bytes each.
+`TestBulkResolutionRefusesALaterVersionOfAnUnshownConflict`. Shown conflicts still take 8 bytes each.
+
+**Wrong default.** A conflict whose past was unknown first passed for new. A model that tested it replaced a counted version, ran `gc`, reloaded, and lost the new version.
+Now a conflict is new only if the node can prove it: the listing showed every open conflict, or the rewound row had none. That proof fails in three cases.
+
+| Case | The conflict is compared with |
+|---|---|
+| A later commit of the row is pruned, or its history is pending | The earlier listing |
+| The columns of a `foreign_key` or `unique` conflict were written again, and were not NULL | The earlier listing |
+| It arose where the limit removed a commit set | The set before that, and the versions that every listing of it must have had |
+
+The cost is needless refusals: after a listing of one page, conflicts that a state sync brings must be shown before a bulk resolution decides them.
 
 ## Memory
 

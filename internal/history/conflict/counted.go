@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/commitlog"
 )
 
@@ -28,42 +30,62 @@ func (l listingRecords) findLastCount(filter Filter, oldestShownIndex int) *list
 	return l[len(l)-1]
 }
 
-// findFirstCount returns the oldest of the account's listings since which open has been open, or nil.
-func (r *resolution) findFirstCount(open *openConflict) (first *listingRecord, _ error) {
+// findFirstCounted returns the commits that open had at the oldest of the account's listings since which it can have been open, or nil.
+func (r *resolution) findFirstCounted(open *openConflict) (seen seenCommits, _ error) {
+	followsRemoved := false
 	for _, record := range slices.Backward(r.counts) {
-		if wasOpen, err := r.wasOpenAt(open, r.expandListing(record).Covers); !wasOpen {
-			return first, err
+		if wasOpen, err := r.mayHaveBeenOpenAt(open, record); err != nil || !wasOpen && !followsRemoved {
+			return seen, err
+		} else if !wasOpen { // a removed record can have counted it, with fewer versions
+			inferred, err := r.inferSeen(open)
+			if inferred != nil {
+				seen = append(seen, commitUnion{r.expandListing(record), inferred})
+			}
+			return seen, err
 		}
-		first = record
+		seen, followsRemoved = append(seen[:0], r.expandListing(record)), record.count.FollowsRemoved
 	}
-	return first, nil
+	return seen, nil
 }
 
-// wasOpenAt reports whether the conflict was open, with any versions, when the node had the commits for which wasHeld is true.
-func (r *resolution) wasOpenAt(open *openConflict, wasHeld func(causal.Dot) bool) (bool, error) {
+// commitUnion covers the commits of both its elements.
+type commitUnion [2]causal.Coverer
+
+func (u commitUnion) Covers(dot causal.Dot) bool { return u[0].Covers(dot) || u[1].Covers(dot) }
+
+// mayHaveBeenOpenAt is false only if the node can tell that a conflict which was never shown was not open, with any versions, at record.
+func (r *resolution) mayHaveBeenOpenAt(open *openConflict, record *listingRecord) (bool, error) {
 	if err := r.loadDetail(open); err != nil {
 		return false, err
 	}
-	isLater := func(dot causal.Dot) bool { return !wasHeld(dot) }
-	named, deletions := open.detail.listCommits(), open.detail.Deletions
+	held := r.expandListing(record)
+	isLater := func(dot causal.Dot) bool { return !held.Covers(dot) }
+	involvesOtherRow, deletions := open.Kind == merge.ConflictForeignKey || open.Kind == merge.ConflictUnique, open.detail.Deletions
 	switch {
-	case !slices.ContainsFunc(named, isLater):
+	case !slices.ContainsFunc(open.detail.listCommits(), isLater):
 		return true, nil
-	case open.change != nil:
+	case open.change != nil || record.count.AreAllShown:
 		return false, nil
-	case open.Kind == merge.ConflictForeignKey || open.Kind == merge.ConflictUnique:
-		return !slices.ContainsFunc(open.detail.Versions, func(version versionDetail) bool { return isLater(version.Commit) }) &&
-			(len(deletions) == 0 || slices.ContainsFunc(deletions, func(deletion origin) bool { return wasHeld(deletion.Commit) })), nil
+	case involvesOtherRow && !slices.ContainsFunc(open.detail.Versions, func(version versionDetail) bool { return isLater(version.Commit) }):
+		return len(deletions) == 0 || slices.ContainsFunc(deletions, func(deletion origin) bool { return !isLater(deletion.Commit) }), nil
 	}
-	past, err := r.listPastConflicts(open, isLater)
-	if errors.Is(err, merge.ErrContentCollected) || errors.Is(err, commitlog.ErrHistoryPending) {
-		return len(slices.DeleteFunc(named, isLater)) > 1, nil // two of its versions competed then
+	var past merge.Row
+	values, err := r.rewindRow(&past, open, isLater)
+	switch {
+	case errors.Is(err, merge.ErrContentCollected) || errors.Is(err, commitlog.ErrHistoryPending):
+		return true, nil
+	case err != nil || len(past.Versions) == 0:
+		return false, err
+	case involvesOtherRow: // whose past is not read, so only a NULL or a deleted row rules the conflict out
+		return values != nil && !slices.ContainsFunc(open.detail.listColumnIDs(open), func(column commit.ColumnID) bool {
+			return values[open.Table.GetPosition(column)].IsNull()
+		}), nil
 	}
-	return slices.Contains(past, open.Conflict.Conflict), err
+	return slices.Contains(past.AppendConflicts(nil, open.Table, values), open.Conflict.Conflict), nil
 }
 
-// listPastConflicts returns the conflicts that the row of open had without the commits for which isLater is true.
-func (r *resolution) listPastConflicts(open *openConflict, isLater func(causal.Dot) bool) ([]merge.Conflict, error) {
+// rewindRow sets past to the row of open without the commits for which isLater is true, and returns its values if it was shown.
+func (r *resolution) rewindRow(past *merge.Row, open *openConflict, isLater func(causal.Dot) bool) ([]value.Value, error) {
 	row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
 	if err != nil {
 		return nil, err
@@ -72,13 +94,14 @@ func (r *resolution) listPastConflicts(open *openConflict, isLater func(causal.D
 	if err != nil {
 		return nil, err
 	}
-	var past merge.Row
-	if err := new(merge.NewTimeline(row, records)).Rewind(&past, isLater); err != nil || len(past.Versions) == 0 {
+	// A pruned commit has no record of the versions that it superseded.
+	lacksRecord := func(version merge.Version) bool { return isLater(version.Dot) && r.view.IsPruned(version.Dot) }
+	if slices.ContainsFunc(row.Versions, lacksRecord) ||
+		slices.ContainsFunc(records, func(record merge.Supersession) bool { return slices.ContainsFunc(record.Versions, lacksRecord) }) {
+		return nil, merge.ErrContentCollected
+	}
+	if err := new(merge.NewTimeline(row, records)).Rewind(past, isLater); err != nil || len(past.Versions) == 0 {
 		return nil, err
 	}
-	values, err := new(merge.Projection).GetValues(open.Table, open.RowKey, &past)
-	if err != nil {
-		return nil, err
-	}
-	return past.AppendConflicts(nil, open.Table, values), nil
+	return new(merge.Projection).GetValues(open.Table, open.RowKey, past)
 }

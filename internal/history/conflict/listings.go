@@ -33,6 +33,10 @@ type listingCount struct {
 	OpenCount int64 `json:"open_count"`
 	// Filter selects the conflicts whose number the viewer was told, and is nil if there was no such number.
 	Filter *Filter `json:"filter,omitempty"`
+	// AreAllShown is true if the listing showed every open conflict.
+	AreAllShown bool `json:"all_shown,omitempty"`
+	// FollowsRemoved is true if the limit has removed a count with other commits between the previous one and this.
+	FollowsRemoved bool `json:"follows_removed,omitempty"`
 }
 
 // listingRecords holds the records of one account or client, oldest first. No conflict is in two.
@@ -79,7 +83,7 @@ func hashIDs(ids []string) []uint64 {
 		hashes[index] = xxhash.Sum64String(id)
 	}
 	slices.Sort(hashes)
-	return hashes
+	return slices.Compact(hashes)
 }
 
 func (l listingRecords) selectRecords(isShown bool) listingRecords {
@@ -122,17 +126,22 @@ func subtractSorted(hashes, removed []uint64) []uint64 {
 func (l listingRecords) addCount(added *listingRecord) listingRecords {
 	l = append(slices.DeleteFunc(l, func(record *listingRecord) bool {
 		return !record.isShown && (added.count.OpenCount == 0 || reflect.DeepEqual(record.count, added.count) && slices.Equal(record.vector, added.vector))
-	}), added)
+	}), new(*added))
 	counts := l.selectRecords(false)
 	if len(counts) <= maxCountRecordCount {
 		return l
 	}
-	for index := 1; index < len(counts)-1; index++ {
+	removedIndex := 1
+	for index := len(counts) - 2; index > 0; index-- {
 		if counts[index].count.OpenCount <= counts[index-1].count.OpenCount {
-			return l.removeRecord(counts[index])
+			removedIndex = index
 		}
 	}
-	return l.removeRecord(counts[1])
+	previous, removed, next := counts[removedIndex-1], counts[removedIndex], counts[removedIndex+1]
+	if removed.count.FollowsRemoved || !removed.count.AreAllShown && !slices.Equal(removed.vector, previous.vector) && !slices.Equal(removed.vector, next.vector) {
+		next.count.FollowsRemoved = true
+	}
+	return l.removeRecord(removed)
 }
 
 func (l listingRecords) removeClosed(view *store.View) error {

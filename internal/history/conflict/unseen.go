@@ -65,12 +65,10 @@ func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 	if hasRevision && isPreviewed {
 		return nil, nil
 	}
-	record := r.listings.find(id)
-	if record == nil {
-		record, err = r.findFirstCount(open)
-	}
-	if record != nil {
+	if record := r.listings.find(id); record != nil {
 		seen = append(seen, r.expandListing(record))
+	} else {
+		seen, err = r.findFirstCounted(open)
 	}
 	if r.lastCount != nil && !isPreviewed && r.ownListings.find(id) == nil { // a preview counts the conflicts again
 		seen = append(seen, r.expandListing(r.lastCount))

@@ -64,7 +64,8 @@ func (v Viewer) RecordShown(view *store.View, ids []string) error {
 func (v Viewer) recordListing(view *store.View, shownIDs []string, countedFilter *Filter) error {
 	vector := view.GetVector()
 	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
-	count := &listingRecord{vector: vector, count: listingCount{view.GetTotalCounts().Conflicts, countedFilter}}
+	openCount := view.GetTotalCounts().Conflicts
+	count := &listingRecord{vector: vector, count: listingCount{OpenCount: openCount, Filter: countedFilter, AreAllShown: int64(len(shown.conflicts)) == openCount}}
 	return v.updateListings(view, func(client, account *listingRecords) error {
 		for _, records := range []*listingRecords{client, account} {
 			if err := records.removeClosed(view); err != nil {

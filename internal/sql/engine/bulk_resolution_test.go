@@ -66,3 +66,62 @@ func TestBulkResolutionAcceptsNewConflictsOnceTheyAreCounted(t *testing.T) {
 	node.root.execute("CALL mesh_resolve_all('keep', '--dry-run'); CALL mesh_resolve_all('keep')")
 	node.root.requireRows(listConflicts)
 }
+
+func TestBulkResolutionRefusesAReplacedVersionWithoutItsHistory(t *testing.T) {
+	const setAmounts, replaceAmount = "UPDATE stock SET amount = 2", "UPDATE stock SET amount = 777 WHERE id = 3"
+	for _, test := range []struct{ kind, setup, first, second, later string }{
+		{"update", "", "UPDATE stock SET amount = 1", setAmounts, replaceAmount},
+		{"delete", "", "DELETE FROM stock", setAmounts, replaceAmount},
+		{"schema", "", "ALTER TABLE stock DROP amount", setAmounts, replaceAmount},
+		{
+			"foreign_key", "; CREATE TABLE item (id INT PRIMARY KEY, stock INT, FOREIGN KEY (stock) REFERENCES stock (id))",
+			"DELETE FROM stock", "INSERT INTO item VALUES (1, 1), (2, 1), (3, 1)", "UPDATE item SET stock = 2 WHERE id = 3",
+		},
+	} {
+		for _, fault := range []string{"none", "gc", "state sync", "removed count"} {
+			t.Run(test.kind+" with "+fault, func(t *testing.T) {
+				node := newTestNode(t)
+				node.root.execute(stockSetup + test.setup + "; CREATE TABLE other (id INT PRIMARY KEY, amount INT)")
+				peer := node.newPeer()
+				node.root.execute(listFirstPage + ";" + test.first)
+				peer.root.execute(test.second)
+				node.node.Pull(peer.node)
+				node.root.execute(listFirstPage)
+				if peer.root.execute(test.later); fault == "state sync" {
+					peer.node.CollectAll()
+					node.node.PullSnapshot(peer.node)
+				}
+				if node.node.Pull(peer.node); fault == "gc" {
+					node.node.CollectAll()
+				}
+				for id := 0; id < 20 && fault == "removed count"; id++ {
+					node.root.execute(fmt.Sprint("INSERT INTO other VALUES (", id, ", 1)"))
+					peer.root.execute(fmt.Sprint("INSERT INTO other VALUES (", id, ", 2)"))
+					node.node.Pull(peer.node)
+					node.root.execute(listFirstPage)
+				}
+				call := "CALL mesh_resolve_all('keep', '--table=stock'"
+				if test.kind == "foreign_key" {
+					call = "CALL mesh_resolve_all('delete', '--table=item'"
+				}
+				node.root.requireStaleListing(listFirstPage + ";" + call + ")")
+				node.root.execute(call + ", '--skip-changed', '--dry-run');" + call + ", '--skip-changed')")
+				expectedKeys := []string{"[3]"}
+				if test.kind == "schema" && fault == "removed count" { // inferSeen cannot tell that row 2 is unchanged
+					expectedKeys = []string{"[2]", "[3]"}
+				}
+				node.root.requireRows("SELECT row_key FROM mesh_conflicts WHERE table_name <> 'other'", expectedKeys...)
+			})
+		}
+	}
+}
+
+func TestBulkResolutionAcceptsCollectedConflictsAfterACompleteListing(t *testing.T) {
+	node, peer := mergeScripts(t, stockSetup, "UPDATE stock SET amount = 1 WHERE id = 1", "UPDATE stock SET amount = 2 WHERE id = 1")
+	node.root.execute("SELECT * FROM mesh_conflicts; UPDATE stock SET amount = 1 WHERE id > 1")
+	peer.root.execute("UPDATE stock SET amount = 2 WHERE id > 1")
+	node.syncWith(peer)
+	node.node.CollectAll()
+	node.root.execute(listFirstPage + "; CALL mesh_resolve_all('keep')")
+	node.root.requireRows(listConflicts)
+}
