@@ -29,8 +29,7 @@ func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
 // listUndecidedColumns returns the columns of row whose hidden versions are in another conflict than open, and must
 // outlive the row's deletion. Only the action delete decides such a conflict, and only if its author has listed it.
 func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (columns []commit.ColumnID) {
-	record := r.listings.find(open.getID())
-	if r.request.Action == ActionDelete && (record == nil || !record.isShown) {
+	if r.request.Action == ActionDelete && r.listings.find(open.getID()) == nil {
 		return nil
 	}
 	values, _ := new(merge.Projection).GetValues(row.table, row.key, &row.stored) // getValues has decoded the key
@@ -39,10 +38,11 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 		if r.selectedIDs[id] || other.Kind == merge.ConflictCheck {
 			continue
 		}
+		listing := r.listings.find(id)
 		for _, version := range row.stored.Versions {
 			isHeld := version.Column != commit.PresenceColumn && uint64(version.Column) == other.Subject ||
 				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0
-			if isHeld && (r.request.Action != ActionDelete || !r.expandListing(r.listings.find(id)).Covers(version.Dot)) {
+			if isHeld && (r.request.Action != ActionDelete || listing == nil || !r.expandListing(listing).Covers(version.Dot)) {
 				columns = append(columns, version.Column)
 			}
 		}
