@@ -37,6 +37,8 @@ The `PAD SPACE` collations already had a comparison type of ours, so version 2 u
 the path had missed, for trailing spaces too: a condition that moves into a view with a renamed or computed column, `IN` with over 256 rows, and a recursive `UNION`. Six statements still differ:
 four range joins of which MySQL, only with its prefix index, returns one row fewer, and two of `FIND_IN_SET`. With version 1 columns, 4,606 statements give the results of format 3, but for the recursive `UNION`.
 
+MySQL 8.4's `FIND_IN_SET` returned 0 for every text with more bytes than the list, among 196 pairs under each of five collations. That was not copied, since it denies equal texts.
+
 **Prefix indexes.** `Straß` and `Stras` start equal texts. Counting weights in place of characters would fix lookups, but make a `UNIQUE` prefix refuse distinct Chinese names, whose
 characters have two weights. So the key has the first N characters that are not ignored, and a lookup scans the range of the first N primary weights.
 

@@ -6,6 +6,6 @@ The manual listed it as a difference. The result had the first column's collatio
 
 **Failed attempt.** Checking `UNION ALL` too refused [valid queries](union-all-ignores-collate-of-other-branch.md) and existing views, which was worse. It was undone.
 
-**Fix.** It has the check of `UNION`, unless another query of the chain has `COLLATE` or the statement reads a view.
+**Fix.** It has the check of `UNION`, unless another query of the chain has `COLLATE` or the statement reads a view with a `UNION`. The plan of a subquery does not say whether it came from a view.
 
 **Test.** `TestUnionAllRefusesMixedCollations`.

@@ -76,7 +76,7 @@ func (w *csvWriter) WriteRow(row []sqltypes.Value) error {
 		case cell.IsNull():
 		case cell.Len() == 0 && index < len(w.columns) && w.columns[index].HasErrorValue:
 			w.line = append(w.line, enumErrorMarker...)
-		case w.guardsDigits && !sqltypes.IsFloat(cell.Type()) && losesDigits(FormatCell(cell)):
+		case w.guardsDigits && !sqltypes.IsFloat(cell.Type()) && cell.Type() != sqltypes.Year && losesDigits(FormatCell(cell)):
 			w.line = appendText(w.line, "'"+FormatCell(cell))
 		case IsNumber(cell.Type()) || cell.Type() == sqltypes.Time:
 			w.line = append(w.line, FormatCell(cell)...)

@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -219,7 +220,8 @@ func (d *database) DropView(ctx *sql.Context, name string) error {
 func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
 	view, found, err := findObject(ctx, d, schema.ObjectView, name, func(object *schema.StoredObject) sql.ViewDefinition {
 		statement := &getTransaction(ctx).Statement
-		statement.readsView, statement.readsViewWithoutDefiner = true, statement.readsViewWithoutDefiner || object.Definer == ""
+		statement.readsUnionView = statement.readsUnionView || strings.Contains(strings.ToLower(object.Statement), "union")
+		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
 		return convertView(object)
 	})
 	if found {

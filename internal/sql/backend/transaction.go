@@ -92,8 +92,8 @@ type Statement struct {
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount      int
 	readsViewWithoutDefiner bool
-	// readsView is true once the statement has resolved a view.
-	readsView bool
+	// readsUnionView is true once the statement has resolved a view whose text contains UNION.
+	readsUnionView bool
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
@@ -419,5 +419,8 @@ func AllowsCollationMix(ctx *sql.Context) bool {
 	return statement.readsViewWithoutDefiner || statement.IsQuery && statement.NeedsDeclarations || IsLoadingDump(ctx)
 }
 
-// ReadsView reports whether the statement reads a view.
-func ReadsView(ctx *sql.Context) bool { return getTransaction(ctx).Statement.readsView }
+// ReadsUnionView reports whether the statement reads a view that can have a UNION.
+func ReadsUnionView(ctx *sql.Context) bool { return getTransaction(ctx).Statement.readsUnionView }
+
+// HasTriggers reports whether a table that the running statement writes has triggers.
+func HasTriggers(ctx *sql.Context) bool { return getTransaction(ctx).Statement.FireTriggers != nil }

@@ -64,10 +64,23 @@ func TestNextAccessModeEndsWithAutocommitRead(t *testing.T) {
 	const write = "UPDATE t SET n = n + 1"
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
-	for _, read := range []string{"SELECT n FROM t", "SET @n = (SELECT MAX(n) FROM t)", "SET SESSION TRANSACTION READ WRITE", "SET transaction_read_only = 0"} {
+	for _, read := range []string{
+		"SELECT n FROM t", "SET @n = (SELECT MAX(n) FROM t)", "SET SESSION TRANSACTION READ WRITE", "SET transaction_read_only = 0",
+		"SHOW TABLES", "SHOW DATABASES", "SHOW COLUMNS FROM t", "SHOW INDEX FROM t", "SHOW TABLE STATUS", "SHOW TRIGGERS",
+	} {
 		session.requireError("SET TRANSACTION READ ONLY; SELECT 1; SET @n = 1;"+write, 1792)
 		session.requireError(write, 1792)
 		session.execute(read + ";" + write)
 	}
 	session.requireError("SET TRANSACTION READ WRITE; SET SESSION TRANSACTION READ ONLY;"+write, 1792)
+}
+
+func TestReadOnlyTransactionRefusesForUpdate(t *testing.T) {
+	for _, begin := range []string{"SET TRANSACTION READ ONLY", "START TRANSACTION READ ONLY"} {
+		session := newTestNode(t).root
+		session.execute("CREATE TABLE t (n INT); INSERT INTO t VALUES (1); SELECT n FROM t FOR UPDATE; SELECT n FROM t FOR UPDATE;" + begin)
+		session.requireError("SELECT n FROM t FOR UPDATE", 1792)
+		session.requireError("SET @n = (SELECT n FROM t FOR UPDATE)", 1792)
+		session.requireRows("SELECT n FROM t LOCK IN SHARE MODE", "1")
+	}
 }

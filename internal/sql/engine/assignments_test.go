@@ -56,3 +56,24 @@ func TestSubstitutedNullKeepsUpdateTimeOfUnchangedRow(t *testing.T) {
 	newTestNode(t).root.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, changed DATETIME ON UPDATE CURRENT_TIMESTAMP); INSERT INTO t VALUES (1, 0, '2020-01-01');
 		INSERT IGNORE INTO t (id, a) VALUES (1, 1) ON DUPLICATE KEY UPDATE a = NULL; UPDATE IGNORE t SET a = NULL; SELECT YEAR(changed) FROM t`, "2020")
 }
+
+func TestNullIsRefusedBeforeALaterAssignment(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT); INSERT INTO t VALUES (1, 1, 1)")
+	statements := []string{
+		"UPDATE t SET a = NULL, a = 3", "UPDATE t JOIN t AS u USING (id) SET u.a = NULL, u.a = 3",
+		"INSERT INTO t VALUES (1, 1, 1) ON DUPLICATE KEY UPDATE a = NULL, a = 3",
+	}
+	for _, statement := range statements {
+		session.requireError(statement, 1048)
+	}
+	session.execute("UPDATE t SET b = NULL, b = 2; UPDATE t LEFT JOIN t AS u ON u.id = t.id + 1 SET u.a = NULL, u.a = 3")
+	session.execute("CREATE TRIGGER set_b BEFORE UPDATE ON t FOR EACH ROW SET NEW.b = 5")
+	for _, statement := range statements {
+		session.requireRows("UPDATE t SET a = 1;"+statement+"; SELECT a FROM t", "3")
+	}
+}
+
+func TestYearZeroHasFourDigits(t *testing.T) {
+	newTestNode(t).root.requireRows("CREATE TABLE t (y YEAR); INSERT INTO t VALUES (0); SELECT y, y + 0 FROM t", "0000 0")
+}

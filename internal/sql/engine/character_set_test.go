@@ -44,6 +44,7 @@ func TestUnionAllRefusesMixedCollations(t *testing.T) {
 	session.requireError("CREATE TABLE t (a TEXT COLLATE utf8mb4_unicode_ci, b TEXT COLLATE utf8mb4_0900_as_cs); SELECT a FROM t UNION ALL SELECT b FROM t", 1267)
 	const definition = "CREATE VIEW v AS SELECT a FROM t UNION ALL SELECT b FROM t"
 	session.requireError(definition, 1267)
+	session.requireError("CREATE VIEW plain AS SELECT a FROM t; SELECT a FROM plain UNION ALL SELECT b FROM t", 1267)
 	session.requireRows("ALTER TABLE t MODIFY b TEXT;" + definition + "; ALTER TABLE t MODIFY b TEXT COLLATE utf8mb4_0900_as_cs; SELECT * FROM v")
 	session.requireRows("SELECT a COLLATE utf8mb4_unicode_ci FROM t UNION ALL SELECT b FROM t UNION ALL SELECT b FROM t")
 	session.requireRows("SELECT a FROM t UNION ALL SELECT b FROM t UNION ALL SELECT b COLLATE utf8mb4_unicode_ci FROM t")

@@ -166,6 +166,9 @@ func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.
 	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 {
 		return sqltypes.MakeTrusted(sqltypes.Float64, []byte(typing.FormatDouble(number))), nil
 	}
+	if sqlValue == int16(0) && columnType.Type() == sqltypes.Year { // the text '0' is the year 2000
+		return sqltypes.MakeTrusted(sqltypes.Year, []byte("0000")), nil
+	}
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
 		columnType = value.TimeType{}
 	}

@@ -122,7 +122,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	s, enclosing := r.session, r.session.transaction.Statement
 	nested := backend.Statement{
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
-		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), LocksRows: hasLockingClause(tree),
+		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), LocksRows: hasLockingClause(tree, ""),
 	}
 	nested.HasHandlers = enclosing.HasHandlers || r.program.HasHandlers
 	execute := s.collectResult

@@ -18,7 +18,13 @@ import (
 	"meshdb/internal/sql/backend"
 )
 
+// dictionaryShowTypes lists the SHOW statements that MySQL runs as queries of its data dictionary, and so as transactions.
+var dictionaryShowTypes = []string{"tables", "table status", "databases", "schemas", "columns", "fields", "index", "triggers"}
+
 func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sqlparser.Show) (resultSet, error) {
+	if !s.isInTransaction(ctx) && slices.Contains(dictionaryShowTypes, strings.ToLower(show.Type)) {
+		s.explicit.accessMode = ""
+	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
 	if show.ShowIndexFilterOpt != nil {
 		return s.showMatchingIndexes(ctx, statement, show)

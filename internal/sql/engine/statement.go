@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -69,7 +70,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree)
+		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree, "")
 		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
 			properties.BindsVariables = len(execute.VarList) > 0
 		}
@@ -169,6 +170,9 @@ func (r resultSet) readRows(ctx *sql.Context) ([]sql.Row, error) {
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if err := s.checkLockingClauses(ctx, tree); err != nil {
+		return resultSet{}, err
+	}
 	if s.locksRows(ctx, tree) {
 		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) {
 			return s.collectResult(ctx, statement)
@@ -188,7 +192,18 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 // locksRows reports whether a statement that writes nothing locks rows. Outside a transaction a lock would end with the
 // statement, so it has no effect.
 func (s *Session) locksRows(ctx *sql.Context, tree sqlparser.Statement) bool {
-	return s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree)
+	return s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree, "")
+}
+
+// checkLockingClauses refuses FOR UPDATE in a READ ONLY transaction, where it would lock nothing.
+func (s *Session) checkLockingClauses(ctx *sql.Context, tree sqlparser.SQLNode) error {
+	if query, isSelect := tree.(*sqlparser.Select); isSelect && len(query.From) == 0 { // its own clause locks no table
+		tree = query.SelectExprs
+	}
+	if !s.explicit.isReadLock && s.isReadOnly(ctx) && hasLockingClause(tree, sqlparser.ForUpdateStr) {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	return nil
 }
 
 // cancellableRows fails a cancelled query: some of go-mysql-server's iterators take a cancellation for the
@@ -203,14 +218,17 @@ func (r cancellableRows) Next(ctx *sql.Context) (sql.Row, error) {
 	return row, err
 }
 
-// hasLockingClause also looks in the clauses that the binder has moved to DistinctOn.
-func hasLockingClause(tree sqlparser.SQLNode) (found bool) {
+// hasLockingClause finds a clause that starts with prefix, also in the clauses that the binder has moved to DistinctOn.
+func hasLockingClause(tree sqlparser.SQLNode, prefix string) (found bool) {
+	isMatch := func(lock *sqlparser.Lock) bool {
+		return lock != nil && lock.Type != "" && strings.HasPrefix(lock.Type, prefix)
+	}
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *sqlparser.Select:
-			found = found || node != nil && (node.Lock != nil && node.Lock.Type != "" || hasLockingClause(node.QueryOpts.DistinctOn))
+			found = found || node != nil && (isMatch(node.Lock) || hasLockingClause(node.QueryOpts.DistinctOn, prefix))
 		case *sqlparser.SetOp:
-			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
+			found = found || node != nil && isMatch(node.Lock)
 		}
 		return !found, nil
 	}, tree)
@@ -247,6 +265,9 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 
 // runSet assigns all of its variables or none.
 func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Set) (result resultSet, err error) {
+	if err := s.checkLockingClauses(ctx, tree); err != nil {
+		return resultSet{}, err
+	}
 	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
 	restoreSession, restoreGlobals := s.state.saveStatementEffects(ctx), saveGlobalVariables(ctx, tree)
 	defer func() {

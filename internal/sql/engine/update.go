@@ -165,9 +165,23 @@ func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 		position := e.assignedPositions[index]
 		if newRow[target.start+position] = assigned.(sql.Row)[target.start+position]; !target.hasTriggers { // which can replace a NULL
 			e.replaceNull(ctx, target, target.getColumnsOf(oldRow), target.getColumnsOf(newRow), position)
+			if column := target.GetColumns()[position]; newRow[target.start+position] == nil && oldRow[target.start+position] != nil &&
+				!column.Nullable && !target.IsGenerated(position) && e.isAssignedAgain(index) { // the write checks only the last value
+				return nil, sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name)
+			}
 		}
 	}
 	return row, nil
+}
+
+// isAssignedAgain reports whether a later assignment has the column of the one at index.
+func (e *updateExecution) isAssignedAgain(index int) bool {
+	for later := index + 1; later < len(e.assignments); later++ {
+		if e.assignedTargets[later] == e.assignedTargets[index] && e.assignedPositions[later] == e.assignedPositions[index] {
+			return true
+		}
+	}
+	return false
 }
 
 // updatedRows writes the rows of an updateExecution, and returns those of RETURNING.

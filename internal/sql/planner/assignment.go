@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
 )
 
 // checkAssignmentRanges makes an assignment of a number that is out of its column's range an error, as it is
@@ -39,8 +40,53 @@ func checkAssignmentRanges(
 				return assignNearestValue(ctx, part, isUpsert)
 			})
 		}
-		return transform.OneNodeExpressions(ctx, node, addRangeCheck)
+		identity := transform.SameTree
+		if upsert, isUpsert := node.(*plan.InsertInto); isUpsert {
+			node, identity = addNullChecks(ctx, upsert)
+		}
+		checked, rangeIdentity, err := transform.OneNodeExpressions(ctx, node, addRangeCheck)
+		return checked, identity && rangeIdentity, err
 	})
+}
+
+// addNullChecks covers each assignment to a NOT NULL column that upsert assigns again. The write checks only the last value.
+func addNullChecks(ctx *sql.Context, upsert *plan.InsertInto) (sql.Node, transform.TreeIdentity) {
+	assignments, identity := slices.Clone(upsert.OnDupExprs.ExplicitUpdateExprs()), transform.SameTree
+	var laterNames []string
+	for index, assignment := range slices.Backward(assignments) {
+		if column, isColumn := assignment.Children()[0].(*expression.GetField); isColumn && !column.IsNullable(ctx) {
+			name := strings.ToLower(column.Name())
+			if slices.Contains(laterNames, name) {
+				assignments[index], identity = expression.NewSetField(column, &nullCheck{assignment.Children()[1], column.Name()}), transform.NewTree
+			}
+			laterNames = append(laterNames, name)
+		}
+	}
+	if identity == transform.NewTree {
+		upsert = new(*upsert)
+		upsert.OnDupExprs = plan.NewUpdateExprs(slices.Concat(assignments, upsert.OnDupExprs.DerivedUpdateExprs()), len(assignments))
+	}
+	return upsert, identity
+}
+
+// nullCheck refuses NULL in strict mode, unless a trigger can replace it.
+type nullCheck struct {
+	sql.Expression
+	columnName string
+}
+
+func (c *nullCheck) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *nullCheck) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &nullCheck{children[0], c.columnName}, nil
+}
+
+func (c *nullCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	assigned, err := c.Expression.Eval(ctx, row)
+	if assigned == nil && err == nil && sql.LoadSqlMode(ctx).Strict() && !backend.HasTriggers(ctx) {
+		err = sql.ErrInsertIntoNonNullableProvidedNull.New(c.columnName)
+	}
+	return assigned, err
 }
 
 func assignNearestValue(ctx *sql.Context, candidate sql.Expression, isUpsert bool) (sql.Expression, transform.TreeIdentity, error) {

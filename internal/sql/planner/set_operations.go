@@ -23,7 +23,7 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root sql.Node) (sq
 	for i := range min(len(left), len(right)) {
 		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
 		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) &&
-			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !backend.ReadsView(ctx)) { // format 3 accepted it in a view
+			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !backend.ReadsUnionView(ctx)) { // format 3 accepted it in a view
 			return nil, transform.SameTree, err
 		}
 		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
