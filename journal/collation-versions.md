@@ -65,6 +65,6 @@ A collated primary key still stores its spelling in each row, and its index cann
 ## Open
 
 - A table with a collated primary key gets another ID under each version, so creating it under both formats gives two tables and a conflict.
-- A dump does not keep the version of a `COLLATE` inside a `CHECK` or generated column.
+- A `CHECK` has no comment, so the table's comment carries the version of a `COLLATE` in a stored expression. Without that, a loaded dump changed a generated value from 0 to 1.
 - `ENUM` and `SET` keep version 1, by which the library finds their labels.
 - The accent and case levels of `_as_cs` take a byte for each character too.

@@ -28,8 +28,7 @@ var binaryPath string
 func TestMain(m *testing.M) { harness.RunWithBinary(m, &binaryPath) }
 
 const (
-	format3Variable = "MESHDB_FORMAT_3"
-	scriptTimeout   = 10 * time.Minute
+	scriptTimeout = 10 * time.Minute
 	// Each running script has its own block of ports, below the ephemeral ones and above those of the package ports.
 	firstPort, portsPerScript, parallelScriptCount = 27000, 1000, 5
 )
@@ -66,11 +65,6 @@ func TestOpenBugsStillFail(t *testing.T) {
 	}
 	for _, name := range listScripts(t) {
 		t.Run(name, func(t *testing.T) {
-			source, err := os.ReadFile(filepath.Join("testdata", name+".py"))
-			require.NoError(t, err)
-			if strings.Contains(string(source), format3Variable) && os.Getenv(format3Variable) == "" {
-				t.Skipf("set %s to the path of a binary of format 3", format3Variable)
-			}
 			t.Parallel()
 			port := <-freePorts
 			defer func() { freePorts <- port }()

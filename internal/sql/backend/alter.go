@@ -69,7 +69,8 @@ func alterTable(ctx *sql.Context, node sql.Node) (bool, error) {
 		return runOn(node.Table, func(a alteration) error { return setNextKey(ctx, a.table, a.branchName, node.AutoVal) })
 	case *plan.AlterTableComment:
 		return runOn(node.Table, func(a alteration) error {
-			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: node.Comment}))
+			comment, _ := splitTableComment(node.Comment)
+			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: comment}))
 		})
 	default:
 		return false, nil

@@ -1,12 +1,14 @@
 package backend
 
 import (
+	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
 )
 
@@ -19,16 +21,71 @@ const legacyCollationOption = "mesh:collation_version=1"
 func formatColumnComment(column *schema.Column) string {
 	if !column.Type.HasLegacyCollation() {
 		return column.Comment
-	} else if column.Comment == "" {
-		return legacyCollationOption
 	}
-	return column.Comment + " " + legacyCollationOption
+	return appendCommentOption(column.Comment, legacyCollationOption)
+}
+
+func appendCommentOption(comment, option string) string {
+	if comment == "" {
+		return option
+	}
+	return comment + " " + option
 }
 
 // applyCollationOption is the inverse of formatColumnComment.
 func applyCollationOption(column *schema.ColumnDefinition) {
 	if comment, isLegacy := strings.CutSuffix(column.Comment, legacyCollationOption); isLegacy {
 		column.Comment, column.Type = strings.TrimSuffix(comment, " "), column.Type.WithLegacyCollation(true)
+	}
+}
+
+// legacyExpressionsOption is shown at the end of a table's comment. It precedes a URL query that names the checks, generated columns and
+// defaults in which a collation has version 1.
+const legacyExpressionsOption = legacyCollationOption + "&"
+
+func formatTableComment(table *schema.Table) string {
+	names := url.Values{}
+	addIfLegacy := func(kind, name string, stored schema.Expression) {
+		if !stored.NamesCurrentCollation && expression.NamesCollation(stored.Text) {
+			names.Add(kind, name)
+		}
+	}
+	for _, column := range table.Columns {
+		addIfLegacy("generated", column.Name, column.Generated)
+		addIfLegacy("default", column.Name, column.Default)
+	}
+	for _, check := range table.Checks {
+		addIfLegacy("check", check.Name, check.Expression)
+	}
+	if len(names) == 0 {
+		return table.Comment
+	}
+	return appendCommentOption(table.Comment, legacyExpressionsOption+names.Encode())
+}
+
+// splitTableComment returns a declared comment without legacyExpressionsOption, and the names that it lists.
+func splitTableComment(declared string) (comment string, names url.Values) {
+	if index := strings.LastIndex(declared, legacyExpressionsOption); index >= 0 && !strings.Contains(declared[index:], " ") {
+		if names, err := url.ParseQuery(declared[index+len(legacyExpressionsOption):]); err == nil {
+			return strings.TrimSuffix(declared[:index], " "), names
+		}
+	}
+	return declared, nil
+}
+
+// applyExpressionsOption is the inverse of formatTableComment.
+func applyExpressionsOption(table *schema.TableDefinition) {
+	var names url.Values
+	table.Comment, names = splitTableComment(table.Comment)
+	setVersion := func(kind, name string, declared *schema.Expression) {
+		declared.NamesCurrentCollation = declared.NamesCurrentCollation && !slices.Contains(names[kind], name)
+	}
+	for index, column := range table.Columns {
+		setVersion("generated", column.Name, &table.Columns[index].Generated)
+		setVersion("default", column.Name, &table.Columns[index].Default)
+	}
+	for index, check := range table.Checks {
+		setVersion("check", check.Name, &table.Checks[index].Expression)
 	}
 }
 

@@ -199,6 +199,7 @@ func defineTable(ctx *sql.Context, node *plan.CreateTable, collation sql.Collati
 		}
 		definition.Checks = append(definition.Checks, defined)
 	}
+	applyExpressionsOption(&definition)
 	return definition, nil
 }
 

@@ -230,7 +230,7 @@ func (t *table) getDatabaseName() string {
 
 func (t *table) Name() string                                       { return t.definition.Name }
 func (t *table) String() string                                     { return t.definition.Name }
-func (t *table) Comment() string                                    { return t.definition.Comment }
+func (t *table) Comment() string                                    { return formatTableComment(t.definition) }
 func (t *table) Collation() sql.CollationID                         { return parseCollation(t.definition.Collation) }
 func (t *table) Schema(*sql.Context) sql.Schema                     { return t.projected }
 func (t *table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema { return t.columns }

@@ -117,6 +117,13 @@ func TestStoredExpressionKeepsVersionOfNamedCollation(t *testing.T) {
 	node.root.requireRows("ALTER TABLE earlier RENAME COLUMN city TO town; SELECT is_equal FROM earlier", "0", "0")
 	node.root.requireRows("CREATE TABLE t"+columns+"; INSERT INTO t (id, city) VALUES (1, 'ß'); SELECT is_equal FROM t", "1")
 	node.root.requireError("INSERT INTO t (id, city) VALUES (2, 'æ')", 3819)
+
+	node.root.execute("ALTER TABLE earlier ADD CONSTRAINT later CHECK (town <> 'oe' COLLATE utf8mb4_0900_ai_ci); ALTER TABLE earlier COMMENT 'towns'")
+	shown := node.root.execute("SHOW CREATE TABLE earlier")[0]
+	loaded := node.root.execute("CREATE DATABASE loaded; USE loaded;" + strings.TrimPrefix(shown, "earlier ") + "; SHOW CREATE TABLE earlier")[0]
+	require.Contains(t, loaded, "COMMENT='towns mesh:collation_version=1&check=earlier_chk_1&generated=is_equal'")
+	node.root.requireRows("INSERT INTO earlier (id, town) VALUES (1, 'ß'), (2, 'æ') RETURNING is_equal", "0", "0")
+	node.root.requireError("INSERT INTO earlier (id, town) VALUES (3, 'œ')", 3819)
 }
 
 func TestMigrationUnderBothCollationVersionsOpensNoConflict(t *testing.T) {
