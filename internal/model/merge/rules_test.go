@@ -199,7 +199,7 @@ func TestMergeBranch(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			node, branch := newReplicas(t)
-			state := BranchState{Held: branch.applied, Merged: maps.Clone(branch.applied)}
+			state := BranchState{Held: branch.applied, Base: causal.Coverage{}, Merged: maps.Clone(branch.applied)}
 			node.writeAll(test.node)
 			branch.writeAll(test.branch)
 			change := BranchChange{State: &state, Table: branch.table, Before: new(Row), After: &branch.row}
