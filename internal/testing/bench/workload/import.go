@@ -1,9 +1,16 @@
 package workload
 
 import (
+	"bytes"
 	"context"
+	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +19,11 @@ import (
 	"meshdb/internal/testing/bench/client"
 )
 
-const importConcurrency = 8
+const (
+	importConcurrency = 8
+	// importPartBytes keeps the commit of each import below the limit of a transaction, also with collated keys.
+	importPartBytes = 128 << 20
+)
 
 // ImportBase creates the tables on a running node and imports their base rows.
 func (w *Workload) ImportBase(ctx context.Context, node *cluster.Node) error {
@@ -36,8 +47,10 @@ func (w *Workload) ImportBase(ctx context.Context, node *cluster.Node) error {
 		group.SetLimit(importConcurrency)
 		for _, table := range tables {
 			group.Go(func() error {
-				_, err := node.RunCommand(ctx, "import", table.Name, w.GetCSVPath(table))
-				return err
+				return splitCSV(w.GetCSVPath(table), importPartBytes, func(partPath string) error {
+					_, err := node.RunCommand(ctx, "import", table.Name, partPath)
+					return err
+				})
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -45,6 +58,43 @@ func (w *Workload) ImportBase(ctx context.Context, node *cluster.Node) error {
 		}
 	}
 	slog.Info("imported the base rows", "duration", time.Since(start).Round(time.Millisecond))
+	return nil
+}
+
+// splitCSV calls visit with files that each hold the header of the file at path, and about partBytes of its records.
+func splitCSV(path string, partBytes int64, visit func(partPath string) error) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	size := int64(len(content))
+	if size <= partBytes {
+		return visit(path)
+	}
+	directory, err := os.MkdirTemp("", "meshbench")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	reader, partPath := csv.NewReader(bytes.NewReader(content)), filepath.Join(directory, filepath.Base(path))
+	var header []byte
+	for start := int64(0); start < size; {
+		if _, err := reader.Read(); errors.Is(err, io.EOF) && reader.InputOffset() < size || err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("read %s: %w", path, err)
+		}
+		end := reader.InputOffset()
+		if header == nil {
+			header, start = content[:end], end
+		} else if end-start >= partBytes || end == size {
+			if err := os.WriteFile(partPath, slices.Concat(header, content[start:end]), 0o600); err != nil {
+				return err
+			}
+			if err := visit(partPath); err != nil {
+				return err
+			}
+			start = end
+		}
+	}
 	return nil
 }
 
