@@ -52,6 +52,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 ## Speed
 
 - [The workload and oracle of `meshbench return`](benchmark-workload.md)
+- [The baseline of `meshbench target`](target-baseline.md)
 - [The main job's speed](main-job-speed.md)
 - [Merging a backlog in one pass](one-pass-merge.md)
 - [The processor time of one large merge](bulk-merge-cost.md)
