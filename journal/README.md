@@ -9,6 +9,10 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Replication model: commits of explicit supersessions, identified by dots](replication-model.md)
 - [Holding a commit set as one position for each path](commit-sets.md)
 - [Prior values: captured on apply, inside the row](prior-values.md)
+- [Row identity: a row keeps its ID, and causes are recorded](row-identity-redesign.md)
+- [One planner for reverts and branch merges](revert-and-merge-planner.md)
+- [Forwarding: finding a row by its present key](forwarding-index.md)
+- [Insert tags: their cost, and `separate`](insert-tags.md)
 - [What `restore` writes](restore-rule.md)
 - [Reverting any commit with one set of rules](revert-rules.md)
 - [What a branch remembers](branch-bookkeeping.md)
