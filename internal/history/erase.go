@@ -68,13 +68,10 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		if isHeld[string(key)] {
 			return nil
 		}
-		draft.Reset(table, row, commit.KindWrite)
-		for _, generation := range row.ListGenerations() {
-			if draft.SelectRow(generation); table.Drop != nil {
-				draft.EraseRow()
-				hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
-				continue
-			}
+		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
+			draft.EraseRow()
+			hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
+		} else {
 			for _, column := range table.DroppedColumns {
 				if draft.EraseColumn(column) && !slices.Contains(clearedColumns, column) {
 					clearedColumns = append(clearedColumns, column)
@@ -108,9 +105,9 @@ func findSuppressedRowsInConflict(view *store.View, table *schema.Table) (isHeld
 		if err := state.ReadPresence(&source, table.ID, open.RowKey); err != nil {
 			return err
 		}
-		ids, _, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
-		for _, id := range ids {
-			isHeld[id.Key] = true
+		keys, _, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
+		for _, key := range keys {
+			isHeld[key] = true
 		}
 		return err
 	})

@@ -176,15 +176,6 @@ func buildBacklogOperation(
 	if source.Action == workload.Delete || source.Action == workload.Update && before == nil {
 		after = nil
 	}
-	var draft merge.Draft
-	switch draft.Reset(table, row, commit.KindWrite); {
-	case before == nil && after != nil:
-		draft.Insert(merge.Intent{}, after, true)
-	case after != nil:
-		draft.Update(merge.Intent{}, before, after)
-	case before != nil:
-		draft.Remove(merge.Intent{})
-	}
-	draft.BuildOperation(operation)
+	merge.BuildWrite(operation, table, row, before, after)
 	return row, err
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-
 	"meshdb/internal/app/node"
 )
 

@@ -19,7 +19,6 @@ const maxIntegersPerByte = 4 * maxKeyExpansion
 // well formed and canonical for any input.
 type columnDecoder struct {
 	chunkModel
-	markLists []Marks
 	decoderBuffers
 	reader        *entropy.Reader
 	texts         *entropy.TextReader
@@ -28,7 +27,7 @@ type columnDecoder struct {
 	isAbbreviated bool
 	// valueByteLimit bounds the output and the values of a key.
 	valueByteLimit int
-	writeOffsets   []int // see addAnnotations
+	annotated      Operation // reused by addAnnotations
 }
 
 // decoderBuffers is the memory that a columnDecoder leaves to the next.
@@ -99,7 +98,7 @@ func (d *columnDecoder) readShape() *decodedShape {
 
 // appendOperation appends what AppendOperation would. It decodes each value at its final offset.
 func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedShape) []byte {
-	definition := &operationShape.operation
+	definition, start := &operationShape.operation, len(output)
 	output = appendEnvelope(output, definition.Table, d.readKey(&operationShape.shape))
 	payloadOffset := len(output)
 	output = binary.AppendUvarint(output, uint64(len(definition.Supersedes)))
@@ -111,12 +110,8 @@ func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedSh
 		}
 		output = appendReference(output, definition.Supersedes[index].Column, id, id == previous)
 	}
-	d.writeOffsets = d.writeOffsets[:0]
 	for index, column := range operationShape.writeColumns {
 		write := &definition.Writes[index]
-		if len(operationShape.annotatedWrites) > 0 {
-			d.writeOffsets = append(d.writeOffsets, len(output))
-		}
 		output = binary.AppendUvarint(output, uint64(write.Column)<<flagBits|uint64(write.Priority))
 		if column == nil {
 			output = append(output, write.Value...)
@@ -124,41 +119,38 @@ func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedSh
 			output = d.appendValue(output, column, roleWrite)
 		}
 	}
-	if len(operationShape.annotatedWrites) > 0 {
-		output = d.addAnnotations(output, operationShape)
-	}
 	setPayloadLength(output, payloadOffset)
+	if len(operationShape.annotatedWrites) > 0 {
+		return d.addAnnotations(output, start, operationShape.annotatedWrites)
+	}
 	return output
 }
 
-// addAnnotations inserts into the last operation of output, whose writes are at d.writeOffsets, the annotations that follow its values.
-func (d *columnDecoder) addAnnotations(output []byte, operationShape *decodedShape) []byte {
-	start := d.writeOffsets[operationShape.annotatedWrites[0].index]
-	d.keyValue, output = append(d.keyValue[:0], output[start:]...), output[:start]
-	copiedCount := 0
-	var previousMarks Marks
-	for _, annotated := range operationShape.annotatedWrites {
-		var annotation Annotation
-		annotation.setFlags(annotated.code)
+// addAnnotations rewrites the last operation of output, at start, with the annotations that follow its values.
+func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites []annotatedWrite) []byte {
+	d.keyValue = append(d.keyValue[:0], output[start:]...)
+	reader := wire.NewReader(d.keyValue)
+	if d.annotated.Read(&reader) != nil || d.reader.HasFailed() {
+		d.reader.Fail()
+		return output
+	}
+	for _, annotated := range annotatedWrites {
+		write := &d.annotated.Writes[annotated.index]
+		write.setFlags(annotated.code)
 		if annotated.code&codeHasGeneration != 0 {
-			annotation.Generation = uint32(d.reader.ReadInteger(&d.generations))
+			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}
 		if annotated.code&codeHasMarks != 0 {
-			annotation.Marks = d.readMarks(operationShape.table.getMarkCodes(&operationShape.operation, previousMarks), previousMarks)
-			previousMarks = annotation.Marks
+			write.Marks = NewMarks(decodeMarks(d.reader.ReadCount(&d.markCounts, maxMarkCount), func() uint64 { return uint64(d.reader.ReadInteger(&d.marks)) }))
 		}
 		if annotated.code&codeHasOrigin != 0 {
-			annotation.Origin = readDot(d.reader, &d.origins)
+			write.Origin = readDot(d.reader, &d.origins)
 		}
-		if !annotation.matchesCode(annotated.code) {
+		if !write.matchesCode(annotated.code) {
 			d.reader.Fail()
 		}
-		offset := d.writeOffsets[annotated.index] - start
-		word, wordLength := binary.Uvarint(d.keyValue[offset:])
-		output = binary.AppendUvarint(append(output, d.keyValue[copiedCount:offset]...), word|PriorityEscape)
-		output, copiedCount = AppendAnnotation(output, annotated.code.getPriority(), &annotation), offset+wordLength
 	}
-	return append(output, d.keyValue[copiedCount:]...)
+	return AppendOperation(output[:start], &d.annotated)
 }
 
 // readKey returns a key that is valid until the next operation.

@@ -61,18 +61,16 @@ func matchesMarker(versions []Version, marker *Version) bool {
 		marker.Clock == computeMarkerChecksum(versions) && versions[0].Generation == marker.Generation)
 }
 
-// selectRemoved returns the entries of a record that can belong to the row of the given generation.
-func selectRemoved(versions []Version, generation uint32) []Version {
-	return slices.DeleteFunc(slices.Clone(versions), func(version Version) bool { return version.Value != nil && version.Generation != generation })
+// isKeptDeletion reports whether v is a deletion that a resolution, on a node or a branch, can have written in place of its origin.
+func (v *Version) isKeptDeletion() bool {
+	return v.isEffectiveDeletion() && !v.Origin.IsZero() && (v.Kind == commit.KindResolution || v.Kind == commit.KindMerge)
 }
 
-// findRepeatedDeletion returns the only effective deletion among removed if deletion writes it again, or else nil.
-func findRepeatedDeletion(removed []Version, deletion *Version) *Version {
-	isDeletion := func(version Version) bool {
-		return !isColumn(version.Column) && version.Value != nil && version.isEffectiveDeletion()
-	}
-	if index := slices.IndexFunc(removed, isDeletion); index >= 0 && removed[index].GetOrigin() == deletion.Origin && !slices.ContainsFunc(removed[index+1:], isDeletion) {
-		return &removed[index]
+// findOnlyPresence returns the presence among versions, or nil if there are none or several, or its value is collected.
+func findOnlyPresence(versions []Version) *Version {
+	isPresence := func(version Version) bool { return !isColumn(version.Column) }
+	if index := slices.IndexFunc(versions, isPresence); index >= 0 && versions[index].Value != nil && !slices.ContainsFunc(versions[index+1:], isPresence) {
+		return &versions[index]
 	}
 	return nil
 }
@@ -86,18 +84,17 @@ func (t *Timeline) findMarkerChecksum(deletion *Version) causal.Clock {
 		return deletion.Clock
 	}
 	removed, isComplete := t.readSuperseded(deletion.Dot)
-	removed.Versions = selectRemoved(append(removed.Versions, t.readLastValues(deletion.Dot)...), deletion.Generation)
-	if kept := findRepeatedDeletion(removed.Versions, deletion); kept != nil {
+	if kept := findOnlyPresence(removed.Versions); kept != nil && kept.isEffectiveDeletion() && deletion.isKeptDeletion() {
 		return t.findMarkerChecksum(kept)
 	} else if !isComplete {
 		return 0
 	}
-	return computeMarkerChecksum(removed.Versions)
+	return computeMarkerChecksum(append(removed.Versions, t.readLastValues(deletion.Dot)...))
 }
 
 // findRemovedByChecksum returns the versions that marker removed, or nil if the timeline lacks one. It starts from the
 // versions in local records, and undoes, newest first, the edits that the deletion may not have seen.
-func (t *Timeline) findRemovedByChecksum(marker *Version, generation uint32) []Version {
+func (t *Timeline) findRemovedByChecksum(marker *Version) []Version {
 	var removed []Version
 	var edits []*Supersession
 	for index := range t.records {
@@ -107,8 +104,8 @@ func (t *Timeline) findRemovedByChecksum(marker *Version, generation uint32) []V
 			edits = append(edits, record)
 		}
 	}
-	removed = selectRemoved(removed, generation)
-	if kept := findRepeatedDeletion(removed, marker); kept != nil && t.findMarkerChecksum(kept) == marker.Clock {
+	if kept := findOnlyPresence(removed); kept != nil && marker.isKeptDeletion() && kept.isEffectiveDeletion() && kept.GetOrigin() == marker.Origin &&
+		t.findMarkerChecksum(kept) == marker.Clock {
 		sortVersions(removed)
 		return removed // this node has the deletion that marker has kept
 	}
@@ -123,7 +120,6 @@ func (t *Timeline) findRemovedByChecksum(marker *Version, generation uint32) []V
 		}
 		removed = slices.DeleteFunc(removed, func(version Version) bool { return version.Dot == edits[0].By.Dot })
 		removed, _ = t.appendCompleted(removed, edits[0])
-		removed = selectRemoved(removed, generation)
 		sortVersions(removed)
 		removed = slices.CompactFunc(removed, func(left, right Version) bool { return left.GetReference() == right.GetReference() })
 	}
