@@ -242,8 +242,6 @@ type guardedFile struct {
 	writer Writer
 	// allowedBytes is what the file may write before it checks the free space again.
 	allowedBytes int
-	// nextSyncToLength is the length below which SyncTo does nothing.
-	nextSyncToLength int64
 }
 
 func (f *guardedFile) isBackground() bool {
@@ -286,15 +284,9 @@ func (f *guardedFile) Sync() error { return f.handleSyncError(f.File.Sync()) }
 // SyncData implements vfs.File.
 func (f *guardedFile) SyncData() error { return f.handleSyncError(f.File.SyncData()) }
 
-// SyncTo implements vfs.File. It is a hint to start write-back. Outside Linux's ext file systems it is a full fsync, and is then done less often.
+// SyncTo implements vfs.File.
 func (f *guardedFile) SyncTo(length int64) (isFullSync bool, err error) {
-	const bytesPerFullSync = 16 << 20
-	if length < f.nextSyncToLength {
-		return false, nil
-	}
-	if isFullSync, err = f.File.SyncTo(length); isFullSync {
-		f.nextSyncToLength = length + bytesPerFullSync
-	}
+	isFullSync, err = f.File.SyncTo(length)
 	return isFullSync, f.handleSyncError(err)
 }
 
