@@ -17,7 +17,18 @@ so each failure had to be attributed from Go's source and Microsoft's reference.
 out of its directory before deleting it empties the directory, but a crash between the two steps leaves patient data under a name that nothing cleans up.
 
 **Other file systems.** Linux reports missing hard links as `EPERM`, which Pebble's `LinkOrCopy` takes as final; the file system wrapper now reports it as unsupported.
-Outside ext file systems `SyncTo` is a full fsync, which a table did for each 512 KiB. It is now skipped for 16 MiB after a full one. That gain is by reading, and was not timed.
+Outside ext file systems `SyncTo` is a full fsync, which a table did for each 512 KiB. I skipped it for 16 MiB after a full one, without timing that, and undid it.
+`meshbench return --seed 5101` on an idle machine, alternating with ec7ec5d8, gave these figures. The new build also has the new commit sets and generated keys.
+
+| | ec7ec5d8 | New build |
+|---|---|---|
+| With the skip: return, s | 1.63, 1.92, 1.64 | 1.66, 1.76, 1.94 |
+| Acknowledgement p99, ms | 8.5, 8.9, 7.5 | 14.1, 12.0, 17.0 |
+| Without it: return, s | 1.56, 2.03, 1.74, 2.14, 2.34 | 2.19, 2.06, 1.59, 1.57, 2.13 |
+| Acknowledgement p99, ms | 7.7, 9.8, 10.1, 9.1, 11.2 | 10.5, 15.3, 8.8, 10.4, 10.8 |
+
+I blamed the skip for the first p99. But the second machine had an ext file system, where the skip does nothing, so that was probably a wrong guess.
+The p99 is higher in six of eight pairs, and the cause is not known.
 
 **Sleep.** Link times are instants of the monotonic clock, which stops during sleep on Linux and macOS. Converting one after waking moved a contact
 forward by the whole sleep. The network now records each forward jump of the wall clock, and subtracts the later ones.

@@ -72,7 +72,7 @@ reviewer read the changes. The intent oracle's checks are unchanged. These check
 
 ## State
 
-R1 to R9 are built, with `separate`. **The gates of issue 34 are not met.**
+R1 to R9 are built, with `separate`. **Its gates are not met.**
 
 | Gate | Result | Met |
 |---|---|---|
@@ -107,7 +107,7 @@ The groups are by symptom. At most a few traces of each were read, so the cause 
 
 ### Other failures
 
-The Go tests of `internal`, `test/e2e`, `test/compatibility` and `test/layers` pass, except `TestEachNodeTypeIsClassified`, which could not find the parser's source on this machine.
+The Go tests of `internal`, `test/e2e`, `test/compatibility` and `test/layers` pass, except `TestEachNodeTypeIsClassified`, which cannot find the parser's source under `-trimpath`.
 `test/mysql`, the race detector and the fleet tests were not part of that run.
 
 - `TestRandomHistories` passes its default seeds, and fails 6 of 150. In 136, and probably 72, all inserts of a row are separated, and a resolution leaves its conflict open.
