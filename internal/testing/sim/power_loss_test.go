@@ -72,6 +72,27 @@ func (r *crashRecorder) stop() []crashImage {
 	return r.images
 }
 
+// getServerTips reads no stored epoch. It runs inside Pebble's file operations, where releasing a view can deadlock.
+func (f *storageFixture) getServerTips() causal.Coverage {
+	tips := causal.Coverage{}
+	for _, tip := range f.server.GetGraph().GetVector() {
+		tips.Add(tip)
+	}
+	return tips
+}
+
+// expandTips replaces the result of getServerTips in each image by its whole commit set.
+func (f *storageFixture) expandTips(images []crashImage) []crashImage {
+	for index, image := range images {
+		var tips causal.Vector
+		for epoch, sequence := range image.durable {
+			tips = append(tips, causal.Dot{Epoch: epoch, Sequence: sequence})
+		}
+		images[index].durable = f.server.GetGraph().Expand(tips).ToCoverage()
+	}
+	return images
+}
+
 // TestPowerLoss cuts the power before every file system step of each operation, and again before every
 // step of the recoveries. Whatever was shown must survive, and the rest must be whole commits.
 func TestPowerLoss(t *testing.T) {
@@ -82,9 +103,9 @@ func TestPowerLoss(t *testing.T) {
 			random := rand.New(rand.NewPCG(*firstSeed, 0))
 			recorder := &crashRecorder{random: random, unsyncedPercents: []int{0, 50, 100}}
 			f := newStorageFixture(t, operation, recorder.wrapDisk)
-			recorder.start(f.server.Disk, func() causal.Coverage { return getCoverage(f.server.Store) })
+			recorder.start(f.server.Disk, f.getServerTips)
 			require.NoError(t, operation.run(f))
-			images := recorder.stop()
+			images := f.expandTips(recorder.stop())
 			f.recordCommits(f.server.Store)
 
 			// A short run crashes only one recovery: the first that has to complete the whole operation.
@@ -141,9 +162,9 @@ func (f *storageFixture) checkRecovery(image crashImage, second *crashRecorder) 
 func TestPowerLossAfterRecoveredIngestion(t *testing.T) {
 	recorder := &crashRecorder{unsyncedPercents: []int{0}}
 	f := newStorageFixture(t, storageOperation{}, recorder.wrapDisk)
-	recorder.start(f.server.Disk, func() causal.Coverage { return getCoverage(f.server.Store) })
+	recorder.start(f.server.Disk, f.getServerTips)
 	require.NoError(t, f.applyLaptopCommits(4))
-	for index, image := range recorder.stop() {
+	for index, image := range f.expandTips(recorder.stop()) {
 		recovered := storetest.OpenNode(t, fmt.Sprint("recovered", index), image.disk)
 		recovered.Write(func(writer *storetest.Writer) { writer.Update("patients", 1, "name", "after the recovery") })
 		f.recordCommits(recovered.Store)
