@@ -54,6 +54,7 @@ replaces and records the `instance` file.
 - `TestGeneratedKeyHistories` first required one ascending sequence for each table. A branch can still have `INT` after its node has changed the column to `BIGINT`, so it is one for each type.
 - A generated insert below 2^40 marks one cell as computed, so that it conflicts with an equal insert from a disk image. That was expected to cost nothing else, but seed 79 has a restored node that merges
   its branch a second time, and each such row is then in a conflict of equal values. Nothing is lost, and `keep` closes it.
+  An `UPDATE` of that cell removed the mark, so [row identity](row-identity-redesign.md) replaced it with a tag and `FlagGeneratedKey`.
 - Only the founder's cursor first started above a table's rows. After `CREATE TABLE ... LIKE` and a copy, a laptop then gave a new row the key of a deleted one. Now every new `INT` cursor does.
   A cursor inside a claim never does, because scattered explicit keys would use up a range at each start.
 - An equal update of the marked cell on both images removes the mark. It belongs on the row's presence.

@@ -1,8 +1,5 @@
 # Forwarding: finding a row by its present key
 
-**Not in the product yet.** Commit a4c39f75 has this design's code, tests and manual, and the next commit removes them until it meets [its gates](row-identity-redesign.md#state).
-`git cherry-pick a4c39f75` applies it again.
-
 ## Problem
 
 A row [stays under its birth key](row-identity-redesign.md) when its primary key is updated. Lookups, range scans and constraints need the

@@ -1,8 +1,5 @@
 # Insert tags: their cost, and `separate`
 
-**Not in the product yet.** Commit a4c39f75 has this design's code, tests and manual, and the next commit removes them until it meets [its gates](row-identity-redesign.md#state).
-`git cherry-pick a4c39f75` applies it again.
-
 ## Problem
 
 To separate two concurrent inserts of one key, each edit and each child must record [which insert its author saw](row-identity-redesign.md).

@@ -1,8 +1,5 @@
 # One planner for reverts and branch merges
 
-**Not in the product yet.** Commit a4c39f75 has this design's code, tests and manual, and the next commit removes them until it meets [its gates](row-identity-redesign.md#state).
-`git cherry-pick a4c39f75` applies it again.
-
 This is the part of the [row identity redesign](row-identity-redesign.md) with the rules R5, R6, R7 and R9. The verdicts on failed histories are model-labelled.
 
 ## Problem

@@ -1,8 +1,5 @@
 # Row identity: a row keeps its ID, and causes are recorded
 
-**Not in the product yet.** Commit a4c39f75 has this design's code, tests and manual, and the next commit removes them until it meets [its gates](row-identity-redesign.md#state).
-`git cherry-pick a4c39f75` applies it again.
-
 ## Problem
 
 Until format 3 a row was its primary key. A key update deleted one row and inserted a copy, a revert gave a returning row a new generation, a

@@ -1,19 +1,22 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/base/terminal"
+	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
 )
 
 func newResolveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "resolve --data DIR [ID] ACTION [VERSION]",
+		Use:   "resolve --data DIR [ID] ACTION [VERSION [KEY]]",
 		Short: "Resolve one conflict, or many as one commit",
 		Long: `Resolve the conflict ID. With --table, --kind, --commit or --all, omit the ID to resolve every matching conflict.
 A conflict that has changed since this account last listed it is refused.
@@ -22,11 +25,13 @@ Actions:
   keep      what the tables show stands
   choose    VERSION wins: an ID from "meshdb conflicts", or in bulk a commit ID, by default that of --commit
   restore   bring back the deleted row or the missing parent
-  delete    delete the listed row`,
+  delete    delete the listed row
+  separate  the concurrent insert that wrote VERSION becomes a row of its own, with its children. KEY is its new primary
+            key, as one value or a JSON array; it is optional for an AUTO_INCREMENT key`,
 		Example: `  meshdb resolve --data north 5be1c0de77a04f3b9d21e6aa restore
   meshdb resolve --data north 5be1c0de77a04f3b9d21e6aa choose 9f3c0a17be52d4c8-41
   meshdb resolve --data north --table prescriptions --kind update keep --dry-run`,
-		Args: acceptArguments(1, 3),
+		Args: acceptArguments(1, 4),
 	}
 	var request api.BulkResolveRequest
 	command.Flags().StringVar(&request.Table, "table", "", tableFilterUsage)
@@ -39,6 +44,12 @@ Actions:
 		printText := func(result conflict.Result) {
 			printCommitResult(i, result.CommitResult)
 			i.printLine("It resolves %s.", terminal.FormatCount(result.ResolvedCount, "conflict"))
+			if result.SeparatedKey != nil {
+				i.printLine("The separated row has the key %s.", result.SeparatedKey)
+			}
+			for _, edit := range result.SharedEdits {
+				i.printLine("The author of %s saw several inserts, so its %s stays with %s.", edit.Commit, edit.Column, edit.RowName)
+			}
 			if result.SkippedCount > 0 {
 				i.printLine("It leaves %s open.", terminal.FormatCount(result.SkippedCount, "changed conflict"))
 			}
@@ -49,6 +60,11 @@ Actions:
 			return callAPI(i, "Resolving", http.MethodPost, "/conflicts/resolve", request, printText)
 		case !isBulk && len(i.arguments) >= 2:
 			request.Action, request.Version = conflict.Action(i.arguments[1]), i.getArgument(2)
+			if key := i.getArgument(3); json.Valid([]byte(key)) && strings.HasPrefix(key, "[") {
+				request.Key = json.RawMessage(key)
+			} else if key != "" {
+				request.Key = history.EncodeJSON([]string{key})
+			}
 			return callAPI(i, "Resolving", http.MethodPost, getConflictPath(i.arguments[0])+"/resolve", request.Request, printText)
 		}
 		return addUsageHint(command, errors.New("give an action, and either a conflict's ID or --table, --kind, --commit or --all"))

@@ -1,12 +1,12 @@
 package history
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/wire"
@@ -15,7 +15,6 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
@@ -52,15 +51,28 @@ func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeF
 	}
 	var operation commit.Operation
 	var effect merge.Effect
-	describeRow := func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
+	countChanges := func(_ commit.TableID, row *changeset.Row) int {
+		if effect.Written.Reset(); row.Operations[0].Decode(&operation) == nil {
+			effect.Written.Apply(&commit.Operation{Writes: operation.Writes}, merge.Stamp{})
+		}
+		return len(listChangedGenerations(row.Key, &effect.Written))
+	}
+	describeRecord := func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (changes []RowChange, err error) {
 		if err := row.Operations[0].Decode(&operation); err != nil {
-			return RowChange{}, err
+			return nil, err
 		}
 		// The only error is a collected prior value, which the result reports.
 		_ = timeline.LoadEffect(&effect, &operation, merge.GetStamp(&shown.Header))
-		return describeEffect(table, &effect), nil
+		for _, part := range splitEffect(timeline.GetRow(), &effect) {
+			change := describeEffect(table, part)
+			if change.RowName, err = NameRow(table, row.Key, timeline.GetRow().SelectRow(part.Written.GetGeneration())); err != nil {
+				return nil, err
+			}
+			changes = append(changes, change)
+		}
+		return changes, nil
 	}
-	err = detail.addPage(ctx, view, view.GetCatalog(), chunks, filter.Page, describeRow)
+	err = detail.addPage(ctx, view, view.GetCatalog(), chunks, filter.Page, countChanges, describeRecord)
 	return detail, err
 }
 
@@ -85,33 +97,32 @@ func (c *Changes) start(view *store.View, commits []commit.Commit, filter Change
 	return chunks, errors.Join(err, filter.Validate())
 }
 
-// addPage counts the rows of chunks, and reads and describes those that are on page.
+// addPage counts the changed rows in the records of chunks, and reads and describes those that are on page.
 func (c *Changes) addPage(ctx context.Context, view *store.View, catalog *schema.Catalog, chunks []changeset.Chunk, page Page,
-	describe func(*schema.Table, *changeset.Row, *merge.Timeline) (RowChange, error),
+	countChanges func(commit.TableID, *changeset.Row) int, describe func(*schema.Table, *changeset.Row, *merge.Timeline) ([]RowChange, error),
 ) error {
 	memory := NewListingCharge(view)
 	addChunk := func(chunk changeset.Chunk) error {
 		table, rows := catalog.Tables[chunk.Table], view.NewRowReader(chunk.Table)
 		defer rows.Close()
 		for index := range chunk.Rows {
-			if c.RowCount++; !page.Contains(c.RowCount - 1) {
+			first := c.RowCount
+			if c.RowCount += countChanges(chunk.Table, &chunk.Rows[index]); c.RowCount <= max(first, page.Offset) || !page.Contains(max(first, page.Offset)) {
 				continue
 			}
 			timeline, err := changeset.ReadTimeline(rows, chunk.Rows[index].Key)
 			if err != nil {
 				return err
 			}
-			change, err := describe(table, &chunk.Rows[index], &timeline)
+			changes, err := describe(table, &chunk.Rows[index], &timeline)
+			for ordinal := 0; ordinal < len(changes) && err == nil; ordinal++ {
+				if page.Contains(first + ordinal) {
+					c.Rows, err = append(c.Rows, changes[ordinal]), memory.AddEntry(changes[ordinal].measureText())
+				}
+			}
 			if err != nil {
 				return err
 			}
-			if change.RowName, err = NameRow(table, chunk.Rows[index].Key, timeline.GetRow()); err != nil {
-				return err
-			}
-			if err := memory.AddEntry(change.measureText()); err != nil {
-				return err
-			}
-			c.Rows = append(c.Rows, change)
 		}
 		return ctx.Err()
 	}
@@ -205,12 +216,14 @@ type Span struct {
 	Catalog *schema.Catalog
 	// IsAfterStart is true for Commits and all later commits, and IsAfterEnd only for the later ones.
 	IsAfterStart, IsAfterEnd func(causal.Dot) bool
-	// Branch, if set, adds the unmerged changes that the branch's tables do not show, because a conflict holds them.
-	Branch *merge.BranchState
+	// IsBranch adds the unmerged changes that the branch's tables do not show, because a conflict holds them.
+	IsBranch bool
 	// competitors is filled by Diff. It is nil for a log that no state sync can have changed.
 	competitors *competingCommits
 	// suppression is filled by Diff. It is nil for a branch, whose diff lists what a merge would write.
 	suppression *pastSuppression
+	// changeCounts is filled by Diff. It maps the derive.RowID of each record with several changed rows to their number.
+	changeCounts *sync.Map
 }
 
 // Diff returns the net change of what the tables showed before and after the span.
@@ -219,6 +232,7 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	if err != nil {
 		return changes, err
 	}
+	s.changeCounts = new(sync.Map)
 	removeUnchanged := func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }
 	err = concurrent.RunOnAllCores(ctx, len(chunks), removeUnchanged)
 	if err == nil && s.suppression != nil {
@@ -227,18 +241,21 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	if err == nil && s.suppression != nil && len(s.suppression.rows) > 0 {
 		if chunks, err = changes.start(view, s.Commits, filter); err == nil {
 			chunks = s.suppression.addChangedRows(chunks)
+			s.changeCounts.Clear()
 			err = concurrent.RunOnAllCores(ctx, len(chunks), removeUnchanged)
 		}
 	}
 	if err != nil {
 		return changes, err
 	}
-	comparison := rowComparison{span: s}
-	describeRow := func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
-		err := comparison.load(table, row, timeline)
-		return comparison.describe(table), err
+	comparison := recordComparison{span: s}
+	countChanges := func(table commit.TableID, row *changeset.Row) int {
+		if count, hasSeveral := s.changeCounts.Load(derive.RowID{Table: table, Key: string(row.Key)}); hasSeveral {
+			return count.(int)
+		}
+		return 1
 	}
-	err = changes.addPage(ctx, view, s.Catalog, chunks, filter.Page, describeRow)
+	err = changes.addPage(ctx, view, s.Catalog, chunks, filter.Page, countChanges, comparison.describeRecord)
 	return changes, err
 }
 
@@ -261,13 +278,13 @@ func (s Span) listAffectedTables(view *store.View, filter ChangeFilter) []*schem
 func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) error {
 	table, rows := s.Catalog.Tables[chunk.Table], view.NewRowReader(chunk.Table)
 	defer rows.Close()
-	comparison, changed := rowComparison{span: s}, chunk.Rows[:0]
+	comparison, changed := recordComparison{span: s}, chunk.Rows[:0]
 	for _, row := range chunk.Rows {
 		timeline, err := changeset.ReadTimeline(rows, row.Key)
 		if err == nil {
 			err = comparison.load(table, &row, &timeline)
 		}
-		if err == nil && s.Branch == nil {
+		if err == nil && !s.IsBranch {
 			err = comparison.checkWrites(&row, &timeline)
 		}
 		if err == nil && s.competitors != nil {
@@ -277,11 +294,14 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 			return classifyContentError(err, table)
 		} else if s.suppression != nil {
 			s.suppression.addRow(table, row.Key, timeline.GetRow(), &comparison.rows)
+			if view.GetTableCounts(table.ID).Marked > 0 {
+				s.suppression.addClaims(table.ID, &comparison.rows)
+			}
 		}
-		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool {
-			return bytes.Equal(before, after)
-		}) || s.Branch != nil && !comparison.getBranchChange(table).IsEmpty() {
-			changed = append(changed, row)
+		if count := len(comparison.changedRows); count > 0 {
+			if changed = append(changed, row); count > 1 {
+				s.changeCounts.Store(derive.RowID{Table: table.ID, Key: string(row.Key)}, count)
+			}
 		}
 	}
 	chunk.Rows = changed
@@ -293,103 +313,4 @@ func classifyContentError(err error, table *schema.Table) error {
 		return NewError(ErrRefused, "table %s: %w, because gc removed them; try a node that retains them", table.Name, err)
 	}
 	return err
-}
-
-// rowComparison holds what a row showed before (index 0) and after (index 1) a span.
-type rowComparison struct {
-	span        Span
-	operation   commit.Operation
-	effect      merge.Effect
-	rows        [2]merge.Row
-	projections [2]merge.Projection
-	values      [2][]value.Value
-}
-
-func (c *rowComparison) load(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (err error) {
-	// Rewind cannot tell that a whole record is missing, but the operations name what it held.
-	if len(row.Operations) > 0 && row.Operations[0].Decode(&c.operation) == nil {
-		err = timeline.LoadEffect(&c.effect, &c.operation, merge.GetStamp(row.Operations[0].Header))
-	}
-	for side, isUndone := range []func(causal.Dot) bool{c.span.IsAfterStart, c.span.IsAfterEnd} {
-		if err == nil {
-			err = timeline.Rewind(&c.rows[side], isUndone)
-		}
-		if c.span.suppression != nil {
-			c.rows[side].IsSuppressed = c.span.suppression.rows[derive.RowID{Table: table.ID, Key: string(row.Key)}][side]
-		}
-		if err == nil {
-			c.values[side], err = c.projections[side].GetValues(table, row.Key, &c.rows[side])
-		}
-	}
-	return err
-}
-
-// checkWrites fails with ErrContentCollected if a commit that arrived without its history has superseded a write of the span.
-func (c *rowComparison) checkWrites(row *changeset.Row, timeline *merge.Timeline) error {
-	writeCount, isInSpan := 0, make(map[causal.Dot]bool, len(row.Operations))
-	for index := range row.Operations {
-		if operation := &row.Operations[index]; operation.Decode(&c.operation) == nil {
-			writeCount, isInSpan[operation.Header.Dot] = writeCount+merge.CountRowWrites(&c.operation), true
-		}
-	}
-	if timeline.CountRewindableWrites(c.span.IsAfterStart, func(dot causal.Dot) bool { return isInSpan[dot] }) < writeCount {
-		return merge.ErrContentCollected
-	}
-	return nil
-}
-
-func (c *rowComparison) describe(table *schema.Table) RowChange {
-	before, after := c.values[0], c.values[1]
-	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}}
-	if before == nil && after != nil {
-		change.Action = ActionInsert
-	} else if before != nil && after == nil {
-		change.Action = ActionDelete
-	}
-	for position, column := range table.Columns {
-		if before == nil && after == nil || before != nil && after != nil && bytes.Equal(before[position], after[position]) {
-			continue
-		}
-		cell := ColumnChange{Column: column.Name}
-		if before != nil {
-			cell.Before = encodeValue(column, before[position])
-		}
-		if after != nil {
-			cell.After = encodeValue(column, after[position])
-		}
-		change.Columns = append(change.Columns, cell)
-	}
-	if c.span.Branch != nil {
-		addConflictingChanges(&change, c.getBranchChange(table))
-	}
-	return change
-}
-
-func (c *rowComparison) getBranchChange(table *schema.Table) *merge.BranchChange {
-	return &merge.BranchChange{State: c.span.Branch, Table: table, Before: &c.rows[0], After: &c.rows[1]}
-}
-
-// addConflictingChanges adds to described what a branch wrote into a conflict or discarded from one.
-func addConflictingChanges(described *RowChange, change *merge.BranchChange) {
-	if change.RepeatsDeletion() {
-		described.Action = ActionDelete
-	} else if change.HasConflictingPresence() && described.Action == ActionUpdate {
-		if described.Action, described.IsPending = ActionInsert, true; change.After.IsShown() {
-			described.Action = ActionDelete
-		}
-	}
-	for _, column := range change.ListChangedColumns() {
-		isListed := slices.ContainsFunc(described.Columns, func(cell ColumnChange) bool { return cell.Column == column.Name })
-		before, shown := change.Before.FindShown(change.Table, column), change.After.FindShown(change.Table, column)
-		for _, added := range change.ListAdded(column.ID) {
-			cell := ColumnChange{Column: column.Name, After: encodeValue(column, added.Value)}
-			if before != nil {
-				cell.Before = encodeValue(column, before.Value)
-			}
-			cell.IsPending = !change.After.IsShown() || column.Drop != nil || shown == nil || shown.GetID() != added.GetID()
-			if cell.IsPending || !isListed {
-				described.Columns = append(described.Columns, cell)
-			}
-		}
-	}
 }

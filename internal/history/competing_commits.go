@@ -19,7 +19,7 @@ type competingCommits struct {
 }
 
 // addRow adds the competitors for row, which comparison has loaded.
-func (c *competingCommits) addRow(table *schema.Table, row *changeset.Row, comparison *rowComparison) error {
+func (c *competingCommits) addRow(table *schema.Table, row *changeset.Row, comparison *recordComparison) error {
 	var written merge.Row
 	var supersededColumns []commit.ColumnID
 	operation, after := &comparison.operation, &comparison.rows[1]
@@ -38,21 +38,30 @@ func (c *competingCommits) addRow(table *schema.Table, row *changeset.Row, compa
 	// Another commit's presence matters if it deletes the row, replaces it, or shows it despite the span's deletion.
 	for _, presence := range after.GetPresence() {
 		isReplaced := func(version merge.Version) bool { return version.Generation < presence.Generation }
-		if presence.IsDeletion() || written.IsDeleted() || slices.ContainsFunc(written.Versions, isReplaced) {
+		isHidden := func(version merge.Version) bool { return presence.Covers(version.Generation) }
+		if slices.ContainsFunc(written.Versions, isHidden) || !presence.IsDeletion() && written.IsDeleted() || slices.ContainsFunc(written.Versions, isReplaced) {
 			c.addCompetitor(&presence, comparison)
 		}
 	}
 	for _, column := range table.Columns {
 		if len(written.GetRegister(column.ID)) > 0 || slices.Contains(supersededColumns, column.ID) {
-			c.addCompetitor(comparison.rows[0].FindShown(table, column), comparison)
-			c.addCompetitor(after.FindShown(table, column), comparison)
+			for side := range comparison.rows {
+				for row := range comparison.rows[side].IterateRows() {
+					c.addCompetitor(row.FindShown(table, column), comparison)
+				}
+			}
+		}
+	}
+	for _, version := range after.GetRegister(commit.KeyColumn) {
+		if written.HasKeyVersion() {
+			c.addCompetitor(&version, comparison)
 		}
 	}
 	return nil
 }
 
 // addCompetitor records the commit of version, which can be nil, if the row has version on both sides of the span.
-func (c *competingCommits) addCompetitor(version *merge.Version, comparison *rowComparison) {
+func (c *competingCommits) addCompetitor(version *merge.Version, comparison *recordComparison) {
 	if version != nil && hasVersion(&comparison.rows[0], version) && hasVersion(&comparison.rows[1], version) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -68,10 +68,13 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		if isHeld[string(key)] {
 			return nil
 		}
-		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
-			draft.EraseRow()
-			hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
-		} else {
+		draft.Reset(table, row, commit.KindWrite)
+		for _, generation := range row.ListGenerations() {
+			if draft.SelectRow(generation); table.Drop != nil {
+				draft.EraseRow()
+				hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
+				continue
+			}
 			for _, column := range table.DroppedColumns {
 				if draft.EraseColumn(column) && !slices.Contains(clearedColumns, column) {
 					clearedColumns = append(clearedColumns, column)
@@ -105,9 +108,9 @@ func findSuppressedRowsInConflict(view *store.View, table *schema.Table) (isHeld
 		if err := state.ReadPresence(&source, table.ID, open.RowKey); err != nil {
 			return err
 		}
-		keys, _, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
-		for _, key := range keys {
-			isHeld[key] = true
+		ids, _, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
+		for _, id := range ids {
+			isHeld[id.Key] = true
 		}
 		return err
 	})

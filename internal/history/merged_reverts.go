@@ -42,19 +42,3 @@ func ListRevertSettings(target *store.View, commits []commit.Commit, base causal
 func isRevertSetting(setting commit.Setting) bool {
 	return strings.HasPrefix(setting.Key, RevertKeyPrefix)
 }
-
-// revertWriters holds the commits that last recorded a revert, or its undoing.
-type revertWriters struct {
-	all map[causal.Dot]bool
-	// byTarget has them by the reverted commit.
-	byTarget map[causal.Dot]causal.Dot
-}
-
-func readRevertWriters(view *store.View) (revertWriters, error) {
-	writers := revertWriters{map[causal.Dot]bool{}, map[causal.Dot]causal.Dot{}}
-	return writers, view.ScanSettings(RevertKeyPrefix, func(key string, version store.SettingVersion) {
-		if target, err := causal.ParseDot(strings.TrimPrefix(key, RevertKeyPrefix)); err == nil {
-			writers.all[version.Dot], writers.byTarget[target] = true, version.Dot
-		}
-	})
-}

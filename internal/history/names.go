@@ -60,7 +60,16 @@ func FindTable(catalog *schema.Catalog, name string) (*schema.Table, error) {
 
 // ParseRowKey encodes a primary key given as a JSON array or, for a key of one column, as plain text. A
 // binary value is hexadecimal with the prefix 0x, as in results.
-func ParseRowKey(table *schema.Table, text string) (key []byte, err error) {
+func ParseRowKey(table *schema.Table, text string) ([]byte, error) {
+	values, err := ParseKeyValues(table, text)
+	if err != nil {
+		return nil, err
+	}
+	return table.AppendKey(nil, table.Primary, values), nil
+}
+
+// ParseKeyValues is ParseRowKey for the values by position. Only those of the primary key are set.
+func ParseKeyValues(table *schema.Table, text string) ([]value.Value, error) {
 	var parts []any
 	decoder := json.NewDecoder(strings.NewReader(text))
 	decoder.UseNumber()
@@ -71,15 +80,16 @@ func ParseRowKey(table *schema.Table, text string) (key []byte, err error) {
 		return nil, NewError(ErrInvalidInput, "the row key has %d values, and the primary key of %s is (%s); give a JSON array with one value for each column",
 			len(parts), table.Name, strings.Join(schema.GetColumnNames(table.Primary.Columns), ", "))
 	}
+	values := make([]value.Value, len(table.Columns))
 	for index, position := range table.Primary.Positions {
 		column := table.Columns[position]
 		encoded, err := parseKeyValue(column.Type, parts[index])
 		if err != nil {
 			return nil, NewError(ErrInvalidInput, "invalid row key for column %s.%s: %w", table.Name, column.Name, err)
 		}
-		key = column.Type.AppendKey(key, encoded)
+		values[position] = encoded
 	}
-	return key, nil
+	return values, nil
 }
 
 func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
@@ -101,9 +111,9 @@ func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
 	return nil, fmt.Errorf("expected a string or a number, got %v", part)
 }
 
-// NameRow returns the name of row, which is at key and has been written.
+// NameRow returns the name of row, whose birth key is key.
 func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
-	values, err := new(merge.Projection).GetHiddenValues(table, key, row.SelectNamingPresence())
+	values, err := new(merge.Projection).GetHiddenValues(table, key, row)
 	if err != nil {
 		return RowName{}, fmt.Errorf("table %s: %w", table.Name, err)
 	}
@@ -114,16 +124,16 @@ func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
 	return RowName{table.DatabaseName, table.Name, EncodeJSON(keyValues)}, nil
 }
 
-// readRowName returns the name of the row at key, which has been written.
-func readRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowName, error) {
-	row, err := rows.GetRow(table.ID, key)
+// readRowName returns the name of a row that has been written.
+func readRowName(rows *store.RowReaders, table *schema.Table, id merge.RowID) (RowName, error) {
+	record, err := rows.GetRow(table.ID, []byte(id.Key))
 	if err != nil {
 		return RowName{}, err
 	}
-	return NameRow(table, key, row)
+	return NameRow(table, record.BirthKey, record.SelectRow(id.Generation))
 }
 
-// ReadKeyName returns the RowName.Key of the row at key, or nil if key is nil or was never written.
+// ReadKeyName returns the RowName.Key of the last row with the birth key key, or nil if key is nil or was never written.
 func ReadKeyName(view *store.View, table *schema.Table, key []byte) (json.RawMessage, error) {
 	if key == nil {
 		return nil, nil
@@ -134,6 +144,6 @@ func ReadKeyName(view *store.View, table *schema.Table, key []byte) (json.RawMes
 	if err != nil || len(row.Versions) == 0 {
 		return nil, err
 	}
-	name, err := NameRow(table, key, row)
+	name, err := NameRow(table, key, row.SelectLastRow())
 	return name.Key, err
 }

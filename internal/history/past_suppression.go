@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
@@ -27,19 +28,23 @@ type pastSuppression struct {
 	hasArrivals map[commit.TableID]bool
 	// copyKeys holds, by table, the keys of the written rows that have the mark of a copy on either side.
 	copyKeys map[commit.TableID][]string
-	rows     map[derive.RowID][2]bool
+	// claimedKeys holds, by table, the present keys of the written rows on either side, if the table can have hidden duplicates.
+	claimedKeys map[commit.TableID]map[string][]string
+	// rows holds the generations of the live rows of each record that are not shown. That includes hidden duplicates.
+	rows map[derive.RowID][2][]uint32
 }
 
 func newPastSuppression() *pastSuppression {
 	return &pastSuppression{
-		sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, copyKeys: map[commit.TableID][]string{}, rows: map[derive.RowID][2]bool{},
+		sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, copyKeys: map[commit.TableID][]string{},
+		claimedKeys: map[commit.TableID]map[string][]string{}, rows: map[derive.RowID][2][]uint32{},
 	}
 }
 
 // addRow receives both sides of each row that the span writes.
 func (p *pastSuppression) addRow(table *schema.Table, key []byte, stored *merge.Row, sides *[2]merge.Row) {
 	isSource := sides[0].HasCompetingMoves() || sides[1].HasCompetingMoves()
-	isArrival := stored.IsSuppressed || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
+	isArrival := len(stored.ListSuppressed()) > 0 || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
 	isCopy := sides[0].HasCopyMark() || sides[1].HasCopyMark()
 	if !isSource && !isArrival && !isCopy {
 		return
@@ -65,17 +70,21 @@ func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *
 		sourceKeys, err := p.listSourceKeys(view, table.ID)
 		for side, isUndone := range []func(causal.Dot) bool{span.IsAfterStart, span.IsAfterEnd} {
 			past := pastRows{ctx, readers, isUndone}
-			var keys []string
+			var keys []merge.RowID
 			if err == nil {
 				keys, err = past.listSuppressedKeys(table, sourceKeys)
 			}
 			if err == nil {
 				keys, err = past.appendStaleCopies(keys, span, table, p.copyKeys[table.ID])
 			}
-			for _, key := range keys {
-				sides := p.rows[derive.RowID{Table: table.ID, Key: key}]
-				sides[side] = true
-				p.rows[derive.RowID{Table: table.ID, Key: key}] = sides
+			if err == nil {
+				keys, err = past.appendHiddenDuplicates(keys, table.ID, p.claimedKeys[table.ID])
+			}
+			slices.SortFunc(keys, merge.RowID.Compare)
+			for _, id := range slices.Compact(keys) {
+				sides := p.rows[derive.RowID{Table: table.ID, Key: id.Key}]
+				sides[side] = append(sides[side], id.Generation)
+				p.rows[derive.RowID{Table: table.ID, Key: id.Key}] = sides
 			}
 		}
 		if err != nil {
@@ -109,13 +118,13 @@ func (p *pastSuppression) addChangedRows(chunks []changeset.Chunk) []changeset.C
 	for _, chunk := range chunks {
 		rowsByTable[chunk.Table] = append(rowsByTable[chunk.Table], chunk.Rows...)
 		for _, row := range chunk.Rows {
-			if id := (derive.RowID{Table: chunk.Table, Key: string(row.Key)}); p.rows[id] != [2]bool{} {
+			if id := (derive.RowID{Table: chunk.Table, Key: string(row.Key)}); p.rows[id][0] != nil || p.rows[id][1] != nil {
 				isWritten[id] = true
 			}
 		}
 	}
 	for id, sides := range p.rows {
-		if sides[0] != sides[1] && !isWritten[id] {
+		if !slices.Equal(sides[0], sides[1]) && !isWritten[id] {
 			rowsByTable[id.Table] = append(rowsByTable[id.Table], changeset.Row{Key: []byte(id.Key)})
 		}
 	}
@@ -134,14 +143,14 @@ type pastRows struct {
 	isUndone func(causal.Dot) bool
 }
 
-// readPresence returns a copy of the presence versions of a row.
+// readPresence returns a copy of the presence and key versions of a record.
 func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, error) {
 	past := new(merge.Row)
 	timeline, err := changeset.ReadTimeline(p.readers.GetReader(table), key)
 	if err = cmp.Or(err, p.ctx.Err()); err == nil {
 		err = timeline.Rewind(past, p.isUndone)
 	}
-	past.Versions = past.GetPresence()
+	past.Versions, past.BirthKey = append(past.GetPresence(), past.GetRegister(commit.KeyColumn)...), bytes.Clone(key)
 	for index := range past.Versions {
 		past.Versions[index].Value = bytes.Clone(past.Versions[index].Value)
 	}
@@ -149,8 +158,8 @@ func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, er
 }
 
 // listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress.
-func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
-	isUntraced := map[merge.SourceName]bool{}
+func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (keys []merge.RowID, _ error) {
+	isUntraced := map[legacymove.SourceName]bool{}
 	for _, key := range sourceKeys {
 		source, err := p.readPresence(table.ID, key)
 		if err != nil {
@@ -173,25 +182,77 @@ func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (
 	return keys, nil
 }
 
-// appendStaleCopies appends to keys those of the stale copies in table that are among copyKeys, or whose original span writes.
-func (p pastRows) appendStaleCopies(keys []string, span *Span, table *schema.Table, copyKeys []string) ([]string, error) {
+// appendStaleCopies appends the stale copies in table whose birth keys are among copyKeys, or whose original span writes.
+func (p pastRows) appendStaleCopies(ids []merge.RowID, span *Span, table *schema.Table, copyKeys []string) ([]merge.RowID, error) {
 	for _, source := range span.Catalog.ListCopySources(table) {
 		for _, key := range append(span.listWrittenKeys(source), copyKeys...) {
-			original, err := p.readPresence(source, []byte(key))
+			originals, err := p.readPresence(source, []byte(key))
 			if err != nil {
 				return nil, err
-			} else if !original.HasDeletionWithoutCopy(table.ID) {
+			} else if !originals.HasDeletionWithoutCopy(table.ID) {
 				continue
 			}
-			row, err := p.readPresence(table.ID, []byte(key))
-			if err != nil {
-				return nil, err
-			} else if row.IsStaleCopy(table, span.Catalog.Tables[source], original) {
-				keys = append(keys, key)
+			for _, copyKey := range originals.ListKeys() {
+				record, err := p.readPresence(table.ID, copyKey)
+				if err != nil {
+					return nil, err
+				}
+				ids = append(ids, record.ListStaleCopies(table, span.Catalog.Tables[source], originals)...)
 			}
 		}
 	}
-	return keys, nil
+	return ids, nil
+}
+
+// addClaims receives both sides of each record that the span writes in a table that can have hidden duplicates.
+func (p *pastSuppression) addClaims(table commit.TableID, sides *[2]merge.Record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.claimedKeys[table] == nil {
+		p.claimedKeys[table] = map[string][]string{}
+	}
+	for side := range sides {
+		for row := range sides[side].IterateRows() {
+			if key := string(row.GetKey(row.BirthKey)); row.IsShown() {
+				p.claimedKeys[table][key] = append(p.claimedKeys[table][key], string(row.BirthKey))
+			}
+		}
+	}
+}
+
+// appendHiddenDuplicates appends to suppressed the hidden duplicates of each key in claimants, which maps it to birth keys. It misses a row
+// from a third record that has left the key since.
+func (p pastRows) appendHiddenDuplicates(suppressed []merge.RowID, table commit.TableID, claimants map[string][]string) ([]merge.RowID, error) {
+	hidden := slices.Clip(suppressed)
+	for key, birthKeys := range claimants {
+		stored, err := p.readers.GetRow(table, []byte(key))
+		if err != nil {
+			return nil, err
+		}
+		birthKeys = append(slices.Clone(birthKeys), key)
+		for _, holder := range stored.ListKeyHolders() {
+			birthKeys = append(birthKeys, holder.Key)
+		}
+		if slices.Sort(birthKeys); birthKeys[0] == birthKeys[len(birthKeys)-1] && stored.HasOneRow() {
+			continue
+		}
+		var holders []merge.IdentifiedRow
+		for _, birthKey := range slices.Compact(birthKeys) {
+			record, err := p.readPresence(table, []byte(birthKey))
+			if err != nil {
+				return nil, err
+			}
+			for row := range record.IterateRows() {
+				if row.IsShown() && string(row.GetKey(row.BirthKey)) == key && !slices.Contains(suppressed, row.GetID()) {
+					holders = append(holders, merge.IdentifiedRow{ID: row.GetID(), Row: row})
+				}
+			}
+		}
+		for merge.RankKeyHolders(holders); len(holders) > 1; holders = holders[1:] {
+			hidden = append(hidden, holders[1].ID)
+		}
+	}
+	return hidden, nil
 }
 
 func (s *Span) listWrittenKeys(table commit.TableID) (keys []string) {
@@ -206,13 +267,15 @@ func (s *Span) listWrittenKeys(table commit.TableID) (keys []string) {
 }
 
 // findKeysBySource returns the keys of the rows of table with a result of merge.Row.ListCommonSources in isSelected.
-func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[merge.SourceName]bool) (keys []string, _ error) {
+func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[legacymove.SourceName]bool) (keys []merge.RowID, _ error) {
 	err := p.readers.ScanRows(table, func(key []byte, row *merge.Row) (err error) {
 		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return p.isUndone(version.Dot) }) {
 			row, err = p.readPresence(table, key)
 		}
-		if err == nil && slices.ContainsFunc(row.ListCommonSources(), func(name merge.SourceName) bool { return isSelected[name] }) {
-			keys = append(keys, string(key))
+		for row := range row.IterateRows() {
+			if row.IsShown() && slices.ContainsFunc(row.ReadMoves().ListCommonSources(), func(name legacymove.SourceName) bool { return isSelected[name] }) {
+				keys = append(keys, row.GetID())
+			}
 		}
 		return err
 	})

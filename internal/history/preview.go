@@ -135,17 +135,15 @@ func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) (err error
 	defer rows.Close()
 	defer kv.CloseCursor(committed, &err)
 	var operation commit.Operation
-	var after merge.Row
+	var after merge.Record
 	for _, row := range written {
 		before, err := rows.GetRow(row.Key)
 		if err = cmp.Or(err, row.Operations[0].Decode(&operation)); err != nil {
 			return err
 		}
-		after.Reset()
-		after.Versions = append(after.Versions, before.Versions...)
-		after.Apply(&operation, merge.GetStamp(&b.effect.Commit.Header))
-		after.IsSuppressed = after.IsShown() && !merge.IsShownEncoding(committed.Lookup(row.Key))
-		if err := b.addRow(row.Key, before, &after, operation.Writes); err != nil {
+		if err := derive.DecodeRow(&after, &b.effect.After, b.table.ID, row.Key, committed.Lookup(row.Key), derive.SelectAllValues); err != nil {
+			return err
+		} else if err := b.addRecord(row.Key, before, &after, operation.Writes); err != nil {
 			return err
 		}
 		if b.effect.Commit.Kind == commit.KindResolution {
@@ -161,28 +159,35 @@ func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) (err error
 }
 
 func (b *tablePreviewBuilder) addUnwrittenRow(key []byte, row *merge.Row) error {
-	if b.writtenKeys[string(key)] || !row.IsShown() {
+	if b.writtenKeys[string(key)] || !slices.ContainsFunc(slices.Collect(row.IterateRows()), (*merge.Row).IsShown) {
 		return nil
 	}
-	return b.addRow(key, row, row, nil)
+	return b.addRecord(key, row, row, nil)
 }
 
-func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, writes []commit.Write) (err error) {
-	wasShown, isShown := b.wasLive && before.IsVisible(), b.table.Drop == nil && after.IsVisible()
-	isAnotherRow := len(before.Versions) == 0 || after.GetGeneration() != before.GetGeneration()
-	isRemoved, isAdded := wasShown && (!isShown || isAnotherRow), isShown && (!wasShown || isAnotherRow)
-	if isRemoved {
-		b.counts.DeletedCount++
-		err = b.listRow(&b.counts.DeletedRows, key, before)
-	}
-	switch {
-	case isAdded && isAnotherRow && b.effect.Commit.Kind == commit.KindMerge:
-		b.counts.InsertedCount++
-	case isAdded:
-		b.counts.RestoredCount++
-		err = cmp.Or(err, b.listRow(&b.counts.RestoredRows, key, after))
+func (b *tablePreviewBuilder) addRow(before, after *merge.Row, isNew bool) error {
+	wasShown, beforeErr := b.effect.Before.GetState().IsRowShown(b.table.ID, before)
+	isShown, afterErr := b.effect.After.IsRowShown(b.table.ID, after)
+	switch wasShown, isShown = wasShown && b.wasLive, isShown && b.table.Drop == nil; {
+	case beforeErr != nil || afterErr != nil || !wasShown && !isShown:
+		return cmp.Or(beforeErr, afterErr)
 	case wasShown && isShown:
-		err = b.countUpdate(key, before, after)
+		return b.countUpdate(before.BirthKey, before, after)
+	case wasShown:
+		b.counts.DeletedCount++
+		return b.listRow(&b.counts.DeletedRows, before.BirthKey, before)
+	case isNew && b.effect.Commit.Kind == commit.KindMerge:
+		b.counts.InsertedCount++
+		return nil
+	}
+	b.counts.RestoredCount++
+	return b.listRow(&b.counts.RestoredRows, after.BirthKey, after)
+}
+
+func (b *tablePreviewBuilder) addRecord(key []byte, before, after *merge.Record, writes []commit.Write) (err error) {
+	previous := before.ListGenerations()
+	for _, generation := range listGenerations(before, after) {
+		err = cmp.Or(err, b.addRow(before.SelectRow(generation), after.SelectRow(generation), !slices.Contains(previous, generation)))
 	}
 	b.buffer = wire.AppendBytes(binary.AppendUvarint(b.buffer[:0], uint64(b.table.ID)), key)
 	for _, count := range []int{b.counts.DeletedCount, b.counts.RestoredCount, len(writes)} {
@@ -232,7 +237,7 @@ func (b *previewBuilder) addClosedConflicts() error {
 			closed.Column = merge.FindColumn(open.Table, commit.ColumnID(open.Subject)).Name
 		}
 		if len(b.ClosedConflicts) < maxPreviewListLength {
-			closed.RowName, err = readRowName(rows, open.Table, open.RowKey)
+			closed.RowName, err = readRowName(rows, open.Table, open.GetRowID())
 		}
 		b.addClosedConflict(closed)
 		return err

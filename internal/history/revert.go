@@ -162,30 +162,48 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 	return settings, nil
 }
 
+// targetSet holds the commits to revert, each with the private commits that it has merged.
+type targetSet map[causal.Dot]MergedOrigins
+
+// contains reports whether a target is or has merged the commit dot.
+func (s targetSet) contains(dot causal.Dot) bool {
+	if _, isTarget := s[dot]; isTarget {
+		return true
+	}
+	for _, origins := range s {
+		if origins.contains(dot) {
+			return true
+		}
+	}
+	return false
+}
+
 // planRevert adds the inverse schema changes to transaction, and returns the plan for the rows.
-func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (*changeset.Plan, error) {
+func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (_ *changeset.Plan, err error) {
 	view := transaction.GetView()
-	moves, err := indexMoves(chunks)
-	if err == nil {
-		err = revertSchema(transaction, targets, chunks, moves)
+	check := dropCheck{view, targetSet{}, chunks}
+	for index := range targets {
+		if check.targets[targets[index].Dot], err = readOwnOrigins(&targets[index].Header); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	generations, err := indexNewGenerations(chunks, moves)
-	if err != nil {
-		return nil, err
-	}
-	writers, err := readRevertWriters(view)
+	copySources, err := revertSchema(transaction, targets, check)
 	if err != nil {
 		return nil, err
 	}
 	ancestry := &ancestryCache{ctx: ctx, view: view, ancestors: map[causal.Dot]*causal.CommitSet{}}
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
+		PrecedesOperation: func(stamp merge.Stamp, header *commit.Header) (bool, error) {
+			if stamp.Clock >= header.Clock {
+				return false, nil
+			}
+			isConcurrent, err := ancestry.isConcurrent(stamp.Dot, header.Dot)
+			return !isConcurrent, err
+		},
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
-			editor.writers, editor.newGenerations, editor.ancestry = writers, generations, ancestry
+			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], check.targets)
+			editor.target.IsConcurrent, editor.target.DeletesCopies = ancestry.isConcurrent, copySources[id] != nil
 			return editor
 		},
 	}
@@ -196,66 +214,30 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	return set.BuildPlan(ctx, view)
 }
 
-// moveTarget is the key that a commit gave a row by a primary key update.
-type moveTarget struct {
-	commit causal.Dot
-	table  commit.TableID
-	key    string
-}
-
-// indexMoves returns the previous key of each row that an operation in chunks moved.
-func indexMoves(chunks []changeset.Chunk) (map[moveTarget][]byte, error) {
-	moves := map[moveTarget][]byte{}
-	return moves, changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row) {
-		if presence := written.GetPresence(); len(presence) > 0 && presence[0].Priority != commit.Pending {
-			if destination := presence[0].GetOwnMove(); destination != nil {
-				moves[moveTarget{dot, table, string(destination)}] = key
-			}
-		}
-	})
-}
-
-// indexNewGenerations returns, by its previous key, the generation that each row of moves got under its new one.
-func indexNewGenerations(chunks []changeset.Chunk, moves map[moveTarget][]byte) (map[moveTarget]uint32, error) {
-	if len(moves) == 0 {
-		return nil, nil
-	}
-	generations := map[moveTarget]uint32{}
-	return generations, changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row) {
-		if source := moves[moveTarget{dot, table, string(key)}]; source != nil {
-			generations[moveTarget{dot, table, string(source)}] = written.GetGeneration()
-		}
-	})
-}
-
-// revertEditor inverts the operations on a row, which are newest first.
+// revertEditor inverts the operations on a record, which are newest first.
 type revertEditor struct {
 	table *schema.Table
 	// dropped lists the columns that the revert itself drops. A write to one would only open a conflict.
 	dropped   []commit.ColumnID
-	moves     map[moveTarget][]byte
-	writers   revertWriters
 	operation commit.Operation
-	effect    merge.Effect
-	// newGenerations is the result of indexNewGenerations.
-	newGenerations map[moveTarget]uint32
-	ancestry       *ancestryCache
+	target    merge.RevertTarget
 }
 
-func newRevertEditor(before, after *schema.Table, moves map[moveTarget][]byte) *revertEditor {
-	editor := &revertEditor{table: after, moves: moves}
+func newRevertEditor(before, after *schema.Table, targets targetSet) *revertEditor {
+	editor := &revertEditor{table: after}
+	editor.target.IsOwnOrigin = func(origin causal.Dot) bool { return targets[editor.target.Dot].contains(origin) }
 	for _, column := range listDroppedColumns(before, after) {
 		editor.dropped = append(editor.dropped, column.ID)
 	}
 	return editor
 }
 
-func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
-	var timeline merge.Timeline // read only if a record is not inline
+func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row, stored *merge.Record, rows *store.RowReader) error {
+	var timeline merge.Timeline // read only if a history record is not inline
 	readTimeline := func() error {
 		records, err := rows.GetHistory(changed.Key, stored)
 		timeline = merge.NewTimeline(stored, records)
-		draft.SetHistory(records)
+		planner.SetHistory(records)
 		return err
 	}
 	if stored.History.HasArchive {
@@ -270,26 +252,21 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool {
 			return slices.Contains(e.dropped, reference.Column)
 		})
-		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.effect.LoadInline(stored, &e.operation, stamp) {
+		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.target.LoadInline(stored, &e.operation, stamp) {
 			if timeline.GetRow() == nil {
 				if err := readTimeline(); err != nil {
 					return err
 				}
 			}
-			if err := timeline.LoadEffect(&e.effect, &e.operation, stamp); err != nil {
+			if err := timeline.LoadEffect(&e.target.Effect, &e.operation, stamp); err != nil {
 				return classifyContentError(err, e.table)
 			}
 		}
-		target := moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}
-		e.effect.MovedFrom, e.effect.NewGeneration = e.moves[target], e.newGenerations[target]
-		if err := e.effect.FindUnseenEdits(stored, e.ancestry.isConcurrent); err != nil {
-			return err
-		}
-		draft.RecognizeMergedReverts(&e.effect, e.writers.all, e.writers.byTarget[e.effect.Dot])
-		if err := draft.CheckRevert(&e.effect); err != nil {
+		if err := planner.Revert(&e.target); errors.Is(err, merge.ErrSeparated) {
+			return NewError(ErrRefused, "commit %s, table %s: %w; revert that resolution with it, and then separate the rows again", e.target.Dot, e.table.Name, err)
+		} else if err != nil {
 			return classifyContentError(err, e.table)
 		}
-		draft.Revert(&e.effect)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"meshdb/internal/history/changeset"
@@ -10,154 +9,62 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 )
 
-// This file finds the later deletions that the revert of a copy migration would undo.
+// A copied row is a new row, so the deletion of a copy does not reach the original. This file keeps the revert of a migration from
+// silently undoing such a deletion. Applications copy rows without any mark, so each inserted row counts as a possible copy.
 
-// checkCopyDeletions returns ErrRefused if the revert shows the original of a row that the targets copied, and whose copy another
-// commit has deleted. It covers the copies of a table that the targets dropped, and those in one of createdTables, but no other move
-// between live tables, such as to an archive. after is the catalog with the inverse schema changes.
-func (c dropCheck) checkCopyDeletions(after *schema.Catalog, createdTables []commit.TableID) error {
-	before := c.view.GetCatalog()
-	tables := derive.ListTables(before)
-	restored := slices.DeleteFunc(slices.Clone(tables), func(table *schema.Table) bool { return table.Drop == nil || after.Tables[table.ID].Drop != nil })
-	written := slices.DeleteFunc(tables, func(table *schema.Table) bool { return len(c.selectChunks(table.ID)) == 0 })
-	for _, table := range written {
-		sources := slices.Clone(restored)
-		if slices.Contains(createdTables, table.ID) {
-			sources = append(sources, slices.DeleteFunc(slices.Clone(written), func(source *schema.Table) bool {
-				return source.Drop != nil || after.Tables[source.ID].Drop != nil
-			})...)
-		}
-		if sources = slices.DeleteFunc(sources, func(source *schema.Table) bool { return source == table }); len(sources) == 0 {
-			continue
-		}
-		deleted, err := c.listLaterDeletions(table.ID)
-		if err != nil {
-			return err
-		} else if len(deleted) == 0 {
-			continue
-		}
-		for _, source := range sources {
-			if isRestored, err := c.restoresOriginal(source, table, slices.Contains(createdTables, table.ID), deleted); err != nil {
-				return err
-			} else if isRestored {
-				return NewError(ErrRefused, "the revert would restore table %s with a row that another commit has deleted from its copy %s; "+
-					"revert that commit too, and then delete the row again", source.Name, table.Name)
+// findCopySources returns, by each table that can hold copies, a table whose rows the revert shows again. If it undoes the drop of a
+// table, any other can hold copies. If it only returns deleted rows, those in createdTables can; a move between existing tables, such as
+// to an archive, is no migration. after is the catalog with the inverse schema changes.
+func (c dropCheck) findCopySources(after *schema.Catalog, createdTables []commit.TableID) (map[commit.TableID]*schema.Table, error) {
+	sources, tables := map[commit.TableID]*schema.Table{}, derive.ListTables(c.view.GetCatalog())
+	var err error
+	if len(createdTables) > 0 {
+		err = changeset.VisitWrites(c.chunks, func(id commit.TableID, _ []byte, _ causal.Dot, written *merge.Row) {
+			if written.IsDeleted() && after.Tables[id].Drop == nil && !slices.Contains(createdTables, id) {
+				for _, created := range createdTables {
+					sources[created] = after.Tables[id]
+				}
+			}
+		})
+	}
+	for _, source := range tables {
+		for _, table := range tables {
+			if source.Drop == nil || after.Tables[source.ID].Drop != nil {
+				break
+			} else if table != source {
+				sources[table.ID] = source
 			}
 		}
 	}
-	return nil
+	return sources, err
 }
 
-func (c dropCheck) selectChunks(table commit.TableID) []changeset.Chunk {
-	return slices.DeleteFunc(slices.Clone(c.chunks), func(chunk changeset.Chunk) bool { return chunk.Table != table })
-}
-
-// listLaterDeletions returns the keys of the targets' rows in table that another commit has deleted. A key update does not count.
-func (c dropCheck) listLaterDeletions(table commit.TableID) (map[string]bool, error) {
-	keys, rows := map[string]bool{}, c.view.NewRowReader(table)
-	defer rows.Close()
-	for _, chunk := range c.selectChunks(table) {
-		for _, written := range chunk.Rows {
-			row, err := rows.GetRow(written.Key)
-			if err != nil {
-				return nil, err
-			} else if row.IsDeleted() && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool {
-				return version.IsDeletion() && version.GetMove() == nil && !c.isTarget[version.Dot]
-			}) {
-				keys[string(written.Key)] = true
-			}
-		}
-	}
-	return keys, nil
-}
-
-// restoresOriginal reports whether the revert shows a row of source that has a copy in table at one of the keys in deleted. The writer's
-// marks decide. A copy that an application or an earlier format wrote has none, and is matched by its values. Those can have changed too, so a table
-// that the targets created (isCreated) counts as the copy of a dropped source if it has most of its column names. In an existing
-// table with those names, the deleted row must also have an original's key, or the inserts must outnumber half of the originals.
-// Neither names nor the marks of other rows count if each original still has a marked copy under its key.
-func (c dropCheck) restoresOriginal(source, table *schema.Table, isCreated bool, deleted map[string]bool) (bool, error) {
-	sharedColumns := slices.DeleteFunc(slices.Clone(source.Columns), func(column *schema.Column) bool { return table.GetColumn(column.Name) == nil })
-	isCopy := isCreated && 2*len(sharedColumns) > len(source.Columns)
-	hasDeletedInsert, hasDeletedMarkedCopy, originalKeys, unmarked := false, false, map[string]bool{}, copiedValues{}
-	var projection merge.Projection
-	var projectionErr error
-	insertCount, originalCount, survivingCopyCount := 0, 0, 0
-	hasSourceMark := func(row *merge.Row) bool { return row.HasCopyMarkOf(source.ID) || row.HasRekeyedCopyMarkOf(source.ID) }
-	err := changeset.VisitWrites(c.selectChunks(table.ID), func(_ commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
-		isCopy = isCopy || hasSourceMark(written)
-		if !written.IsShown() || written.Versions[0].Priority == commit.Pending {
-			return
-		} else if insertCount++; !deleted[string(key)] {
-			return
-		}
-		hasDeletedMarkedCopy = hasDeletedMarkedCopy || hasSourceMark(written)
-		if hasDeletedInsert = true; written.HasCopyMarkOf(source.ID) {
-			originalKeys[string(key)] = true
-		} else {
-			projectionErr = cmp.Or(projectionErr, unmarked.addRow(&projection, source, table, key, written))
-		}
-	})
-	if err = cmp.Or(err, projectionErr); err != nil || !hasDeletedInsert || hasDeletedMarkedCopy && source.Drop != nil {
-		return hasDeletedInsert, err
-	}
-	mayBeConverted := source.Drop != nil && source.HasColumnMajority(func(column *schema.Column) bool { return slices.Contains(sharedColumns, column) })
+// checkCopyDeletions returns ErrRefused if another commit has deleted a row that the targets inserted into a table of sources.
+func (c dropCheck) checkCopyDeletions(sources map[commit.TableID]*schema.Table) (err error) {
 	rows := c.view.NewRowReaders()
 	defer rows.Close()
-	err = c.scanRevertedRows(source, func(key []byte, row *merge.Row) error {
-		values, err := projection.GetValues(source, key, row)
-		if values == nil {
-			return err
-		}
-		stored, err := rows.GetRow(source.ID, key)
-		if err != nil || source.Drop == nil && stored.IsShown() {
-			return err
-		}
-		if originalKeys[string(key)] || mayBeConverted && deleted[string(key)] || unmarked.matchesRow(source, values) {
-			return errStopScan
-		}
-		originalCount++
-		isReplaced := stored.GetGeneration() != row.GetGeneration() || stored.IsShown() && c.isTarget[stored.Versions[0].Dot]
-		copied, err := rows.GetRow(table.ID, key)
-		if err == nil && !isReplaced && copied.IsVisible() && hasSourceMark(copied) {
-			survivingCopyCount++
-		}
-		return err
-	})
-	if errors.Is(err, errStopScan) {
-		return true, nil
-	}
-	isCopy = isCopy || mayBeConverted && 2*insertCount > originalCount
-	return isCopy && source.Drop != nil && survivingCopyCount < originalCount, err
-}
-
-// copiedValues holds the values of some rows, each under the column of the source table that has its column's name.
-type copiedValues map[copiedValue]bool
-
-type copiedValue struct {
-	column  commit.ColumnID
-	encoded string
-}
-
-func (v copiedValues) addRow(projection *merge.Projection, source, table *schema.Table, key []byte, row *merge.Row) error {
-	values, err := projection.GetValues(table, key, row)
-	for position, copied := range values {
-		if column := source.GetColumn(table.Columns[position].Name); column != nil {
-			if converted, fits := column.Type.Coerce(copied); fits {
-				v[copiedValue{column.ID, string(converted)}] = true
+	chunks := slices.DeleteFunc(slices.Clone(c.chunks), func(chunk changeset.Chunk) bool { return sources[chunk.Table] == nil })
+	visitErr := changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
+		for _, presence := range written.GetPresence() {
+			if err != nil || presence.IsDeletion() || presence.IsAffirmation() {
+				continue
+			}
+			var stored *merge.Record
+			if source := sources[table]; source.Drop == nil && written.HasCopyMarkOf(source.ID) {
+				if _, stored, err = rows.GetShownRow(source.ID, key); stored != nil || err != nil {
+					continue // the original is shown without the revert
+				}
+			}
+			if stored, err = rows.GetRow(table, key); err == nil && slices.ContainsFunc(stored.ListDeletionsOf(presence.Generation), func(deletion merge.Version) bool {
+				return deletion.GetOwnMove() == nil && !c.targets.contains(deletion.Dot) && !c.targets.contains(deletion.GetOrigin())
+			}) {
+				err = NewError(ErrRefused, "the revert would restore rows of table %s, and another commit has deleted a row of table %s, which can be a copy of one; "+
+					"revert that commit too, and then delete the row again", sources[table].Name, c.view.GetCatalog().Tables[table].Name)
 			}
 		}
-	}
-	return err
-}
-
-// matchesRow reports whether v holds the majority of values, which are those of a row of source.
-func (v copiedValues) matchesRow(source *schema.Table, values []value.Value) bool {
-	return source.HasColumnMajority(func(column *schema.Column) bool {
-		return v[copiedValue{column.ID, string(values[source.GetPosition(column.ID)])}]
 	})
+	return cmp.Or(visitErr, err)
 }

@@ -92,7 +92,7 @@ func TestRevertReturnsKeyToPreviousRow(t *testing.T) {
 	ht.Revert(t, clinic, replacement)
 	laptop.Pull(clinic)
 	require.Contains(t, laptop.ListRows("visits"), "30|2|edited")
-	require.Equal(t, []string{"update visits [30]: note=edited note=of the second"}, ht.DescribeConflicts(t, laptop))
+	require.Equal(t, []string{"delete visits [30]: note=of the second"}, ht.DescribeConflicts(t, laptop))
 
 	ht.Revert(t, clinic, edit)
 	require.Contains(t, clinic.ListRows("visits"), "30|2|first")
@@ -111,7 +111,7 @@ func TestRevertKeepsEditedReplacementWhole(t *testing.T) {
 	ht.Update(clinic, "visits", 20, "note", "edited")
 	ht.Revert(t, clinic, replacement)
 	require.Contains(t, clinic.ListRows("visits"), "20|1|edited")
-	require.Equal(t, []string{"update visits [20]: note=edited note=fever", "update visits [20]: patient=1 patient=2"}, ht.DescribeConflicts(t, clinic))
+	require.Equal(t, []string{"delete visits [20]: patient=1 note=edited", "unique visits [20]: patient=2 note=fever"}, ht.DescribeConflicts(t, clinic))
 }
 
 func TestRevertOfReplacementShowsEditOfPreviousRow(t *testing.T) {
@@ -139,12 +139,8 @@ func TestRevertOfKeyUpdateConflictsWithDeletionOfNewKey(t *testing.T) {
 		}
 		ht.Revert(t, clinic, move)
 		ht.Sync(t, clinic, laptop)
-		expectedRows, expectedConflicts := []string{"1|1"}, []string{"delete referrals 2"}
-		if !isSyncedFirst { // a deletion that the revert had not seen wins
-			expectedRows, expectedConflicts = nil, []string{"delete referrals 1", "delete referrals 2"}
-		}
-		require.Equal(t, expectedRows, clinic.ListRows("referrals"))
-		require.Equal(t, expectedConflicts, clinic.DescribeConflicts())
+		require.Empty(t, clinic.ListRows("referrals"))
+		require.Equal(t, []string{"delete referrals 1"}, clinic.DescribeConflicts())
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"meshdb/internal/history/changeset"
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -21,25 +20,28 @@ import (
 // The inverse of a creation is a drop, which would hide the data that was written since. If there is such
 // data, a schema commit is refused; a commit that also changed rows is reverted without that drop. The table or column
 // then keeps its constraints, and the tables that those refer to. A merge likewise keeps a wider type that is still needed.
-func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte) error {
-	kept := keptObjects{}
-	for {
+//
+// It returns the result of findCopySources.
+func revertSchema(transaction *store.Transaction, targets []commit.Commit, check dropCheck) (map[commit.TableID]*schema.Table, error) {
+	for kept := (keptObjects{}); ; {
 		savepoint, keptCount := transaction.CreateSavepoint(), len(kept)
-		if err := addInverses(transaction, targets, chunks, moves, kept); err != nil || len(kept) == keptCount {
-			return err
+		var createdTables []commit.TableID
+		if err := addInverses(transaction, targets, check, kept, &createdTables); err != nil {
+			return nil, err
+		} else if len(kept) > keptCount {
+			transaction.RollbackTo(savepoint) // an earlier inverse can have dropped a constraint of a newly kept object
+			continue
 		}
-		transaction.RollbackTo(savepoint) // an earlier inverse can have dropped a constraint of a newly kept object
+		sources, err := check.findCopySources(transaction.GetCatalog(), createdTables)
+		if err != nil {
+			return nil, err
+		}
+		return sources, check.checkCopyDeletions(sources)
 	}
 }
 
-// addInverses is one attempt of revertSchema. It adds to kept the objects whose drops it skips.
-func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte, kept keptObjects) error {
-	isTarget := map[causal.Dot]bool{}
-	check := dropCheck{transaction.GetView(), isTarget, chunks, moves}
-	for index := range targets {
-		isTarget[targets[index].Dot] = true
-	}
-	var createdTables []commit.TableID
+// addInverses is one attempt of revertSchema. It adds to kept the objects whose drops it skips, and to createdTables those of the targets.
+func addInverses(transaction *store.Transaction, targets []commit.Commit, check dropCheck, kept keptObjects, createdTables *[]commit.TableID) error {
 	for index, target := range targets {
 		changes, err := changeset.ListSchemaChanges(targets[index : index+1])
 		if err != nil {
@@ -59,7 +61,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 		}
 		for _, change := range changes {
 			if change.Kind == schema.KindCreateTable {
-				createdTables = append(createdTables, change.Table)
+				*createdTables = append(*createdTables, change.Table)
 			}
 		}
 		for _, inverse := range inverses {
@@ -81,7 +83,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 			}
 			err := cmp.Or(check.checkDrops(before, transaction.GetCatalog(), &target.Header), kept.checkConstraints(before, transaction.GetCatalog()))
 			if err == nil {
-				err = acceptOwnDrops(transaction, transaction.GetLastChange(), chunks)
+				err = acceptOwnDrops(transaction, transaction.GetLastChange(), check.chunks)
 			}
 			if errors.Is(err, ErrRefused) && target.OperationCount > 0 {
 				kept.addDropped(before, transaction.GetCatalog())
@@ -91,7 +93,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, chunks
 			}
 		}
 	}
-	return check.checkCopyDeletions(transaction.GetCatalog(), createdTables)
+	return nil
 }
 
 // acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to the rows in chunks.
@@ -119,10 +121,9 @@ func isUpdateOf(row *merge.Row, column *schema.Column, version merge.Version) bo
 
 // dropCheck finds the data that the drops of a revert would hide.
 type dropCheck struct {
-	view     *store.View
-	isTarget map[causal.Dot]bool
-	chunks   []changeset.Chunk
-	moves    map[moveTarget][]byte
+	view    *store.View
+	targets targetSet
+	chunks  []changeset.Chunk
 }
 
 // scanRevertedRows calls visit with each row of table as the revert of its changes leaves it.
@@ -133,19 +134,25 @@ func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(key []byte, 
 			changed = append(changed, chunk.Rows...)
 		}
 	}
-	rows, editor := c.view.NewRowReader(table.ID), newRevertEditor(table, table, c.moves)
+	rows, editor := c.view.NewRowReader(table.ID), newRevertEditor(table, table, c.targets)
 	defer rows.Close()
-	var draft merge.Draft
+	var planner merge.Planner
+	visitRows := func(key []byte, record *merge.Record) (err error) {
+		for _, generation := range record.ListGenerations() {
+			err = cmp.Or(err, visit(key, record.SelectRow(generation)))
+		}
+		return err
+	}
 	return c.view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 		index, isChanged := slices.BinarySearchFunc(changed, key, func(row changeset.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		if !isChanged {
-			return visit(key, row)
+			return visitRows(key, row)
 		}
-		draft.Reset(table, row, commit.KindRevert)
-		if err := editor.EditRow(&draft, &changed[index], row, rows); err != nil {
+		planner.Reset(table, key, row, commit.KindRevert, nil)
+		if err := editor.EditRecord(&planner, &changed[index], row, rows); err != nil {
 			return err
 		}
-		return visit(key, draft.GetRow())
+		return visitRows(key, planner.GetRecord())
 	})
 }
 
@@ -166,7 +173,7 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 		undoneDrop := c.view.GetCatalog().FindUndoneDrop(target.Dot, table.ID, droppedColumn)
 		isLater := func(version merge.Version) bool {
 			switch {
-			case c.isTarget[version.Dot] || undoneDrop != nil && version.Clock <= target.Clock:
+			case c.targets.contains(version.Dot) || undoneDrop != nil && version.Clock <= target.Clock:
 				return false
 			case version.Kind != commit.KindRevert:
 				return true
@@ -174,7 +181,7 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 				column := merge.FindColumn(table, version.Column)
 				return version.Priority != commit.Pending && (column == nil || !bytes.Equal(version.Value, column.Fill))
 			}
-			return !c.isTarget[version.Origin] && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
+			return !c.targets.contains(version.Origin) && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
 		}
 		err := c.scanRevertedRows(table, func(_ []byte, row *merge.Row) error {
 			if !row.IsShown() {

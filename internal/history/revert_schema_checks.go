@@ -62,7 +62,7 @@ func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, me
 		shown := row.FindShown(table, column)
 		switch {
 		case !row.IsShown() || shown == nil:
-		case shown.Dot.Epoch == 0 || c.isTarget[shown.Dot]: // the first is a write of this revert
+		case shown.Dot.Epoch == 0 || c.targets.contains(shown.Dot): // the first is a write of this revert
 			mayKeepType = mayKeepType && survivesRetype(shown.Value, priorType, column.Type)
 		case !survivesRetype(shown.Value, column.Type, priorType):
 			_, fits := priorType.Coerce(shown.Value)

@@ -163,11 +163,12 @@ func TestRevertBulkCascadingDeleteKeepsLaterEdits(t *testing.T) {
 	requireBulkState(t, laptop, func(remainder int) (string, string) {
 		if remainder > 2 {
 			return "name|old", ""
+		} else if remainder == 0 {
+			// The patient and her visit return to a key that another patient has by now.
+			return "name|again", "unique patients [%d]: name=name phone=old record=<nil>; foreign_key visits [%[1]d]: patient=%[1]d"
 		}
-		phone := []string{"again", "early", "late"}[remainder]
-		// The visit returns to a key that another patient has by now.
-		visit := []string{"; foreign_key visits [%[1]d]: patient=%[1]d", "", ""}[remainder]
-		return "name|" + phone, "update patients [%d]: phone=" + phone + " phone=old" + visit
+		phone := []string{"early", "late"}[remainder-1]
+		return "name|" + phone, "update patients [%d]: phone=" + phone + " phone=old"
 	})
 }
 

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/history/changeset"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
@@ -79,6 +80,14 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 	if err == nil {
 		err = changeset.TraceAuthors(view, dependents)
 	}
+	origins := NewOriginResolver(view)
+	for index := 0; index < len(dependents) && err == nil; index++ {
+		dependent := &dependents[index]
+		// A repair can have lost the author's commit, and made it again.
+		if dependent.Author, err = origins.Resolve(dependent.Author); !view.Store.GetGraph().Covers(dependent.Author) {
+			dependent.Author = cmp.Or(dependent.Writer, dependent.Author)
+		}
+	}
 	if err == nil && len(dependents) > 0 {
 		dependents, err = scope.selectByAuthor(ctx, dependents)
 	}
@@ -92,7 +101,7 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 		if !page.Contains(index) {
 			continue
 		}
-		child, childErr := readRowName(rows, dependent.ForeignKey.Child, dependent.ChildKey)
+		child, childErr := readRowName(rows, dependent.ForeignKey.Child, dependent.Child)
 		parent, parentErr := readParentName(view, rows, dependent)
 		if err := errors.Join(childErr, parentErr); err != nil {
 			return list, err
@@ -103,17 +112,17 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 }
 
 func readParentName(view *store.View, rows *store.RowReaders, dependent changeset.Dependent) (RowName, error) {
-	table, key := dependent.ForeignKey.Parent, dependent.ParentKey
-	if key == nil {
-		err := view.FindRows(table, dependent.ForeignKey.ParentIndex, []byte(dependent.Reference), func(found []byte) error {
-			key = bytes.Clone(found)
+	table, id := dependent.ForeignKey.Parent, dependent.Parent
+	if id == nil {
+		err := view.FindRowIDs(table, dependent.ForeignKey.ParentIndex, []byte(dependent.Reference), func(found merge.RowID) error {
+			id = &found
 			return errStopScan
 		})
-		if key == nil {
+		if id == nil {
 			return RowName{Database: table.DatabaseName, Table: table.Name}, err
 		}
 	}
-	return readRowName(rows, table, key)
+	return readRowName(rows, table, *id)
 }
 
 // reviewScope is a revert with the commits that it reverted.

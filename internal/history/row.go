@@ -38,15 +38,15 @@ type RowEvent struct {
 	VersionVector map[string]causal.Dot `json:"version_vector,omitempty"`
 }
 
-// WriteRowHistory writes as JSON the RowHistory of the row whose key is rowKey; see ParseRowKey. It holds one page of
+// WriteRowHistory writes as JSON the RowHistory of a row; see readRowIndex. It holds one page of
 // events at a time.
-func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey string) error {
-	return readRowIndex(ctx, view, tableName, rowKey, func(index *rowIndex) (err error) {
+func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey, conflictID string) error {
+	return readRowIndex(ctx, view, tableName, rowKey, conflictID, func(index *rowIndex) (err error) {
 		result := RowHistory{Events: []RowEvent{}}
-		if result.RowName, err = NameRow(index.table, index.key, index.row); err != nil {
+		if result.RowName, err = NameRow(index.table, index.key, index.namedRow); err != nil {
 			return err
 		}
-		if result.Values, err = getShownValues(index.table, index.key, index.row); err != nil {
+		if result.Values, err = getShownValues(view, index.table, index.namedRow); err != nil {
 			return err
 		}
 		const suffix = "]}" // Events is the last field
@@ -57,20 +57,23 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 		page, vectors, separator := bytes.NewBuffer(encoded[:len(encoded)-len(suffix)]), index.newVectorScanner(), ""
 		err = index.scanPages(ctx, func(commits []Commit, partIndexes map[int]bool) error {
 			effects, err := index.loadEffects(partIndexes)
-			for encoder := json.NewEncoder(page); err == nil && len(commits) > 0; commits, separator = commits[1:], "," {
+			for encoder := json.NewEncoder(page); err == nil && len(commits) > 0; commits = commits[1:] {
 				effect := effects[commits[0].ID]
 				if !commits[0].IsPruned && mayLackWrites(index.table, effect) {
 					if err := index.loadWrites(effect); err != nil {
 						return err
 					}
 				}
-				change := describeEffect(index.table, effect)
-				event := RowEvent{commits[0], change.Action, change.Outcome, change.Columns, change.IsPending, change.IsIncomplete, nil, vectors.takeVector(commits[0].Node)}
-				if event.MovedTo, err = readMovedKey(view, index.table, effect); err != nil {
-					return err
+				vector := vectors.takeVector(commits[0].Node)
+				for _, effect := range index.selectEffects(effect) {
+					change := describeEffect(index.table, effect)
+					event := RowEvent{commits[0], change.Action, change.Outcome, change.Columns, change.IsPending, change.IsIncomplete, nil, vector}
+					if event.MovedTo, err = readMovedKey(view, index.table, effect); err != nil {
+						return err
+					}
+					page.WriteString(separator)
+					err, separator = encoder.Encode(event), ","
 				}
-				page.WriteString(separator)
-				err = encoder.Encode(event)
 			}
 			if err == nil {
 				_, err = page.WriteTo(output)
@@ -94,8 +97,11 @@ func readMovedKey(view *store.View, table *schema.Table, effect *merge.Effect) (
 	return ReadKeyName(view, table, presence[0].GetOwnMove())
 }
 
-func getShownValues(table *schema.Table, key []byte, row *merge.Row) (map[string]json.RawMessage, error) {
-	values, err := new(merge.Projection).GetValues(table, key, row)
+func getShownValues(view *store.View, table *schema.Table, row *merge.Row) (map[string]json.RawMessage, error) {
+	if isShown, err := view.GetState().IsRowShown(table.ID, row); !isShown {
+		return nil, err
+	}
+	values, err := new(merge.Projection).GetValues(table, row.BirthKey, row)
 	if values == nil {
 		return nil, err
 	}
@@ -116,6 +122,7 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 	} else if len(presence) > 0 && presence[0].IsDeletion() {
 		change.Action, change.IsPending = ActionDelete, presence[0].Priority == commit.Pending
 	}
+	change.Columns = append(change.Columns, describeKeyChange(table, effect)...)
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
 		cell := ColumnChange{Column: column.Name, IsNameReused: column.Drop != nil && table.GetColumn(column.Name) != nil}
 		before := effect.Superseded.GetRegister(column.ID)

@@ -1,12 +1,14 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/derive"
@@ -26,8 +28,11 @@ type rowIndex struct {
 	table *schema.Table
 	key   []byte
 	rows  *store.RowReader
-	row   *merge.Row
-	parts []historyPart
+	row   *merge.Record // at key
+	// namedRow is the row that the request's key names. If that key is the birth key, the history is that of all rows of the record.
+	namedRow      *merge.Row
+	isWholeRecord bool
+	parts         []historyPart
 	// entries is ordered by descending clock and dot.
 	entries []indexEntry
 }
@@ -45,8 +50,9 @@ type indexEntry struct {
 	partIndex int
 }
 
-// readRowIndex passes read the index of the row whose key is rowKey; see ParseRowKey.
-func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey string, read func(*rowIndex) error) (err error) {
+// readRowIndex passes read the index of the row whose key is rowKey; see ParseRowKey. If conflictID is that of an open
+// conflict of the table, it selects that conflict's row, which the key need not show.
+func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) (err error) {
 	index := &rowIndex{view: view}
 	if index.table, err = FindTable(view.GetCatalog(), tableName); err != nil {
 		return err
@@ -56,11 +62,21 @@ func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey strin
 	}
 	index.rows = view.NewRowReader(index.table.ID)
 	defer index.rows.Close()
+	id, err := index.findConflictRow(conflictID)
+	if id.Key == "" && err == nil {
+		id, err = index.findRow()
+		index.isWholeRecord = id.Key == string(index.key)
+	}
+	if err != nil {
+		return err
+	} else if id.Key == "" {
+		return NewError(ErrNotFound, "table %s has never had a row with the key %s, or that row has another key now", index.table.Name, rowKey)
+	}
+	index.key = []byte(id.Key)
 	if index.row, err = index.rows.GetRow(index.key); err != nil {
 		return err
-	} else if len(index.row.Versions) == 0 {
-		return NewError(ErrNotFound, "table %s has never had a row with the key %s", index.table.Name, rowKey)
 	}
+	index.namedRow = index.row.SelectRow(id.Generation)
 	err = index.rows.ScanHistory(index.key, index.row, func(archiveKey []byte, records []merge.Supersession) error {
 		index.addPart(archiveKey, records)
 		return ctx.Err()
@@ -72,6 +88,64 @@ func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey strin
 	return read(index)
 }
 
+// findConflictRow returns zero unless the conflict is open in the table.
+func (r *rowIndex) findConflictRow(conflictID string) (merge.RowID, error) {
+	if conflictID == "" {
+		return merge.RowID{}, nil
+	}
+	parsed, err := store.ParseConflictID(conflictID)
+	if err != nil {
+		return merge.RowID{}, NewError(ErrInvalidInput, "%w", err)
+	}
+	open, isOpen, err := r.view.GetConflict(parsed)
+	if !isOpen || open.Table.ID != r.table.ID {
+		return merge.RowID{}, err
+	}
+	return open.GetRowID(), err
+}
+
+// findRow returns the row that r.key shows, or else the last that was deleted or inserted under it, or else zero.
+func (r *rowIndex) findRow() (id merge.RowID, err error) {
+	record, err := r.rows.GetRow(r.key)
+	if err != nil {
+		return id, err
+	} else if holders := record.ListKeyHolders(); len(holders) > 0 {
+		return holders[0], nil
+	} else if len(record.ListGenerations()) > 0 {
+		id = record.SelectLastRow().GetID()
+	}
+	// The deletion of a row from another record leaves only an open range under its last key.
+	if len(record.Versions) == 0 || !record.Versions[0].HasFlag(merge.FlagRowless) {
+		return id, nil
+	}
+	deletion, isExact := record.Versions[0].GetOrigin(), false
+	err = r.view.ScanKeysWithRemovals(r.table.ID, func(birthKey []byte, other *merge.Record) error {
+		for row := range other.IterateRows() {
+			if !isExact && !bytes.Equal(birthKey, r.key) && bytes.Equal(row.GetKey(birthKey), r.key) {
+				id, isExact = row.GetID(), row.Versions[0].GetOrigin() == deletion
+			}
+		}
+		return nil
+	})
+	return id, err
+}
+
+// selectEffects returns the parts of effect that belong to the history, newest row first.
+func (r *rowIndex) selectEffects(effect *merge.Effect) []*merge.Effect {
+	if len(effect.Written.Versions) == 0 { // they are not retained
+		return []*merge.Effect{effect}
+	}
+	if generation := r.namedRow.GetGeneration(); !r.isWholeRecord {
+		effect.Written, effect.Superseded = *selectOwnVersions(&effect.Written, generation), *selectOwnVersions(&effect.Superseded, generation)
+		if effect.Kind != commit.KindResolution && effect.Written.IsDeleted() && effect.Superseded.IsDeleted() {
+			return nil // the commit has only changed the range of the deletion
+		}
+	}
+	parts := splitEffect(r.row, effect)
+	slices.Reverse(parts)
+	return parts
+}
+
 func (r *rowIndex) addPart(archiveKey []byte, records []merge.Supersession) {
 	var part historyPart
 	addStamp := func(stamp merge.Stamp) {
@@ -79,17 +153,21 @@ func (r *rowIndex) addPart(archiveKey []byte, records []merge.Supersession) {
 			r.entries = append(r.entries, added)
 		}
 	}
+	mayBelong := func(version merge.Version) bool { // a version without a value lacks its generation too
+		return r.isWholeRecord || version.Value == nil || version.Generation == r.namedRow.GetGeneration()
+	}
 	addVersions := func(versions []merge.Version) {
 		for index := range versions {
-			if version := &versions[index]; version.Value != nil {
+			if version := &versions[index]; version.Value != nil && mayBelong(*version) {
 				addStamp(version.Stamp)
 				part.valueBytes += len(version.Value)
 			}
 		}
 	}
 	for _, record := range records {
-		addVersions(record.Versions)
-		addStamp(record.By)
+		if addVersions(record.Versions); r.isWholeRecord || slices.ContainsFunc(record.Versions, mayBelong) {
+			addStamp(record.By)
+		}
 	}
 	if archiveKey == nil {
 		addVersions(r.row.Versions)

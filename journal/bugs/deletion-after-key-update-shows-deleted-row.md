@@ -1,4 +1,6 @@
-# A row that two nodes moved and one deleted is shown (open)
+# A row that two nodes moved and one deleted is shown (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The record tester, a model, found it on running nodes. One node changed a row's key and then deleted the row, while another gave it a third key. The row is shown there, beside a
 `delete` conflict at its first key.

@@ -1,4 +1,6 @@
-# Deleting a reverted insert hides the row that the revert returned (open)
+# Deleting a reverted insert hides the row that the revert returned (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The record tester, a model, found it on running nodes. A server gave a deleted row's key to a new row and reverted both commits, while a laptop deleted the new row. The returned row is only in a `delete` conflict, where `restore` shows it.
 

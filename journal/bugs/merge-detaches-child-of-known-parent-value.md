@@ -1,4 +1,6 @@
-# A merge detaches a kept parent's new child although the branch knew the referenced value (open)
+# A merge detaches a kept parent's new child although the branch knew the referenced value (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A tester of the fix for children under the wrong kept parent, a model, found it on running nodes. That fix brought it back.
 

@@ -1,4 +1,6 @@
-# A merge detaches the new child of a parent with a changed value (open)
+# A merge detaches the new child of a parent with a changed value (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The history tester, a model, found it on running nodes. A branch gives Bob a visit and deletes him. The node changes his referenced value. The merge keeps him, and leaves
 the visit detached with no conflict. So it does if the branch added the referenced column, or if that is generated and the node edited the row.

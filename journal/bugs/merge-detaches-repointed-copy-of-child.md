@@ -1,4 +1,6 @@
-# A merge detaches the repointed copy of a child (open)
+# A merge detaches the repointed copy of a child (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A fixer, a model, found it with a fuzzer on running nodes. A branch gives a `SET NULL` child another key and parent, and deletes that parent.
 The node keeps the parent, and changes the child's reference. The copy under the new key is NULL, and only the old key has a conflict. `restore` leaves such a copy detached too.

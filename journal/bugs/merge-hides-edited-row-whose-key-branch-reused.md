@@ -1,4 +1,6 @@
-# A merge hides an edited row whose key its branch reused (open)
+# A merge hides an edited row whose key its branch reused (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The rules tester, a model, found it on running nodes. A branch deletes a row and gives another its key, while the node moves and edits the first. The merge hides it, in a conflict.
 

@@ -1,4 +1,6 @@
-# A merge's revert is refused for the deletion of a row that is no copy (open)
+# A merge's revert is refused for the deletion of a row that is no copy (format 3)
+
+[Row identity](../row-identity-redesign.md) keeps this refusal, as rule R7. The entry describes the earlier rules.
 
 Found by the rules tester, a model. A merge drops one table and creates another with the same column names. A later deletion there refuses its revert.
 The history tester, a model, found a second form: the merge copies the table into an existing one and inserts a further row, which is later deleted.

@@ -1,4 +1,6 @@
-# A merged key update detaches a kept child (open)
+# A merged key update detaches a kept child (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The history tester, a model, found it on running nodes. A merge keeps a deleted parent and its child's reference. The branch changes the child's key, and the next merge detaches it.
 

@@ -1,4 +1,6 @@
-# `repair` repeats a deletion, which hides a later insert (open)
+# `repair` repeats a deletion, which hides a later insert (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this, except for a bundle that arrives after the repair (`late_bundle_hides_salvaged_insert.py`). The entry describes the earlier rules.
 
 The operator tester, a model, found it. A site sends a deletion by bundle, and a new row takes the key. The site loses an earlier commit, so `repair` gives the deletion a new ID.
 The new row is then hidden on every node, in a `delete` conflict that holds it.

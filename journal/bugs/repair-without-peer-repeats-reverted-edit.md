@@ -1,4 +1,6 @@
-# `repair` without a peer repeats an edit that the peer has reverted (open)
+# `repair` without a peer repeats an edit that the peer has reverted (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 It is what [keeping the clock](repair-without-peer-repeats-received-edit.md) left. A revert has a lower priority than the copy, so the reverted value is shown, in an `update` conflict.
 

@@ -1,4 +1,6 @@
-# A stale copy of a row that got another key is shown (open)
+# A stale copy of a row that got another key is shown (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The rules tester, a model, found it on running nodes. A node changed a row's key, deleted the row and migrated the table. A stale node's copy under the old key is shown, beside `schema`
 conflicts. Format 2 has it too.

@@ -1,4 +1,6 @@
-# After `gc`, a repeated `restore` shows an older value (open)
+# After `gc`, a repeated `restore` shows an older value (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A fuzzer that compares histories with and without `gc` found it in one of 1,800 histories, on running nodes. be1e750 has it too. The newer value stays in an `update` conflict.
 

@@ -1,4 +1,6 @@
-# `restore` ignores a reference that the deleting transaction set (open)
+# `restore` ignores a reference that the deleting transaction set (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The fixer of [the same symptom after a merge](restore-after-merge-gives-child-to-former-parent.md), a model, found it on running nodes. One transaction moves a visit from Ann to Bob,
 and deletes both under `ON DELETE SET NULL`. Restoring Ann gives her the visit. be1e750 does the same.

@@ -1,4 +1,6 @@
-# `restore` omits a child of a parent that both a branch and its node deleted (open)
+# `restore` omits a child of a parent that both a branch and its node deleted (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A fixer, a model, found it with a fuzzer on running nodes. A branch gives a parent a `SET NULL` child and another referenced value, and deletes it.
 The node deletes it too. After the merge, `restore` leaves the child detached, with no conflict.

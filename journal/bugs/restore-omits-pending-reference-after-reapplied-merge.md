@@ -1,4 +1,6 @@
-# `restore` omits a reference after a reapplied merge (open)
+# `restore` omits a reference after a reapplied merge (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The history tester, a model, found it on running nodes. A branch gives Bob's visit to Ann and deletes her. The node deletes Bob, merges, reverts the merge and reverts that revert.
 Restoring Ann leaves the visit detached.

@@ -1,4 +1,6 @@
-# A restored branch's child attaches to another parent (open)
+# A restored branch's child attaches to another parent (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 Found by the fault tester, a model, on running nodes. A branch inserted a parent, was backed up, deleted it and merged. Another node inserted a row with that key.
 A child that the restored branch added to the first parent merged as a child of the second, with no conflict.

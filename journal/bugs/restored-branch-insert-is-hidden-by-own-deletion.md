@@ -1,4 +1,6 @@
-# A restored branch's insert is hidden by its own earlier deletion (open)
+# A restored branch's insert is hidden by its own earlier deletion (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A tester of [the fix that caused it](restored-branch-edits-other-row.md), a model, found it on running nodes. The values stay in a `delete` conflict.
 

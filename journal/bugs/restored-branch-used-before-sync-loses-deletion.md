@@ -1,4 +1,6 @@
-# A restored branch that is refreshed or merged before the first sync loses a deletion (open)
+# A restored branch that is refreshed or merged before the first sync loses a deletion (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 Found by the fault tester, a model, on running nodes. A branch inserted a row, was backed up and merged. The backup was restored, and used after `accept-loss`.
 In three cases the row is shown after its deletion, with no conflict. The causes come from reading the code.

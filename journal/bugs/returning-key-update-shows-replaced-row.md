@@ -1,4 +1,6 @@
-# A key update and its reversal show a replaced row (open)
+# A key update and its reversal show a replaced row (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A model that read the manual against the code found it on running nodes. The replaced row is shown in place of its replacement, beside conflicts.
 

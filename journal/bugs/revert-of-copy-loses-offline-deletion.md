@@ -1,4 +1,6 @@
-# The revert of a copy undoes an offline deletion (open)
+# The revert of a copy undoes an offline deletion (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The history tester, a model, found it on running nodes. A merge copies a table into an existing one and drops it. A laptop deletes a copy while the server reverts the merge.
 The original is then shown, with no conflict.

@@ -1,4 +1,6 @@
-# A revert returns a row that was deleted from a renamed and converted copy (open)
+# A revert returns a row that was deleted from a renamed and converted copy (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The operator tester, a model, found it on running nodes. The migration renamed the columns, and applied `TRIM` to one of two.
 

@@ -1,4 +1,6 @@
-# An offline edit stays hidden after the revert of a `REPLACE` (open)
+# An offline edit stays hidden after the revert of a `REPLACE` (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 The merge tester, a model, found it on running nodes. A server replaced a row and reverted that. A laptop's edit of the row then arrived as an
 `update` conflict with `previous_row`, and the older value stayed shown. After a `DELETE` and its revert, the edit is shown.

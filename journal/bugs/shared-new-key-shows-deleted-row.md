@@ -1,4 +1,6 @@
-# A deleted row is shown under a key that two rows got (open)
+# A deleted row is shown under a key that two rows got (format 3)
+
+[Row identity](../row-identity-redesign.md) fixed this. The entry describes the earlier rules.
 
 A reviewer, a model, noticed the exception in the manual, and running nodes show it. A server deletes a row and inserts another, while a laptop gives the
 deleted row that other key. The deleted row's values are shown, in `update` conflicts with the inserted ones.

@@ -67,7 +67,9 @@ func TestReferenceMarksOfFormat2IdentifyTheirParents(t *testing.T) {
 	require.Equal(t, "foreign_key | [2]\nforeign_key | [3]", clinic.execute(conflictsQuery))
 
 	clinic.execute("CALL mesh_revert('" + clinic.execute("SELECT id FROM mesh_commits WHERE message = 'Replace the wards'") + "')")
-	require.Equal(t, "foreign_key | [4]", clinic.execute(conflictsQuery), "only bed 4 still means a ward that the revert removed")
+	require.Empty(t, clinic.execute(conflictsQuery), "the wards of beds 2 and 3 have returned")
+	require.Equal(t, `["6a31f8d4-09be-4c72-8e5f-d4c7b0a91303"]`, clinic.execute("SELECT row_key FROM mesh_conflicts WHERE table_name = 'wards' AND kind = 'delete'"),
+		"bed 4 has accepted the new ward, so its deletion is pending")
 }
 
 func TestSuppressedRowOfFormat3ReturnsWithItsChild(t *testing.T) {

@@ -10,68 +10,53 @@ import (
 const bedSchema = `CREATE TABLE beds (id INT PRIMARY KEY, label VARCHAR(20), size INT); INSERT INTO beds VALUES (1, 'one', 1), (2, 'two', 2);
 	CREATE TABLE stays (id INT PRIMARY KEY, bed_id INT, FOREIGN KEY (bed_id) REFERENCES beds (id))`
 
-// Each case compares what a card and its dialog state with what the action does.
+const (
+	moveBed, editBed      = "UPDATE beds SET id = 9 WHERE id = 1", "UPDATE beds SET size = 500 WHERE id = 1"
+	deleteBed, replaceBed = "DELETE FROM beds WHERE id = 1", "REPLACE INTO beds VALUES (1, 'other', 7)"
+	copyBeds              = "CREATE TABLE cots (id INT PRIMARY KEY, label VARCHAR(20), size INT); INSERT INTO cots SELECT * FROM beds; DROP TABLE beds"
+	collatedKey           = "CREATE TABLE towns (name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY); INSERT INTO towns VALUES ('san jose')"
+)
+
+// cardCase compares what a card and its dialog state with what the action does.
+type cardCase struct {
+	setup, clinicScript, laptopScript    string
+	expectedCard, action, expectedDialog string
+	query, expectedRows                  string
+}
+
+func (test cardCase) requireCard(clinic testNode) {
+	b := clinic.openConsoleAsRoot()
+	b.requireText(".conflict", test.expectedCard)
+	b.clickElement(".conflict button", test.action)
+	b.confirmDialog(test.expectedDialog)
+	require.Equal(clinic.t, test.expectedRows, clinic.runSQL(cmp.Or(test.query, "SELECT * FROM beds ORDER BY id")))
+}
+
 func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 	t.Parallel()
-	const (
-		moveBed, editBed      = "UPDATE beds SET id = 9 WHERE id = 1", "UPDATE beds SET size = 500 WHERE id = 1"
-		deleteBed, replaceBed = "DELETE FROM beds WHERE id = 1", "REPLACE INTO beds VALUES (1, 'other', 7)"
-		copyBeds              = "CREATE TABLE cots (id INT PRIMARY KEY, label VARCHAR(20), size INT); INSERT INTO cots SELECT * FROM beds; DROP TABLE beds"
-		collatedKey           = "CREATE TABLE towns (name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY); INSERT INTO towns VALUES ('san jose')"
-	)
-	for name, test := range map[string]struct {
-		setup, clinicScript, laptopScript    string
-		expectedCard, action, expectedDialog string
-		query, expectedRows                  string
-	}{
-		"edit of a moved row": {
-			clinicScript: moveBed, laptopScript: editBed, expectedCard: "key was changed to beds #9 while somebody else edited it",
-			action: "Restore it as a separate row", expectedDialog: "with the edit, as a separate row. #9 will stay as it is",
-			expectedRows: "1|one|500; 2|two|2; 9|one|1",
-		},
+	for name, test := range map[string]cardCase{
 		"child of a moved row": {
-			clinicScript: moveBed, laptopScript: "INSERT INTO stays VALUES (1, 1)", expectedCard: "beds #1 (one), whose key was changed to #9",
-			action: "Restore beds #1", expectedDialog: "will return as a separate row", expectedRows: "1|one|1; 2|two|2; 9|one|1",
+			clinicScript: moveBed, laptopScript: "INSERT INTO stays VALUES (1, 1)", expectedCard: "before that was changed to #9",
+			action: "Follow the new key", expectedDialog: "will refer to #9", query: "SELECT * FROM stays", expectedRows: "1|9",
 		},
-		"edit of a previous row": {
-			clinicScript: replaceBed + ";" + deleteBed, laptopScript: editBed, expectedCard: "edited an earlier row with its key",
-			action: "Restore the row", expectedDialog: "beds #1 (other) will return without the edit", expectedRows: "1|other|7; 2|two|2",
+		"edit of a replaced row": {
+			clinicScript: replaceBed + ";" + deleteBed, laptopScript: editBed, expectedCard: "deleted while somebody else edited it",
+			action: "Restore the row", expectedDialog: "will return with the edit", expectedRows: "1|one|500; 2|two|2",
+		},
+		"two key updates": {
+			clinicScript: moveBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "gave id different values",
+			action: "Use this value", expectedDialog: "will hold: id 9", expectedRows: "2|two|2; 9|one|1",
+		},
+		"deletion of a moved row": {
+			clinicScript: moveBed, laptopScript: deleteBed, expectedCard: "deleted while somebody else edited it",
+			action: "Restore the row", expectedDialog: "beds #9 (one) will return", expectedRows: "2|two|2; 9|one|1",
 		},
 		"replacement of a deleted row": {
 			clinicScript: replaceBed, laptopScript: deleteBed, expectedCard: "wrote a row with its key",
 			action: "Restore the row", expectedDialog: "The row that was written under #1 will be shown", expectedRows: "1|other|7; 2|two|2",
 		},
-		"replacement of a moved row": {
-			clinicScript: moveBed, laptopScript: replaceBed, expectedCard: "Values under the new key #9 label one",
-			action: "Restore both rows", expectedDialog: "a separate row will be shown under #1", expectedRows: "1|other|7; 2|two|2; 9|one|1",
-		},
-		"deletion in a shift of keys": {
-			clinicScript: "UPDATE beds SET id = id + 1 ORDER BY id DESC", laptopScript: "DELETE FROM beds WHERE id = 2",
-			expectedCard: "another row has this key", action: "Discard the key change", expectedDialog: "beds #2 (one) will stay as it is", expectedRows: "2|one|1",
-		},
-		"discarded replacement of a moved row": {
-			clinicScript: moveBed, laptopScript: replaceBed, expectedCard: "Other values were written under #1",
-			action: "Discard both rows", expectedDialog: "those written under #1 will be discarded", expectedRows: "2|two|2",
-		},
-		"new row under the key of two key updates": {
-			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "values written under #1 are hidden",
-			action: "Restore #1 too", expectedDialog: "A separate row will be shown under #1", expectedRows: "1|other|7; 2|two|2; 8|one|1; 9|one|1",
-		},
-		"discarded row under the key of two key updates": {
-			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "label other",
-			action: "Keep it under the new key", expectedDialog: "values written under #1 will be discarded", expectedRows: "2|two|2; 8|one|1; 9|one|1",
-		},
-		"shown row under the key of two key updates": {
-			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1;" + replaceBed,
-			expectedCard: "A row is shown under #1 too", action: "Delete beds #1", expectedDialog: "beds #1 (other) will be deleted",
-			expectedRows: "2|two|2; 8|one|1; 9|one|1",
-		},
-		"merged key update of an edited row": {
-			clinicScript: "CALL mesh_branch('work'); UPDATE `main@work`.beds SET id = 9 WHERE id = 1;" + editBed + "; CALL mesh_merge('work')",
-			expectedCard: "copied this row to beds #9", action: "Keep the row", expectedDialog: "will stay as it is", expectedRows: "1|one|500; 2|two|2; 9|one|1",
-		},
 		"spelling of a deleted key": {
-			setup: collatedKey, clinicScript: "UPDATE towns SET name = 'San José'", laptopScript: "DELETE FROM towns", expectedCard: "wrote a row with its key",
+			setup: collatedKey, clinicScript: "UPDATE towns SET name = 'San José'", laptopScript: "DELETE FROM towns", expectedCard: "somebody else edited it",
 			action: "Restore the row", expectedDialog: "Restores 1 row of towns towns #San José", query: "SELECT * FROM towns", expectedRows: "San José",
 		},
 		"white space": {
@@ -122,11 +107,7 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 			clinic.runSQL(test.clinicScript)
 			laptop.runSQL(cmp.Or(test.laptopScript, "SELECT 1"))
 			laptop.syncWith(clinic)
-			b := clinic.openConsoleAsRoot()
-			b.requireText(".conflict", test.expectedCard)
-			b.clickElement(".conflict button", test.action)
-			b.confirmDialog(test.expectedDialog)
-			require.Equal(t, test.expectedRows, clinic.runSQL(cmp.Or(test.query, "SELECT * FROM beds ORDER BY id")))
+			test.requireCard(clinic)
 		})
 	}
 }

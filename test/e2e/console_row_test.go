@@ -34,11 +34,10 @@ func TestConsoleNamesTheNewKeyOfARow(t *testing.T) {
 	b := clinic.openConsoleAsRoot()
 	b.openSection("History")
 	b.clickElement(".commit-row a", "Renumber")
-	b.clickElement("td a", "beds #1")
-	b.requireText(".row-layout", "Key changed Renumber", "This row’s key was changed to beds #2.")
-	b.clickElement(".timeline-entry a", "beds #2")
+	b.clickElement("td a", "beds #2")
 	b.requireText("h1", "beds #2 (one)")
-	b.requireText(".timeline-entry", "Replaced Renumber", "New key: beds #3")
+	b.requireText(".timeline-entry", "Renumber", "id 1 → 2")
+	b.requireText(".timeline-entry", "label one")
 }
 
 func TestConsoleOpensTheTimelineOfEachKeyType(t *testing.T) {

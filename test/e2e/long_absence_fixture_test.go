@@ -176,6 +176,15 @@ func buildBacklogOperation(
 	if source.Action == workload.Delete || source.Action == workload.Update && before == nil {
 		after = nil
 	}
-	merge.BuildWrite(operation, table, row, before, after)
+	var draft merge.Draft
+	switch draft.Reset(table, row, commit.KindWrite); {
+	case before == nil && after != nil:
+		draft.Insert(merge.Intent{}, after, true)
+	case after != nil:
+		draft.Update(merge.Intent{}, before, after)
+	case before != nil:
+		draft.Remove(merge.Intent{})
+	}
+	draft.BuildOperation(operation)
 	return row, err
 }

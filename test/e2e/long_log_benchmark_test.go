@@ -52,7 +52,7 @@ func buildLongLogCommit(index int, visits, audits *schema.Table) commit.Commit {
 	}
 	values := []value.Value{value.FromInteger(int64(index)), value.FromText(fmt.Sprint("note ", index*7919%100_000))}
 	operation := commit.Operation{Table: table.ID, Key: table.AppendKey(nil, table.Primary, values)}
-	merge.BuildWrite(&operation, table, new(merge.Row), nil, values)
+	merge.Intent{}.BuildInsert(&operation, table, values)
 	built.Body = commit.AppendOperation(nil, &operation)
 	return built
 }

@@ -112,7 +112,7 @@ func TestRevertOfALargeCascadingDeleteKeepsLaterEdits(t *testing.T) {
 		formatRange("%d|Entered again", 0, 2500), formatRange("%[1]d|Patient %[1]d", 2500, patientCount))...)
 	group.requireRows("SELECT * FROM visits", slices.Concat(formatRange("%[1]d|%[1]d|Visit %[1]d", 0, 2500),
 		formatRange("%[1]d|%[1]d|laptop", 2500, 5000), formatRange("%[1]d|%[1]d|Visit %[1]d", 5000, patientCount))...)
-	group.requireConflicts(slices.Concat(formatRange("update patients [%d] label", 0, 2500), formatRange("update visits [%d] note", 2500, 5000),
+	group.requireConflicts(slices.Concat(formatRange("unique patients [%d]", 0, 2500), formatRange("update visits [%d] note", 2500, 5000),
 		formatRange("foreign_key visits [%d]", 0, 2500))...)
 }
 

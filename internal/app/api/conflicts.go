@@ -40,7 +40,7 @@ func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 }
 
 func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Result, error) {
-	request.Author, request.IsFromClient = c.account.Name, true
+	request.Author, request.IsFromClient, request.GenerateKey = c.account.Name, true, s.node.Engine.GenerateKey
 	return conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
 }
 
@@ -52,7 +52,7 @@ func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict
 	if hasFilter := request.Filter != (conflict.Filter{}) || request.All; hasFilter == (len(request.IDs) > 0) {
 		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all", or only "ids"`)
 	}
-	request.Author, request.IsFromClient = c.account.Name, true
+	request.Author, request.IsFromClient, request.GenerateKey = c.account.Name, true, s.node.Engine.GenerateKey
 	if len(request.IDs) > 0 {
 		return conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
 	}

@@ -112,7 +112,7 @@ func (s *Server) writeRowHistory(c *call) error {
 	query := c.readParameters()
 	_, err := readView(s, query, func(view *store.View) (struct{}, error) {
 		c.Header().Set("Content-Type", "application/json")
-		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view, query.getText("table"), query.getText("row_key"))
+		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view, query.getText("table"), query.getText("row_key"), query.getText("conflict"))
 	})
 	return err
 }

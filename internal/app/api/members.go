@@ -47,10 +47,14 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 	if _, _, err := net.SplitHostPort(request.Peer); err != nil {
 		return SyncResult{}, classInvalidInput.newError("peer %.200q is not a sync address of the form HOST:PORT", request.Peer)
 	}
-	if request.WaitsForHistory {
-		traffic, err = s.node.Network.Sync(c.getContext(), request.Peer, nil)
-	} else {
-		traffic, err = s.node.Network.SyncRows(c.getContext(), request.Peer)
+	runSync := func() (SyncResult, error) {
+		if request.WaitsForHistory {
+			return s.node.Network.Sync(c.getContext(), request.Peer, nil)
+		}
+		return s.node.Network.SyncRows(c.getContext(), request.Peer)
+	}
+	if traffic, err = runSync(); err == nil && s.node.RevertSalvagedCopies(c.getContext()) {
+		_, err = runSync()
 	}
 	if err != nil {
 		return traffic, classifyError(err, classSyncFailed)

@@ -67,7 +67,8 @@ interface Commit {
 }
 
 interface CommitResult { commit: string | null; conflict_count: number; preview?: Preview }
-interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[] }
+interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[]; key?: Scalar[]; shared_edits?: SharedEdit[] }
+interface SharedEdit extends RowName { column_name: string; value: Scalar }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; commit: string }
 
@@ -76,13 +77,14 @@ interface Preview {
   tables: TablePreview[];
   schema_changes: string[];
   closed_conflict_count: number;
-  closed_conflicts: (RowName & { kind: string; column_name?: string })[];
+  closed_conflicts: (RowName & { id: string; kind: string; column_name?: string })[];
 }
 
 interface TablePreview extends OperationCounts { restored_count: number; deleted_rows: Scalar[][]; restored_rows: Scalar[][] }
 
 interface TableName { database: string; table_name: string }
-interface RowName extends TableName { row_key: Scalar[] }
+/** `conflict` is the ID of a conflict of the row, which tells it from other rows with its key. */
+interface RowName extends TableName { row_key: Scalar[]; conflict?: string }
 interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
 interface ColumnChange { column: string; before?: Scalar; after?: Scalar; discarded?: Scalar[]; pending?: boolean; name_reused?: boolean }
 interface RowEffect {
@@ -101,7 +103,7 @@ interface RowHistory extends RowName {
   versions: (RowEffect & { commit: Commit })[];
 }
 
-type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete';
+type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete' | 'separate';
 interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean; rewritten_by?: string }
 
 interface Version extends Origin {
@@ -111,6 +113,7 @@ interface Version extends Origin {
   priority: string;
   shown: boolean;
   computed?: boolean;
+  inserts?: string[];
   group_values?: Record<string, Scalar>;
 }
 
@@ -131,7 +134,10 @@ interface Conflict extends RowName {
     values?: Scalar[];
     parent_table?: string;
     versions: Version[];
-    insertions?: Origin[];
+    parent_inserts?: string[];
+    parent_moved_to?: Scalar[];
+    separated_to?: Scalar[][];
+    insertions?: (Origin & { values?: Record<string, Scalar>; child_counts?: Record<string, number> })[];
     deletions?: Origin[];
     change?: Origin;
     changes?: Origin[];

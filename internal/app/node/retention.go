@@ -21,18 +21,23 @@ func (n *Node) StartCollector(retention Duration) error {
 	if err := n.Store.SetLocal(retentionKey, []byte(retention.String()), false); err != nil {
 		return err
 	}
+	n.runUntilClose(func(ctx context.Context) { n.Store.RunCollector(ctx, time.Duration(retention)) })
+	return nil
+}
+
+// runUntilClose calls run in the background. Closing the node cancels it and waits for it.
+func (n *Node) runUntilClose(run func(context.Context)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		n.Store.RunCollector(ctx, time.Duration(retention))
+		run(ctx)
 	}()
 	n.closers = append(n.closers, func() error {
 		cancel()
 		<-finished
 		return nil
 	})
-	return nil
 }
 
 // GetRetention returns the period of the last StartCollector on this disk, or else the default.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+
 	"meshdb/internal/app/node"
 )
 

@@ -57,7 +57,7 @@ func Serve(ctx context.Context, options Options) error {
 		return err
 	}
 	announcement := newAnnouncement(options.Node.Directory)
-	if err = served.StartCollector(options.Retention); err == nil {
+	if err = errors.Join(served.StartCollector(options.Retention), served.StartSalvageMonitor()); err == nil {
 		err = announcement.publish(listeners.describe())
 	}
 	if err == nil {

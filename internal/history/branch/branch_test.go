@@ -126,7 +126,8 @@ func TestDeleteNeedsConfirmationForUnmergedChanges(t *testing.T) {
 	manager.merge("merged")
 	manager.setPhone("undone", 1, "111")
 	require.NoError(t, manager.Delete(ctx, "merged", false))
-	require.NoError(t, manager.Delete(ctx, "undone", false))
+	require.ErrorIs(t, manager.Delete(ctx, "undone", false), history.ErrRefused, "a change that the branch has undone is still a write")
+	require.NoError(t, manager.Delete(ctx, "undone", true))
 	require.NoError(t, manager.Delete(ctx, "discarded", true))
 	require.Empty(t, manager.listFiles())
 

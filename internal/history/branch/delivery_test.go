@@ -119,14 +119,16 @@ func TestOutrankedReplacementShowsNoValueOnNodeRow(t *testing.T) {
 		ht.Sync(t, node, laptop)
 		require.Equal(t, []string{"1|Eve|1|3|0"}, laptop.ListRows("beds"))
 		require.ElementsMatch(t, []string{
-			"update beds [1]: patient=Eve patient=Ben", "update beds [1]: dose=1 dose=9", "update beds [1]: ward=3 ward=4", "update beds [1]: visits=0 visits=5",
+			"delete beds [1]: patient=Eve dose=1", "unique beds [1]: patient=Ben dose=9 ward=4 visits=5",
 		}, ht.DescribeConflicts(t, laptop))
 
 		ht.Update(laptop, "beds", 1, "dose", 2)
 		require.Equal(t, []string{"1|Eve|2|3|0"}, laptop.ListRows("beds"))
 		for _, open := range ht.ListConflicts(t, laptop) {
-			_, err := conflict.Resolve(ctx, laptop.Store, open.ID, conflict.Request{Action: conflict.ActionChoose, Version: ht.ListVersions(t, open)[1].ID})
-			require.NoError(t, err)
+			if open.Kind == "delete" {
+				_, err := conflict.Resolve(ctx, laptop.Store, open.ID, conflict.Request{Action: conflict.ActionDelete})
+				require.NoError(t, err)
+			}
 		}
 		require.Equal(t, []string{"1|Ben|9|4|5"}, laptop.ListRows("beds"))
 		require.Empty(t, laptop.DescribeConflicts())
@@ -336,7 +338,7 @@ func TestRestoreShowsEditThatMergeOrRevertMadeToDeletedRow(t *testing.T) {
 				var expected []string
 				if isEditedSince {
 					ht.Update(clinic, "visits", 20, "note", "unseen")
-					expected = []string{"update visits [20]: note=fever note=unseen note=fever"} // a restore repeats the edit
+					expected = []string{"update visits [20]: note=fever note=unseen"} // a restore repeats the edit
 				}
 				deleteRow(clinic, "visits", 20)
 				if refresh(manager); isRevert {

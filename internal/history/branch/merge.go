@@ -33,13 +33,13 @@ func (m *Manager) Diff(ctx context.Context, name string, filter history.ChangeFi
 		return history.Changes{}, err
 	}
 	span := history.Span{
-		Commits: commits, Catalog: work.view.GetCatalog(), Branch: &work.state,
+		Commits: commits, Catalog: work.view.GetCatalog(), IsBranch: true,
 		IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false },
 	}
 	return span.Diff(ctx, work.view, filter)
 }
 
-// Merge applies the branch's net changes since its last merge to the node, as one commit. If there are
+// Merge applies the branch's work since its last merge to the node, as one commit. If there is
 // none, the result has no Commit.
 func (m *Manager) Merge(ctx context.Context, name string, options history.CommitOptions) (history.CommitResult, error) {
 	handle, err := m.Acquire(name)
@@ -70,7 +70,7 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 	return result, err
 }
 
-// addUnmergedWork adds the branch's net changes to transaction. It returns the setting that records their
+// addUnmergedWork adds the branch's unmerged changes to transaction. It returns the setting that records their
 // merge, or nil if there are none.
 func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction, isRefresh bool) ([]commit.Setting, error) {
 	work, err := s.findUnmergedWork(transaction.GetView())
@@ -102,7 +102,6 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	branchTables := work.view.GetCatalog().Tables
-	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
 	isOfScratchTable := func(chunk changeset.Chunk) bool { return transaction.GetCatalog().Tables[chunk.Table] == nil }
 	chunks := slices.DeleteFunc(groupChangedRows(commits, omitted), isOfScratchTable)
 	delivered, err := work.selectDroppedWork(transaction, changes, netChanges, chunks)
@@ -115,13 +114,12 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		hasSeen = work.view.Store.GetGraph().Expand(oldestBase).Covers
 	}
 	set := changeset.ChangeSet{
-		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks, HasSeen: hasSeen, IsRefresh: isRefresh,
+		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks, HasSeen: hasSeen,
+		PrecedesOperation: func(stamp merge.Stamp, _ *commit.Header) (bool, error) { return work.state.Held.Covers(stamp.Dot), nil },
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			editor := &mergeEditor{
-				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
-				findMovedRow: func(identity uint32) ([]byte, error) { return moved.findKey(id, identity) },
-				change:       merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
-			}
+			editor := &mergeEditor{rows: work.view.NewRowReader(id), change: merge.BranchChange{
+				State: &work.state, Table: branchTables[id], Before: new(merge.Record), IsRefresh: isRefresh, ColumnStates: map[commit.ColumnID]*merge.BranchState{},
+			}}
 			for _, object := range delivered {
 				if object.Table == id {
 					editor.change.DeliveredDrops = append(editor.change.DeliveredDrops, object.Column)
@@ -131,7 +129,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 				if omitted[index].table == id && omitted[index].column == 0 {
 					editor.change.State = &omitted[index].state
 				} else if omitted[index].table == id {
-					editor.omitted = append(editor.omitted, &omitted[index])
+					editor.change.ColumnStates[omitted[index].column] = &omitted[index].state
 				}
 			}
 			return editor
@@ -219,47 +217,30 @@ func (w *unmergedWork) listUncoveredCommits(table commit.TableID, column commit.
 	})
 }
 
-// mergeEditor applies the branch's net change to each row.
+// mergeEditor applies the branch's unmerged operations to each record.
 type mergeEditor struct {
-	// Both read the branch: rows the changed key, and destinations the keys that its row moved to.
-	rows, destinations *store.RowReader
-	findMovedRow       func(identity uint32) ([]byte, error)
-	change             merge.BranchChange
-	omitted            []*omittedWork // of columns
+	rows     *store.RowReader // of the branch
+	change   merge.BranchChange
+	timeline merge.Timeline
 }
 
-func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
-	if stored.IsDeleted() && stored.History.HasArchive {
+func (e *mergeEditor) EditRecord(planner *merge.Planner, changed *changeset.Row, stored *merge.Record, rows *store.RowReader) (err error) {
+	if stored.History.HasArchive && (stored.IsDeleted() || !stored.HasOneRow()) {
 		records, err := rows.GetHistory(changed.Key, stored)
 		if err != nil && !errors.Is(err, commitlog.ErrHistoryPending) {
 			return err
 		}
-		draft.SetHistory(records)
+		planner.SetHistory(records)
 	}
-	timeline, err := changeset.ReadTimeline(e.rows, changed.Key)
-	if err != nil {
+	if e.timeline, err = changeset.ReadTimeline(e.rows, changed.Key); err != nil {
 		return err
 	}
-	if err := timeline.Rewind(e.change.Before, e.change.State.IsUnmerged); err != nil {
+	if err := e.timeline.Rewind(e.change.Before, e.change.State.IsUnmerged); err != nil {
 		return err
 	}
-	e.change.After, e.change.Key = timeline.GetRow(), changed.Key
-	for _, omitted := range e.omitted {
-		if err := e.mergeOmittedValues(draft, &timeline, omitted); err != nil {
-			return err
-		}
-	}
-	if !e.change.After.HasVersionOf(nil, e.change.State.IsUnmerged) {
-		return nil // only an omitted commit wrote the row
-	}
-	err = e.change.FollowMoves(&timeline, func(key []byte) (merge.Timeline, error) { return changeset.ReadTimeline(e.destinations, key) })
-	if err == nil {
-		err = draft.AddOmittedTombstone(&e.change, e.findMovedRow)
-	}
-	if err == nil {
-		draft.MergeBranch(&e.change)
-	}
-	return err
+	e.change.After, e.change.Timeline = e.timeline.GetRow(), &e.timeline
+	planner.MergeBranch(&e.change)
+	return nil
 }
 
-func (e *mergeEditor) Close() error { return errors.Join(e.rows.Close(), e.destinations.Close()) }
+func (e *mergeEditor) Close() error { return e.rows.Close() }

@@ -33,8 +33,8 @@ func TestMergeTwiceWithEditsOnBothSides(t *testing.T) {
 	require.Equal(t, []history.ColumnChange{{Column: "phone", Before: []byte(`"111"`), After: []byte(`"first"`)}}, changes.Rows[0].Columns)
 	preview, err := manager.Merge(ctx, "work", history.CommitOptions{DryRun: true})
 	require.NoError(t, err)
-	require.Equal(t, history.CommitResult{RowCount: 1, DryRun: true, Preview: preview.Preview}, preview)
-	require.Equal(t, 1, manager.merge("work").RowCount)
+	require.Equal(t, history.CommitResult{RowCount: 2, DryRun: true, Preview: preview.Preview}, preview, "an undone change is a write")
+	require.Equal(t, 2, manager.merge("work").RowCount)
 	require.Equal(t, []string{"1|Eve|first|A", "2|Ben|222|B"}, clinic.ListRows("patients"))
 	require.Zero(t, manager.merge("work"))
 
@@ -229,7 +229,7 @@ func TestMergeKeepsEditOffReplacedRow(t *testing.T) {
 	manager.merge("work")
 	ht.Sync(t, clinic, laptop)
 	require.Contains(t, laptop.ListRows("visits"), "20|1|second")
-	require.Equal(t, []string{"update visits [20]: note=second note=offline"}, ht.DescribeConflicts(t, laptop))
+	require.Equal(t, []string{"delete visits [20]: note=offline"}, ht.DescribeConflicts(t, laptop))
 }
 
 func TestReviewListCoversBranchWorkFromBeforeTheRevert(t *testing.T) {

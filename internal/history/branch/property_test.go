@@ -20,6 +20,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -27,7 +28,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713}
+var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713, 25021}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
@@ -172,32 +173,44 @@ func deleteCascading(w *storetest.Writer, tableName string, id int) {
 	w.Remove(tableName, id)
 }
 
-// storedRow is a copy of a row's versions, with the name that results give it.
+// storedRow is a copy of a row's versions.
 type storedRow struct {
 	merge.Row
-	columnIDs map[string]commit.ColumnID
-	// records is the row's history with its archived part. Its values are not valid.
+	table *schema.Table
+	// records is the row's history with its archived part.
 	records []merge.Supersession
 }
 
-// readRows returns every row by the text of its table and key, and requires that shown rows are whole.
+// readRows returns every row by the text of its table and ID, and requires that shown rows are whole.
 func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	view := node.AcquireView()
 	defer view.Release()
 	rows, readers := map[string]*storedRow{}, view.NewRowReaders()
 	defer readers.Close()
 	for _, table := range view.GetCatalog().Tables {
-		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
-			copied := &storedRow{columnIDs: map[string]commit.ColumnID{}}
-			rows[table.Name+string(key)] = copied
-			for _, column := range table.Columns {
-				copied.columnIDs[column.Name] = column.ID
-				require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version",
-					table.Name, column.Name)
+		require.NoError(t, view.ScanRows(table.ID, func(key []byte, stored *merge.Record) error {
+			records, err := readers.GetHistory(table.ID, key, stored)
+			var record merge.Record
+			err = errors.Join(err, record.Decode(stored.Append(nil)))
+			for _, generation := range record.ListGenerations() {
+				row := record.SelectRow(generation)
+				copied := &storedRow{Row: *row, table: table}
+				rows[table.Name+string(merge.RowID{Key: string(key), Generation: generation}.Append(nil))] = copied
+				for _, column := range table.Columns {
+					require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version",
+						table.Name, column.Name)
+				}
+				for _, record := range records {
+					own := merge.Supersession{By: record.By}
+					for _, version := range record.Versions {
+						if version.Value = slices.Clone(version.Value); version.Value == nil || version.Generation == generation {
+							own.Versions = append(own.Versions, version)
+						}
+					}
+					copied.records = append(copied.records, own)
+				}
 			}
-			records, err := readers.GetHistory(table.ID, key, row)
-			copied.records = records
-			return errors.Join(err, copied.Decode(row.Append(nil)))
+			return err
 		}))
 	}
 	return rows
@@ -309,29 +322,26 @@ func (h *randomHistory) revertCommits(node *storetest.Node) {
 	before := readRows(h.t, node)
 	if _, err = ht.TryRevert(node, targets...); err != nil {
 		if !h.hasCollected || !errors.Is(err, merge.ErrContentCollected) {
-			require.Regexp(h.t, "already reverted|ID is required", err.Error())
+			require.Regexp(h.t, "already reverted|ID is required|has since separated", err.Error())
 		}
 		return
 	}
 	h.requireEditsKept(node, before, func(version merge.Version) bool { return slices.Contains(targets, version.Dot) })
 	if len(commits) == 1 && commits[0].Kind == "write" {
-		h.requirePriorValuesHeld(node, view, targets[0])
+		h.requirePriorValuesHeld(node, targets[0])
 	}
 }
 
-// requirePriorValuesHeld requires that each value that target replaced is now shown or in a conflict.
-func (h *randomHistory) requirePriorValuesHeld(node *storetest.Node, view *store.View, target causal.Dot) {
-	detail, err := history.ShowCommit(ctx, view, target.String(), history.ChangeFilter{})
-	require.NoError(h.t, err)
-	rows := readRows(h.t, node)
-	for _, change := range detail.Rows {
-		key, err := history.ParseRowKey(node.GetTable(change.Table), string(change.Key))
-		require.NoError(h.t, err)
-		row := rows[change.Table+string(key)]
-		for _, cell := range change.Columns {
-			require.True(h.t, cell.Before == nil || slices.ContainsFunc(row.GetRegister(row.columnIDs[cell.Column]), func(version merge.Version) bool {
-				return string(history.EncodeJSON(version.Value.ToJSON())) == string(cell.Before)
-			}), "the prior value of %s in %s was lost", cell.Column, change.RowName)
+// requirePriorValuesHeld requires that each value that target replaced is now shown or in a conflict, in its own row.
+func (h *randomHistory) requirePriorValuesHeld(node *storetest.Node, target causal.Dot) {
+	for name, row := range readRows(h.t, node) {
+		for _, record := range row.records {
+			for _, prior := range record.Versions {
+				require.True(h.t, record.By.Dot != target || prior.Value == nil || prior.IsLastValue() || row.table.GetPosition(prior.Column) < 0 ||
+					slices.ContainsFunc(slices.Concat(row.Versions, row.Strays), func(held merge.Version) bool {
+						return held.Column == prior.Column && slices.Equal(held.Value, prior.Value)
+					}), "the prior value of column %d in row %q was lost", prior.Column, name)
+			}
 		}
 	}
 }
@@ -404,6 +414,9 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	if versions := ht.ListVersions(h.t, open); len(versions) > 0 {
 		request.Version = versions[h.random.IntN(len(versions))].ID
 	}
+	if request.Action == conflict.ActionSeparate {
+		request.Key = fmt.Appendf(nil, "[%d]", 1000+h.random.IntN(10))
+	}
 	result, err := conflict.Resolve(ctx, node.Store, open.ID, request)
 	if errors.Is(err, history.ErrRefused) {
 		require.True(h.t, h.hasCollected || !strings.Contains(err.Error(), "cannot be restored"), "%v", err)
@@ -413,10 +426,24 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	isOpen := func(candidates []conflict.Conflict, id string) bool {
 		return slices.ContainsFunc(candidates, func(candidate conflict.Conflict) bool { return candidate.ID == id })
 	}
-	after := ht.ListConflicts(h.t, node)
-	require.False(h.t, isOpen(after, open.ID), "%s left open: %s", request.Action, open.Detail)
+	// A row can return with a collision, or hide the holder of its key, whose children then lack their parent.
+	after := slices.DeleteFunc(ht.ListConflicts(h.t, node), func(remaining conflict.Conflict) bool {
+		isRestore, isCollision := request.Action == conflict.ActionRestore, strings.Contains(string(remaining.Detail), `"cause":"concurrent_inserts"`)
+		isNew := remaining.ID != open.ID
+		if isNew && isCollision && remaining.Kind == "foreign_key" { // the author of a chosen reference saw only one insert of its parent
+			return true
+		}
+		return isRestore && (remaining.Kind == "foreign_key" && (isCollision || isNew && open.Kind == "unique") ||
+			isNew && strings.Contains(string(remaining.Detail), `"constraint":"PRIMARY"`))
+	})
+	// A separation leaves the versions of the other inserts.
+	require.False(h.t, slices.ContainsFunc(after, func(remaining conflict.Conflict) bool {
+		return remaining.ID == open.ID && (request.Action != conflict.ActionSeparate || strings.Contains(string(remaining.Detail), `"id":"`+request.Version+`"`))
+	}), "%s of %s left open: %s", request.Action, open.Kind, open.Detail)
 	for _, remaining := range after {
-		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID))
+		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID) ||
+			request.Action == conflict.ActionSeparate, // it shows the values that had lost
+			"%s of %s opened %s: %s", request.Action, open.Kind, remaining.Kind, remaining.Detail)
 	}
 	if h.random.IntN(4) == 0 {
 		ht.Revert(h.t, node, result.Commit)

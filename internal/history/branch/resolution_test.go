@@ -9,7 +9,6 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
 	ht "meshdb/internal/history/historytest"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store/storetest"
 )
 
@@ -102,31 +101,22 @@ func TestMergeDeliversDropConflictOfUnchangedValue(t *testing.T) {
 	runWithAndWithoutRefresh(t, "revert", func(t *testing.T, refresh func(testManager)) {
 		node, laptop := newSyncedPair(t, "CREATE TABLE patients (id INT PRIMARY KEY, phone TEXT, name TEXT)",
 			func(w *storetest.Writer) { w.Insert("patients", 2, "1", "Ann") })
-		laptop.Write(func(w *storetest.Writer) {
-			moved := []value.Value{value.FromInteger(3), value.FromText("1"), value.FromText("Ann")}
-			require.NoError(t, w.Move(w.GetTable("patients"), w.EncodeKey("patients", 2), moved))
-		})
-		ht.Revert(t, laptop, ht.Insert(laptop, "patients", 2, "2", "Bob"))
-		ht.Update(node, "patients", 2, "name", "Anna")
-		ht.Sync(t, node, laptop)
+		ht.Update(node, "patients", 2, "phone", "2")
 		laptop.ChangeSchema("ALTER TABLE patients DROP COLUMN phone")
-		require.NoError(t, resolveFirstConflict(t, node, conflict.ActionRestore))
-		reverted := ht.Revert(t, node, ht.AcquireView(t, node).GetHeads()[0])
 		ht.Sync(t, node, laptop)
-		require.NoError(t, resolveFirstConflict(t, node, conflict.ActionRestore))
-		require.Len(t, node.DescribeConflicts(), 1)
+		require.NoError(t, resolveFirstConflict(t, node, conflict.ActionKeep))
+		acceptance := ht.AcquireView(t, node).GetHeads()[0]
+		require.Empty(t, node.DescribeConflicts())
 
 		manager := openTestManager(t, node)
 		manager.create("work")
-		var expected []string
 		manager.useBranch("work", func(branch *storetest.Node) {
-			ht.Revert(t, branch, reverted.Commit)
-			expected = branch.DescribeConflicts()
+			ht.Revert(t, branch, acceptance)
+			require.Equal(t, []string{"schema patients 2"}, branch.DescribeConflicts())
 		})
-		require.Len(t, expected, 2)
 		refresh(manager)
 		manager.merge("work")
-		require.Equal(t, expected, node.DescribeConflicts())
+		require.Equal(t, []string{"schema patients 2"}, node.DescribeConflicts())
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
@@ -124,17 +123,17 @@ func TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived(t *testing.T) {
 	}
 }
 
-func TestRestoredBranchEditsARowThatALaterMergeOmitted(t *testing.T) {
+func TestRestoredBranchEditsARowThatAnotherCopyRemoved(t *testing.T) {
 	for name, test := range map[string]struct {
-		removeRow    func(*storetest.Node)
-		expectedRows []string
+		removeRow                       func(*storetest.Node)
+		expectedRows, expectedConflicts []string
 	}{
-		"deletion": {func(branch *storetest.Node) { deleteRow(branch, "notes", 5) }, []string{"1|other", "5|restored"}},
+		"deletion": {func(branch *storetest.Node) { deleteRow(branch, "notes", 5) }, []string{"1|other"}, []string{"delete notes [5]: body=restored"}},
 		"key update": {func(branch *storetest.Node) {
 			branch.Write(func(w *storetest.Writer) {
 				require.NoError(t, w.Move(w.GetTable("notes"), w.EncodeKey("notes", 5), []value.Value{value.FromInteger(6), value.FromText("backup")}))
 			})
-		}, []string{"1|other", "5|restored", "6|backup"}},
+		}, []string{"1|other", "6|restored"}, nil},
 	} {
 		for _, isRefreshed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/refreshed %t", name, isRefreshed), func(t *testing.T) {
@@ -160,9 +159,7 @@ func TestRestoredBranchEditsARowThatALaterMergeOmitted(t *testing.T) {
 				}
 				restored.merge("work")
 				require.Equal(t, test.expectedRows, node.ListRows("notes"))
-				conflicts := node.ListConflicts()
-				require.Len(t, conflicts, 1)
-				require.Equal(t, merge.ConflictDelete, conflicts[0].Kind)
+				require.Equal(t, test.expectedConflicts, ht.DescribeConflicts(t, node))
 			})
 		}
 	}
@@ -175,7 +172,7 @@ func openBackup(t *testing.T, node *storetest.Node) testManager {
 	return testManager{opened, t}
 }
 
-func TestRestoredBranchRemovesARowThatALaterMergeOmitted(t *testing.T) {
+func TestRestoredBranchRemovesARowThatAnotherCopyRemoved(t *testing.T) {
 	const deletion = 0
 	removeRow := func(branch *storetest.Node, newID int64) {
 		if newID == deletion {
@@ -192,11 +189,11 @@ func TestRestoredBranchRemovesARowThatALaterMergeOmitted(t *testing.T) {
 		expectedRows         []string
 		conflictCount        int
 	}{
-		"two keys":                {6, 7, false, []string{"1|other", "6|backup", "7|backup"}, 1},
-		"two keys and a new row":  {6, 7, true, []string{"1|other", "6|backup", "7|backup"}, 1},
+		"two keys":                {6, 7, false, []string{"1|other", "6|backup"}, 1},
+		"two keys and a new row":  {6, 7, true, []string{"1|other", "5|new", "6|backup"}, 1},
 		"one key":                 {6, 6, false, []string{"1|other", "6|backup"}, 0},
 		"key update and deletion": {6, deletion, false, []string{"1|other", "6|backup"}, 1},
-		"deletion and key update": {deletion, 7, false, []string{"1|other"}, 2},
+		"deletion and key update": {deletion, 7, false, []string{"1|other"}, 1},
 		"two deletions":           {deletion, deletion, false, []string{"1|other"}, 0},
 	} {
 		runWithAndWithoutRefresh(t, name, func(t *testing.T, refresh func(testManager)) {
@@ -281,7 +278,7 @@ func checkLegacyMerge(t *testing.T, changeKey func(string) string) {
 		restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 3, "body", "restored") })
 		refresh(restored)
 		restored.merge("work")
-		require.Equal(t, []string{"1|base", "2|kept", "3|restored", "4|withdrawn"}, node.ListRows("notes"))
+		require.Equal(t, []string{"1|base", "2|kept", "3|restored"}, node.ListRows("notes"))
 		require.Len(t, node.ListConflicts(), 2, node.DescribeConflicts())
 	})
 }
@@ -311,10 +308,6 @@ func TestRestoredBranchThatWasEditedAndRefreshedBeforeItsMergeArrived(t *testing
 
 	restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 3, "body", "restored") })
 	restored.merge("work")
-	require.Equal(t, []string{"1|base", "2|kept", "3|restored", "4|withdrawn", "5|restored"}, node.ListRows("notes"))
-	var conflicts []string
-	for _, open := range ht.ListConflicts(t, node) {
-		conflicts = append(conflicts, open.Kind+" "+string(open.Key))
-	}
-	require.Subset(t, conflicts, []string{"update [1]", "delete [4]"})
+	require.Equal(t, []string{"1|base", "2|kept", "3|restored", "5|restored"}, node.ListRows("notes"))
+	require.Empty(t, node.DescribeConflicts())
 }

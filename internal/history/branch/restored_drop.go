@@ -100,25 +100,3 @@ func groupChangedRows(commits []commit.Commit, omitted []omittedWork) []changese
 	}
 	return changeset.GroupByRow(append(earlier, commits...))
 }
-
-// mergeOmittedValues adds a step that delivers the values of omitted.column that the row had at the last merge, when
-// it was e.change.Before.
-func (e *mergeEditor) mergeOmittedValues(draft *merge.Draft, timeline *merge.Timeline, omitted *omittedWork) error {
-	var earlier merge.Row
-	if err := timeline.Rewind(&earlier, omitted.state.IsUnmerged); err != nil || !e.change.Before.IsShown() ||
-		!draft.GetRow().IsShown() && (!draft.GetRow().IsDeleted() || !e.change.After.IsShown()) {
-		return err
-	}
-	change := e.change
-	change.State, change.After, change.Before = &omitted.state, e.change.Before, new(merge.Row)
-	for _, version := range change.After.Versions {
-		if version.Column != omitted.column {
-			change.Before.AddVersion(version)
-		}
-	}
-	for _, version := range earlier.GetRegister(omitted.column) {
-		change.Before.AddVersion(version)
-	}
-	draft.MergeColumn(&change, omitted.column)
-	return nil
-}

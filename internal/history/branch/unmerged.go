@@ -15,7 +15,7 @@ import (
 )
 
 // settingPrefix starts the key of each mergeRecord.
-const settingPrefix = "branch/"
+const settingPrefix = history.MergeKeyPrefix
 
 // source is an open branch.
 type source struct {
@@ -32,9 +32,8 @@ type mergeRecord struct {
 	Base []causal.Dot `json:"base"`
 	// Position is the branch's last merged commit.
 	Position causal.Dot `json:"position"`
-	// Tips has the last merged commit of each epoch, so that an older copy of the branch finds its own among them.
-	// Formats 1 and 2 have none.
-	Tips []causal.Dot `json:"tips"`
+	// An older copy of the branch finds its own commits among the tips.
+	history.MergedOrigins
 	// DeliveredDrops lists the dropped objects whose writes the merge has. It omitted those to any other that it dropped.
 	DeliveredDrops []droppedObject `json:"delivered_drops,omitempty"`
 
@@ -53,9 +52,16 @@ func (m manifest) getSettingPrefix() string { return settingPrefix + m.getFirstI
 
 func (s source) newMergeSetting(work *unmergedWork, delivered []droppedObject) commit.Setting {
 	position := work.view.GetHeads()[0]
+	origins := history.MergedOrigins{Tips: work.tips}
+	if !s.manifest.Carrier.IsZero() && work.state.IsUnmerged(s.manifest.Carrier) {
+		origins.Carrier = s.manifest.Carrier
+	}
+	for _, tip := range work.tips {
+		origins.Firsts = append(origins.Firsts, causal.Dot{Epoch: tip.Epoch, Sequence: work.state.Delivered.GetLast(tip.Epoch) + 1})
+	}
 	return commit.Setting{
 		Key:   s.manifest.getSettingPrefix() + position.String(),
-		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, Tips: work.tips, DeliveredDrops: delivered}),
+		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, MergedOrigins: origins, DeliveredDrops: delivered}),
 	}
 }
 
@@ -153,8 +159,10 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	// Another copy of the branch can have merged all the work that a refresh carried.
 	if len(work.tips) == 0 && !s.manifest.Carrier.IsZero() {
 		merged.Add(s.manifest.Carrier)
-	} else if len(work.tips) < len(s.manifest.CarriedTips) {
-		work.state.PartlyMergedCarrier = s.manifest.Carrier
+	}
+	work.state.Carrier, work.state.Carried, work.state.Delivered = s.manifest.Carrier, causal.Coverage{}, merged
+	for _, tip := range s.manifest.CarriedTips {
+		work.state.Carried.Add(tip)
 	}
 	// The branch's own commits are a path that ends in its only head.
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {

@@ -2,316 +2,206 @@ package changeset
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"slices"
 
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/store"
+	"meshdb/internal/model/value"
 )
 
-// This file relates the removal of a parent to what the same transaction did to its children, by a referential action
-// or by its own statements.
+// A child was removed with its parent exactly if its deletion or its NULL has the origin of the parent's deletion, and its last
+// reference names that parent.
 
-// listRemovals returns the commits whose effect on row, or its inverse, can remove it or, unless key is nil, set its
-// reference to NULL. A revert counts only the commits that restore rows, since it removes inserted rows one by one. A merge can do both.
-func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []causal.Dot, _ error) {
-	var operation commit.Operation
-	for _, encoded := range row.Operations {
-		if key == nil && p.set.Kind == commit.KindMerge && !row.isMoved {
-			removal, err := p.findRemovalAfterMove(row.table.ID, encoded)
-			if err != nil {
-				return nil, err
-			}
-			encoded = removal
+// removal is a change's deletion of a child, or the NULL that it writes to one of its references.
+type removal struct {
+	child rowHandle
+	// parent is the last parent of child, and cause the origin of the deletion or NULL.
+	parent parentName
+	cause  causal.Dot
+	// detachedKey is the foreign key of the NULL, or nil for a deletion.
+	detachedKey *schema.ForeignKey
+}
+
+// removalIndex finds the removals of a plan. It reads them on first use, which most plans never need.
+type removalIndex struct {
+	plan *Plan
+	// parents holds the rows that the change deletes, by plannedRow.names.
+	parents  map[parentName][]rowHandle
+	byParent map[parentName][]removal
+	byChild  map[rowHandle][]removal
+}
+
+func (x *removalIndex) loadRemovals(ctx context.Context) error {
+	if x.byParent != nil {
+		return nil
+	}
+	chunks, keysByChild := x.plan.chunks, map[commit.TableID][]*schema.ForeignKey{}
+	for _, chunk := range slices.CompactFunc(slices.Clone(chunks), func(left, right plannedChunk) bool { return left.table == right.table }) {
+		for _, key := range x.plan.listChildKeys(chunk.table) {
+			keysByChild[key.Child.ID] = append(keysByChild[key.Child.ID], key)
 		}
-		if err := encoded.Decode(&operation); err != nil {
+	}
+	found := make([][]removal, len(chunks))
+	err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) (err error) {
+		planner, keys := x.plan.newRecordPlanner(chunks[index].table), keysByChild[chunks[index].table.ID]
+		defer planner.close(&err)
+		for position := 0; position < len(chunks[index].records) && len(keys) > 0 && err == nil; position++ {
+			record := &chunks[index].records[position]
+			if slices.ContainsFunc(record.rows, func(row plannedRow) bool { return row.writesNull || len(row.causes) > 0 }) {
+				err = planner.draftRecord(record, func(row draftedRow) (err error) {
+					found[index], err = planner.appendRemovals(found[index], keys, row)
+					return err
+				})
+			}
+		}
+		found[index] = slices.DeleteFunc(found[index], func(removed removal) bool { return x.parents[removed.parent] == nil })
+		return err
+	})
+	x.byParent, x.byChild = map[parentName][]removal{}, map[rowHandle][]removal{}
+	for _, removed := range slices.Concat(found...) {
+		x.byParent[removed.parent], x.byChild[removed.child] = append(x.byParent[removed.parent], removed), append(x.byChild[removed.child], removed)
+	}
+	return err
+}
+
+func (p *recordPlanner) appendRemovals(removals []removal, keys []*schema.ForeignKey, row draftedRow) ([]removal, error) {
+	last := row.getLastRow()
+	for _, key := range keys {
+		lastParents, err := p.listParents(key, row.record.Key, last)
+		storedParents, storedErr := p.listParents(key, row.record.Key, row.before)
+		if err = cmp.Or(err, storedErr); err != nil {
 			return nil, err
 		}
-		if kind := encoded.Header.Kind; p.set.Kind == commit.KindRevert && kind != commit.KindRevert && kind != commit.KindResolution &&
-			(kind != commit.KindMerge || key == nil && !restoresRow(&operation)) {
-			continue
-		}
-		switch first := operation.Writes[0]; {
-		case key != nil:
-			index := slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return isReferenceColumn(key, write.Column) && write.Value.IsNull() })
-			if index < 0 && p.set.Kind == commit.KindRevert {
-				index = slices.IndexFunc(operation.Writes, func(write commit.Write) bool { return isReferenceColumn(key, write.Column) })
+		for _, cause := range row.Causes {
+			for _, parent := range lastParents {
+				removals = append(removals, removal{row.rowHandle, parent, cause, nil})
 			}
-			if index >= 0 && encoded.Header.Kind == commit.KindMerge && p.set.Kind == commit.KindMerge { // a refresh; see separateDeletions
-				dots = append(dots, cmp.Or(operation.Writes[index].Origin, encoded.Header.Dot))
-			} else if index >= 0 {
-				dots = append(dots, encoded.Header.Dot)
+		}
+		for _, null := range row.Nulls {
+			parents := storedParents // for a NULL without a mark
+			if identity, isDetached := null.GetDetachedParent(key); isDetached {
+				parents = []parentName{{table: key.Parent.ID, identity: identity}}
 			}
-		case first.Column != commit.PresenceColumn:
-		// A refresh writes the replacement of a row that the node has deleted as a pending live version.
-		case first.Priority == commit.Pending && (encoded.Header.Kind != commit.KindMerge || row.isShown || (&merge.Version{Value: first.Value}).IsDeletion()):
-		case encoded.Header.Kind == commit.KindMerge: // a refresh; see separateDeletions
-			dots = append(dots, cmp.Or(first.Origin, encoded.Header.Dot))
-		default:
-			dots = append(dots, encoded.Header.Dot)
-		}
-	}
-	return dots, nil
-}
-
-// restoresRow reports whether operation, of a merge, replaces a presence by that of the key's first row, or of a row with older values.
-func restoresRow(operation *commit.Operation) bool {
-	return slices.ContainsFunc(operation.Supersedes, func(reference commit.Reference) bool { return reference.Column == commit.PresenceColumn }) &&
-		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Generation == 0 || !write.Origin.IsZero() })
-}
-
-func isReferenceColumn(key *schema.ForeignKey, id commit.ColumnID) bool {
-	return slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return column.ID == id })
-}
-
-// isRemovedWith reports whether one commit is behind the removal of parent and that of child or, unless key is nil, of its reference.
-func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) (bool, error) {
-	parentDots, err := p.listRemovals(parent, nil)
-	if err != nil {
-		return false, err
-	}
-	childDots, err := p.listRemovals(child, key)
-	for _, encoded := range parent.Operations {
-		// A refresh gives no origin to a reference that a removal has cleared, and a primary key update can have cleared one.
-		isMergedRemoval := encoded.Header.Kind == commit.KindMerge && (p.set.Kind != commit.KindMerge || encoded.mayRemoveRow())
-		if key != nil && (isMergedRemoval || p.set.Kind == commit.KindMerge && encoded.isMove()) {
-			parentDots = append(parentDots, encoded.Header.Dot)
-		}
-	}
-	return slices.ContainsFunc(childDots, func(dot causal.Dot) bool { return slices.Contains(parentDots, dot) }), err
-}
-
-// keepChildren makes pending what the removal of parent, which stays shown under its key or another, did to its children. It
-// returns the changed children.
-func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*plannedRow, _ error) {
-	keys := planners.listReferences(parent.table)
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	parentKeys, err := p.listKeysOfKeptRow(parent, planners.getPlanner(parent.table.ID).rows)
-	if err != nil {
-		return nil, err
-	}
-	if p.set.Kind == commit.KindMerge {
-		if parent, err = parent.omitLaterRows(); err != nil {
-			return nil, err
-		}
-	}
-	for _, parentKey := range parentKeys {
-		for _, key := range keys {
-			children, err := planners.findAllChildren(key, parentKey)
-			for index := 0; index < len(children) && err == nil; index++ {
-				var isKept bool
-				if isKept, err = p.restrictChild(parent, children[index], key); isKept {
-					kept, err = append(kept, children[index]), planners.planRow(children[index])
+			for _, parent := range parents {
+				if slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return column.ID == null.Column }) {
+					removals = append(removals, removal{row.rowHandle, parent, null.GetOrigin(), key})
 				}
 			}
-			if err != nil {
+		}
+	}
+	return removals, nil
+}
+
+func (p *recordPlanner) listParents(key *schema.ForeignKey, birthKey []byte, child *merge.Row) ([]parentName, error) {
+	values, err := p.projection.GetValues(key.Child, birthKey, child)
+	return appendParents(nil, key, birthKey, child, values), err
+}
+
+// listRemovedWith returns the removals of the children that were removed with parent.
+func (x *removalIndex) listRemovedWith(parent rowHandle) (removals []removal) {
+	row := parent.getRow()
+	for _, name := range row.names {
+		removals = append(removals, x.byParent[name]...)
+	}
+	return slices.DeleteFunc(removals, func(removed removal) bool { return !slices.Contains(row.causes, removed.cause) })
+}
+
+// keepChildren makes pending what the withheld deletion of parent did to its children. It returns the changed children.
+func (x *removalIndex) keepChildren(ctx context.Context, parent rowHandle) (changed []rowHandle, _ error) {
+	if row := parent.getRow(); len(row.causes) == 0 || len(row.names) == 0 {
+		return nil, nil
+	} else if err := x.loadRemovals(ctx); err != nil {
+		return nil, err
+	}
+	for _, removed := range x.listRemovedWith(parent) {
+		if removed.detachedKey != nil {
+			if err := x.plan.attachChild(removed.child, removed.detachedKey, parent); err != nil {
 				return nil, err
 			}
-		}
-	}
-	return kept, nil
-}
-
-// listKeysOfKeptRow returns the keys under which the row whose removal is pending at the key of parent stays shown. If there is one,
-// it includes the key of parent, since children do not follow a primary key update without their foreign key.
-func (p *Plan) listKeysOfKeptRow(parent *plannedRow, rows *store.RowReader) (keys [][]byte, _ error) {
-	if parent.isRemovalPending {
-		keys = append(keys, parent.Key)
-	}
-	if !parent.isMovedRowKept {
-		return keys, nil
-	}
-	stored, err := rows.GetRow(parent.Key)
-	if err != nil {
-		return nil, err
-	}
-	var source merge.Row // stored is valid only until the next read
-	if err := source.Decode(stored.Append(nil)); err != nil {
-		return nil, err
-	}
-	movedKeys, err := source.FindMovedKeys(parent.Key, rows.GetRow)
-	for _, key := range movedKeys {
-		if planned := p.findRow(parent.table.ID, []byte(key)); planned != nil && planned.removesRow {
 			continue
 		}
-		if moved, err := rows.GetRow([]byte(key)); err != nil {
+		kept, err := x.plan.withholdDeletion(removed.child)
+		if err != nil {
 			return nil, err
-		} else if moved.IsShown() {
-			keys = append(keys, []byte(key))
 		}
+		changed = append(changed, kept...)
 	}
-	if len(keys) > 0 && !parent.isRemovalPending {
-		keys = append(keys, parent.Key)
-	}
-	return keys, err
+	return changed, nil
 }
 
-// restrictChild keeps child, or its reference by key, if the removal of parent takes it away. It reports whether it did.
-func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) (isKept bool, err error) {
-	if (child.isDeleted() && !child.isMoved || child.isReplaced) && !child.limits.KeepsShown {
-		isKept, err = p.isRemovedWith(parent, child, nil)
-		child.limits.KeepsShown = isKept
-	} else if child.clearsReference(key) &&
-		slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool { return !slices.Contains(child.limits.KeptColumns, column.ID) }) {
-		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
-			for _, column := range key.Columns {
-				child.limits.KeptColumns = append(child.limits.KeptColumns, column.ID)
+// attachChild gives child a reference to parent by key, above the change's NULL.
+func (p *Plan) attachChild(child rowHandle, key *schema.ForeignKey, parent rowHandle) error {
+	var reference []value.Value
+	var marks merge.ReferenceMarks
+	planner := p.getPlanner(parent.record.table)
+	err := planner.draftRecord(parent.record, func(row draftedRow) error {
+		values, err := planner.projection.GetValues(key.Parent, parent.record.Key, row.after)
+		if row.rowHandle == parent && err == nil {
+			if reference = cascade.CopyReference(key, values); key.RefersToUniqueKey() {
+				marks = merge.MarkParents(key, []byte(cascade.EncodeReference(key, reference)), []uint32{row.after.GetIdentity(parent.record.Key)})
+				marks = append(marks, row.after.MarkSeenByChild(key, 0)...)
 			}
 		}
+		return err
+	})
+	encoded, isStored := cascade.EncodeReference(key, reference), !parent.getRow().isLive // a key update of format 3 has moved it
+	if err != nil || encoded == "" && !isStored {
+		return err
 	}
-	if !isKept && err == nil && p.set.Kind == commit.KindMerge && child.writesDeletion() && child.writesNullReference(key) && !slices.Contains(child.limits.KeptReferenceKeys, key) {
-		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
-			child.limits.KeptReferenceKeys = append(child.limits.KeptReferenceKeys, key)
+	planner = p.getPlanner(child.record.table)
+	err = planner.draftRecord(child.record, func(row draftedRow) error {
+		values, err := planner.projection.GetValues(key.Child, child.record.Key, row.before)
+		if row.rowHandle == child && !isStored && cascade.EncodeReference(key, values) == encoded {
+			isStored = slices.ContainsFunc(appendParents(nil, key, child.record.Key, row.before, values), func(name parentName) bool {
+				return slices.Contains(parent.getRow().names, name)
+			})
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return isKept, err
+	return p.constrainRow(child, func(constraint *merge.RowConstraint) {
+		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+			cell := merge.Version{Column: key.Child.Columns[position].ID}
+			if !isStored {
+				cell.Value, cell.Marks = reference[position], commit.NewMarks(marks)
+			}
+			constraint.References = append(constraint.References, cell)
+		}
+	})
 }
 
-// separateDeletions makes a transaction of the branch the origin of its deletions, if it deleted a child and another
-// transaction the parent. A restore of that parent then does not take the child for a cascade. It does the same for a reference
-// that such a transaction set to NULL.
-func (p *Plan) separateDeletions(planners *rowPlanners) error {
-	isSeparate, err := p.findSeparateDeletions(planners)
-	for _, chunk := range p.chunks {
-		for index := 0; index < len(chunk.rows) && len(isSeparate) > 0 && err == nil; index++ {
-			row := &chunk.rows[index]
-			if row.isShown || !row.writesPresence || row.isMoved {
-				continue
-			}
-			var removals []causal.Dot
-			if removals, err = p.listRemovals(row, nil); len(removals) > 0 && isSeparate[removals[len(removals)-1]] {
-				row.limits.DeletionOrigin = removals[len(removals)-1]
-				err = planners.planRow(row)
+// deliverPrivateRows adds the values of each row that a branch inserted and deleted, if the restore of a delivered row can need them:
+// it is the last parent of that row, or was removed with it.
+func (x *removalIndex) deliverPrivateRows(ctx context.Context) error {
+	isOmitted := func(row *plannedRow) bool {
+		return row.isPrivate && !row.isLive && (len(row.record.constraints) == 0 || !row.getConstraint().NeedsValues)
+	}
+	pending := x.plan.selectRows(func(row *plannedRow) bool { return !isOmitted(row) && (row.writesNull || len(row.causes) > 0) })
+	if len(pending) == 0 || len(x.plan.selectRows(isOmitted)) == 0 {
+		return nil
+	}
+	err := x.loadRemovals(ctx)
+	for ; len(pending) > 0 && err == nil; pending = pending[1:] {
+		var related []rowHandle
+		for _, removed := range x.byChild[pending[0]] {
+			related = append(related, x.parents[removed.parent]...)
+		}
+		for _, removed := range x.listRemovedWith(pending[0]) {
+			related = append(related, removed.child)
+		}
+		for _, row := range related {
+			if err == nil && isOmitted(row.getRow()) {
+				pending = append(pending, row)
+				err = cmp.Or(ctx.Err(), x.plan.constrainRow(row, func(constraint *merge.RowConstraint) { constraint.NeedsValues = true }))
 			}
 		}
 	}
 	return err
 }
-
-// findSeparateDeletions returns the commits that deleted a child without its parent, which another commit removed. The node can
-// have deleted either row already.
-func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[causal.Dot]bool, err error) {
-	if p.hasOneTransaction() {
-		return nil, nil
-	}
-	isSeparate = map[causal.Dot]bool{}
-	for _, chunk := range p.chunks {
-		for index := 0; index < len(chunk.rows) && err == nil; index++ {
-			if parent := &chunk.rows[index]; !parent.isShown && parent.writesPresence {
-				err = errors.Join(p.addSeparateDeletions(isSeparate, parent, planners), p.markRepointedChildren(isSeparate, parent, planners))
-			}
-		}
-	}
-	return isSeparate, err
-}
-
-// hasOneTransaction reports whether all operations are of one commit, which is no refresh.
-func (p *Plan) hasOneTransaction() bool {
-	return !slices.ContainsFunc(p.chunks, func(chunk plannedChunk) bool {
-		return slices.ContainsFunc(chunk.rows, func(row plannedRow) bool {
-			header := row.Operations[0].Header
-			return len(row.Operations) > 1 || header != p.chunks[0].rows[0].Operations[0].Header || header.Kind == commit.KindMerge
-		})
-	})
-}
-
-func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
-	for _, key := range planners.listReferences(parent.table) {
-		children, err := planners.findChildren(childSearch{key, false}, parent.Key, false)
-		if err != nil {
-			return err
-		}
-		for _, child := range children {
-			if child.writesDeletion() {
-				deletion, err := p.findSeparateRemoval(parent, child, nil)
-				if err != nil {
-					return err
-				} else if !deletion.IsZero() {
-					isSeparate[deletion] = true
-				}
-			}
-			if child.clearsReference(key) && !child.isReplaced || child.writesDeletion() && child.writesNullReference(key) {
-				detachment, err := p.findSeparateRemoval(parent, child, key)
-				if err == nil && !detachment.IsZero() {
-					err = child.separateDetachment(key, detachment, planners)
-				}
-				if err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// findSeparateRemoval returns the last result of listRemovals for child and key, or zero if there is none or isRemovedWith is true.
-func (p *Plan) findSeparateRemoval(parent, child *plannedRow, key *schema.ForeignKey) (causal.Dot, error) {
-	if isCascade, err := p.isRemovedWith(parent, child, key); err != nil || isCascade {
-		return causal.Dot{}, err
-	}
-	removals, err := p.listRemovals(child, key)
-	if len(removals) == 0 {
-		return causal.Dot{}, err
-	}
-	return removals[len(removals)-1], err
-}
-
-// markRepointedChildren marks the children that the branch gave to parent and deleted with it. Their tombstones can have the node's references,
-// and then only the mark and the origin of their deletion relate them to parent. It also marks parent itself if a refresh has done so.
-// A child that another transaction deleted, and whose tombstone can refer to parent, is added to isSeparate without a mark.
-func (p *Plan) markRepointedChildren(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
-	var operation commit.Operation
-	if last := parent.Operations[len(parent.Operations)-1]; last.Header.Kind == commit.KindMerge && parent.writesDeletion() {
-		if err := last.Decode(&operation); err != nil {
-			return err
-		} else if first := operation.Writes[0]; first.Column == commit.PresenceColumn && first.IsComputed && first.Priority != commit.Pending {
-			parent.isRepointed, isSeparate[cmp.Or(first.Origin, last.Header.Dot)] = true, true
-		}
-	}
-	for _, key := range planners.listReferences(parent.table) {
-		children, err := planners.findChildren(childSearch{key, true}, parent.Key, true)
-		if err != nil {
-			return err
-		} else if len(children) == 0 {
-			continue
-		}
-		unchanged, err := planners.findChildren(childSearch{key, false}, parent.Key, false)
-		if err != nil {
-			return err
-		}
-		isUnchanged := map[*plannedRow]bool{}
-		for _, child := range unchanged {
-			isUnchanged[child] = true
-		}
-		for _, child := range children {
-			if isUnchanged[child] || !child.writesDeletion() {
-				continue
-			}
-			isCascade, err := p.isRemovedWith(parent, child, nil)
-			removals, listErr := p.listRemovals(child, nil)
-			if err = errors.Join(err, listErr); err != nil {
-				return err
-			} else if isCascade || len(removals) > 0 && slices.Contains(child.limits.LastReferenceKeys, key) {
-				child.isRepointed, isSeparate[removals[len(removals)-1]] = child.isRepointed || isCascade, true
-			}
-		}
-	}
-	return nil
-}
-
-func (r *plannedRow) separateDetachment(key *schema.ForeignKey, origin causal.Dot, planners *rowPlanners) error {
-	if r.detachmentOrigins == nil {
-		r.detachmentOrigins = map[commit.ColumnID]causal.Dot{}
-	}
-	for _, column := range key.Columns {
-		r.detachmentOrigins[column.ID] = origin
-	}
-	return planners.planRow(r)
-}
-
-func isMove(row *merge.Row) bool { return row.IsDeleted() && row.Versions[0].GetMove() != nil }

@@ -1,7 +1,6 @@
 package changeset
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,10 +18,10 @@ import (
 // Dependent is a shown row that refers to a row which a revert changes or moves references away from.
 type Dependent struct {
 	ForeignKey *schema.ForeignKey
-	ChildKey   []byte
-	// Reference is the child's EncodeReference. ParentKey is nil unless the revert changes the parent.
+	Child      merge.RowID
+	// Reference is the child's EncodeReference. Parent is nil unless the revert changes the parent.
 	Reference string
-	ParentKey []byte
+	Parent    *merge.RowID
 	// Author is the commit that first wrote the reference, and Writer the one that last did.
 	Author, Writer causal.Dot
 }
@@ -84,11 +83,12 @@ func (s DependentSearch) readChildren(key *schema.ForeignKey, references []strin
 	defer func() { err = errors.Join(err, index.Close(), children.Close()) }()
 	for _, reference := range references {
 		for childKey := range index.FindRows([]byte(reference)) {
-			child, err := children.GetRow(childKey)
+			id, record, err := children.GetShownRow(childKey)
 			if err != nil {
 				return nil, err
+			} else if record != nil {
+				candidates = s.appendIfNewer(candidates, key, reference, id, record.SelectRow(id.Generation))
 			}
-			candidates = s.appendIfNewer(candidates, key, reference, childKey, child)
 		}
 	}
 	return candidates, nil
@@ -124,47 +124,89 @@ func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ 
 	defer children.Close()
 	var projection merge.Projection
 	for _, row := range chunk.Rows {
-		child, err := children.GetRow(row.Key)
+		record, err := children.GetRow(row.Key)
 		if err != nil {
 			return nil, err
 		}
-		values, err := projection.GetValues(table, row.Key, child)
-		if err != nil {
-			return nil, err
-		} else if values == nil {
-			continue
-		}
-		for _, key := range table.ForeignKeys {
-			candidates = s.appendIfNewer(candidates, key, cascade.EncodeReference(key, values), row.Key, child)
+		for _, generation := range record.ListGenerations() {
+			child := record.SelectRow(generation)
+			values, err := projection.GetValues(table, row.Key, child)
+			if err != nil {
+				return nil, err
+			}
+			for index := 0; index < len(table.ForeignKeys) && values != nil; index++ {
+				key := table.ForeignKeys[index]
+				candidates = s.appendIfNewer(candidates, key, cascade.EncodeReference(key, values), merge.RowID{Key: string(row.Key), Generation: generation}, child)
+			}
 		}
 	}
 	return candidates, nil
 }
 
-func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) []Dependent {
+func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.ForeignKey, reference string, id merge.RowID, child *merge.Row) []Dependent {
 	version := cascade.GetReferenceVersion(key, child)
 	if version.Clock <= s.since {
 		return candidates
 	}
 	return append(candidates, Dependent{
-		ForeignKey: key, ChildKey: bytes.Clone(childKey), Reference: reference, Author: version.GetOrigin(), Writer: version.Dot,
+		ForeignKey: key, Child: id, Reference: reference, Author: version.GetOrigin(), Writer: version.Dot,
 	})
 }
 
 // selectDependents returns the candidates that refer to an affected parent after the revert, sorted.
 func (a *affectedParents) selectDependents(candidates []Dependent) (dependents []Dependent) {
 	candidates = slices.DeleteFunc(candidates, func(candidate Dependent) bool {
-		return a.plannedRemovals[childReference{candidate.ForeignKey, string(candidate.ChildKey)}]
+		return a.plannedRemovals[childReference{candidate.ForeignKey, candidate.Child}]
 	})
 	for _, candidate := range append(candidates, a.plannedAdditions...) {
-		if parentKey, isAffected := a.rowKeys[getParentColumns(candidate.ForeignKey)][candidate.Reference]; isAffected {
-			candidate.ParentKey = parentKey
+		if parent, isAffected := a.rowIDs[getParentColumns(candidate.ForeignKey)][candidate.Reference]; isAffected {
+			candidate.Parent = parent
 			dependents = append(dependents, candidate)
 		}
 	}
 	slices.SortFunc(dependents, func(left, right Dependent) int {
 		return cmp.Or(cmp.Compare(left.ForeignKey.Child.Name, right.ForeignKey.Child.Name), cmp.Compare(left.ForeignKey.ID, right.ForeignKey.ID),
-			bytes.Compare(left.ChildKey, right.ChildKey))
+			left.Child.Compare(right.Child))
 	})
 	return dependents
+}
+
+// TraceAuthors sets the Author of each dependent whose reference a key update or a write of its group only repeated, to the commit
+// that wrote it before, if that is retained.
+func TraceAuthors(view *store.View, dependents []Dependent) error {
+	rows := view.NewRowReaders()
+	defer rows.Close()
+	for index := range dependents {
+		key := dependents[index].ForeignKey
+		if !merge.IsInPrimaryKey(key) &&
+			!slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return key.Child.Columns[position].Group != "" }) {
+			continue
+		}
+		timeline, err := ReadTimeline(rows.GetReader(key.Child.ID), []byte(dependents[index].Child.Key))
+		if err == nil {
+			err = traceAuthor(&dependents[index], &timeline)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// traceAuthor reaches an earlier commit with each step.
+func traceAuthor(dependent *Dependent, timeline *merge.Timeline) error {
+	key, id := dependent.ForeignKey, dependent.Child
+	for row := timeline.GetRow().SelectRow(id.Generation); ; {
+		written, superseded := cascade.GetReferenceVersion(key, row), timeline.ReadRemovedRow(dependent.Author)
+		if written.Column == commit.PresenceColumn || written.Column != commit.KeyColumn && len(superseded.GetRegister(written.Column)) == 0 {
+			return nil
+		}
+		row = rewindCells(row, []merge.Version{*written}, superseded.Versions)
+		values, err := new(merge.Projection).GetValues(key.Child, []byte(id.Key), row)
+		author := cascade.GetReferenceVersion(key, row).GetOrigin()
+		if cascade.EncodeReference(key, values) != dependent.Reference || author == dependent.Author {
+			return err
+		}
+		dependent.Author = author
+	}
 }

@@ -1,169 +1,206 @@
 package changeset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/derive"
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 )
 
-// referenceTarget is a value of a parent's columns.
-type referenceTarget struct {
-	index *schema.Index
-	value string
-}
-
-// visitTargets calls visit with each value that can refer to a planned row for which isSelected is true.
-func (p *Plan) visitTargets(isSelected func(*plannedRow) bool, visit func(referenceTarget, *plannedRow)) {
-	for _, chunk := range p.chunks {
-		for position := range chunk.rows {
-			row := &chunk.rows[position]
-			if !isSelected(row) {
-				continue
-			}
-			for index, referenced := range row.referenced {
-				keys := chunk.table.ReferencedBy
-				if referenced != "" && (index == 0 || !haveSameTarget(keys[index], keys[index-1])) {
-					visit(referenceTarget{keys[index].ParentIndex, referenced}, row)
-				}
-			}
-		}
-	}
-}
-
-// keepRelatedRows turns the deletion of each row that a shown child would refer to into a pending one. A row whose
-// removal is pending stays shown, and in turn keeps its own parents, and the children that were removed with it.
-func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err error) {
-	var required []referenceTarget
-	deleted := p.indexDeletedParents()
-	if len(deleted) > 0 {
-		required, err = p.findTargetsOfUnplannedChildren(ctx)
-	}
-	var keptParents []*plannedRow
-	addRows := func(rows ...*plannedRow) {
-		for _, row := range rows {
-			for index, reference := range row.references {
-				key := row.table.ForeignKeys[index]
-				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil && !row.isOlderChild[index] && !row.wasOrphanBefore(index, deleted[target]) {
-					hasOtherParent, readErr := p.hasOtherParent(key, reference, row.Key)
-					if err = errors.Join(err, readErr); !hasOtherParent {
-						required = append(required, target)
-					}
-				}
-			}
-			if row.isRemovalPending || row.isMovedRowKept {
-				keptParents = append(keptParents, row)
-			}
-		}
-	}
-	for _, chunk := range p.chunks {
-		for index := range chunk.rows {
-			addRows(&chunk.rows[index])
-		}
-	}
-	for err == nil && len(required)+len(keptParents) > 0 {
-		var kept []*plannedRow
-		if len(keptParents) > 0 {
-			kept, err = p.keepChildren(keptParents[0], planners)
-			keptParents = keptParents[1:]
-		} else {
-			kept, err = p.takeLastHolders(deleted, required[0])
-			required = required[1:]
-			for _, parent := range kept {
-				parent.limits.KeepsShown = true
-				err = errors.Join(err, planners.planRow(parent))
-			}
-		}
-		addRows(kept...)
-	}
-	return err
-}
-
-// wasOrphanBefore reports whether the reverted insert of parents adopted the row by the foreign key at index. The row returns to its
-// foreign_key conflict, and does not keep them.
-func (r *plannedRow) wasOrphanBefore(index int, parents []*plannedRow) bool {
-	return r.adopters != nil && !slices.ContainsFunc(parents, func(parent *plannedRow) bool {
-		return parent.Operations[len(parent.Operations)-1].Header.Dot != r.adopters[index]
-	})
-}
-
-// hasOtherParent reports whether the view's child at childKey was written for another row than the one that holds reference, which the
-// view shows. Such a child is in a foreign_key conflict, and does not keep that row.
-func (p *Plan) hasOtherParent(key *schema.ForeignKey, reference string, childKey []byte) (bool, error) {
-	if p.view.GetTableCounts(key.Child.ID).Conflicts == 0 {
-		return false, nil
-	}
-	conflict := merge.Conflict{Kind: merge.ConflictForeignKey, Subject: uint64(key.ID)}
-	stored, err := p.view.GetState().Get(kv.GetConflictSpace(key.Child.ID), derive.EncodeConflictKey(conflict, []byte(reference), childKey))
-	return len(stored) > 0, err
-}
-
-// indexDeletedParents returns the deleted rows by each value that no planned row holds afterwards. Unlike a
-// primary key, a UNIQUE value can move to another row.
-func (p *Plan) indexDeletedParents() map[referenceTarget][]*plannedRow {
-	deleted := map[referenceTarget][]*plannedRow{}
-	p.visitTargets((*plannedRow).isDeleted, func(target referenceTarget, row *plannedRow) { deleted[target] = append(deleted[target], row) })
-	for _, chunk := range p.chunks {
-		for keyIndex, key := range chunk.table.ReferencedBy {
-			for index := 0; index < len(chunk.rows) && len(deleted) > 0 && !cascade.RefersToPrimaryKey(key); index++ {
-				if row := &chunk.rows[index]; row.isShown {
-					delete(deleted, referenceTarget{key.ParentIndex, row.referencedAfter[keyIndex]})
-				}
-			}
-		}
-	}
-	return deleted
-}
-
-// takeLastHolders removes target from deleted and returns its rows, unless a row outside the change set
-// shares the value with them.
-func (p *Plan) takeLastHolders(deleted map[referenceTarget][]*plannedRow, target referenceTarget) ([]*plannedRow, error) {
-	holders := deleted[target]
-	delete(deleted, target)
-	if len(holders) == 0 || target.index == holders[0].table.Primary && target.value == string(holders[0].Key) {
-		return holders, nil
-	}
-	table := holders[0].table
-	err := p.view.FindRows(table, target.index, []byte(target.value), func(key []byte) error {
-		if p.findRow(table.ID, key) == nil {
-			holders = nil
-		}
+// applyForeignKeys withholds, to a fixpoint, the deletion of each row that a live child needs, or that was removed with a parent
+// whose deletion is withheld.
+func (p *Plan) applyForeignKeys(ctx context.Context) error {
+	parents := p.selectRows(func(row *plannedRow) bool { return len(row.names) > 0 })
+	if len(parents) == 0 {
 		return nil
-	})
-	return holders, err
+	}
+	deleted := map[parentName][]rowHandle{}
+	for _, parent := range parents {
+		for _, name := range parent.getRow().names {
+			deleted[name] = append(deleted[name], parent)
+		}
+	}
+	needed, err := p.findParentsOfUnplannedChildren(ctx)
+	removals := removalIndex{plan: p, parents: deleted}
+	holders := valueHolders{plan: p}
+	for pending := p.selectRows(func(row *plannedRow) bool { return row.isLive || row.isWithheld }); err == nil && len(pending)+len(needed) > 0; {
+		var changed []rowHandle
+		if len(needed) > 0 {
+			changed, err = p.withholdDeletion(needed[0])
+			needed = needed[1:]
+		} else {
+			row := pending[0].getRow()
+			for _, name := range row.parents {
+				if len(deleted[name]) > 0 && !holders.hasOtherHolder(name, &err) {
+					needed = append(needed, deleted[name]...)
+				}
+			}
+			if pending = pending[1:]; err == nil && row.isWithheld {
+				changed, err = removals.keepChildren(ctx, row.rowHandle)
+			}
+		}
+		pending, err = append(pending, changed...), cmp.Or(err, ctx.Err())
+	}
+	if err != nil {
+		return err
+	}
+	return removals.deliverPrivateRows(ctx)
 }
 
-// findTargetsOfUnplannedChildren returns the values of deleted rows that a child outside the change set refers to.
-func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceTarget, error) {
-	found := make([][]referenceTarget, len(p.chunks))
-	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
-		return p.visitChildren(&p.chunks[index],
-			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
-				if p.findRow(key.Child.ID, childKey) != nil {
-					return true, nil
-				}
-				reference := parent.referenced[slices.Index(parent.table.ReferencedBy, key)]
-				if hasOtherParent, err := p.hasOtherParent(key, reference, childKey); hasOtherParent || err != nil {
-					return true, err
-				}
-				if p.set.MinChildClock != 0 {
-					child, err := children.GetRow(childKey)
-					if err != nil || cascade.GetReferenceVersion(key, child).Clock < p.set.MinChildClock {
-						return true, err
+// withholdDeletion returns row if that has made it live.
+func (p *Plan) withholdDeletion(row rowHandle) ([]rowHandle, error) {
+	if row.getRow().isLive || row.getConstraint().WithholdsDeletion {
+		return nil, nil
+	}
+	if err := p.constrainRow(row, func(constraint *merge.RowConstraint) { constraint.WithholdsDeletion = true }); err != nil || !row.getRow().isLive {
+		return nil, err
+	}
+	return []rowHandle{row}, nil
+}
+
+// findParentsOfUnplannedChildren returns the deleted rows that a shown child outside the change set needs.
+func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context) ([]rowHandle, error) {
+	found := make([][]rowHandle, len(p.chunks))
+	holders := valueHolders{plan: p}
+	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) (err error) {
+		chunk := &p.chunks[index]
+		for _, key := range chunk.table.ReferencedBy {
+			search := childSearch{plan: p, key: key, holders: &holders}
+			for position := range chunk.records {
+				for _, row := range chunk.records[position].rows {
+					if err == nil && row.wasLive && !row.isLive && search.hasUnplannedChild(&row, &err) {
+						found[index] = append(found[index], row.rowHandle)
 					}
 				}
-				found[index] = append(found[index], referenceTarget{key.ParentIndex, reference})
-				return false, nil
-			})
+			}
+			err = errors.Join(err, search.close())
+		}
+		return err
 	})
 	return slices.Concat(found...), err
+}
+
+// childSearch reads the view's children by one foreign key.
+type childSearch struct {
+	plan       *Plan
+	key        *schema.ForeignKey
+	holders    *valueHolders
+	index      *store.IndexReader // nil before the first search
+	rows       *store.RowReaders
+	projection merge.Projection
+}
+
+func (s *childSearch) close() error {
+	if s.index == nil {
+		return nil
+	}
+	s.rows.Close()
+	return s.index.Close()
+}
+
+func (s *childSearch) hasUnplannedChild(parent *plannedRow, err *error) bool {
+	if s.index == nil {
+		indexed := s.plan.findIndexedKey(s.key)
+		s.index, s.rows = new(s.plan.view.NewIndexReader(indexed.Child, indexed.ChildIndex)), s.plan.view.NewRowReaders()
+	}
+	reference := parent.previousKey
+	if !cascade.RefersToPrimaryKey(s.key) {
+		var stored *merge.Record
+		if stored, *err = s.rows.GetRow(s.key.Parent.ID, parent.record.Key); *err != nil {
+			return false
+		}
+		var values []value.Value
+		values, *err = s.projection.GetValues(s.key.Parent, parent.record.Key, stored.SelectRow(parent.generation))
+		if reference = []byte(cascade.EncodeReferenced(s.key, values)); len(reference) == 0 {
+			return false
+		}
+	}
+	for childKey := range s.index.FindRows(reference) {
+		var names []parentName
+		if names, *err = s.listParents(childKey); *err != nil {
+			return false
+		} else if slices.ContainsFunc(names, func(name parentName) bool { return slices.Contains(parent.names, name) }) &&
+			(len(names) == 1 && names[0].value == "" || !s.holders.hasOtherHolder(nameByValue(s.key, string(reference)), err)) {
+			return true
+		}
+	}
+	return false
+}
+
+// listParents returns the parents that the child shown at childKey needs, unless the plan changes that child.
+func (s *childSearch) listParents(childKey []byte) ([]parentName, error) {
+	id, record, err := s.rows.GetShownRow(s.key.Child.ID, childKey)
+	if record == nil || s.plan.findRow(s.key.Child.ID, id) != nil {
+		return nil, err
+	}
+	child := record.SelectRow(id.Generation)
+	if s.plan.isOlderChild(s.key, child) {
+		return nil, nil
+	}
+	values, err := s.projection.GetValues(s.key.Child, []byte(id.Key), child)
+	return appendParents(nil, s.key, []byte(id.Key), child, values), err
+}
+
+// valueHolders finds the rows that hold a referenced value after the change. It is safe for concurrent use.
+type valueHolders struct {
+	plan  *Plan
+	mutex sync.Mutex
+	// isPlanned holds the values of the live planned rows of the tables in isIndexed.
+	isPlanned map[parentName]bool
+	isIndexed []commit.TableID
+}
+
+// hasOtherHolder reports whether name is a value that a live row holds. Unlike an identity, a value can be shared, or pass to another row.
+func (h *valueHolders) hasOtherHolder(name parentName, err *error) (isHeld bool) {
+	if name.value == "" {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	planner := h.plan.getPlanner(h.plan.set.Tables[name.table])
+	if !slices.Contains(h.isIndexed, name.table) {
+		h.isIndexed, *err = append(h.isIndexed, name.table), cmp.Or(*err, h.indexPlannedRows(planner))
+	}
+	isHeld = h.isPlanned[name]
+	for _, key := range planner.table.ReferencedBy {
+		if isHeld || nameByValue(key, name.value) != name {
+			continue
+		}
+		*err = cmp.Or(*err, h.plan.view.FindRows(planner.table, key.ParentIndex, []byte(name.value), func(holderKey []byte) error {
+			id, _, err := planner.rows.GetShownRow(holderKey)
+			isHeld = isHeld || h.plan.findRow(name.table, id) == nil
+			return err
+		}))
+	}
+	return isHeld
+}
+
+func (h *valueHolders) indexPlannedRows(planner *recordPlanner) error {
+	if h.isPlanned == nil {
+		h.isPlanned = map[parentName]bool{}
+	}
+	for _, live := range h.plan.selectRows(func(row *plannedRow) bool { return row.isLive && row.record.table == planner.table }) {
+		err := planner.draftRecord(live.record, func(row draftedRow) error {
+			values, err := planner.projection.GetValues(planner.table, row.record.Key, row.after)
+			for _, key := range planner.table.ReferencedBy {
+				h.isPlanned[nameByValue(key, cascade.EncodeReferenced(key, values))] = true
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findIndexedKey returns the view's foreign key on the columns of key, or else key. The view has no entries of an index that the
@@ -175,32 +212,4 @@ func (p *Plan) findIndexedKey(key *schema.ForeignKey) *schema.ForeignKey {
 		}
 	}
 	return key
-}
-
-// childVisitor receives a child that the view shows. It returns false to skip the parent's other children.
-type childVisitor func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error)
-
-// visitChildren visits the children of the deleted rows of chunk.
-func (p *Plan) visitChildren(chunk *plannedChunk, visit childVisitor) error {
-	for keyIndex, key := range chunk.table.ReferencedBy {
-		indexed := p.findIndexedKey(key)
-		index, children := p.view.NewIndexReader(indexed.Child, indexed.ChildIndex), p.view.NewRowReader(key.Child.ID)
-		var err error
-		for position := 0; position < len(chunk.rows) && err == nil; position++ {
-			parent := &chunk.rows[position]
-			if !parent.isDeleted() || parent.referenced == nil || parent.referenced[keyIndex] == "" {
-				continue
-			}
-			for childKey := range index.FindRows([]byte(parent.referenced[keyIndex])) {
-				var continues bool
-				if continues, err = visit(key, parent, childKey, children); !continues || err != nil {
-					break
-				}
-			}
-		}
-		if err := errors.Join(err, index.Close(), children.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -27,27 +27,6 @@ type Row struct {
 	Operations []EncodedOperation
 }
 
-// hasOnlyProposals reports whether only resolutions wrote the row, and only pending versions.
-func (r *Row) hasOnlyProposals() bool {
-	var operation commit.Operation
-	return !slices.ContainsFunc(r.Operations, func(encoded EncodedOperation) bool {
-		return encoded.Header.Kind != commit.KindResolution || encoded.Decode(&operation) != nil ||
-			slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Priority != commit.Pending })
-	})
-}
-
-// findAdoption returns the header of the row's only operation, if that is a transaction's and only accepted parents.
-func (r *Row) findAdoption() *commit.Header {
-	var operation commit.Operation
-	if len(r.Operations) != 1 || r.Operations[0].Header.Kind != commit.KindWrite || r.Operations[0].Decode(&operation) != nil ||
-		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
-			return write.Column != commit.PresenceColumn || write.Priority != commit.Pending
-		}) {
-		return nil
-	}
-	return r.Operations[0].Header
-}
-
 // EncodedOperation is one commit's operation on a Row.
 type EncodedOperation struct {
 	Header   *commit.Header

@@ -92,8 +92,8 @@ const jointBatchIndex = -1
 func resolveSelected(
 	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]selectedConflict, error),
 ) (result Result, err error) {
-	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
-		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
+	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate}, request.Action) {
+		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore, delete or separate", request.Action)
 	}
 	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, hasChanged: true}
 	for plan.hasChanged && err == nil {
@@ -110,6 +110,7 @@ func resolveSelected(
 			}
 			if err == nil && !plan.hasChanged {
 				result, err = attempt.commitOperations()
+				result.SeparatedKey, result.SharedEdits = attempt.current.separatedKey, attempt.current.sharedEdits
 			}
 			return err
 		})
@@ -191,6 +192,7 @@ func (a *batchAttempt) resolveBatch(batchIndex int, selected []selectedConflict,
 	next := newResolution(finished.ctx, finished.transaction, finished.request)
 	next.allowedConflicts, next.acceptedDrops = finished.allowedConflicts, finished.acceptedDrops
 	next.affirmedRowCount, next.unseenCheck, next.suppressions = finished.affirmedRowCount, finished.unseenCheck, finished.suppressions
+	next.separatedKey, next.sharedEdits = finished.separatedKey, finished.sharedEdits
 	a.current = next
 	const operationCopyCount = 4 // in the transaction while it grows, the log entry and the written rows
 	return cmp.Or(err, a.memory.AddBytes(operationCopyCount*byteCount))
@@ -228,5 +230,5 @@ func (a *batchAttempt) commitOperations() (Result, error) {
 		return Result{}, r.describeViolation(&broken.Conflict)
 	}
 	committed.RowCount -= r.affirmedRowCount
-	return Result{committed, a.resolvedCount, len(a.skippedIDs), a.skippedRows}, err
+	return Result{CommitResult: committed, ResolvedCount: a.resolvedCount, SkippedCount: len(a.skippedIDs), SkippedRows: a.skippedRows}, err
 }

@@ -103,5 +103,6 @@ func (r *resolution) rewindRow(past *merge.Row, open *openConflict, isLater func
 	if err := new(merge.NewTimeline(row, records)).Rewind(past, isLater); err != nil || len(past.Versions) == 0 {
 		return nil, err
 	}
+	*past = *past.SelectRow(open.Generation)
 	return new(merge.Projection).GetValues(open.Table, open.RowKey, past)
 }

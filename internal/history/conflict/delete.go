@@ -20,8 +20,12 @@ func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
 	if !row.stored.IsShown() {
 		return r.confirmDeletion(open, row)
 	}
-	if row.draft.Delete(r.listUndecidedColumns(open, row)...); values == nil {
+	if row.selectDraft().Discard(r.listUndecidedColumns(open, row)...); values == nil {
 		return nil // the resolution of another conflict has deleted the row
+	}
+	// The children that the index finds under the key of a hidden duplicate are those of the shown row.
+	if shown, _, err := r.rows.GetShownRow(row.table.ID, row.stored.GetKey(row.record.BirthKey)); err != nil || shown != row.id {
+		return err
 	}
 	return cascade.Apply(draftRows{r}, row.table, values, nil, cascade.Path{})
 }
@@ -32,7 +36,7 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 	if r.request.Action == ActionDelete && r.listings.find(open.getID()) == nil {
 		return nil
 	}
-	values, _ := new(merge.Projection).GetValues(row.table, row.key, &row.stored) // getValues has decoded the key
+	values, _ := new(merge.Projection).GetValues(row.table, row.record.BirthKey, row.stored) // getValues has decoded the key
 	for _, other := range row.stored.AppendConflicts(nil, row.table, values) {
 		id := row.getConflictID(other)
 		if r.selectedIDs[id] || other.Kind == merge.ConflictCheck {
@@ -41,7 +45,8 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 		listing := r.listings.find(id)
 		for _, version := range row.stored.Versions {
 			isHeld := version.Column != commit.PresenceColumn && uint64(version.Column) == other.Subject ||
-				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0
+				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0 ||
+				version.Column == commit.KeyColumn && slices.Contains(row.table.Primary.Positions, row.table.GetPosition(commit.ColumnID(other.Subject)))
 			if isHeld && (r.request.Action != ActionDelete || listing == nil || !r.expandListing(listing).Covers(version.Dot)) {
 				columns = append(columns, version.Column)
 			}
@@ -51,17 +56,15 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 }
 
 // confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If competing primary key
-// updates show the row under new keys, the action delete also deletes it there, and the others keep it there.
+// updates of format 3 show the row under new keys, it stays there, because the conflict does not list those rows.
 func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
-	if undecided := r.listUndecidedColumns(open, row); r.request.Action == ActionDelete {
-		row.draft.Delete(undecided...)
-	} else {
-		row.draft.KeepDeletion(undecided...)
+	if row.selectDraft().Discard(r.listUndecidedColumns(open, row)...); r.request.Action == ActionDelete {
+		row.selectDraft().AddOwnDeletion()
 	}
 	if !row.stored.HasCompetingMoves() {
 		return nil
 	}
-	suppressedKeys, err := r.suppressions.listSuppressedKeys(r.view, row.table, row.key, &row.stored) // settleSuppressedRows decides these
+	suppressedKeys, err := r.suppressions.listSuppressedRows(r.view, row.table, row.record.BirthKey, row.stored) // settleSuppressedRows decides these
 	if err != nil || len(suppressedKeys) > 0 {
 		return err
 	}
@@ -69,32 +72,13 @@ func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
 		if move.GetOwnMove() == nil {
 			continue
 		}
-		moved, err := r.loadRow(row.table, move.GetOwnMove())
+		moved, err := r.loadLastRow(row.table, move.GetOwnMove())
 		if err != nil {
 			return err
 		}
-		if r.request.Action != ActionDelete {
-			r.keptRows = append(r.keptRows, moved)
-		} else if err := r.deleteMovedRow(moved, &move); err != nil {
-			return err
-		}
+		r.keptRows = append(r.keptRows, moved)
 	}
 	return nil
-}
-
-func (r *resolution) deleteMovedRow(moved *draftRow, move *merge.Version) error {
-	presence := moved.stored.GetPresence()
-	isSameRow := slices.ContainsFunc(presence, func(version merge.Version) bool {
-		return (version.GetOrigin() == move.GetOrigin() || version.Dot == move.GetOrigin()) && version.Generation == moved.stored.GetGeneration()
-	})
-	if moved.stored.IsShown() && !isSameRow || slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetMove() != nil }) {
-		return moved.refuse("was moved, replaced or restored after it got this key; delete the row with SQL, and resolve with keep")
-	}
-	values, err := moved.getValues()
-	if values == nil {
-		return err
-	}
-	return draftRows{r}.ChangeChild(moved.table, values, nil, cascade.Path{})
 }
 
 // draftRows is the cascade.Rows of a resolution.
@@ -112,19 +96,35 @@ func (r draftRows) FindRows(table *schema.Table, index *schema.Index, prefix []b
 }
 
 func (r draftRows) GetRow(table *schema.Table, key []byte) ([]value.Value, error) {
-	row, err := r.loadRow(table, key)
+	id, record, err := r.rows.GetShownRow(table.ID, key)
+	if record == nil || err != nil {
+		return nil, err
+	}
+	row, err := r.loadRow(table, id)
 	if err != nil {
 		return nil, err
 	}
 	return row.getValues()
 }
 
+// ChangeChild treats hidden duplicates as SQL does. No action of a deletion changes a primary key.
 func (r draftRows) ChangeChild(table *schema.Table, before, after []value.Value, path cascade.Path) error {
-	row, err := r.loadRow(table, table.AppendKey(nil, table.Primary, before))
+	holders, err := r.rows.ListKeyHolders(table.ID, table.AppendKey(nil, table.Primary, before))
 	if err != nil {
 		return err
 	}
-	row.draft.Write(before, after)
+	for index, id := range holders {
+		switch row, err := r.loadRow(table, id); {
+		case err != nil:
+			return err
+		case index == 0 && after != nil:
+			row.selectDraft().Update(merge.Intent{}, before, after)
+		case index == 0:
+			row.selectDraft().Remove(merge.Intent{})
+		case after == nil && row.selectDraft().GetRow().IsShown():
+			row.selectDraft().RemoveDuplicate()
+		}
+	}
 	return cascade.Apply(r, table, before, after, path)
 }
 
@@ -142,7 +142,7 @@ func (r *resolution) keepUniqueHolders(selected []*openConflict) error {
 	}
 	isEmpty := map[sharedValue]bool{}
 	for _, open := range selected {
-		if open.Kind != merge.ConflictUnique {
+		if open.Kind != merge.ConflictUnique || open.IsHiddenDuplicate() {
 			continue
 		}
 		shared := sharedValue{getUniqueIndex(&open.Conflict), string(open.ConstraintValue)}

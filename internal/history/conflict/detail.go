@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meshdb/internal/history"
-	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -20,7 +19,7 @@ import (
 // catalog and current versions, and of a presence version only what a deletion marker keeps.
 type detail struct {
 	Reason     string `json:"reason,omitempty"`
-	Cause      string `json:"cause,omitempty"` // of a delete conflict that involves another row
+	Cause      string `json:"cause,omitempty"` // of a conflict that involves another row or insert
 	Statement  string `json:"statement,omitempty"`
 	Constraint string `json:"constraint,omitempty"`
 	Expression string `json:"expression,omitempty"`
@@ -29,6 +28,11 @@ type detail struct {
 	Columns     []string `json:"columns,omitempty"`
 	Values      []any    `json:"values,omitempty"`
 	ParentTable string   `json:"parent_table,omitempty"`
+	// ParentInserts lists the parent's inserts that the child's author saw, and ParentMovedTo is the key of one that was separated.
+	ParentInserts []causal.Dot    `json:"parent_inserts,omitempty"`
+	ParentMovedTo json.RawMessage `json:"parent_moved_to,omitempty"`
+	// SeparatedTo has the keys of the separated inserts that a deletion of the row was meant for too.
+	SeparatedTo []json.RawMessage `json:"separated_to,omitempty"`
 
 	Versions []versionDetail `json:"versions"`
 	// Insertions and Deletions hold the row's presence. In a foreign_key conflict, Deletions is the parent's.
@@ -52,6 +56,9 @@ type origin struct {
 	RewrittenBy causal.Dot `json:"rewritten_by,omitzero"`
 	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
 	MovedTo json.RawMessage `json:"moved_to,omitempty"`
+	// Values and ChildCounts, by column and by table, are what belongs to only this one of several concurrent inserts.
+	Values      map[string]any `json:"values,omitzero"`
+	ChildCounts map[string]int `json:"child_counts,omitzero"`
 }
 
 type versionDetail struct {
@@ -67,8 +74,11 @@ type versionDetail struct {
 	IsComputed  bool       `json:"computed,omitzero"`
 	// IsOfPreviousRow is true for an edit of a row whose key has passed to another.
 	IsOfPreviousRow bool `json:"previous_row,omitzero"`
-	// MovedTo is the key under which the version is stored, if a primary key update took it from the conflict's.
+	// MovedTo is the key under which the version is stored, if a primary key update took it from the conflict's, or the key
+	// of the separated insert that it belongs to.
 	MovedTo json.RawMessage `json:"moved_to,omitempty"`
+	// Inserts lists the concurrent inserts that the author saw.
+	Inserts []causal.Dot `json:"inserts,omitempty"`
 	// GroupValues holds what the same write put in each column of the group.
 	GroupValues map[string]any `json:"group_values,omitempty"`
 }
@@ -112,7 +122,7 @@ type detailBuilder struct {
 	row   *merge.Row
 
 	suppressions suppressionIndex
-	// values is nil unless the row is shown.
+	// values is nil unless the row is live.
 	values []value.Value
 	err    error
 }
@@ -122,15 +132,20 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	column := merge.FindColumn(b.table, commit.ColumnID(open.Subject))
 	switch open.Kind {
 	case merge.ConflictUpdate:
-		b.Group = column.Group
-		b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
-		b.addGroupValues(column)
+		return b.describeUpdate(column)
 	case merge.ConflictDelete:
 		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
 			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
 		}
-		if b.row.HasEqualArrivals() {
+		if b.row.ReadMoves().HasEqualArrivals() {
 			b.Cause, b.Reason = "shared_key", "concurrent updates gave this key to different rows with equal values; the table shows one"
+		}
+		for _, tag := range b.row.ListUndeletedTags() {
+			b.Cause, b.Reason = causeConcurrentInserts, "the row was deleted while one of its inserts became a row of its own, which is not deleted"
+			b.SeparatedTo = append(b.SeparatedTo, b.nameSeparatedRow(b.table, b.row, tag))
+		}
+		if b.row.HasDeletedCopy() {
+			b.Cause, b.Reason = "copied_and_deleted", "a node deleted this row while another reverted a commit that can have copied it; the original is shown again"
 		}
 		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:
@@ -138,7 +153,10 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	case merge.ConflictUnique:
 		index := getUniqueIndex(open)
 		b.Constraint = index.Name
-		b.addColumns(index.Positions)
+		if b.addColumns(index.Positions); open.IsHiddenDuplicate() {
+			b.Reason, b.values = "another row has this primary key, and the table shows only that one", nil
+			b.addRow()
+		}
 	case merge.ConflictCheck:
 		b.describeCheck(open, column)
 	default:
@@ -162,35 +180,10 @@ func getForeignKey(open *store.Conflict) *schema.ForeignKey {
 }
 
 func getUniqueIndex(open *store.Conflict) *schema.Index {
+	if open.IsHiddenDuplicate() {
+		return open.Table.Primary
+	}
 	return findByID(open.Table.Indexes, open, func(index *schema.Index) schema.ID { return index.ID })
-}
-
-func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
-	key := getForeignKey(open)
-	b.Constraint, b.ParentTable = key.Name, key.ParentTable
-	b.addColumns(key.ChildIndex.Positions[:key.ColumnCount])
-	addParent := func(parentKey []byte) error {
-		parent, err := b.rows.GetRow(key.Parent.ID, parentKey)
-		if err != nil {
-			return err
-		}
-		if b.hasOtherParent = parent.IsVisible(); b.hasOtherParent {
-			b.Reason = "the parent's key has passed to another row than the one that the author of this reference saw"
-		}
-		if key.RefersToUniqueIndex() {
-			written := cascade.GetReferencedVersion(key, parent)
-			b.Deletions = append(b.Deletions, origin{Commit: written.GetOrigin(), Node: b.view.GetNodeName(written.GetOrigin()), RewrittenBy: getRewriter(written)})
-		} else {
-			b.Deletions = append(b.Deletions, b.listPresence(key.Parent, parent, !b.hasOtherParent)...)
-		}
-		return b.err
-	}
-	if cascade.RefersToPrimaryKey(key) {
-		return addParent(open.ConstraintValue)
-	} else if key.RefersToUniqueIndex() {
-		return b.view.FindRows(key.Parent, key.ParentIndex, open.ConstraintValue, addParent)
-	}
-	return nil
 }
 
 func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {
@@ -220,6 +213,9 @@ func (b *detailBuilder) addExpression(name string, expression schema.Expression)
 }
 
 func (b *detailBuilder) describeSchema(key []byte, column *schema.Column) {
+	if b.table.Drop != nil || column.Drop != nil {
+		b.row = b.row.WithStrays()
+	}
 	switch {
 	case b.table.Drop != nil:
 		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
@@ -267,7 +263,12 @@ func describeDropCause(drop *schema.Drop, versions []merge.Version, subject stri
 
 func (b *detailBuilder) addRow() {
 	for _, column := range b.table.Columns {
-		b.addVersions(column, b.row.GetRegister(column.ID))
+		if column.IsStored {
+			b.addVersions(column, b.row.GetRegister(column.ID))
+		} else if b.row.HasKeyVersion() {
+			b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
+		}
+		b.addStrays(column)
 	}
 	b.Insertions, b.Deletions = b.listPresence(b.table, b.row, false), b.listPresence(b.table, b.row, true)
 }
@@ -336,16 +337,19 @@ func getRewriter(version *merge.Version) causal.Dot {
 
 // listPresence leaves out the affirmations of a shown row, which are not in conflict.
 func (b *detailBuilder) listPresence(table *schema.Table, row *merge.Row, isDeletion bool) (origins []origin) {
-	for _, stored := range row.GetPresence() {
-		version := b.hidePrivateOrigin(stored)
+	for _, version := range row.GetPresence() {
 		if version.IsDeletion() == isDeletion && (!version.IsAffirmation() || row.IsDeleted() || table.Drop != nil) {
-			origins = append(origins, origin{
-				Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), IsPending: version.Priority == commit.Pending,
-				RewrittenBy: getRewriter(version), MovedTo: b.nameKey(table, version.GetOwnMove()),
-			})
+			described := b.describeOrigin(&version)
+			described.IsPending, described.MovedTo = version.Priority == commit.Pending, b.nameKey(table, version.GetOwnMove())
+			origins = append(origins, described)
 		}
 	}
 	return origins
+}
+
+func (b *detailBuilder) describeOrigin(stored *merge.Version) origin {
+	version := b.hidePrivateOrigin(*stored)
+	return origin{Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), RewrittenBy: getRewriter(version)}
 }
 
 // nameKey returns the JSON of a row's key, or nil if key is nil or was never written.

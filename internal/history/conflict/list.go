@@ -40,7 +40,7 @@ type Conflict struct {
 func (r *reader) computeRevision(open *openConflict, described *Conflict) (string, error) {
 	var versions []byte
 	if open.change == nil {
-		row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+		row, err := readRow(r.rows, open.Table, open.GetRowID())
 		if err != nil {
 			return "", err
 		}

@@ -49,16 +49,22 @@ func (c *openConflict) describeHeading() Conflict {
 	return described
 }
 
-// listActions returns the actions that fit the conflict's kind. Those of a foreign_key conflict need its detail.
+// listActions returns the actions that fit the conflict's kind. ActionSeparate, and those of a foreign_key conflict, need its detail.
 func (c *openConflict) listActions() []Action {
 	switch {
 	case c.change != nil:
+		return []Action{ActionKeep}
+	case c.Kind == merge.ConflictUpdate && c.detail != nil && c.detail.Cause == causeConcurrentInserts:
+		return []Action{ActionKeep, ActionChoose, ActionSeparate, ActionDelete}
+	case c.detail != nil && c.detail.ParentMovedTo != nil:
+		return []Action{ActionKeep, ActionSeparate, ActionDelete}
+	case c.Kind == merge.ConflictDelete && c.Table.Drop != nil:
 		return []Action{ActionKeep}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}
 	case c.detail != nil && c.detail.hasOtherParent:
 		return []Action{ActionKeep, ActionDelete}
-	case c.Kind == merge.ConflictForeignKey:
+	case c.Kind == merge.ConflictForeignKey || c.IsHiddenDuplicate():
 		return []Action{ActionRestore, ActionDelete}
 	case c.Kind == merge.ConflictUnique || c.Kind == merge.ConflictCheck:
 		return []Action{ActionDelete}
@@ -158,7 +164,25 @@ func (s *selection) includesKey(open *openConflict) bool {
 		open.ID == other.ID || !bytes.Equal(open.ConstraintValue, other.ConstraintValue)) {
 		return false
 	}
-	return s.includesTable(open.Table) && (s.kind == "" || s.kind == open.Kind.String()) && (s.rowKey == nil || bytes.Equal(s.rowKey, open.RowKey))
+	return s.includesTable(open.Table) && (s.kind == "" || s.kind == open.Kind.String())
+}
+
+// hasRowKey reports whether the row of open has, or was deleted under, presentKey. Every conflict matches nil.
+func (r *reader) hasRowKey(open *openConflict, presentKey []byte) (bool, error) {
+	if presentKey == nil || open.change != nil || r.view.GetTableCounts(open.Table.ID).Marked == 0 {
+		return presentKey == nil || bytes.Equal(presentKey, open.RowKey), nil
+	}
+	row, err := readRow(r.rows, open.Table, open.GetRowID())
+	return err == nil && bytes.Equal(presentKey, row.GetKey(open.RowKey)), err
+}
+
+// readRow returns a row that is valid until rows reads table again.
+func readRow(rows *store.RowReaders, table *schema.Table, id merge.RowID) (*merge.Row, error) {
+	record, err := rows.GetRow(table.ID, []byte(id.Key))
+	if err != nil {
+		return nil, err
+	}
+	return record.SelectRow(id.Generation), nil
 }
 
 // includesTable compares names, so that the conflicts of a dropped table are found under its successor's.
@@ -184,7 +208,7 @@ func (r *reader) loadDetail(open *openConflict) error {
 		}
 		return nil
 	}
-	row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+	row, err := readRow(r.rows, open.Table, open.GetRowID())
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,10 @@
 package conflict
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"slices"
 	"unsafe"
 
 	"meshdb/internal/history"
@@ -30,10 +31,10 @@ type resolution struct {
 	allowedConflicts []merge.ConflictKind
 	acceptedDrops    []*schema.Drop
 
-	drafts     map[rowID]*draftRow
-	loadedRows []*draftRow
-	encodedRow []byte
-	memory     history.MemoryCharge // of the drafts
+	records       map[derive.RowID]*draftRecord
+	loadedRecords []*draftRecord
+	loadedRows    []*draftRow
+	memory        history.MemoryCharge // of the drafts
 	// selectedIDs holds the IDs of the conflicts to resolve, and current is the one in progress.
 	selectedIDs map[string]bool
 	current     *openConflict
@@ -50,27 +51,38 @@ type resolution struct {
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.
 	affirmedRowCount int
+	// separatedKey and sharedEdits are as in Result.
+	separatedKey json.RawMessage
+	sharedEdits  []SharedEdit
 	unseenCheck
 }
 
-type rowID struct {
-	table commit.TableID
-	key   string
+// draftRecord is a stored record with the resolution's changes to any of its rows.
+type draftRecord struct {
+	table  *schema.Table
+	record *merge.Record
+	draft  merge.Draft
+	rows   []*draftRow
 }
 
 type draftRow struct {
-	table  *schema.Table
-	key    []byte
-	stored merge.Row
-	draft  merge.Draft
+	*draftRecord
+	id     merge.RowID
+	stored *merge.Row
 	// cause is the conflict whose resolution first read the row.
 	cause *openConflict
+}
+
+// selectDraft returns the draft of the row's record, whose steps apply to the row until another is selected.
+func (d *draftRow) selectDraft() *merge.Draft {
+	d.draft.SelectRow(d.id.Generation)
+	return &d.draft
 }
 
 func newResolution(ctx context.Context, transaction *store.Transaction, request Request) *resolution {
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
-		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
+		records: map[derive.RowID]*draftRecord{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
 		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{},
 		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverer{}, inferred: map[string]causal.Coverer{}},
 	}
@@ -94,55 +106,70 @@ func (r *resolution) runRestoration() error {
 	return err
 }
 
-// loadRow returns the draft of the row at key, which has no versions if it was never written.
-func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error) {
-	if row := r.drafts[rowID{table.ID, string(key)}]; row != nil {
-		return row, nil
+// loadRecord returns the draft of the record at birthKey, which has no versions if it was never written.
+func (r *resolution) loadRecord(table *schema.Table, birthKey string) (*draftRecord, error) {
+	if loaded := r.records[derive.RowID{Table: table.ID, Key: birthKey}]; loaded != nil {
+		return loaded, nil
 	}
-	stored, err := r.rows.GetRow(table.ID, key)
+	record, err := r.rows.CopyRecord(table.ID, []byte(birthKey))
 	if err = cmp.Or(err, r.ctx.Err()); err != nil {
 		return nil, err
 	}
-	// The reader reuses its buffer, so the draft needs a copy.
-	var copied merge.Row
-	r.encodedRow = stored.Append(r.encodedRow[:0])
-	if err := r.memory.AddBytes(estimateDraftBytes(table, stored, len(r.encodedRow))); err != nil {
+	loaded := &draftRecord{table: table, record: record}
+	// The capacity suffices for an affirmation, which would otherwise double it.
+	loaded.draft.GetRow().Versions = make([]merge.Version, 0, len(record.Versions)+1)
+	loaded.draft.Reset(table, record, commit.KindResolution)
+	r.records[derive.RowID{Table: table.ID, Key: birthKey}], r.loadedRecords = loaded, append(r.loadedRecords, loaded)
+	return loaded, r.memory.AddBytes(estimateDraftBytes(table, record))
+}
+
+func (r *resolution) loadRow(table *schema.Table, id merge.RowID) (*draftRow, error) {
+	loaded, err := r.loadRecord(table, id.Key)
+	if err != nil {
+		return nil, err
+	} else if index := slices.IndexFunc(loaded.rows, func(row *draftRow) bool { return row.id == id }); index >= 0 {
+		return loaded.rows[index], nil
+	}
+	row := &draftRow{loaded, id, loaded.record.SelectRow(id.Generation), r.current}
+	loaded.rows, r.loadedRows = append(loaded.rows, row), append(r.loadedRows, row)
+	return row, nil
+}
+
+// loadLastRow is loadRow for the last row of the record at birthKey.
+func (r *resolution) loadLastRow(table *schema.Table, birthKey []byte) (*draftRow, error) {
+	loaded, err := r.loadRecord(table, string(birthKey))
+	if err != nil {
 		return nil, err
 	}
-	if err := copied.Decode(bytes.Clone(r.encodedRow)); err != nil {
+	return r.loadRow(table, merge.RowID{Key: string(birthKey), Generation: loaded.record.GetLastGeneration()})
+}
+
+func (r *resolution) loadConflictRow(open *openConflict) (*draftRow, error) {
+	id, _, err := r.rows.FindConflictRow(open.Conflict)
+	if err != nil {
 		return nil, err
 	}
-	return r.addDraft(table, key, copied), nil
+	return r.loadRow(open.Table, id)
 }
 
 // estimateDraftBytes includes the conflict that caused the draft, and its share of the commit.
-func estimateDraftBytes(table *schema.Table, stored *merge.Row, encodedBytes int) int {
+func estimateDraftBytes(table *schema.Table, stored *merge.Record) int {
 	const overheadBytes, versionBytes = 2048, int(unsafe.Sizeof(merge.Version{}))
-	return overheadBytes + encodedBytes + (len(stored.Versions)+max(len(stored.Versions), len(table.Columns)))*versionBytes
-}
-
-// addDraft takes over stored.
-func (r *resolution) addDraft(table *schema.Table, key []byte, stored merge.Row) *draftRow {
-	row := &draftRow{table: table, key: bytes.Clone(key), stored: stored, cause: r.current}
-	// The capacity suffices for an affirmation or a restore, either of which would otherwise double it.
-	capacity := len(stored.Versions) + 1
-	if stored.IsDeleted() {
-		capacity += len(table.Columns) - 1
+	byteCount := overheadBytes + stored.History.GetSize() + (len(stored.Versions)+max(len(stored.Versions), len(table.Columns)))*versionBytes
+	for index := range stored.Versions {
+		byteCount += len(stored.Versions[index].Value)
 	}
-	row.draft.GetRow().Versions = make([]merge.Version, 0, capacity)
-	row.draft.Reset(table, &row.stored, commit.KindResolution)
-	r.drafts[rowID{table.ID, string(key)}], r.loadedRows = row, append(r.loadedRows, row)
-	return row
+	return byteCount
 }
 
 // getValues returns what the draft shows, or nil.
 func (d *draftRow) getValues() ([]value.Value, error) {
-	return new(merge.Projection).GetValues(d.table, d.key, d.draft.GetRow())
+	return new(merge.Projection).GetValues(d.table, d.record.BirthKey, d.selectDraft().GetRow())
 }
 
 // refuse returns an ErrRefused whose message is the row's name followed by problem.
 func (d *draftRow) refuse(problem string) error {
-	name, err := history.NameRow(d.table, d.key, &d.stored)
+	name, err := history.NameRow(d.table, d.record.BirthKey, d.stored)
 	if err != nil {
 		return err
 	}
@@ -151,9 +178,9 @@ func (d *draftRow) refuse(problem string) error {
 
 // listShownRows returns the rows that the view finds in index under prefix, and that their drafts still show.
 func (r *resolution) listShownRows(table *schema.Table, index *schema.Index, prefix []byte) (rows []*draftRow, err error) {
-	err = r.view.FindRows(table, index, prefix, func(key []byte) error {
-		row, err := r.loadRow(table, key)
-		if err == nil && row.draft.GetRow().IsShown() {
+	err = r.rows.FindRowIDs(table, index, prefix, func(id merge.RowID) error {
+		row, err := r.loadRow(table, id)
+		if err == nil && row.selectDraft().GetRow().IsShown() {
 			rows = append(rows, row)
 		}
 		return err
@@ -162,7 +189,7 @@ func (r *resolution) listShownRows(table *schema.Table, index *schema.Index, pre
 }
 
 func (d *draftRow) getConflictID(open merge.Conflict) string {
-	return derive.DecodeConflict(d.table, derive.EncodeConflictKey(open, nil, d.key), nil).ID.String()
+	return derive.GetConflictID(d.table, open, d.stored).String()
 }
 
 // cancellableSource ends the scans of a restoration with ctx. They read the history of every row.

@@ -3,6 +3,7 @@ package conflict
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ const (
 	ActionChoose  Action = "choose"  // the version named by Request.Version wins
 	ActionRestore Action = "restore" // the deleted row, missing parent, or dropped table or column returns
 	ActionDelete  Action = "delete"  // the listed row is deleted
+	// ActionSeparate makes the insert that wrote Request.Version a row of its own, under Request.Key.
+	ActionSeparate Action = "separate"
 )
 
 // Request says how to resolve conflicts.
@@ -31,6 +34,8 @@ type Request struct {
 	Action Action `json:"action"`
 	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
 	Version string `json:"version"`
+	// Key is a JSON array: the primary key of the row that ActionSeparate makes. It is optional if the table generates its keys.
+	Key json.RawMessage `json:"key,omitempty"`
 	// Revisions holds, by ID, the Conflict.Revision that the caller decided on. The request is refused if
 	// one of these conflicts has changed since. For the others, the author's last listing stands in; see Viewer.
 	Revisions map[string]string `json:"revisions,omitempty"`
@@ -43,8 +48,11 @@ type Request struct {
 	Connection *ConnectionListings `json:"-"`
 	// IsFromClient is true if the IDs can come from a listing on another node. It is false for a caller that has read them from the store.
 	IsFromClient bool `json:"-"`
+	// GenerateKey, if set, returns the next AUTO_INCREMENT key of table for a request without a Key.
+	GenerateKey func(context.Context, *store.Transaction, *schema.Table) (uint64, error) `json:"-"`
 
-	filter *Filter // nil unless it selects the conflicts
+	generatedKey uint64
+	filter       *Filter // nil unless it selects the conflicts
 }
 
 func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
@@ -53,6 +61,9 @@ func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
 type Result struct {
 	history.CommitResult
 	ResolvedCount int `json:"resolved_count"`
+	// SeparatedKey and SharedEdits are set by ActionSeparate.
+	SeparatedKey json.RawMessage `json:"key,omitempty"`
+	SharedEdits  []SharedEdit    `json:"shared_edits,omitempty"`
 	// SkippedCount counts the conflicts that Request.SkipsChanged left open, and SkippedRows names the rows of the first.
 	SkippedCount int               `json:"skipped_count,omitempty"`
 	SkippedRows  []history.RowName `json:"skipped_rows,omitempty"`
@@ -68,6 +79,11 @@ func Resolve(ctx context.Context, target *store.Store, id string, request Reques
 // action is refused for it, none is resolved.
 func ResolveListed(ctx context.Context, target *store.Store, ids []string, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	if len(ids) == 1 {
+		if err := request.generateKey(ctx, target, ids[0]); err != nil {
+			return Result{}, err
+		}
+	}
 	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, _ error) {
 		isSelected := map[string]bool{}
 		for _, id := range ids {
@@ -121,7 +137,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) error {
 		if !row.draft.BuildOperation(&operation) && row.stored.IsVisible() {
 			r.affirmedRowCount++
 		}
-		row.draft.Affirm()
+		row.selectDraft().Affirm()
 	}
 	return nil
 }
@@ -151,6 +167,10 @@ func (r *resolution) checkAction(open *openConflict) error {
 		if err := r.loadDetailUnlessOrphaned(open); err != nil {
 			return err
 		}
+	} else if r.request.Action == ActionSeparate {
+		if err := r.loadDetail(open); err != nil {
+			return err
+		}
 	}
 	actions := open.listActions()
 	if slices.Contains(actions, r.request.Action) {
@@ -167,7 +187,7 @@ func (r *resolution) checkAction(open *openConflict) error {
 // loadDetailUnlessOrphaned skips a foreign_key conflict whose parent is missing, because its actions need no detail.
 func (r *resolution) loadDetailUnlessOrphaned(open *openConflict) error {
 	if key := getForeignKey(&open.Conflict); cascade.RefersToPrimaryKey(key) {
-		if parent, err := r.rows.GetRow(key.Parent.ID, open.ConstraintValue); err != nil || len(parent.Versions) == 0 || parent.IsDeleted() && !parent.HasReferenceMarks() {
+		if parents, err := r.rows.ListKeyHolders(key.Parent.ID, open.ConstraintValue); len(parents) == 0 {
 			return err
 		}
 	}
@@ -179,32 +199,50 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	if open.Kind == merge.ConflictSchema && action != ActionDelete {
 		return r.resolveSchemaConflict(open)
 	}
-	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
-		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), open.RowKey)
-		return nil
+	row, err := r.loadConflictRow(open)
+	if err == nil && len(row.stored.GetSeparatedTags()) > 0 {
+		r.discardListedStrays(open, row)
 	}
-	row, err := r.loadRow(open.Table, open.RowKey)
 	switch {
 	case err != nil:
 		return err
+	case action == ActionSeparate:
+		return r.separate(open, row)
+	case open.Kind == merge.ConflictForeignKey && action == ActionRestore:
+		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), row.id)
 	case action == ActionDelete && open.Table.Drop != nil:
-		row.draft.Delete()
+		row.selectDraft().Discard()
 		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
 	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
 		return r.resolveSuppressedRow(row)
-	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.draft.GetRow().IsShown()):
+	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.selectDraft().GetRow().IsShown()):
 		return r.deleteRow(open, row) // the resolution of another conflict can have deleted the row already
 	case open.Kind == merge.ConflictForeignKey:
 		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
 	case open.Kind == merge.ConflictUpdate:
 		return r.chooseVersion(open, row)
+	case open.Kind == merge.ConflictUnique:
+		row.selectDraft().ClaimKey()
+		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey) // the children of the other row lose their parent
 	case row.stored.IsShown():
-		row.draft.KeepRow()
-	case action == ActionKeep || isOnlyMoved(&row.stored):
+		return r.keepLiveRow(row)
+	case action == ActionKeep || isOnlyMoved(row.stored):
 		return r.confirmDeletion(open, row)
 	default:
-		r.restoration.AddRow(row.table, row.key)
+		r.restoration.AddRow(row.table, row.id)
 	}
+	return nil
+}
+
+// keepLiveRow discards the pending deletions of row. That raises the rank of its inserts, so a hidden duplicate would take its key.
+func (r *resolution) keepLiveRow(row *draftRow) error {
+	holders, err := r.rows.ListKeyHolders(row.table.ID, row.stored.GetKey(row.record.BirthKey))
+	if err != nil {
+		return err
+	} else if slices.Index(holders, row.id) > 0 && !row.stored.HasKeyVersion() {
+		return history.NewError(history.ErrRefused, "keep would hide the row of table %s that has the same primary key; resolve the unique conflict first", row.table.Name)
+	}
+	row.selectDraft().KeepRow()
 	return nil
 }
 
@@ -220,14 +258,14 @@ func isOnlyMoved(row *merge.Row) bool {
 func (r *resolution) addOperations(visit func(table commit.TableID, key []byte, isWritten bool)) (byteCount int, _ error) {
 	body, operationCount := []byte(nil), 0
 	var operation commit.Operation
-	for _, row := range r.loadedRows {
-		isWritten := row.draft.BuildOperation(&operation)
-		if visit(row.table.ID, row.key, isWritten); !isWritten {
+	for _, loaded := range r.loadedRecords {
+		isWritten := loaded.draft.BuildOperation(&operation)
+		if visit(loaded.table.ID, loaded.record.BirthKey, isWritten); !isWritten {
 			continue
 		}
-		operation.Table, operation.Key = row.table.ID, row.key
+		operation.Table, operation.Key = loaded.table.ID, loaded.record.BirthKey
 		body, operationCount = commit.AppendOperation(body, &operation), operationCount+1
-		if err := r.transaction.Lock(row.table.ID, row.key); err != nil {
+		if err := r.transaction.LockFingerprint(loaded.table.ID, operation.Key, loaded.record.GetFingerprint()); err != nil {
 			return 0, err
 		}
 	}

@@ -149,9 +149,8 @@ func TestRestoreFindsParentByUniqueColumn(t *testing.T) {
 	ht.Update(clinic, "patients", 2, "record", "renumbered")
 	ht.Insert(laptop, "invoices", 2, "B", 10, 0)
 	ht.Sync(t, clinic, laptop)
-	_, err := tryResolve(clinic, getConflict(t, clinic, "foreign_key", ""), conflict.ActionRestore, "")
-	require.ErrorIs(t, err, history.ErrRefused)
-	require.ErrorContains(t, err, "its key was changed")
+	resolve(t, clinic, "foreign_key", "", conflict.ActionRestore)
+	require.Equal(t, []string{"1|A|10|0", "2|renumbered|10|0"}, clinic.ListRows("invoices"))
 }
 
 func TestRestoreIsRefusedOnlyWhereContentWasCollected(t *testing.T) {

@@ -17,43 +17,31 @@ import (
 // restorer is the cascade.Visitor of a resolution.
 type restorer struct{ *resolution }
 
-// ShowsEdits is true only if the row's own delete conflict is among those resolved.
-func (r restorer) ShowsEdits(table *schema.Table, key []byte) bool {
-	return r.selectedIDs[(&draftRow{table: table, key: key}).getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
-}
-
-func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error) {
-	row := r.drafts[rowID{table.ID, string(key)}]
-	if row == nil {
-		row = r.addDraft(table, key, merge.Row{Versions: slices.Clone(stored.Versions), History: stored.History})
+// RestoreRow shows the edits of a missing parent, and of a row whose own delete conflict is among those resolved.
+func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) {
+	table := deleted.Table
+	row, err := r.loadRow(table, deleted.ID)
+	if err != nil {
+		return nil, err
 	}
-	restore := row.draft.RestoreWithoutEdits
-	if r.ShowsEdits(table, key) || r.restoration.IsMissingParent(table, key) && hasEditUnderDeletion(&row.stored) {
-		restore = row.draft.Restore
-	}
-	if restore(tombstone) != nil {
+	isNamed := r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
+	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
+	if row.selectDraft().Restore(&deleted.Tombstone, showsEdits) != nil {
 		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
-	}
-	for _, deletion := range row.stored.GetPresence() {
-		if destination := deletion.GetMove(); destination != nil {
-			moved, err := r.loadRow(table, destination)
-			if err != nil {
-				return nil, err
-			}
-			r.keptRows = append(r.keptRows, moved)
-		}
 	}
 	values, err := row.getValues()
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}
-	return [][]value.Value{values}, err
+	return []*merge.Row{{BirthKey: row.record.BirthKey, Versions: slices.Clone(row.selectDraft().GetRow().Versions)}}, err
 }
 
-// hasEditUnderDeletion reports whether the deletion of row hides an edit, and is no key update, which needs its own decision.
-func hasEditUnderDeletion(row *merge.Row) bool {
-	presence := row.GetPresence()
-	return len(row.Versions) > len(presence) && !slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetOwnMove() != nil })
+func (r restorer) UndoDeletions(deleted *cascade.DeletedRow, causes []causal.Dot) error {
+	row, err := r.loadRow(deleted.Table, deleted.ID)
+	if err == nil {
+		row.selectDraft().UndoDeletions(&deleted.Tombstone, causes)
+	}
+	return err
 }
 
 // keepOrphans keeps the rows whose foreign_key conflicts the return of parent, which then shows values, closes.
@@ -72,16 +60,17 @@ func (r restorer) keepOrphans(key *schema.ForeignKey, parent *draftRow, values [
 			return err
 		}
 	}
-	identity, err := r.getRestoredIdentity(parent)
-	if err != nil {
-		return err
-	}
+	identity := parent.selectDraft().GetRow().GetIdentity(parent.record.BirthKey)
 	for childKey := range orphans.FindRows(reference) {
-		child, err := r.loadRow(key.Child, childKey)
+		id, _, err := r.rows.GetShownRow(key.Child.ID, childKey)
 		if err != nil {
 			return err
 		}
-		switch marks := child.stored.GetReferenceMarks(key.Child, key.ChildIndex, childKey); {
+		child, err := r.loadRow(key.Child, id)
+		if err != nil {
+			return err
+		}
+		switch marks := child.stored.GetReferenceMarks(key.Child, key.ChildIndex, child.record.BirthKey); {
 		case marks.AcceptsParent(key, reference, shownParents):
 		case marks.AcceptsParent(key, reference, []uint32{identity}):
 			r.keptRows = append(r.keptRows, child)
@@ -106,56 +95,55 @@ func (r restorer) getOrphanReader(key *schema.ForeignKey) (*store.IndexReader, e
 	return reader, err
 }
 
-func (r restorer) getRestoredIdentity(row *draftRow) (uint32, error) {
-	restored := row.draft.GetRow()
-	if restored.GetGeneration() == row.stored.GetGeneration() {
-		return row.stored.GetIdentity(row.key), nil
-	}
-	earlier, err := r.rows.FindReturningPresence(row.table, row.key, &row.stored, causal.Dot{})
-	return cmp.Or(earlier, restored).GetIdentity(row.key), err
-}
-
-// acceptParent makes child belong to the shown rows with the value reference, whichever row its author saw.
+// acceptParent makes child belong to the shown rows with the value reference, whichever row or insert its author saw.
 func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, child *draftRow) error {
-	parents, err := r.view.ListParents(key, reference)
-	child.draft.AcceptParents(merge.MarkParents(key, reference, parents)...)
-	return err
+	var marks merge.ReferenceMarks
+	err := r.rows.FindRowIDs(key.Parent, key.ParentIndex, reference, func(id merge.RowID) error {
+		record, err := r.rows.GetRow(key.Parent.ID, []byte(id.Key))
+		if err == nil {
+			marks = append(marks, record.SelectRow(id.Generation).MarkSeenByChild(key, 0)...)
+		}
+		return err
+	})
+	parents, listErr := r.view.ListParents(key, reference)
+	child.selectDraft().AcceptParents(append(marks, merge.MarkParents(key, reference, parents)...)...)
+	return cmp.Or(err, listErr)
 }
 
-func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, expected string, prior []value.Value) error {
-	child, err := r.loadRow(key.Child, childKey)
+func (r restorer) AttachChild(key *schema.ForeignKey, id merge.RowID, origins []causal.Dot, parent *cascade.Parent) error {
+	child, err := r.loadRow(key.Child, id)
 	if err != nil {
 		return err
 	}
-	before, err := child.getValues()
-	if before == nil || cascade.EncodeReference(key, before) != expected {
-		return err
-	}
-	after := slices.Clone(before)
-	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		after[position] = prior[position]
-	}
-	child.draft.Write(before, after)
-	child.draft.SupersedeEqualValues()
-	return nil
+	return child.replaceReference(key, child.selectDraft().GetRow().ListDetachments(key, origins), parent)
 }
 
-func (r restorer) ProposeValues(table *schema.Table, key []byte, versions []merge.Version) error {
-	row, err := r.loadRow(table, key)
-	if err == nil {
-		row.draft.ProposeValues(versions)
+func (r restorer) RepointChild(key *schema.ForeignKey, id merge.RowID, reference string, parent *cascade.Parent) error {
+	child, err := r.loadRow(key.Child, id)
+	if err != nil {
+		return err
+	} else if values, err := child.getValues(); cascade.EncodeReference(key, values) != reference {
+		return err
 	}
-	return err
+	return child.replaceReference(key, child.selectDraft().GetRow().ListReferenceVersions(key), parent)
+}
+
+// replaceReference leaves a child that no value of parent fits.
+func (d *draftRow) replaceReference(key *schema.ForeignKey, versions []merge.Version, parent *cascade.Parent) error {
+	if child := cascade.CopyReference(key, parent.Values); child != nil && len(versions) > 0 {
+		return d.selectDraft().ReplaceReference(key, versions, child, parent.Row)
+	}
+	return nil
 }
 
 func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 	return history.NewError(history.ErrRefused,
-		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, its key was changed or is in a delete conflict, a discarded row had that key too, or gc removed it",
+		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, it has lost that value, a discarded row had that key too, or gc removed it",
 		key.Name, key.Child.Name, key.ParentTable)
 }
 
-func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error {
-	parent, err := r.loadRow(key.Parent, parentKey)
+func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, id merge.RowID) error {
+	parent, err := r.loadRow(key.Parent, id)
 	if err != nil {
 		return err
 	}

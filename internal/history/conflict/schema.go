@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshdb/internal/history"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
@@ -14,20 +15,22 @@ func (r *resolution) resolveSchemaConflict(open *openConflict) error {
 	if open.change != nil {
 		return r.changeSchema(schema.DismissConflict(open.change.ID))
 	}
-	row, err := r.loadRow(open.Table, open.RowKey)
+	row, err := r.loadConflictRow(open)
 	if err != nil {
 		return err
 	}
 	switch column := open.getColumn(); {
 	case r.request.Action == ActionRestore:
-		row.draft.Affirm()
+		row.selectDraft().Affirm()
 		return r.undoDrop(open)
 	case open.Table.Drop != nil:
-		row.draft.AcceptDrop(nil)
+		row.selectDraft().DiscardStrays(nil)
+		row.selectDraft().AcceptDrop(nil)
 		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.ConfirmDrop(open.Table.ID, 0)))
 	case column.Drop != nil:
-		row.draft.AcceptDrop(column)
-		row.draft.Affirm()
+		row.selectDraft().DiscardStrays(column)
+		row.selectDraft().AcceptDrop(column)
+		row.selectDraft().Affirm()
 		return r.acceptDrop(column.Drop, schema.ConfirmDrop(open.Table.ID, column.ID))
 	default:
 		return row.replaceUnfitValue(column)
@@ -78,6 +81,6 @@ func (d *draftRow) replaceUnfitValue(column *schema.Column) error {
 		return d.refuse("cannot keep NULL in the NOT NULL column " + column.Name + "; set a value with UPDATE")
 	}
 	before[position] = nil // it differs from every value, so the cell counts as assigned
-	d.draft.Write(before, after)
+	d.selectDraft().Update(merge.Intent{}, before, after)
 	return nil
 }

@@ -24,6 +24,7 @@ func (r *resolution) inferSeen(open *openConflict) (causal.Coverer, error) {
 		return nil, err
 	}
 	records, err := r.rows.GetHistory(open.Table.ID, open.RowKey, row)
+	row, records = selectGeneration(row, records, open.Generation)
 	named := open.detail.listCommits()
 	switch {
 	case open.Kind != merge.ConflictUpdate && open.Kind != merge.ConflictDelete:
@@ -40,10 +41,32 @@ func (r *resolution) inferSeen(open *openConflict) (causal.Coverer, error) {
 	return seen, err
 }
 
+// selectGeneration returns one row of record, and the parts of its history records that belong to that row.
+func selectGeneration(record *merge.Record, records []merge.Supersession, generation uint32) (*merge.Row, []merge.Supersession) {
+	row := record.SelectRow(generation)
+	if row == record || row.HasLegacyGeneration() {
+		return row, records
+	}
+	isOfOtherRow := map[commit.Reference]bool{} // only one record has a version's generation
+	for _, supersession := range records {
+		for _, version := range supersession.Versions {
+			if version.Value != nil && (version.Generation != generation || version.HasFlag(merge.FlagRowless)) {
+				isOfOtherRow[version.GetReference()] = true
+			}
+		}
+	}
+	for index := range records {
+		records[index].Versions = slices.DeleteFunc(records[index].Versions, func(version merge.Version) bool { return isOfOtherRow[version.GetReference()] })
+	}
+	return row, slices.DeleteFunc(records, func(supersession merge.Supersession) bool { return len(supersession.Versions) == 0 })
+}
+
 func (d *detail) listColumnIDs(open *openConflict) (columns []commit.ColumnID) {
 	for _, version := range d.Versions {
-		if column := open.Table.GetColumn(version.Column); column != nil {
+		if column := open.Table.GetColumn(version.Column); column != nil && column.IsStored {
 			columns = append(columns, column.ID)
+		} else if column != nil {
+			columns = append(columns, commit.KeyColumn)
 		}
 	}
 	return columns

@@ -114,7 +114,7 @@ func (r *resolution) checkSeen(selected []*openConflict) error {
 		}
 	}
 	for _, row := range r.loadedRows {
-		if !row.stored.IsShown() || row.draft.GetRow().IsShown() {
+		if !row.stored.IsShown() || row.selectDraft().GetRow().IsShown() {
 			continue
 		}
 		for _, version := range row.stored.Versions {

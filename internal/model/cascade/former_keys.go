@@ -16,16 +16,16 @@ const (
 	deletedAfterDrop
 )
 
-// orderDeletion returns the earliest order of the deletions of the row in progress.
-func (r *Restoration) orderDeletion(key *schema.ForeignKey) (deletionOrder, error) {
+// orderDeletion returns the earliest order of the deletions of tombstone.
+func (r *Restoration) orderDeletion(key *schema.ForeignKey, tombstone *merge.Tombstone) (deletionOrder, error) {
 	if len(key.Drops) == 0 {
 		return deletedWithKey, nil
 	}
 	earliest := deletedAfterDrop
-	for _, deletion := range slices.Concat(r.tombstone.Deletions, r.tombstone.OriginalDeletions) {
+	for _, deletion := range tombstone.Causes {
 		order := deletedWithKey
 		for _, drop := range key.Drops {
-			if slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {
+			if slices.ContainsFunc(tombstone.Deletions, func(version merge.Version) bool {
 				return version.Dot == deletion && version.Clock > merge.MaxMarkerChecksum && version.Clock <= drop.Clock
 			}) {
 				continue

@@ -52,6 +52,9 @@ func GetReferencedVersion(key *schema.ForeignKey, parent *merge.Row) *merge.Vers
 func getLatestVersion(table *schema.Table, positions []int, row *merge.Row) (latest *merge.Version) {
 	for _, position := range positions {
 		version := cmp.Or(row.FindShown(table, table.Columns[position]), &row.GetPresence()[0])
+		if row.HasKeyVersion() && slices.Contains(table.Primary.Positions, position) {
+			version = row.GetKeyRank()
+		}
 		if latest == nil || version.Clock >= latest.Clock {
 			latest = version
 		}
@@ -61,7 +64,10 @@ func getLatestVersion(table *schema.Table, positions []int, row *merge.Row) (lat
 
 // CopyReference returns a child with only the columns of key, which refers to parent and does not alias it, or nil if no value fits them.
 func CopyReference(key *schema.ForeignKey, parent []value.Value) []value.Value {
-	child := computeEditedReference(key, parent)
+	if EncodeReferenced(key, parent) == "" {
+		return nil
+	}
+	child, _ := computeChild(key, actionCascade, make([]value.Value, len(key.Child.Columns)), parent)
 	for position := range child {
 		child[position] = slices.Clone(child[position])
 	}

@@ -13,13 +13,11 @@ import (
 type Annotation struct {
 	// Marks identifies the row, and the parents that the value refers to; see merge.ReferenceMarks.
 	Marks Marks
-	// Origin is the commit that first wrote the value, if a revert or a resolution wrote it again.
+	// Origin is the commit that first wrote the value, if a revert, a merge or a resolution wrote it again.
 	Origin causal.Dot
-	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
+	// Generation identifies the row that the value belongs to, among those that were inserted under its key.
 	Generation uint32
-	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
-	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation,
-	// or its deletion of a child whose last reference on the branch was to another parent.
+	// IsComputed is true if the value was computed from the cell's previous value. See merge/legacy_flags.go for formats 2 and 3.
 	IsComputed bool
 	// IsPriorValue is true if a revert put the value back, or a retype converted it. It ranks below the other versions of its priority,
 	// such as that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
@@ -110,7 +108,7 @@ func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
 		annotation.Origin = causal.ReadDot(reader)
 	}
 	if code&codeHasMarks != 0 {
-		annotation.Marks = NewMarks(ReadMarks(reader))
+		annotation.Marks = readSharedMarks(reader)
 	}
 	if !annotation.IsAnnotated() || !annotation.matchesCode(code) {
 		reader.Fail()

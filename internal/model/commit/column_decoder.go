@@ -19,6 +19,7 @@ const maxIntegersPerByte = 4 * maxKeyExpansion
 // well formed and canonical for any input.
 type columnDecoder struct {
 	chunkModel
+	markLists []Marks
 	decoderBuffers
 	reader        *entropy.Reader
 	texts         *entropy.TextReader
@@ -27,7 +28,7 @@ type columnDecoder struct {
 	isAbbreviated bool
 	// valueByteLimit bounds the output and the values of a key.
 	valueByteLimit int
-	annotated      Operation // reused by addAnnotations
+	writeOffsets   []int // see addAnnotations
 }
 
 // decoderBuffers is the memory that a columnDecoder leaves to the next.
@@ -98,7 +99,7 @@ func (d *columnDecoder) readShape() *decodedShape {
 
 // appendOperation appends what AppendOperation would. It decodes each value at its final offset.
 func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedShape) []byte {
-	definition, start := &operationShape.operation, len(output)
+	definition := &operationShape.operation
 	output = appendEnvelope(output, definition.Table, d.readKey(&operationShape.shape))
 	payloadOffset := len(output)
 	output = binary.AppendUvarint(output, uint64(len(definition.Supersedes)))
@@ -110,8 +111,12 @@ func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedSh
 		}
 		output = appendReference(output, definition.Supersedes[index].Column, id, id == previous)
 	}
+	d.writeOffsets = d.writeOffsets[:0]
 	for index, column := range operationShape.writeColumns {
 		write := &definition.Writes[index]
+		if len(operationShape.annotatedWrites) > 0 {
+			d.writeOffsets = append(d.writeOffsets, len(output))
+		}
 		output = binary.AppendUvarint(output, uint64(write.Column)<<flagBits|uint64(write.Priority))
 		if column == nil {
 			output = append(output, write.Value...)
@@ -119,38 +124,41 @@ func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedSh
 			output = d.appendValue(output, column, roleWrite)
 		}
 	}
-	setPayloadLength(output, payloadOffset)
 	if len(operationShape.annotatedWrites) > 0 {
-		return d.addAnnotations(output, start, operationShape.annotatedWrites)
+		output = d.addAnnotations(output, operationShape)
 	}
+	setPayloadLength(output, payloadOffset)
 	return output
 }
 
-// addAnnotations rewrites the last operation of output, at start, with the annotations that follow its values.
-func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites []annotatedWrite) []byte {
-	d.keyValue = append(d.keyValue[:0], output[start:]...)
-	reader := wire.NewReader(d.keyValue)
-	if d.annotated.Read(&reader) != nil || d.reader.HasFailed() {
-		d.reader.Fail()
-		return output
-	}
-	for _, annotated := range annotatedWrites {
-		write := &d.annotated.Writes[annotated.index]
-		write.setFlags(annotated.code)
+// addAnnotations inserts into the last operation of output, whose writes are at d.writeOffsets, the annotations that follow its values.
+func (d *columnDecoder) addAnnotations(output []byte, operationShape *decodedShape) []byte {
+	start := d.writeOffsets[operationShape.annotatedWrites[0].index]
+	d.keyValue, output = append(d.keyValue[:0], output[start:]...), output[:start]
+	copiedCount := 0
+	var previousMarks Marks
+	for _, annotated := range operationShape.annotatedWrites {
+		var annotation Annotation
+		annotation.setFlags(annotated.code)
 		if annotated.code&codeHasGeneration != 0 {
-			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
+			annotation.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}
 		if annotated.code&codeHasMarks != 0 {
-			write.Marks = NewMarks(decodeMarks(d.reader.ReadCount(&d.markCounts, maxMarkCount), func() uint64 { return uint64(d.reader.ReadInteger(&d.marks)) }))
+			annotation.Marks = d.readMarks(operationShape.table.getMarkCodes(&operationShape.operation, previousMarks), previousMarks)
+			previousMarks = annotation.Marks
 		}
 		if annotated.code&codeHasOrigin != 0 {
-			write.Origin = readDot(d.reader, &d.origins)
+			annotation.Origin = readDot(d.reader, &d.origins)
 		}
-		if !write.matchesCode(annotated.code) {
+		if !annotation.matchesCode(annotated.code) {
 			d.reader.Fail()
 		}
+		offset := d.writeOffsets[annotated.index] - start
+		word, wordLength := binary.Uvarint(d.keyValue[offset:])
+		output = binary.AppendUvarint(append(output, d.keyValue[copiedCount:offset]...), word|PriorityEscape)
+		output, copiedCount = AppendAnnotation(output, annotated.code.getPriority(), &annotation), offset+wordLength
 	}
-	return AppendOperation(output[:start], &d.annotated)
+	return append(output, d.keyValue[copiedCount:]...)
 }
 
 // readKey returns a key that is valid until the next operation.

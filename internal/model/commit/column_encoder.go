@@ -14,10 +14,11 @@ import (
 // columnEncoder writes the column form of one chunk.
 type columnEncoder struct {
 	chunkModel
-	writer     *entropy.Writer
-	texts      []string
-	dictionary *Dictionary
-	namer      *chunkNamer // nil unless the segment is abbreviated
+	markListIndexes map[string]int
+	writer          *entropy.Writer
+	texts           []string
+	dictionary      *Dictionary
+	namer           *chunkNamer // nil unless the segment is abbreviated
 
 	shapes       []*shape // those of the dictionary, nil until their first use, and then the chunk's own
 	shapeIndexes map[string]int
@@ -93,16 +94,15 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 			e.writeValue(column, operation.Writes[index].Value, roleWrite)
 		}
 	}
+	var previousMarks Marks
 	for _, annotated := range operationShape.annotatedWrites {
 		write := &operation.Writes[annotated.index]
 		if annotated.code&codeHasGeneration != 0 {
 			e.writer.WriteInteger(&e.generations, int64(write.Generation))
 		}
 		if annotated.code&codeHasMarks != 0 {
-			e.writer.WriteCount(&e.markCounts, len(write.Marks.GetList()))
-			for _, mark := range write.Marks.GetList() {
-				e.writer.WriteInteger(&e.marks, int64(mark.encode()))
-			}
+			e.writeMarks(operationShape.table.getMarkCodes(operation, previousMarks), write.Marks, previousMarks)
+			previousMarks = write.Marks
 		}
 		if annotated.code&codeHasOrigin != 0 {
 			writeDot(e.writer, &e.origins, write.Origin)

@@ -69,9 +69,9 @@ type annotatedWrite struct {
 	code  writeCode
 }
 
-// plainPresences are the usual values of the presence column: live and deleted. They say whether an
+// plainPresences are the usual values of the presence column: live, deleted, and live with a tag. They say whether an
 // operation is an insert or a delete, which its shape implies, so they are part of the shape.
-var plainPresences = [...]value.Value{value.FromInteger(0), value.Null}
+var plainPresences = [...]value.Value{value.FromInteger(0), value.Null, value.FromInteger(1)}
 
 // getPresenceCode returns the 1-based index in plainPresences of the presence that write sets, or 0.
 func getPresenceCode(write *Write) int {
@@ -88,6 +88,7 @@ type tableModel struct {
 	// Most referenced versions of a table were written by one import or bulk update. predictedID is the
 	// last ID that was not predicted twice in a row, and missedID is the other most recent ID.
 	predictedID, missedID VersionID
+	markCodes             [3]entropy.Series // see getMarkCodes
 }
 
 // The codes of a referenced version's ID.

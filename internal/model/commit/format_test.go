@@ -14,7 +14,7 @@ import (
 	"meshdb/internal/model/value"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite the segments of version 2 in testdata")
+var updatesGolden = flag.Bool("update", false, "rewrite the latest segments in testdata")
 
 // The hash of a commit is its identity on every node, so the canonical encoding can never change.
 func TestCanonicalEncodingIsStable(t *testing.T) {
@@ -43,7 +43,7 @@ func TestCanonicalEncodingIsStable(t *testing.T) {
 // The decoder's models, the key encoding and the collations' weights are all part of the format. The
 // stored segment verifies its own hashes, so it fails to decode if any of them changes.
 func TestStoredSegmentStillDecodes(t *testing.T) {
-	const path = "testdata/version2.segment"
+	const path = "testdata/version3.segment"
 	if *updatesGolden {
 		g := newGenerator(1, 3)
 		commits := append(g.generateClinicCommits(400), g.generateEdgeCaseCommits(30)...)
@@ -54,7 +54,7 @@ func TestStoredSegmentStillDecodes(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, append(wire.AppendBytes(nil, EncodeHeaders(commits)), EncodeBodies(commits)...), 0o644))
 	}
-	for _, path := range []string{"testdata/version1.segment", path} {
+	for _, path := range []string{"testdata/version1.segment", "testdata/version2.segment", path} {
 		stored, err := os.ReadFile(path)
 		require.NoError(t, err)
 		reader := wire.NewReader(stored)

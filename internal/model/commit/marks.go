@@ -3,6 +3,10 @@ package commit
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/base/wire"
 )
@@ -12,6 +16,11 @@ type Mark struct {
 	// Subject is zero for the row that has the mark, or else the hash of a reference to the row.
 	Subject  uint32
 	Identity uint32
+}
+
+// GetDefaultIdentity returns the identity of a row that has no mark of its own. It is never zero.
+func GetDefaultIdentity(birthKey []byte, generation uint32) uint32 {
+	return max(1, uint32(xxhash.Sum64(append(binary.BigEndian.AppendUint32(make([]byte, 0, 64), generation), birthKey...))))
 }
 
 func (m Mark) encode() uint64 { return uint64(m.Subject)<<32 | uint64(m.Identity) }
@@ -56,6 +65,32 @@ func AppendMarks(buffer []byte, marks []Mark) []byte {
 
 // ReadMarks is the inverse of AppendMarks.
 func ReadMarks(reader *wire.Reader) []Mark { return decodeMarks(reader.ReadCount(), reader.ReadUint64) }
+
+// recentMarks holds short lists by their hash. Many rows have the same tags, and reading those then allocates nothing.
+var recentMarks [1 << recentMarksBits]atomic.Pointer[[]Mark]
+
+const recentMarksBits = 12
+
+// readSharedMarks is ReadMarks for a list that can be shared with other results.
+func readSharedMarks(reader *wire.Reader) Marks {
+	var storage [maxIndexedMarkCount]Mark
+	markCount, hash := reader.ReadCount(), uint64(0)
+	if markCount == 0 || markCount > len(storage) {
+		return NewMarks(decodeMarks(markCount, reader.ReadUint64))
+	}
+	list := storage[:markCount]
+	for index := range list {
+		encoded := reader.ReadUint64()
+		list[index], hash = decodeMark(encoded), (hash^encoded)*0x9e3779b97f4a7c15
+	}
+	slot := &recentMarks[hash>>(64-recentMarksBits)]
+	if recent := slot.Load(); recent != nil && slices.Equal(*recent, list) {
+		return Marks{recent}
+	}
+	marks := NewMarks(append(make([]Mark, 0, markCount), list...))
+	slot.Store(marks.list)
+	return marks
+}
 
 // decodeMarks returns nil, which matches no write code with marks, if markCount exceeds maxMarkCount.
 func decodeMarks(markCount int, readMark func() uint64) []Mark {

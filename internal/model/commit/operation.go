@@ -19,6 +19,14 @@ type ColumnID uint32
 // PresenceColumn is the register that says whether a row is live or deleted.
 const PresenceColumn ColumnID = 0
 
+// These registers have IDs above those of CREATE TABLE, and below those of added columns.
+const (
+	// KeyColumn holds the primary key of a row whose key was updated.
+	KeyColumn ColumnID = 1<<14 - 2
+	// SeparationColumn holds the tag of each insert that has become a row of its own.
+	SeparationColumn ColumnID = 1<<14 - 1
+)
+
 // Priority ranks the versions of a register before their clocks do.
 type Priority uint8
 
@@ -53,7 +61,7 @@ type Write struct {
 	Annotation
 }
 
-// IsLastValue reports whether w is a value that a row had on a branch before the deletion or the NULL which the operation merges.
+// IsLastValue reports whether w is a value that a row had, in a transaction or on a branch, before the deletion or the NULL that the operation writes.
 // It is no version of the row.
 func (w *Write) IsLastValue() bool { return w.ReplacesDeleted && w.Priority == Derived }
 

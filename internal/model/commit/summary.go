@@ -10,9 +10,9 @@ import (
 	"meshdb/internal/model/causal"
 )
 
-// formatVersion is the first byte of Segment.Headers and of Segment.Bodies. A segment of version 1 is one of
-// version 2 without annotations, so one decoder reads both.
-const formatVersion = 2
+// formatVersion is the first byte of Segment.Headers and of Segment.Bodies. Each version only adds codes, so one
+// decoder reads all: 2 added annotations, and 3 the dictionary of marks and a tagged presence.
+const formatVersion = 3
 
 // summary is the uncompressed start of Segment.Headers:
 //

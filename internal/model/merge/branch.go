@@ -3,272 +3,185 @@ package merge
 import (
 	"slices"
 
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/value"
+	"meshdb/internal/model/schema"
 )
 
-// MergeBranch adds a step that applies a branch's change.
-func (d *Draft) MergeBranch(change *BranchChange) {
-	if change.isDiscarded() || len(d.row.Versions) == 0 && !change.After.IsShown() {
+// MergeBranch adds a step that composes the unmerged operations of a branch: it supersedes what they superseded, and writes what they
+// wrote and did not supersede. It must be the plan's only step.
+func (p *Planner) MergeBranch(change *BranchChange) {
+	if change.target = p.storedRecord; change.isDiscarded() {
 		return
 	}
-	isRemovedByForeignMerge := len(d.row.Versions) == 0 &&
-		(change.isRemovedByForeignMerge() && !change.isAnotherRow() || change.mayRepeatMerge(commit.PresenceColumn))
-	if len(d.row.Versions) == 0 {
-		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
-		whole := *change
-		whole.State, whole.Before, whole.IsRefresh = &BranchState{
-			Held: causal.Coverage{}, Merged: causal.Coverage{}, Base: change.State.Base, MergeCommits: change.State.MergeCommits,
-		}, new(Row), false
-		change = &whole
+	p.beginStep()
+	p.getRelation = change.relate
+	change.findRenumberedRow()
+	p.buffer = change.appendWrites(p.buffer[:0])
+	written, superseded := &Record{Versions: p.buffer}, change.listSuperseded()
+	change.addLegacyDeletions(written, superseded)
+	if len(written.GetPresence()) > 0 {
+		p.mergeDeletions(written)
 	}
-	change.target, change.clearedReferences, change.keptReferences = d.stored, d.limits.ClearedReferences, d.limits.KeptReferences
-	d.beginChange(change.relate)
-	defer d.alignGroupWrites()
-	// An earlier merge can have given the row another generation than it has on the branch.
-	if len(d.relations) == 0 || d.relations[0] != relationEdit {
-		d.adoptGeneration(change.After.GetGeneration())
+	for _, generation := range listChangedGenerations(make([]uint32, 0, 4), written.Versions, superseded.Versions, p.storedRecord.GetPresence()) {
+		p.SelectRow(generation)
+		p.before.Versions = append(p.before.Versions[:0], p.stored.Versions...)
+		row := branchRow{BranchChange: change, written: filterGeneration(written.Versions, generation), superseded: filterGeneration(superseded.Versions, generation)}
+		// A deletion whose range the branch only closed is no news to the node, which can have withheld or undone it.
+		isDecided, earlier := slices.ContainsFunc(row.superseded.Versions, isContent), superseded.ListDeletionsOf(generation)
+		row.deletions = slices.DeleteFunc(written.ListDeletionsOf(generation), func(deletion Version) bool {
+			return !isDecided && hasOrigin(earlier, deletion.GetOrigin())
+		})
+		p.mergeRow(&row)
+		p.alignGroupWrites()
 	}
-	// Only a resolution decides a removal that an earlier merge left pending.
-	isKeyReused, hasOtherRow := d.isReplacedAfterPendingDeletion(change), d.hasReplacedRow(change) || d.hasUnseenReplacement(change)
-	isRowKept, isReplacement := isKeyReused || hasOtherRow && d.row.IsShown(), isKeyReused || change.isReplacement()
-	d.limits.KeepsShown = d.limits.KeepsShown || isRowKept
-	pendingReplacement := change.findPendingReplacement()
-	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
-	case wasShown && !isShown, change.RepeatsDeletion():
-		d.mergeDeletion(change)
-	case isRowKept && isShown,
-		isReplacement && (!d.row.IsShown() && !d.hasDeletedOnlyEarlierRow(change) || d.limits.KeepsShown || d.row.IsShown() && d.isEditedSince(d.generation)),
-		!wasShown && isShown && d.isDeletedSince() && !d.hasDeletedOnlyEarlierRow(change):
-		d.mergeOutrankedRow(change)
-		if isReplacement {
-			pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
-		}
-	case isReplacement, !wasShown && isShown && !d.row.IsShown():
-		d.mergeNewRow(change, isReplacement)
-	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasPresenceConflict(d.table):
-		d.mergeKeptPresence(change)
-	case change.discardsDroppedValues() && d.row.IsDeleted():
-		d.mergeKeptPresence(change)
-	default:
-		d.supersedeExpected(change.changesCell)
-		d.writeBranchCells(change, d.row.IsDeleted())
-		d.contestEqualReferences(change)
-		d.mergeRespelling(change)
-		if !wasShown && isShown && change.isAnotherRow() && d.row.IsShown() {
-			d.completeBranchInsert(change, false)
-		}
-	}
-	if (isRowKept || hasOtherRow && d.row.IsDeleted()) && !isReplacement {
-		d.markValuesOfOtherRow(change.Before.GetIdentity(change.Key))
-	}
-	d.mergeEndOfSuppression(change)
-	for _, conflicting := range change.listConflictingPresence() {
-		if change.After.IsShown() && conflicting.IsDeletion() && d.row.IsDeleted() {
-			d.addDeletion(conflicting.Value)
-		} else {
-			d.proposePresence(Version{Value: conflicting.Value})
-		}
-	}
-	if change.closesDeleteConflict() { // the node can have decided the opposite
-		d.proposePresence(Version{Value: change.After.Versions[0].Value})
-	}
-	if isRemovedByForeignMerge && !d.row.hasDeleteConflict(d.table) {
-		d.writePresence(change.After.Versions[0].Value, true, commit.Pending)
-	}
-	if change.supersededReplacement != nil && d.row.IsDeleted() {
-		d.proposePresence(Version{Value: change.supersededReplacement})
-	}
-	if pendingReplacement != nil {
-		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)
-	}
-	d.applyDeletionOrigin()
-	d.mergeDecidedAffirmations(change)
-	d.keepDeletionsOfMovedRow()
-	if !d.isPresenceKnown() || !change.Before.HasCompetingMoves() || change.After.HasCompetingMoves() { // or else the branch has decided them
-		d.keepCompetingMoves(d.previous.GetPresence())
-	}
-	d.mergeAffirmation(change)
-	d.mergeAcceptance(change)
-	d.mergeLosingKeyWrites(change)
-	d.mergeCopyMarks(change)
-	d.addClearedReferences()
 }
 
-// MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.
-func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
-	column := FindColumn(d.table, id)
-	if change.clearedReferences, change.keptReferences = nil, nil; column == nil || !change.changesCell(id) {
+func isContent(version Version) bool { return isColumn(version.Column) || !version.IsDeletion() }
+
+// branchRow is the part of a BranchChange for one row.
+type branchRow struct {
+	*BranchChange
+	written, superseded Row
+	// deletions holds the written deletions that cover the row, unless the branch had merged them.
+	deletions []Version
+}
+
+// mergeDeletions replaces the effective deletions that the branch has superseded by those in written. mergeRow can withhold them.
+func (p *Planner) mergeDeletions(written *Record) {
+	isReplaced := func(version *Version) bool {
+		return !isColumn(version.Column) && version.isEffectiveDeletion() && p.getRelation(version) == relationExpected
+	}
+	if slices.ContainsFunc(p.storedRecord.GetPresence(), func(version Version) bool { return isReplaced(&version) }) {
+		p.SupersedeInRecord(isReplaced)
+	}
+	for _, deletion := range written.GetPresence() {
+		if deletion.isEffectiveDeletion() {
+			isRepeated := slices.ContainsFunc(p.storedRecord.ListDeletionsOf(deletion.Generation), func(held Version) bool {
+				return held.GetOrigin() == deletion.GetOrigin() && !isReplaced(&held)
+			})
+			p.WriteVersion(p.repeatMoveRecord(deletion).WithFlag(FlagRepeated, isRepeated), commit.Derived)
+		}
+	}
+}
+
+func (p *Planner) mergeRow(change *branchRow) {
+	if len(change.deletions) > 0 {
+		p.mergeDeletedRow(change)
 		return
 	}
-	change.target = d.stored
-	d.beginChange(change.relate)
-	if d.relations[0] != relationEdit {
-		d.adoptGeneration(change.After.GetGeneration())
+	if p.before.IsShown() && p.row.IsDeleted() {
+		p.ReleaseRow((*Version).isDrafted)
 	}
-	d.supersedeExpected(func(superseded commit.ColumnID) bool { return superseded == id })
-	d.replaceCell(column, change.ListAdded(id), d.row.IsDeleted())
-}
-
-// isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
-// that the node still shows because the merge of that deletion was pending.
-func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
-	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && slices.Contains(d.relations, relationExpected)
-}
-
-// hasReplacedRow reports whether the node's row, shown or deleted, is one that the branch had replaced before its last merge, and has not restored.
-func (d *Draft) hasReplacedRow(change *BranchChange) bool {
-	if d.generation >= change.Before.GetGeneration() {
-		return false
+	if !slices.ContainsFunc(change.written.Versions, isPendingOrContent) && !slices.ContainsFunc(change.superseded.Versions, isPendingOrContent) {
+		return
 	}
-	identity := d.row.GetIdentity(change.Key)
-	return identity != change.Before.GetIdentity(change.Key) && identity != change.After.GetIdentity(change.Key)
-}
-
-// hasUnseenReplacement reports whether the node's row, shown or deleted, has the generation of the branch's, but got the key only by
-// commits that the branch has not seen. Both sides count generations separately, and their rows can have equal identities.
-func (d *Draft) hasUnseenReplacement(change *BranchChange) bool {
-	if d.generation == 0 || d.generation != change.Before.GetGeneration() || d.relations[0] != relationEdit {
-		return false
+	p.getOutcome()
+	if change.written.findLiveVersion() == nil && p.lacksRow(change) && !change.addMissingRow(p.generation, p.row.IsDeleted()) && !p.row.IsDeleted() {
+		return
 	}
-	timeline, hasInsertion := d.getTimeline(), false
-	for _, presence := range (&Row{Versions: timeline.listVersions()}).GetPresence() {
-		if presence.Generation != d.generation || presence.Priority == commit.Pending {
-			continue
-		} else if change.relate(&presence) != relationEdit {
-			return false
-		}
-		hasInsertion = hasInsertion || timeline.isInsertion(&presence)
+	if len(change.written.GetPresence())+len(change.superseded.GetPresence()) > 0 {
+		staysLive := change.written.findLiveVersion() != nil || p.row.IsDeleted() ||
+			slices.ContainsFunc(p.row.GetPresence(), func(version Version) bool { return version.isKeyWrite() && !p.isExpected(&version) })
+		p.supersede(func(version *Version) bool {
+			return !isColumn(version.Column) && (staysLive || !version.isKeyWrite()) && p.isExpected(version)
+		})
+		p.mergePresence(&change.written)
 	}
-	return hasInsertion
-}
-
-// isInsertion reports whether a transaction or a merge is known to have given the key to a new row by presence, an effective version.
-func (t *Timeline) isInsertion(presence *Version) bool {
-	if presence.IsDeletion() || presence.isRespelling() {
-		return false
-	} else if record := t.findRecord(presence.Dot); record != nil && presence.Kind == commit.KindMerge {
-		return !slices.ContainsFunc(record.Versions, func(superseded Version) bool { return superseded.Generation >= presence.Generation })
-	}
-	return presence.Kind == commit.KindWrite
-}
-
-func (d *Draft) mergeDeletion(change *BranchChange) {
-	if presence := change.After.Versions[0].Value; d.row.IsShown() {
-		d.deleteUnlessEdited(presence)
-		d.addLastValues(change)
-	} else {
-		d.supersedeExpected(change.changesCell)
-		d.addDeletion(presence)
-	}
-	d.writeBranchCells(change, true)
-}
-
-// addDeletion writes presence, a deletion of the deleted row. Beside an equal deletion it is effective, so that undoing
-// that one does not undo both.
-func (d *Draft) addDeletion(presence value.Value) {
-	priority := commit.Derived
-	if d.row.contradictsPresence(Version{Value: presence}) {
-		priority = commit.Pending
-	}
-	d.write(commit.PresenceColumn, priority, presence)
-}
-
-// mergeKeptPresence discards the pending deletions of a shown row, or the edits of a deleted one, that the branch discarded.
-func (d *Draft) mergeKeptPresence(change *BranchChange) {
-	presence, isDeleted := change.After.Versions[0].Value, d.row.IsDeleted()
-	if d.relations[0] != relationExpected {
-		presence = d.row.Versions[0].Value
-	}
-	d.supersedeExpected(func(id commit.ColumnID) bool {
-		return !isColumn(id) || isDeleted && d.table.GetPosition(id) >= 0 || change.changesCell(id) || change.discardsDroppedValue(id)
+	isDeletedSince := p.row.IsDeleted() && change.written.findLiveVersion() == nil
+	p.visitCells(&change.written, &change.superseded, func(column *schema.Column) {
+		p.replaceCell(column, change.written.GetRegister(column.ID), isDeletedSince)
 	})
-	kept := Version{Value: changePresence(presence, isDeleted, d.generation)}
-	if isDeleted && !change.After.Versions[0].Origin.IsZero() { // the branch has kept the deletion; see KeepDeletion
-		kept.Origin = d.previous.findOnlyDeletionOrigin()
-	}
-	d.rewrite(kept, commit.Derived)
-	d.writeBranchCells(change, isDeleted)
 }
 
-// mergeOutrankedRow holds the branch's new row in a conflict, because the node changed the key's row since.
-func (d *Draft) mergeOutrankedRow(change *BranchChange) {
-	if d.row.IsDeleted() {
-		// A restore takes the values that have the generation of the pending presence version.
-		d.adoptGeneration(change.After.GetGeneration())
-		d.supersedeExpected(change.changesCell)
+
+// lacksRow reports whether an earlier merge has omitted the selected row, or delivered only its marker.
+func (p *Planner) lacksRow(change *branchRow) bool {
+	if !p.row.IsDeleted() || len(change.State.ForeignMerges) == 0 || p.row.findLiveVersion() != nil {
+		return len(p.row.GetPresence()) == 0
 	}
-	d.writeBranchCells(change, true)
-	d.completeBranchInsert(change, true)
-	if change.isAnotherRow() {
-		d.markValuesOfOtherRow(change.After.GetIdentity(change.Key))
-	}
-	d.proposePresence(Version{Value: change.After.Versions[0].Value})
+	removed, _ := p.readRemovedRow()
+	insert := change.After.SelectRow(p.generation).findLiveVersion()
+	return len(removed.Versions) == 0 && insert != nil && change.State.IsPrivate(insert.GetOrigin())
 }
 
-// markValuesOfOtherRow gives identity to the step's pending values; see Version.isOfOtherRow.
-func (d *Draft) markValuesOfOtherRow(identity uint32) {
-	for index, version := range d.row.Versions {
-		if version.Dot == d.stamp.Dot && version.Priority == commit.Pending && isColumn(version.Column) {
-			d.row.Versions[index].Marks = commit.NewMarks(version.getMarks().ReplaceSubject(ownSubject, commit.Mark{Identity: identity}))
+func isPendingOrContent(version Version) bool {
+	return isContent(version) || version.Priority == commit.Pending
+}
+
+func (p *Planner) mergePresence(written *Row) {
+	for _, version := range written.GetPresence() {
+		if !version.isEffectiveDeletion() {
+			version.Marks = commit.NewMarks(version.getMergedMarks())
+			p.writePresenceVersion(version)
 		}
 	}
 }
 
-// proposeReplacement writes the presence of a replacement whose values are pending. A refresh writes it even if it
-// opens no delete conflict, because the node can give the replaced row another key before the merge.
-func (d *Draft) proposeReplacement(presence Version, isRefresh bool) {
-	if isRefresh && !d.row.contradictsPresence(presence) {
-		d.rewrite(presence, commit.Pending)
-	} else {
-		d.proposePresence(presence)
+// mergeDeletedRow completes or withholds the branch's deletions of the selected row, which the step has written.
+func (p *Planner) mergeDeletedRow(change *branchRow) {
+	last, constraint, outcome := change.readLastValues(p.generation), p.getConstraint(), p.getOutcome()
+	for _, deletion := range change.deletions {
+		outcome.Causes = append(outcome.Causes, deletion.GetOrigin())
 	}
-}
-
-// mergeNewRow shows the row that the branch inserted or restored.
-func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
-	if change.isAnotherRow() && len(d.row.Versions) > 0 {
-		d.beginGeneration(change.After.GetGeneration())
-	}
-	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
-	d.keepEarlierRemovals(func() { d.supersedePresence(d.generation) })
-	presence := change.After.Versions[0]
-	// The row keeps the identity that it has on the branch, where its generation can be another.
-	marks := presence.getMergedMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
-	if first := change.After.getFirstGeneration(); first > 0 && first == change.After.GetGeneration() {
-		marks = marks.setFirstGeneration(d.generation)
-	}
-	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, commit.Derived)
-	d.writeBranchCells(change, false)
-	d.carryMovedValues(change)
-}
-
-// hasDeletedOnlyEarlierRow reports whether the key is deleted, and no version that the change does not expect can be of the branch's row.
-func (d *Draft) hasDeletedOnlyEarlierRow(change *BranchChange) bool {
-	for index, version := range d.row.GetPresence() {
-		if d.relations[index] != relationExpected && version.Generation >= change.After.getFirstGeneration() {
-			return false
+	outcome.LastValues = last.Versions
+	outcome.IsPrivate = last.findLiveVersion() != nil && change.State.IsPrivate(last.findLiveVersion().GetOrigin()) &&
+		!slices.ContainsFunc(change.superseded.Versions, isContent) && !slices.ContainsFunc(p.before.Versions, func(version Version) bool { return p.isExpected(&version) })
+	switch {
+	case outcome.IsPrivate && p.before.IsShown():
+		// The node has inserted another row under the key, of which the branch's deletion says nothing.
+		*outcome = RowOutcome{Generation: p.generation}
+		p.ReleaseRow((*Version).isDrafted)
+	case p.hasMovedAway() && !outcome.IsPrivate:
+		p.SupersedeInRecord(func(version *Version) bool {
+			return version.isDrafted() && (version.Covers(p.generation) || version.HasFlag(FlagRowless)) && hasOrigin(change.deletions, version.Origin)
+		})
+		p.contestMove(change.deletions)
+	case p.before.IsShown() && (constraint.WithholdsDeletion || p.hasEdit()), outcome.IsPrivate && constraint.WithholdsDeletion && p.isDeletedOnlyByStep():
+		p.ReleaseRow((*Version).isDrafted)
+		if !p.before.IsShown() {
+			p.mergePresence(&last)
+		}
+		p.visitCells(&last, &change.written, func(column *schema.Column) {
+			if values, losers := last.GetRegister(column.ID), change.written.GetRegister(column.ID); len(values) > 0 {
+				p.replaceCell(column, slices.Concat(values, losers), false)
+			} else {
+				p.writeAboveLosers(column, losers, func(*Version) bool { return false })
+			}
+		})
+		for _, deletion := range change.deletions {
+			p.withholdDeletion(deletion)
+		}
+	default:
+		p.removeContent()
+		p.mergePresence(&change.written)
+		p.visitCells(&change.written, new(Row), func(column *schema.Column) { p.writeSurvivors(column, change.written.GetRegister(column.ID)) })
+		if !outcome.IsPrivate || constraint.NeedsValues || change.IsRefresh || slices.ContainsFunc(p.row.Versions, isContent) {
+			// A revert on the branch can have put back a value that the deletion supersedes on the node.
+			p.recordLastValues(&Row{Versions: slices.DeleteFunc(slices.Clone(last.Versions), func(version Version) bool {
+				register := change.superseded.GetRegister(version.Column)
+				return len(register) > 0 && version.isCopyOf(&register[0])
+			})})
 		}
 	}
-	return d.row.IsDeleted() && change.After.getFirstGeneration() > 0
 }
 
-// isDeletedSince reports whether the step's classification found a deletion that the change does not expect.
-func (d *Draft) isDeletedSince() bool {
-	for index, version := range d.row.GetPresence() {
-		if version.isEffectiveDeletion() && d.relations[index] != relationExpected {
-			return true
-		}
-	}
-	return false
+func (p *Planner) isDeletedOnlyByStep() bool {
+	return !slices.ContainsFunc(p.row.ListDeletionsOf(p.generation), func(deletion Version) bool { return !deletion.isDrafted() })
 }
 
-func (d *Draft) writeBranchCells(change *BranchChange, isPending bool) {
-	for _, branchColumn := range change.ListChangedColumns() {
-		// A column that the node dropped is written too: a schema conflict then keeps the value.
-		if column := FindColumn(d.table, branchColumn.ID); column != nil {
-			d.replaceCell(column, change.listMergedVersions(column), isPending)
+func (p *Planner) recordLastValues(last *Row) {
+	for _, version := range last.GetPresence() {
+		if version.isKeyWrite() {
+			p.AddLastValue(version)
 		}
 	}
+	p.visitCells(last, new(Row), func(column *schema.Column) {
+		values := last.GetRegister(column.ID)
+		if column.MergesByMax {
+			values = []Version{*findGreatest(column, values)}
+		}
+		if values, keepsVersions := p.applyReferences(column, values); !keepsVersions {
+			p.AddLastValue(values[0])
+		}
+	})
 }

@@ -17,8 +17,14 @@ type Collector struct {
 	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
 	// version, only the first to apply recorded it.
 	missing map[commit.Reference]Version
-	// checksums has the marker checksum of each deletion whose record was dropped, and superseded a presence.
-	checksums map[causal.Dot]causal.Clock
+	// checksums has the marker checksum of each deletion whose record was dropped.
+	checksums map[removalID]causal.Clock
+}
+
+// removalID names a commit and a row whose presence it superseded.
+type removalID struct {
+	dot        causal.Dot
+	generation uint32
 }
 
 // FindMissingValues is the first pass over the history.
@@ -54,7 +60,7 @@ func (c *Collector) measureExpired(record Supersession) {
 // CanCollect reports, after the first pass, whether row has a record to drop. A tombstone is collected whole or not at
 // all, so that it never yields a mix of last and earlier values.
 func (c *Collector) CanCollect(row *Row) bool {
-	return c.ExpiredBytes > 0 && (!c.hasUnexpired || !row.IsDeleted())
+	return c.ExpiredBytes > 0 && (!c.hasUnexpired || !row.SelectLastRow().IsDeleted())
 }
 
 // HasMissingValues reports whether the second pass is needed.
@@ -92,52 +98,50 @@ func (c *Collector) FilterRecords(row *Row, records []Supersession) (encoded []b
 	return retained.added, isChanged
 }
 
-// saveChecksum receives the records in the order of their application.
-func (c *Collector) saveChecksum(row *Row, record *Supersession) {
-	isDeletion := func(version Version) bool { return version.Dot == record.By.Dot && version.isEffectiveDeletion() }
-	if record.isLocal() || !row.IsDeleted() || !slices.ContainsFunc(record.Versions, func(version Version) bool { return !isColumn(version.Column) }) {
-		return
-	}
-	presence := row.GetPresence()
-	index := slices.IndexFunc(presence, isDeletion)
-	if index < 0 && !slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() }) {
-		return
-	}
-	if c.checksums == nil {
-		c.checksums = map[causal.Dot]causal.Clock{}
-	}
-	c.checksums[record.By.Dot] = computeMarkerChecksum(record.Versions)
-	if kept := findOnlyPresence(record.Versions); kept != nil && kept.isEffectiveDeletion() &&
-		slices.ContainsFunc(presence, func(version Version) bool { return version.isKeptDeletion() && version.Origin == kept.GetOrigin() }) {
-		c.checksums[record.By.Dot] = c.getChecksum(kept)
+// saveChecksum receives the history of record in the order of its application.
+func (c *Collector) saveChecksum(record *Record, supersession *Supersession) {
+	for _, deletion := range record.GetPresence() {
+		if supersession.isLocal() || !deletion.isEffectiveDeletion() || deletion.Dot != supersession.By.Dot && deletion.Origin.IsZero() {
+			continue
+		}
+		removed := selectRemoved(supersession.Versions, deletion.Generation)
+		if !slices.ContainsFunc(removed, func(version Version) bool { return !isColumn(version.Column) }) {
+			continue
+		} else if c.checksums == nil {
+			c.checksums = map[removalID]causal.Clock{}
+		}
+		checksum := computeMarkerChecksum(removed)
+		if kept := findRepeatedDeletion(removed, &deletion); kept != nil {
+			checksum = c.getChecksum(kept)
+		}
+		c.checksums[removalID{supersession.By.Dot, deletion.Generation}] = checksum
 	}
 }
 
 // getChecksum returns the checksum of deletion, which can be a marker already, or zero.
 func (c *Collector) getChecksum(deletion *Version) causal.Clock {
-	if checksum := c.checksums[deletion.Dot]; checksum != 0 || deletion.Clock > MaxMarkerChecksum {
+	if checksum := c.checksums[removalID{deletion.Dot, deletion.Generation}]; checksum != 0 || deletion.Clock > MaxMarkerChecksum {
 		return checksum
 	}
 	return deletion.Clock
 }
 
-// FinishCollection replaces the history of row. A tombstone becomes a deletion marker.
-func (c *Collector) FinishCollection(row *Row, inline []byte, hasArchive bool) {
-	row.History.SetInline(inline)
-	if row.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && row.IsDeleted() {
-		presence := row.GetPresence()
-		isAdded := func(version *Version) bool {
-			return version.Kind == commit.KindMerge && version.isEffectiveDeletion() && version.Clock > MaxMarkerChecksum && c.checksums[version.Dot] == 0
+// FinishCollection replaces the history of record. Each expired deletion becomes a deletion marker.
+func (c *Collector) FinishCollection(record *Record, inline []byte, hasArchive bool) {
+	record.History.SetInline(inline)
+	record.History.HasArchive = hasArchive
+	presence := record.GetPresence()
+	for index := range presence {
+		deletion := &presence[index]
+		if !deletion.IsDeletion() || !c.Expired.Covers(deletion.Dot) {
+			continue
 		}
-		for index := range presence {
-			deletion := &presence[index]
-			// A merge's deletion of a deleted row has removed nothing, and stands for the deletion beside it.
-			if other := slices.IndexFunc(presence, func(other Version) bool {
-				return other.isEffectiveDeletion() && other.Generation == deletion.Generation && c.getChecksum(&other) != 0
-			}); other >= 0 && isAdded(deletion) {
-				deletion = &presence[other]
-			}
-			presence[index].Clock = c.getChecksum(deletion)
+		// A merge's deletion of a deleted row has removed nothing, and stands for the deletion beside it.
+		if other := slices.IndexFunc(presence, func(other Version) bool {
+			return other.isEffectiveDeletion() && other.Generation == deletion.Generation && c.getChecksum(&other) != 0
+		}); other >= 0 && deletion.Kind == commit.KindMerge && deletion.Clock > MaxMarkerChecksum && c.getChecksum(deletion) == 0 {
+			deletion = &presence[other]
 		}
+		presence[index].Clock = c.getChecksum(deletion)
 	}
 }

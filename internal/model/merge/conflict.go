@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
@@ -38,16 +39,20 @@ type Conflict struct {
 // and unique. values is the row's projection, and nil if the row is not shown.
 func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values []value.Value) []Conflict {
 	if table.Drop != nil {
-		if r.hasTableDropConflict(table) {
+		if r.WithStrays().hasTableDropConflict(table) {
 			conflicts = append(conflicts, Conflict{Kind: ConflictSchema})
+		}
+		if r.HasDeletedCopy() {
+			conflicts = append(conflicts, Conflict{Kind: ConflictDelete})
 		}
 		return conflicts
 	}
-	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && r.HasEqualArrivals() {
+	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && (r.ReadMoves().HasEqualArrivals() || r.HasDeletedCopy()) ||
+		values == nil && len(r.Strays)+len(r.ListUndeletedTags()) > 0 {
 		conflicts = append(conflicts, Conflict{Kind: ConflictDelete})
 	}
 	for _, column := range table.DroppedColumns {
-		if r.hasColumnDropConflict(column) {
+		if r.WithStrays().hasColumnDropConflict(column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		}
 	}
@@ -70,7 +75,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(check.ID)})
 		}
 	}
-	return conflicts
+	return r.appendStrayConflicts(conflicts, table)
 }
 
 func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) []Conflict {
@@ -90,7 +95,7 @@ func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) [
 // hasImplicitConflict reports whether column has an update conflict that its register alone does not show.
 func (r *Row) hasImplicitConflict(table *schema.Table, column *schema.Column) bool {
 	if !column.IsStored {
-		return len(r.GetPresence()) > 1 && hasCompetingValues(column, r.listSpellings(table, column))
+		return (len(r.GetPresence()) > 1 || r.HasKeyVersion()) && hasCompetingValues(column, r.listKeyColumnVersions(table, column))
 	}
 	implied, _ := r.findImpliedVersion(column)
 	return implied != nil && !r.isUpdateConflict(column, r.GetRegister(column.ID))
@@ -120,6 +125,6 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 		}
 	}
 	return len(presence) > 1 && (r.HasCompetingMoves() || r.HasDisplacedAffirmation()) || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
-		return table.GetPosition(version.Column) >= 0
+		return table.GetPosition(version.Column) >= 0 || version.Column == commit.KeyColumn
 	})
 }

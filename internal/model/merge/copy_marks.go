@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -25,8 +26,9 @@ const (
 	RoleRenamedCopy
 	// roleSourceGeneration accompanies RoleCopy. In place of a hash it has the generation of the original, which is not zero.
 	roleSourceGeneration
-	// RoleRekeyedCopy is on an insert that copied a row of the table under another primary key, or to an older table.
-	RoleRekeyedCopy
+	_ // format 3 marked a copy under another key, which nothing reads
+	// roleMovedSource accompanies RoleCopy if the original did not have its birth key. Its hash is that of the original's RowID.
+	roleMovedSource
 	copyRoleBitCount = 3
 	copyRoleMask     = 1<<copyRoleBitCount - 1
 )
@@ -42,7 +44,9 @@ func ListInsertMarks(source commit.TableID, original *Row, isRenamed bool) []com
 	if isRenamed {
 		marks = append(marks, NewCopyMark(RoleRenamedCopy, source))
 	}
-	if generation := original.GetGeneration(); generation > 0 {
+	if !bytes.Equal(original.GetKey(original.BirthKey), original.BirthKey) {
+		marks = append(marks, original.markMovedSource())
+	} else if generation := original.GetGeneration(); generation > 0 {
 		marks = append(marks, commit.Mark{Subject: copySubject, Identity: generation<<copyRoleBitCount | uint32(roleSourceGeneration)})
 	}
 	return marks
@@ -76,31 +80,12 @@ func (v *Version) hasCopyMark(role CopyRole, table commit.TableID) bool {
 	return slices.Contains(v.getMarks(), NewCopyMark(role, table)) || slices.Contains(v.getMarks(), NewCopyMark(role, 0))
 }
 
-// SelectCopyMarks returns the marks of any CopyRole.
-func (m ReferenceMarks) SelectCopyMarks() ReferenceMarks { return m.SelectSubject(copySubject) }
-
 // getMergedMarks returns the marks with which a merge delivers v, a live presence. A row that a person brought back is no copy any more.
 func (v *Version) getMergedMarks() ReferenceMarks {
 	if v.Kind == commit.KindRevert || v.Kind == commit.KindResolution {
 		return v.getMarks().ReplaceSubject(copySubject)
 	}
 	return v.getMarks()
-}
-
-// mergeCopyMarks gives the step's deletion the marks that it has on the branch.
-func (d *Draft) mergeCopyMarks(change *BranchChange) {
-	for index, version := range d.row.GetPresence() {
-		if version.Dot != d.stamp.Dot || !version.isEffectiveDeletion() {
-			continue
-		}
-		marks := version.getMarks()
-		for _, deletion := range change.After.GetPresence() {
-			if deletion.isEffectiveDeletion() && change.State.IsUnmerged(deletion.Dot) {
-				marks = marks.addMarks(deletion.getMarks().SelectCopyMarks()...)
-			}
-		}
-		d.row.Versions[index].Marks = commit.NewMarks(marks)
-	}
 }
 
 func (v *Version) hasCopyRole(role CopyRole) bool {
@@ -123,11 +108,6 @@ func (r *Row) HasCopyMark() bool {
 // HasCopyMarkOf is HasCopyMark for the table source.
 func (r *Row) HasCopyMarkOf(source commit.TableID) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleCopy, source) })
-}
-
-// HasRekeyedCopyMarkOf is HasCopyMarkOf for RoleRekeyedCopy.
-func (r *Row) HasRekeyedCopyMarkOf(source commit.TableID) bool {
-	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleRekeyedCopy, source) })
 }
 
 // MayFormStaleCopy reports whether IsStaleCopy can be true with r, a row of table, as the copy or as the original.
@@ -164,9 +144,9 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 	}
 	isMoved, hasDeletionWithoutCopy := false, false
 	for _, deletion := range original.GetPresence() {
-		movedGeneration, destination := deletion.getMovedGeneration()
+		movedGeneration, destination := deletion.readMove().GetMovedGeneration()
 		switch {
-		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.Generation < original.GetGeneration():
+		case !deletion.isEffectiveDeletion(), deletion.HasFlag(FlagRowless), source.Drop.Accepted.Covers(deletion.Dot), deletion.Generation < original.GetGeneration():
 		// The copy can be the only one of a row that has another key now. A key records only its last move.
 		case destination != nil && slices.ContainsFunc(inserts, func(insert Version) bool { return insert.getSourceGeneration() <= movedGeneration }),
 			deletion.GetOwnMove() != nil:
@@ -182,4 +162,65 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 		}
 	}
 	return hasDeletionWithoutCopy && !isMoved
+}
+
+func (r *Row) markMovedSource() commit.Mark {
+	return commit.Mark{Subject: copySubject, Identity: GetDefaultIdentity(r.BirthKey, r.GetGeneration())&^copyRoleMask | uint32(roleMovedSource)}
+}
+
+// IsCopyOfMovedRow reports whether an insert of the row copied one from another record than that of its birth key.
+func (r *Row) IsCopyOfMovedRow() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyRole(roleMovedSource) })
+}
+
+// ListStaleCopies returns the rows of r, a record of target, for which IsStaleCopy is true with their original in the record originals.
+func (r *Record) ListStaleCopies(target, source *schema.Table, originals *Record) (ids []RowID) {
+	for row := range r.IterateRows() {
+		if original := originals.findOriginal(row); original != nil && row.IsStaleCopy(target, source, original) {
+			ids = append(ids, RowID{string(r.BirthKey), row.GetGeneration()})
+		}
+	}
+	return ids
+}
+
+// findOriginal returns the row of the record whose deletions decide whether copied is stale, or nil. Of the rows that have had the
+// birth key, it is the last.
+func (r *Record) findOriginal(copied *Row) *Row {
+	inserts := copied.GetPresence()
+	if !copied.IsCopyOfMovedRow() {
+		isLive := func(insert Version) bool { return r.SelectRow(insert.getSourceGeneration()).IsShown() }
+		if !bytes.Equal(r.BirthKey, copied.BirthKey) || len(r.ListGenerations()) == 0 || slices.ContainsFunc(inserts, isLive) {
+			return nil
+		}
+		return r.SelectLastRow()
+	}
+	for row := range r.IterateRows() {
+		if !slices.ContainsFunc(inserts, func(insert Version) bool {
+			return insert.isKeyWrite() && !slices.Contains(insert.getMarks(), row.markMovedSource())
+		}) {
+			return row
+		}
+	}
+	return nil
+}
+
+// ListKeys returns the record's birth key, and each other key that one of its rows has or was deleted under.
+func (r *Record) ListKeys() [][]byte {
+	keys := [][]byte{r.BirthKey}
+	for row := range r.IterateRows() {
+		if key := row.GetKey(r.BirthKey); !slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) }) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// HasDeletedCopy reports whether the revert of a migration has deleted the row, and a commit that the revert had not seen has too. The
+// row's original can be shown again. A resolution closes that conflict by writing the deletions again.
+func (r *Row) HasDeletedCopy() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.Kind != commit.KindResolution
+	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.isEffectiveDeletion() && !version.HasFlag(FlagDeletesCopy|FlagRowless)
+	})
 }

@@ -4,28 +4,10 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/schema"
 )
 
 // A revert or merge holds its edit of a deleted row as a pending version. It cannot supersede the value that it replaces,
 // which the deletion has removed, so commit.Annotation.ReplacesDeleted tells a restore of that.
-
-// writeDeletedCell writes values, the step's change to a column of a row that stays deleted.
-func (d *Draft) writeDeletedCell(column *schema.Column, values []Version) {
-	d.writeValues(column, values, commit.Pending)
-	// A refresh has made the deleted value part of the branch's base, whether or not the author had seen it.
-	if len(values) == 0 || values[0].Priority == commit.Pending && !values[0].ReplacesDeleted || !d.stored.IsDeleted() {
-		return
-	}
-	if d.tombstone == nil {
-		d.tombstone = new(d.getTimeline().GetTombstone(d.table))
-	}
-	last, register := d.tombstone.Last.GetRegister(column.ID), d.row.GetRegister(column.ID)
-	index := slices.IndexFunc(register, func(version Version) bool { return version.Dot == d.stamp.Dot })
-	if len(last) > 0 && last[0].Priority != commit.Pending && d.classify(&last[0]) == relationExpected {
-		register[index].ReplacesDeleted = true
-	}
-}
 
 // isEditOfDeletedRow reports whether a restore shows version, which survived the deletion. A pending value that came
 // with a presence version, or has another row's identity, belongs to a whole row that competes with the deleted one.

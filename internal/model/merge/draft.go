@@ -14,46 +14,40 @@ import (
 // draftClock is above the clock of every commit, so a drafted version ranks as it will once committed.
 const draftClock causal.Clock = 1 << 62
 
-// Draft is a row with uncommitted steps applied: reverts, a branch's change, or resolutions. Each step sees
+// Draft is a record with uncommitted steps applied: reverts, a branch's change, or resolutions. Each step sees
 // the result of those before it, and BuildOperation gives their net effect. A Draft reuses its buffers.
 type Draft struct {
-	table  *schema.Table
-	stored *Row
-	row    Row
+	table        *schema.Table
+	storedRecord *Record
+	// stored and row are the selected row before and after the steps, and otherRows is the rest of the record after them.
+	stored    *Row
+	row       Row
+	otherRows []Version
+	// releasedGenerations lists the rows that ReleaseRow has taken out of a range of formats 1 to 3.
+	releasedGenerations []uint32
+	// epoch is that of the commit, or zero if it is unknown.
+	epoch causal.Epoch
 	// stamp is that of the current step. Its epoch is zero, which no commit has.
-	stamp  Stamp
-	limits ChangeLimits
-	// isRemovalPending is true if a step left shown a row that it would have deleted or replaced.
-	isRemovalPending bool
-	// revertedInsertions holds the versions of the insertions that steps have undone only by a pending deletion.
-	revertedInsertions []commit.Reference
+	stamp Stamp
 	// records is the stored row's history, or nil until it is needed.
 	records []Supersession
-	// tombstone is that of the stored row, or nil until it is needed.
-	tombstone *Tombstone
-	// previous is the row before the current revert or branch step, and relations is parallel to its versions.
-	previous  Row
-	relations []relation
-	classify  func(*Version) relation
-	// generation is that of the row. The step gives it to the versions of adoptedGeneration that it rewrites.
-	generation, adoptedGeneration uint32
+	// generation is that of the selected row.
+	generation uint32
 	// demotedEditors has, for each drafted version that replaces a direct one with another origin, the commit of that one.
 	demotedEditors map[commit.Reference]causal.Dot
 	// sourceWrites has, for each drafted version, the ID of the version that it repeats. It is nil unless a column was added to a group.
 	sourceWrites map[commit.Reference]commit.VersionID
-	// lastValues holds those of a merged deletion, in columns without a drafted version, and those of addClearedReferences.
+	// lastValues holds the results of AddLastValue.
 	lastValues []commit.Write
-	// omitsLastValues is true if lastValues lacks an edit; see mayBreakReference.
-	omitsLastValues bool
 }
 
-// Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
+// Reset starts a draft of stored, for a commit of the given kind. It selects the last row. stored must stay valid and unchanged.
 func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
-	d.table, d.stored, d.limits, d.isRemovalPending, d.records = table, stored, ChangeLimits{}, false, nil
-	d.row.Versions, d.revertedInsertions = append(d.row.Versions[:0], stored.Versions...), nil
+	d.table, d.storedRecord, d.records = table, stored, nil
+	d.row.BirthKey, d.releasedGenerations = stored.BirthKey, nil
+	d.setRecord(stored, stored.GetLastGeneration())
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
-	d.generation, d.demotedEditors, d.tombstone = stored.GetGeneration(), nil, nil
-	d.lastValues, d.omitsLastValues = nil, false
+	d.demotedEditors, d.lastValues = nil, nil
 	if d.sourceWrites = nil; slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsAddedToGroup }) {
 		d.sourceWrites = map[commit.Reference]commit.VersionID{}
 	}
@@ -67,7 +61,7 @@ func (d *Draft) getTimeline() *Timeline {
 	if d.records == nil {
 		d.records, _ = DecodeHistory(nil, d.stored.History.Append(nil))
 	}
-	return new(NewTimeline(d.stored, d.records))
+	return new(NewTimeline(d.storedRecord, d.records))
 }
 
 // GetRow returns the row after the steps so far.
@@ -76,17 +70,6 @@ func (d *Draft) GetRow() *Row { return &d.row }
 func (d *Draft) beginStep() {
 	d.stamp.Dot.Sequence++
 	d.stamp.Clock++
-	d.adoptedGeneration = d.generation
-}
-
-// adoptGeneration makes the versions of the given generation that the step rewrites belong to the current row.
-func (d *Draft) adoptGeneration(generation uint32) { d.adoptedGeneration = generation }
-
-// beginGeneration passes the key to another row, whose versions have the given generation until the step rewrites
-// them. The step must write the presence and every column.
-func (d *Draft) beginGeneration(generation uint32) {
-	d.generation++
-	d.adoptGeneration(generation)
 }
 
 func (v *Version) isDrafted() bool { return v.Dot.Epoch == 0 }
@@ -113,24 +96,12 @@ func (d *Draft) write(column commit.ColumnID, priority commit.Priority, written 
 // rewrite writes the value of version again, under its original author. A version without a stamp is a new value
 // of the current row.
 func (d *Draft) rewrite(version Version, priority commit.Priority) {
-	if version.Stamp == (Stamp{}) || version.Generation == d.adoptedGeneration || version.Generation > d.generation {
+	if version.Stamp == (Stamp{}) || version.Generation > d.generation {
 		version.Generation = d.generation
 	}
 	d.markResolvedValue(&version)
 	source, editor := version, d.findEditor(&version)
-	version.IsComputed = version.IsComputed && !version.isRespelling()
-	// The commits of a branch are private, so its merge is the author of their values.
-	if !version.isDrafted() && (d.stamp.Kind != commit.KindMerge || d.stored.findVersion(version.GetReference()) >= 0) {
-		version.Origin = version.GetOrigin()
-	}
-	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
-	version.IsPriorValue, version.ReplacesDeleted = d.stamp.Kind == commit.KindRevert && isColumn(version.Column), false
-	register := d.row.GetRegister(version.Column)
-	for index := range register {
-		if register[index].Dot == d.stamp.Dot {
-			version.Ordinal = max(version.Ordinal, register[index].Ordinal+1)
-		}
-	}
+	version = d.stampVersion(version, priority, d.row.GetRegister(version.Column), d.otherRows)
 	if !editor.IsZero() {
 		if d.demotedEditors == nil {
 			d.demotedEditors = map[commit.Reference]causal.Dot{}
@@ -141,6 +112,27 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 		d.recordSourceWrite(version.GetReference(), &source)
 	}
 	d.row.AddVersion(version)
+}
+
+// stampVersion returns version as a write of the current step, with an ordinal that none of existing has.
+func (d *Draft) stampVersion(version Version, priority commit.Priority, existing ...[]Version) Version {
+	version.IsComputed = version.IsComputed && !version.isRespelling()
+	if !version.isDrafted() {
+		version.Origin = version.GetOrigin()
+	}
+	if version.hidesEarlierRows() {
+		version = version.WithFlag(flagExact, true)
+	}
+	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
+	version.IsPriorValue, version.ReplacesDeleted = d.stamp.Kind == commit.KindRevert && isColumn(version.Column), false
+	for _, versions := range existing {
+		for index := range versions {
+			if other := &versions[index]; other.Dot == d.stamp.Dot && other.Column == version.Column {
+				version.Ordinal = max(version.Ordinal, other.Ordinal+1)
+			}
+		}
+	}
+	return version
 }
 
 // findEditor returns the commit that made the value of another commit its own edit, if version is or replaces that edit
@@ -161,25 +153,19 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 	}
 }
 
-// writePresence writes the state isDeleted with the key spelling and the move of model, a presence value.
-func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit.Priority) {
-	presence := Version{Value: changePresence(model, isDeleted, d.generation)}
-	if !isDeleted && priority != commit.Pending && d.generation == d.stored.GetGeneration() {
-		presence.Marks = commit.NewMarks(d.stored.listKeyUpdateMarks())
-	}
-	d.rewrite(presence, priority)
-}
-
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
 	register := versions
-	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions)
+	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 &&
+		(d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
 	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && !column.MergesByMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
-	} else if isAgreed {
+	} else if isAgreed && column.MergesByMax {
 		versions = []Version{*findGreatest(column, versions)}
+	} else if isAgreed {
+		versions = versions[:1]
 	}
 	// Each author's value is written once, or each restore of a row would double its versions. Equal values stay
 	// distinct in a group, whose columns name one write by one ordinal.
@@ -192,8 +178,10 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[content] = true
 		}
-		version.IsComputed = version.IsComputed && !column.MergesByMax
-		if version.Column = column.ID; index == 0 || isAgreed {
+		if column.MergesByMax && version.isRestoredGreatest() {
+			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
+		}
+		if version.Column = column.ID; isAgreed || index == 0 && d.stamp.Kind != commit.KindResolution {
 			version = combineEqualReferences(register, version)
 		}
 		if d.rewrite(version, priority); !isAgreed {
@@ -254,9 +242,12 @@ func (d *Draft) dropRepeatedGroupWrites() {
 func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	d.dropRepeatedGroupWrites()
 	operation.Supersedes, operation.Writes = operation.Supersedes[:0], operation.Writes[:0]
-	stored := d.stored.Versions
-	for index := range d.row.Versions {
-		version := &d.row.Versions[index]
+	stored, record := d.storedRecord.Versions, &d.row
+	if len(d.otherRows) > 0 || d.storedRecord.getLegacyGeneration() > 0 {
+		record = d.GetRecord()
+	}
+	for index := range record.Versions {
+		version := &record.Versions[index]
 		if version.isDrafted() {
 			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: version.Priority, Value: version.Value, Annotation: version.Annotation})
 			continue
@@ -273,14 +264,22 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	}
 	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
 		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
-		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted(), d.generation)
-		annotation := commit.Annotation{Generation: d.generation}
-		if index := slices.IndexFunc(d.row.GetPresence(), func(version Version) bool { return version.isEffectiveDeletion() }); index >= 0 {
-			annotation.Origin = d.row.Versions[index].GetOrigin()
-		}
-		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence, Annotation: annotation})
+		repeated := d.repeatState(record)
+		operation.Writes = append(operation.Writes, commit.Write{Priority: commit.Pending, Value: repeated.Value, Annotation: repeated.Annotation})
 	}
 	return len(operation.Writes) > 0
+}
+
+// repeatState returns a presence version that, at pending priority, changes nothing in the last row of record.
+func (d *Draft) repeatState(record *Record) Version {
+	if len(record.GetPresence()) == 0 {
+		record = d.storedRecord
+	}
+	row := record.SelectLastRow()
+	if deletions := record.ListDeletionsOf(row.GetGeneration()); len(deletions) > 0 {
+		return d.stampVersion(deletions[0].WithFlag(FlagRepeated, true), commit.Pending)
+	}
+	return d.newPresence(presenceValue{flags: FlagAffirmation, spelling: getSpelling(row.Versions[0].Value)}, row.GetGeneration())
 }
 
 // FindColumn returns the live or dropped column of table with the given ID, or nil.

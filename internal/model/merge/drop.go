@@ -14,6 +14,9 @@ import (
 // hasTableDropConflict reports whether the row has a write or a deletion that the drop of table does not cover, or
 // a conflict that held a value before the drop and that nobody has resolved since.
 func (r *Row) hasTableDropConflict(table *schema.Table) bool {
+	if !slices.ContainsFunc(r.Versions, func(version Version) bool { return !version.HasFlag(FlagRowless) }) {
+		return false // the record of the deleted row has the conflict
+	}
 	r = &Row{Versions: r.Versions} // IsSuppressed is not maintained while a table is dropped
 	if slices.ContainsFunc(r.Versions, func(version Version) bool { return !table.Drop.Seen.Covers(version.Dot) }) {
 		return true
@@ -130,73 +133,12 @@ func (r *Row) isExcusedByCreation(column *schema.Column, version *Version) bool 
 	return !column.Drop.Seen.Covers(version.Dot) && !r.IsInDropConflict(column, version)
 }
 
-// supersedeExcused adds references to the versions that would open a conflict once the operation has replaced the presence.
-func (b *writeBuilder) supersedeExcused() {
-	for _, column := range b.table.DroppedColumns {
-		for _, version := range b.row.GetRegister(column.ID) {
-			if b.row.isExcusedByCreation(column, &version) {
-				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
-			}
-		}
-	}
-}
-
-// repeatDroppedValues writes, for each dropped column, the highest version of source that is in no conflict and for
-// which isSelected is true. The operation must write the presence.
-func (b *writeBuilder) repeatDroppedValues(source *Row, isSelected func(*schema.Column, *Version) bool) {
-	for _, column := range b.table.DroppedColumns {
-		register := slices.DeleteFunc(slices.Clone(selectGeneration(source.GetRegister(column.ID), source.GetGeneration())), func(version Version) bool {
-			return source.IsInDropConflict(column, &version) || !isSelected(column, &version)
-		})
-		if len(register) == 0 {
-			continue
-		}
-		version := &register[0]
-		if column.MergesByMax {
-			version = findGreatest(column, register)
-		}
-		// A drop covers the commits of the versions that it saw, which need not include their origins.
-		origin := version.GetOrigin()
-		if !column.Drop.Seen.Covers(origin) {
-			origin = version.Dot
-		}
-		b.repeatVersion(version, origin).Priority = commit.Pending
-	}
-}
-
 // rewriteExcused keeps out of a conflict the versions of dropped columns whose creation the step has superseded.
 func (d *Draft) rewriteExcused() {
 	d.rewriteSelected(func(version *Version) bool {
 		column := FindColumn(d.table, version.Column)
 		return column != nil && column.Drop != nil && !version.isDrafted() && version.Generation == d.generation && d.stored.isExcusedByCreation(column, version)
 	})
-}
-
-// carryMovedValues delivers the values of dropped columns that a branch's row took along to its new key. One that the branch wrote
-// gets the origin of a merge that the drop covers.
-func (d *Draft) carryMovedValues(change *BranchChange) {
-	var carried Row
-	for _, column := range d.table.DroppedColumns {
-		for _, version := range selectGeneration(change.After.GetRegister(column.ID), change.After.GetGeneration()) {
-			if !version.Origin.IsZero() && !change.State.Base.Covers(version.Origin) {
-				version.Origin = change.State.findCoveredMerge(column.Drop)
-			}
-			if !version.Origin.IsZero() {
-				carried.AddVersion(version)
-			}
-		}
-	}
-	d.carryDroppedValues(&carried, &change.After.Versions[0])
-}
-
-// findCoveredMerge returns a merge of the branch that drop covers, or zero.
-func (s *BranchState) findCoveredMerge(drop *schema.Drop) (found causal.Dot) {
-	for dot := range s.MergeCommits {
-		if drop.Seen.Covers(dot) && dot.Compare(found) > 0 {
-			found = dot
-		}
-	}
-	return found
 }
 
 // AcceptDrop adds a step that rewrites the versions of a dropped column, or of the whole row if column is nil. With
@@ -217,5 +159,18 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 			return version.Column == column.ID
 		}
 		return !isColumn(version.Column) || d.table.GetPosition(version.Column) >= 0 || !d.table.Drop.Seen.Covers(version.Dot)
+	})
+}
+
+// ContestDrop adds a step for a commit that changes the draft's table to after. SQL does not show the selected row, a hidden duplicate, so the step
+// writes to what the commit drops, and a schema conflict holds that.
+func (d *Draft) ContestDrop(after *schema.Table) {
+	if after.Drop != nil {
+		d.Affirm()
+		return
+	}
+	d.beginStep()
+	d.rewriteSelected(func(version *Version) bool {
+		return d.table.GetPosition(version.Column) >= 0 && after.GetPosition(version.Column) < 0 && !version.Value.IsNull()
 	})
 }

@@ -43,7 +43,7 @@ const (
 // ShownEncoding replaces a shown row for a reader that calls only IsShownEncoding. It must not be modified.
 var ShownEncoding = []byte{flagShown}
 
-// IsShownEncoding reports whether an encoded row, which can be empty, is shown.
+// IsShownEncoding reports whether the key of an encoded record, which can be empty, shows a row.
 func IsShownEncoding(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&flagShown != 0 }
 
 // IsTombstoneEncoding reports whether an encoded row, which can be empty, is deleted and still holds
@@ -64,25 +64,14 @@ func HasHistoryEncoding(encoded []byte) bool {
 
 // Append appends the row's encoding.
 func (r *Row) Append(buffer []byte) []byte {
-	var flags byte
-	if r.IsVisible() {
-		flags |= flagShown
-	} else if r.History.GetSize() > 0 && !r.IsShown() {
-		flags |= flagTombstone
-	}
-	if r.IsSuppressed {
-		flags |= flagSuppressed
-	}
+	flags := r.getRowFlags()
 	if r.History.GetSize() > 0 {
 		flags |= flagHasHistory
-	}
-	if hasReferenceMarks(r.GetPresence()) {
-		flags |= flagHasMarks
 	}
 	if r.History.HasArchive {
 		flags |= flagHasArchive
 	}
-	buffer = binary.AppendUvarint(append(buffer, flags), uint64(len(r.Versions)))
+	buffer = binary.AppendUvarint(r.appendSuppressed(append(buffer, flags)), uint64(len(r.Versions)))
 	var stamps stampDictionary
 	for versions := r.Versions; len(versions) > 0; {
 		runLength := measureRun(versions)
@@ -95,6 +84,25 @@ func (r *Row) Append(buffer []byte) []byte {
 		versions = versions[1+runLength:]
 	}
 	return r.History.Append(buffer)
+}
+
+// getRowFlags returns the flags that describe the record's rows.
+func (r *Record) getRowFlags() (flags byte) {
+	if r.IsPlain() {
+		return flagShown
+	}
+	if r.SelectResidentRow() != nil {
+		flags |= flagShown
+	} else if r.History.GetSize() > 0 && !r.SelectLastRow().IsShown() {
+		flags |= flagTombstone
+	}
+	if r.IsSuppressed || len(r.earlierSuppressed) > 0 {
+		flags |= flagSuppressed
+	}
+	if r.hasKeyMarks() || r.MayHaveUncertainChildren() || r.hasMovedDeletion() {
+		flags |= flagHasMarks
+	}
+	return flags
 }
 
 // measureRun returns how many versions can be encoded as the run of the first.
@@ -112,7 +120,7 @@ func measureRun(versions []Version) (length int) {
 // Decode replaces the row with an encoded one, which it aliases. Empty input is the unwritten row.
 func (r *Row) Decode(encoded []byte) error {
 	r.Reset()
-	if len(encoded) == 0 {
+	if r.Forwarding, encoded = SplitForwarding(encoded); len(encoded) == 0 {
 		return nil
 	}
 	reader := wire.NewReader(encoded)
@@ -121,7 +129,10 @@ func (r *Row) Decode(encoded []byte) error {
 	}
 	flags := reader.ReadUint8()
 	r.History.HasArchive, r.IsSuppressed = flags&flagHasArchive != 0, flags&flagSuppressed != 0
-	r.Versions = readVersions(&reader, r.Versions, false)
+	suppressed := readSuppressed(&reader, flags)
+	if r.Versions = readVersions(&reader, r.Versions, false); suppressed != nil && reader.Err() == nil {
+		r.SetSuppressed(suppressed)
+	}
 	r.History.stored = reader.Remaining()
 	return reader.Err()
 }

@@ -79,7 +79,7 @@ func FuzzDecodeRow(f *testing.F) {
 		require.NoError(t, decoded.Decode(encoded))
 		require.Equal(t, row.Versions, decoded.Versions)
 		require.Equal(t, encoded, decoded.Append(nil))
-		require.Equal(t, row.IsShown(), IsShownEncoding(encoded))
+		require.Equal(t, row.SelectLastRow().IsVisible(), IsShownEncoding(encoded))
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 func (d *Draft) EraseRow() {
 	hasContent := d.row.IsShown() || len(d.row.Versions) > len(d.row.GetPresence())
 	if hasContent && !d.row.hasTableDropConflict(d.table) {
-		d.Delete()
+		d.Discard()
 	}
 }
 

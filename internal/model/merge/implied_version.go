@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
 )
 
@@ -140,7 +141,7 @@ func (v *Version) isInsert() bool {
 }
 
 // resolvedMark is on a version that repeats the outcome of a resolution, with which no insert competes any more. No insert has this mark.
-var resolvedMark = commit.Mark{Subject: sourceSubject}
+var resolvedMark = commit.Mark{Subject: legacymove.SourceSubject}
 
 // markResolvedValue gives resolvedMark to version, which the step writes again, if it needs it.
 func (d *Draft) markResolvedValue(version *Version) {
@@ -152,11 +153,11 @@ func (d *Draft) markResolvedValue(version *Version) {
 }
 
 // getInsertMark returns the mark of an update whose author had seen no insert of the row but v. A column's version has no
-// other use for sourceSubject.
+// other use for legacymove.SourceSubject.
 func (v *Version) getInsertMark() commit.Mark { return getCommitMark(v.Dot) }
 
 func getCommitMark(dot causal.Dot) commit.Mark {
-	return commit.Mark{Subject: sourceSubject, Identity: hashNonzero(causal.AppendDot(make([]byte, 0, 32), dot))}
+	return commit.Mark{Subject: legacymove.SourceSubject, Identity: hashNonzero(causal.AppendDot(make([]byte, 0, 32), dot))}
 }
 
 // belongsToInsert reports whether v, a column's version, has the value of insert, or replaces that without having seen another insert.
@@ -170,9 +171,11 @@ func (b *writeBuilder) markSeenInsert(column *schema.Column) {
 	if !column.IsAdded || column.MergesByMax {
 		return
 	}
-	arrivals, shown := b.row.listArrivals(), b.row.FindShown(b.table, column)
-	if len(arrivals) == 1 && arrivals[0].isInsert() && shown != nil && shown.belongsToInsert(arrivals[0]) {
-		b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks([]commit.Mark{arrivals[0].getInsertMark()})
+	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(b.row.GetPresence(), b.row.GetGeneration())), func(version Version) bool {
+		return version.Priority == commit.Pending
+	})
+	if shown := b.row.FindShown(b.table, column); len(inserts) == 1 && inserts[0].isInsert() && shown != nil && shown.belongsToInsert(inserts[0]) {
+		b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks([]commit.Mark{inserts[0].getInsertMark()})
 	}
 }
 
@@ -180,7 +183,7 @@ func (b *writeBuilder) markSeenInsert(column *schema.Column) {
 // the spellings of a primary key column.
 func (r *Row) ListCompetingVersions(table *schema.Table, column *schema.Column) []Version {
 	if !column.IsStored {
-		return r.listSpellings(table, column)
+		return r.listKeyColumnVersions(table, column)
 	}
 	switch implied, isShown := r.findImpliedVersion(column); {
 	case implied == nil:

@@ -10,36 +10,13 @@ import (
 // An implied version depends on the presence of its insert, or on the ID of its group's write. This file holds the rules by which an
 // operation that replaces those stores the version.
 
-// repeatImpliedVersions ends an operation on a row with concurrent inserts. It stores each implied version that the operation would end
-// by replacing the presence or the column. A losing one stays in a conflict, as other losing versions do.
+// repeatImpliedVersions ends the update of a row with concurrent inserts. It stores each losing implied version of a written column,
+// which stays in a conflict, as other losing versions do.
 func (b *writeBuilder) repeatImpliedVersions() {
-	isWritten := func(id commit.ColumnID) bool {
-		return slices.ContainsFunc(b.operation.Writes, func(write commit.Write) bool { return write.Column == id })
-	}
 	for _, column := range b.table.Columns {
-		switch implied, isShown := b.row.findVersionImpliedByInsert(column); {
-		case implied == nil || !isWritten(commit.PresenceColumn) && !isWritten(column.ID):
-		case !isShown:
-			write := b.repeatVersion(implied, implied.GetOrigin())
-			write.Priority, write.Generation = commit.Pending, implied.Generation
-		case b.MovedTo == nil && !isWritten(column.ID):
-			b.repeatVersion(implied, implied.GetOrigin())
-		}
-	}
-}
-
-// showsImpliedEdit reports whether column showed, before the step, an implied version that the step's change had not seen.
-func (d *Draft) showsImpliedEdit(column *schema.Column) bool {
-	implied, isShown := d.previous.findImpliedVersion(column)
-	return isShown && d.classify(implied) == relationEdit
-}
-
-// demoteImpliedVersion follows the replacement of the shown version of column. An insert's implied version that had lost to it stays hidden.
-// A resolution can have stored the implied version itself, which its revert shows again.
-func (d *Draft) demoteImpliedVersion(column *schema.Column) {
-	if implied, isShown := d.row.findVersionImpliedByInsert(column); isShown {
-		if shown := d.previous.FindShown(d.table, column); shown != nil && shown.Kind != commit.KindResolution {
-			d.rewrite(*implied, commit.Pending)
+		implied, isShown := b.row.findVersionImpliedByInsert(column)
+		if implied != nil && !isShown && slices.ContainsFunc(b.operation.Writes, func(write commit.Write) bool { return write.Column == column.ID }) {
+			b.repeatVersion(implied).Priority = commit.Pending
 		}
 	}
 }
@@ -65,58 +42,6 @@ func (d *Draft) storeImpliedVersions(generation uint32, showsEdits bool, parts .
 			d.writeAsShown(*implied)
 		} else {
 			d.rewrite(*implied, commit.Pending)
-		}
-	}
-}
-
-// restoreImpliedVersions follows the restore of the row that target removed. Where that row showed the Fill of an added column, a pending
-// value stays hidden.
-func (d *Draft) restoreImpliedVersions(target *Effect) {
-	if len(target.Superseded.GetPresence())+len(d.previous.GetPresence()) > 2 {
-		survivors := slices.DeleteFunc(slices.Clone(d.previous.Versions), func(version Version) bool { return version.Dot == target.Dot })
-		d.storeImpliedVersions(target.Superseded.GetGeneration(), false, d.skipDiscardedInserts(&target.Superseded), survivors)
-	}
-	for _, column := range d.table.Columns {
-		if column.IsAdded && target.Superseded.lacksGroupOf(column) && d.row.differsFromFill(column) && d.row.GetRegister(column.ID)[0].Priority == commit.Pending {
-			d.write(column.ID, commit.Derived, column.WrittenFill)
-		}
-	}
-}
-
-// skipDiscardedInserts returns the versions of removed without the presence of each losing insert whose values a resolution has
-// discarded while the row was deleted.
-func (d *Draft) skipDiscardedInserts(removed *Row) []Version {
-	var discarded []Version
-	for _, deletion := range d.previous.GetPresence() {
-		if deletion.Kind == commit.KindResolution && deletion.isEffectiveDeletion() {
-			superseded, _ := d.getTimeline().readSuperseded(deletion.Dot)
-			discarded = append(discarded, superseded.Versions[len(superseded.GetPresence()):]...)
-		}
-	}
-	inserts := removed.listInserts()
-	return slices.DeleteFunc(slices.Clone(removed.Versions), func(version Version) bool {
-		return !isColumn(version.Column) && findWrite(inserts, version.GetID()) > 0 &&
-			slices.ContainsFunc(discarded, func(other Version) bool { return other.belongsToInsert(version) })
-	})
-}
-
-// reopenImpliedConflicts follows the revert of a resolution. Each version that the row's inserts implied before it gets its rank back.
-func (d *Draft) reopenImpliedConflicts(target *Effect) {
-	if target.Kind != commit.KindResolution || !d.row.IsShown() || len(target.Superseded.GetPresence())+len(d.previous.GetPresence()) < 2 {
-		return
-	} else if len(target.Superseded.GetPresence()) > 1 && target.Superseded.GetGeneration() == d.generation {
-		edits := slices.DeleteFunc(slices.Clone(d.row.Versions), func(version Version) bool { return version.isDrafted() || !isColumn(version.Column) })
-		d.storeImpliedVersions(d.generation, false, target.Superseded.Versions, edits)
-		return
-	}
-	before := Row{Versions: slices.Concat(d.previous.GetPresence(), target.Superseded.Versions[len(target.Superseded.GetPresence()):])}
-	for _, column := range d.table.Columns {
-		implied, wasShown := before.findVersionImpliedByInsert(column)
-		shown := d.row.FindShown(d.table, column)
-		if implied != nil && !wasShown && shown == nil {
-			d.rewrite(*implied, commit.Pending)
-		} else if wasShown && shown != nil && shown.Dot == d.stamp.Dot && shown.Priority == commit.Derived {
-			d.writeAsShown(*implied)
 		}
 	}
 }
@@ -151,23 +76,6 @@ func (d *Draft) showsInsert(source *Row, implied *Version, isHighest bool) bool 
 		}
 	}
 	return isHighest
-}
-
-// completeBranchInsert follows the pending merge of a branch's new row. Where only it or the node's row has a value of an added column, it
-// writes the other's Fill, because the merge writes no effective presence that would imply it. isOtherRow is false if both inserted
-// the key, which gives them one maximum.
-func (d *Draft) completeBranchInsert(change *BranchChange, isOtherRow bool) {
-	for _, column := range d.table.Columns {
-		switch {
-		case !column.IsAdded || d.row.IsShown() && !d.row.differsFromFill(column):
-		case change.After.lacksGroupOf(column):
-			if change.isAnotherRow() && !column.MergesByMax {
-				d.write(column.ID, commit.Pending, column.WrittenFill)
-			}
-		case d.row.IsShown() && d.previous.lacksGroupOf(column) && (isOtherRow || !column.MergesByMax):
-			d.writeAsShown(Version{Column: column.ID, Value: column.WrittenFill})
-		}
-	}
 }
 
 // recordSourceWrite records that drafted, a version of a group's column, repeats the write of source.

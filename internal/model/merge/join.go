@@ -99,7 +99,7 @@ func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, sup
 		}
 		r.History.Add(record)
 	}
-	if len(superseded.Versions) > 0 && r.IsDeleted() {
+	if len(superseded.GetPresence()) > 0 || len(superseded.Versions) > 0 && r.IsDeleted() {
 		r.keepLastValues(superseded.Versions, delta.History, func(dot causal.Dot) bool { return localSet.Covers(dot) || isDeferred(dot) })
 	}
 	return nil
@@ -110,7 +110,9 @@ func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, sup
 func (r *Row) keepLastValues(superseded []Version, records []Supersession, hasOwnRecord func(causal.Dot) bool) {
 	superseded = slices.DeleteFunc(slices.Clone(superseded), func(local Version) bool {
 		return slices.ContainsFunc(records, func(record Supersession) bool {
-			return slices.ContainsFunc(record.Versions, func(remote Version) bool { return remote.Column == local.Column && remote.Value != nil })
+			return slices.ContainsFunc(record.Versions, func(remote Version) bool {
+				return remote.Column == local.Column && remote.Generation == local.Generation && remote.Value != nil
+			})
 		})
 	})
 	presence := r.GetPresence()

@@ -30,7 +30,7 @@ func HasLargeValuesEncoding(encoded []byte) bool {
 func (r *Row) AppendSeparated(buffer []byte, large []Version) ([]byte, []Version) {
 	var indexes []int
 	for index := range r.Versions {
-		if version := &r.Versions[index]; len(version.Value) >= minLargeValueBytes && version.Column != commit.PresenceColumn {
+		if version := &r.Versions[index]; len(version.Value) >= minLargeValueBytes && version.Column != commit.PresenceColumn && version.Column != commit.KeyColumn {
 			indexes, large = append(indexes, index), append(large, *version)
 			version.Value = value.Null
 		}
@@ -57,7 +57,9 @@ func (r *Row) DecodeSeparated(encoded []byte, load func(*Version) error) error {
 	if !HasLargeValuesEncoding(encoded) {
 		return r.Decode(encoded)
 	}
-	reader := wire.NewReader(encoded[1:])
+	forwarding, encoded := SplitForwarding(encoded)
+	reader := wire.NewReader(encoded)
+	reader.ReadUint8()
 	indexes := reader
 	for count := reader.ReadCount(); count > 0; count-- {
 		reader.SkipUvarint()
@@ -65,6 +67,7 @@ func (r *Row) DecodeSeparated(encoded []byte, load func(*Version) error) error {
 	if err := r.Decode(reader.Remaining()); err != nil {
 		return err
 	}
+	r.Forwarding = forwarding
 	for count := indexes.ReadCount(); count > 0; count-- {
 		if index := indexes.ReadUvarint(); indexes.Err() != nil || index >= uint64(len(r.Versions)) {
 			indexes.Fail()

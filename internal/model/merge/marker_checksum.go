@@ -61,16 +61,18 @@ func matchesMarker(versions []Version, marker *Version) bool {
 		marker.Clock == computeMarkerChecksum(versions) && versions[0].Generation == marker.Generation)
 }
 
-// isKeptDeletion reports whether v is a deletion that a resolution, on a node or a branch, can have written in place of its origin.
-func (v *Version) isKeptDeletion() bool {
-	return v.isEffectiveDeletion() && !v.Origin.IsZero() && (v.Kind == commit.KindResolution || v.Kind == commit.KindMerge)
+// selectRemoved returns the entries of a record that can belong to the row of the given generation.
+func selectRemoved(versions []Version, generation uint32) []Version {
+	return slices.DeleteFunc(slices.Clone(versions), func(version Version) bool { return version.Value != nil && version.Generation != generation })
 }
 
-// findOnlyPresence returns the presence among versions, or nil if there are none or several, or its value is collected.
-func findOnlyPresence(versions []Version) *Version {
-	isPresence := func(version Version) bool { return !isColumn(version.Column) }
-	if index := slices.IndexFunc(versions, isPresence); index >= 0 && versions[index].Value != nil && !slices.ContainsFunc(versions[index+1:], isPresence) {
-		return &versions[index]
+// findRepeatedDeletion returns the only effective deletion among removed if deletion writes it again, or else nil.
+func findRepeatedDeletion(removed []Version, deletion *Version) *Version {
+	isDeletion := func(version Version) bool {
+		return !isColumn(version.Column) && version.Value != nil && version.isEffectiveDeletion()
+	}
+	if index := slices.IndexFunc(removed, isDeletion); index >= 0 && removed[index].GetOrigin() == deletion.Origin && !slices.ContainsFunc(removed[index+1:], isDeletion) {
+		return &removed[index]
 	}
 	return nil
 }
@@ -84,17 +86,18 @@ func (t *Timeline) findMarkerChecksum(deletion *Version) causal.Clock {
 		return deletion.Clock
 	}
 	removed, isComplete := t.readSuperseded(deletion.Dot)
-	if kept := findOnlyPresence(removed.Versions); kept != nil && kept.isEffectiveDeletion() && deletion.isKeptDeletion() {
+	removed.Versions = selectRemoved(append(removed.Versions, t.readLastValues(deletion.Dot)...), deletion.Generation)
+	if kept := findRepeatedDeletion(removed.Versions, deletion); kept != nil {
 		return t.findMarkerChecksum(kept)
 	} else if !isComplete {
 		return 0
 	}
-	return computeMarkerChecksum(append(removed.Versions, t.readLastValues(deletion.Dot)...))
+	return computeMarkerChecksum(removed.Versions)
 }
 
 // findRemovedByChecksum returns the versions that marker removed, or nil if the timeline lacks one. It starts from the
 // versions in local records, and undoes, newest first, the edits that the deletion may not have seen.
-func (t *Timeline) findRemovedByChecksum(marker *Version) []Version {
+func (t *Timeline) findRemovedByChecksum(marker *Version, generation uint32) []Version {
 	var removed []Version
 	var edits []*Supersession
 	for index := range t.records {
@@ -104,8 +107,8 @@ func (t *Timeline) findRemovedByChecksum(marker *Version) []Version {
 			edits = append(edits, record)
 		}
 	}
-	if kept := findOnlyPresence(removed); kept != nil && marker.isKeptDeletion() && kept.isEffectiveDeletion() && kept.GetOrigin() == marker.Origin &&
-		t.findMarkerChecksum(kept) == marker.Clock {
+	removed = selectRemoved(removed, generation)
+	if kept := findRepeatedDeletion(removed, marker); kept != nil && t.findMarkerChecksum(kept) == marker.Clock {
 		sortVersions(removed)
 		return removed // this node has the deletion that marker has kept
 	}
@@ -120,6 +123,7 @@ func (t *Timeline) findRemovedByChecksum(marker *Version) []Version {
 		}
 		removed = slices.DeleteFunc(removed, func(version Version) bool { return version.Dot == edits[0].By.Dot })
 		removed, _ = t.appendCompleted(removed, edits[0])
+		removed = selectRemoved(removed, generation)
 		sortVersions(removed)
 		removed = slices.CompactFunc(removed, func(left, right Version) bool { return left.GetReference() == right.GetReference() })
 	}

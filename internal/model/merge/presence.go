@@ -1,56 +1,177 @@
 package merge
 
 import (
+	"math"
 	"slices"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
 
-// A presence value is one of the two below. If the primary key cannot be recovered from its encoding,
-// as under a case-insensitive collation, it is instead a binary string: one of the two, followed by the
-// key's values as the author spelled them. A moveRecord, if the key has one, precedes both in that string.
+// A presence value is a state, or a binary string of these parts:
+//
+//	presence = [move record] state [key] spelling
+//
+// The state is an integer of PresenceFlag bits and, above them, the length of a deletion's range, which is zero if it is open. NULL stands for
+// flagDeleted alone. The key is that of a deleted row, if it is not its birth key. The spelling is the key's values that its encoding
+// does not preserve, as under a case-insensitive collation.
+type presenceValue struct {
+	move          legacymove.Record
+	flags         PresenceFlag
+	rangeLength   uint32
+	key, spelling []byte
+}
+
+// PresenceFlag is a property of a presence version. The numbers are part of the disk and wire formats.
+type PresenceFlag uint16
+
+const (
+	// FlagTagged is on an insert whose Tag is not zero.
+	FlagTagged PresenceFlag = 1 << iota
+	// flagExact is on each version that formats 1 to 3 would read as hiding other rows than it does; see hidesEarlierRows.
+	flagExact
+	flagDeleted
+	// FlagRowless is on a deletion whose author did not delete the row at the start of its range.
+	FlagRowless
+	flagHasKey
+	// FlagFolded is on a deletion that replaces several others. Its history record has their origins.
+	FlagFolded
+	// FlagRepeated is on a further copy of a deletion that was in effect already.
+	FlagRepeated
+	// FlagDeletesCopy is on a deletion by the revert of a migration that can have copied the row.
+	FlagDeletesCopy
+	// FlagAffirmation is on a pending live version that is no insert; see Draft.Affirm.
+	FlagAffirmation
+	// FlagGeneratedKey is on an insert whose key its node generated. A concurrent insert of that key is another entity, even with equal values.
+	FlagGeneratedKey
+
+	rangeLengthShift = 12
+)
+
+// OpenRangeEnd is the end of a range that covers all later generations.
+const OpenRangeEnd = math.MaxUint32
+
 var (
 	presenceLive    = value.FromInteger(0)
+	presenceTagged  = value.FromInteger(int64(FlagTagged))
 	presenceDeleted = value.Null
 )
 
-// splitPresence returns a presence value's state and the key values that follow it.
-func splitPresence(presence value.Value) (isDeleted bool, spelling []byte) {
-	if presence[0] != value.TagBytes {
-		return presence.IsNull(), nil
+func decodePresence(encoded value.Value) (decoded presenceValue) {
+	state := encoded
+	if encoded[0] == value.TagBytes {
+		decoded.move = legacymove.ReadRecord(encoded)
+		payload := encoded.GetPayload()[len(decoded.move):]
+		stateLength := value.GetLength(payload)
+		if stateLength < 0 {
+			return decoded
+		}
+		state, decoded.spelling = payload[:stateLength], payload[stateLength:]
 	}
-	payload := presence.GetPayload()[len(getMoveRecord(presence)):]
-	stateLength := value.GetLength(payload)
-	if stateLength < 0 {
-		return false, nil
+	if state.IsNull() {
+		decoded.flags = flagDeleted
+	} else if state[0] == value.TagInteger {
+		number := state.GetInteger()
+		decoded.flags, decoded.rangeLength = PresenceFlag(number&(1<<rangeLengthShift-1)), uint32(number>>rangeLengthShift)
 	}
-	return value.Value(payload).IsNull(), payload[stateLength:]
+	if decoded.flags&flagHasKey != 0 {
+		reader := wire.NewReader(decoded.spelling)
+		decoded.key, decoded.spelling = reader.ReadBytes(), reader.Remaining()
+	}
+	return decoded
 }
 
-// joinPresence returns the presence value with the given parts, of which move and spelling can be empty.
-func joinPresence(move moveRecord, isDeleted bool, spelling []byte) value.Value {
-	state := presenceLive
-	if isDeleted {
-		state = presenceDeleted
+func (p presenceValue) encode() value.Value {
+	var key []byte
+	if p.flags &^= flagHasKey; p.key != nil {
+		p.flags, key = p.flags|flagHasKey, wire.AppendBytes(nil, p.key)
 	}
-	if len(move)+len(spelling) == 0 {
+	if p.rangeLength > 0 {
+		p.flags |= flagExact
+	}
+	var state value.Value
+	switch p.flags {
+	case 0:
+		state = presenceLive
+	case FlagTagged:
+		state = presenceTagged
+	case flagDeleted:
+		state = presenceDeleted
+	default:
+		state = value.FromInteger(int64(p.rangeLength)<<rangeLengthShift | int64(p.flags))
+	}
+	if len(p.move)+len(key)+len(p.spelling) == 0 {
 		return state
 	}
-	return value.FromBytes(slices.Concat([]byte(move), state, spelling))
+	return value.FromBytes(slices.Concat([]byte(p.move), state, key, p.spelling))
 }
 
-// changePresence returns presence with the state isDeleted, for the row of the given generation. A live row has
-// not moved, so it loses a record of its own move.
-func changePresence(presence value.Value, isDeleted bool, generation uint32) value.Value {
-	move := getMoveRecord(presence)
-	if !isDeleted && move.getDestination(generation) != nil {
-		move = nil
+// getPresenceFlags is decodePresence for the flags alone. It is fast for the usual values.
+func getPresenceFlags(encoded value.Value) PresenceFlag {
+	if len(encoded) == 2 && encoded[0] == value.TagInteger && encoded[1]&1 == 0 {
+		return PresenceFlag(encoded[1] >> 1) // a zigzag varint
 	}
-	_, spelling := splitPresence(presence)
-	return joinPresence(move, isDeleted, spelling)
+	return decodePresence(encoded).flags
+}
+
+// splitPresence returns a presence value's state and spelling.
+func splitPresence(presence value.Value) (isDeleted bool, spelling []byte) {
+	decoded := decodePresence(presence)
+	return decoded.flags&flagDeleted != 0, decoded.spelling
+}
+
+// HasFlag reports whether v is a presence version with one of flags.
+func (v *Version) HasFlag(flags PresenceFlag) bool {
+	return v.Column == commit.PresenceColumn && getPresenceFlags(v.Value)&flags != 0
+}
+
+// WithFlag returns v, a presence version, with flags set or cleared.
+func (v Version) WithFlag(flags PresenceFlag, isSet bool) Version {
+	decoded := decodePresence(v.Value)
+	if decoded.flags &^= flags; isSet {
+		decoded.flags |= flags
+	}
+	v.Value = decoded.encode()
+	return v
+}
+
+// GetRangeEnd returns the generation after the last that v, a presence version, deletes. It is v.Generation unless v is an effective deletion.
+func (v *Version) GetRangeEnd() uint32 {
+	if !v.isEffectiveDeletion() {
+		return v.Generation
+	} else if length := decodePresence(v.Value).rangeLength; length > 0 {
+		return v.Generation + length
+	}
+	return OpenRangeEnd
+}
+
+// Covers reports whether v is a presence version whose range has the given generation. A pending deletion has no range.
+func (v *Version) Covers(generation uint32) bool {
+	if generation < v.Generation {
+		return v.hidesEarlierRows()
+	}
+	return v.Column == commit.PresenceColumn && generation < v.GetRangeEnd()
+}
+
+// WithRange returns v, a presence version, as a deletion of the generations from start up to and excluding end.
+func (v Version) WithRange(start, end uint32) Version {
+	decoded := decodePresence(v.Value)
+	if decoded.flags, decoded.rangeLength = decoded.flags&^(FlagTagged|FlagAffirmation|FlagGeneratedKey)|flagDeleted, end-start; end == OpenRangeEnd {
+		decoded.rangeLength = 0
+	}
+	if start > 0 {
+		decoded.flags |= flagExact
+	}
+	if start != v.Generation {
+		decoded.flags, decoded.key, v.IsComputed = decoded.flags|FlagRowless, nil, false
+		v.Marks = commit.NewMarks(v.getMarks().SelectSubject(legacymove.DepartureSubject))
+	}
+	v.Generation, v.Value = start, decoded.encode()
+	return v
 }
 
 // encodeSpelling returns the values of the primary key in values that its encoding does not preserve.
@@ -64,10 +185,7 @@ func encodeSpelling(table *schema.Table, values []value.Value) (spelling []byte)
 }
 
 // IsDeletion reports whether v, a presence version, is `deleted` at any priority.
-func (v *Version) IsDeletion() bool {
-	isDeleted, _ := splitPresence(v.Value)
-	return isDeleted
-}
+func (v *Version) IsDeletion() bool { return getPresenceFlags(v.Value)&flagDeleted != 0 }
 
 func (v *Version) isEffectiveDeletion() bool { return v.Priority != commit.Pending && v.IsDeletion() }
 
@@ -76,7 +194,7 @@ func (r *Row) GetPresence() []Version {
 	return r.Versions[:r.findRegisterEnd(0, commit.PresenceColumn)]
 }
 
-// GetGeneration returns the generation of the latest row that has held the key.
+// GetGeneration returns the generation of the row.
 func (r *Row) GetGeneration() uint32 {
 	if len(r.Versions) == 0 {
 		return 0
@@ -90,14 +208,18 @@ func (r *Row) IsDeleted() bool {
 	presence := r.GetPresence()
 	for index := range presence {
 		if presence[index].isEffectiveDeletion() {
-			return index == 0 || r.hasDeletionFrom(r.getFirstGeneration())
+			return index == 0 || !r.IsDeletionOfEarlierRow(&presence[index])
 		}
 	}
 	return false
 }
 
-// IsShown reports whether the row is in its table.
-func (r *Row) IsShown() bool { return len(r.GetPresence()) > 0 && !r.IsDeleted() }
+// IsShown reports whether the row is live. A repair writes a pending deletion of a row that need not exist.
+func (r *Row) IsShown() bool {
+	presence := r.GetPresence()
+	return len(presence) > 0 && !r.IsDeleted() &&
+		(presence[0].Priority != commit.Pending || slices.ContainsFunc(presence, func(version Version) bool { return !version.HasFlag(FlagRowless) }))
+}
 
 // ListDeletions returns the commits whose deletions hide the row.
 func (r *Row) ListDeletions() (deletions []causal.Dot) {
@@ -107,4 +229,9 @@ func (r *Row) ListDeletions() (deletions []causal.Dot) {
 		}
 	}
 	return deletions
+}
+
+// HasPresenceFrom reports whether a version of the row's presence has the given origin.
+func (r *Row) HasPresenceFrom(origin causal.Dot) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(presence Version) bool { return presence.GetOrigin() == origin })
 }

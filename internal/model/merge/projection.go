@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
@@ -19,7 +18,7 @@ type Projection struct {
 	keyValues []byte
 }
 
-// GetValues returns a row's values by position, or nil if the row is not visible. The result is valid
+// GetValues returns a row's values by position, or nil if the row is not visible. key is its birth key. The result is valid
 // until the next call.
 func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
 	// Suppression is not maintained while a table is dropped.
@@ -32,24 +31,11 @@ func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]val
 // GetHiddenValues is GetValues without regard to presence. A column without versions has its Fill.
 func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
 	p.setStoredValues(table, row)
-	var presence value.Value
-	if len(row.Versions) > 0 && row.Versions[0].Column == commit.PresenceColumn {
-		presence = row.Versions[0].Value
-	}
-	if err := p.decodeKey(table, key, presence); err != nil {
+	key, spelling := row.getSpelledKey(key)
+	if err := p.decodeKey(table, key, spelling); err != nil {
 		return nil, err
 	}
 	table.ComputeGenerated(p.values)
-	return p.values, nil
-}
-
-// GetWrittenValues is GetHiddenValues for the versions that one operation adds. Without a presence version, which has the key's
-// spelling, only the stored columns are set.
-func (p *Projection) GetWrittenValues(table *schema.Table, key []byte, written *Row) ([]value.Value, error) {
-	if len(written.GetPresence()) > 0 {
-		return p.GetHiddenValues(table, key, written)
-	}
-	p.setStoredValues(table, written)
 	return p.values, nil
 }
 
@@ -75,12 +61,8 @@ func (p *Projection) setStoredValues(table *schema.Table, row *Row) {
 	}
 }
 
-// decodeKey sets the primary key's values: from the key itself, or from the highest presence version.
-func (p *Projection) decodeKey(table *schema.Table, key []byte, presence value.Value) error {
-	var spelling []byte
-	if presence != nil {
-		_, spelling = splitPresence(presence)
-	}
+// decodeKey sets the primary key's values: from the key itself, or from its spelling.
+func (p *Projection) decodeKey(table *schema.Table, key, spelling []byte) error {
 	p.keyValues = p.keyValues[:0]
 	for _, position := range table.Primary.Positions {
 		length := value.GetKeyLength(key)

@@ -3,12 +3,12 @@ package merge
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/base/wire"
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
@@ -31,10 +31,24 @@ const (
 
 func hashNonzero(data []byte) uint32 { return max(1, uint32(xxhash.Sum64(data))) }
 
-// GetDefaultIdentity returns the identity of a row that has no mark of its own.
+// GetDefaultIdentity is commit.GetDefaultIdentity.
 func GetDefaultIdentity(key []byte, generation uint32) uint32 {
-	return hashNonzero(append(binary.BigEndian.AppendUint32(make([]byte, 0, 64), generation), key...))
+	return commit.GetDefaultIdentity(key, generation)
 }
+
+// The subjects from greatestSubject on are no references. Package legacymove has the others.
+const (
+	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum.
+	greatestSubject = math.MaxUint32 - 10
+	// restoreSubject marks a version that the action restore wrote.
+	restoreSubject = math.MaxUint32 - 9
+	// tagSubject holds a Tag of the version's row.
+	tagSubject        = math.MaxUint32 - 8
+	detachmentSubject = math.MaxUint32 - 7 // see legacy_detachment.go
+	copySubject       = math.MaxUint32 - 3 // see CopyRole
+)
+
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < greatestSubject }
 
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
@@ -68,8 +82,11 @@ func (m ReferenceMarks) SelectMeantParents(key *schema.ForeignKey, reference []b
 	subject := GetSubject(key, reference)
 	meant := m.SelectSubject(subject)
 	if len(meant) == 0 && key.MayHaveOtherMarks {
+		tagSubjects := ListParentTagSubjects(key.Child)
 		for _, mark := range m.ReplaceSubject(ownSubject) {
-			meant = meant.addMarks(commit.Mark{Subject: subject, Identity: mark.Identity})
+			if isReferenceMark(mark) && !slices.Contains(tagSubjects, mark.Subject) {
+				meant = meant.addMarks(commit.Mark{Subject: subject, Identity: mark.Identity})
+			}
 		}
 	}
 	return meant
@@ -89,8 +106,8 @@ func (m ReferenceMarks) addMarks(added ...commit.Mark) ReferenceMarks {
 	return m
 }
 
-// overrideMarks returns m with overrides instead of its marks that have their subjects.
-func (m ReferenceMarks) overrideMarks(overrides ReferenceMarks) ReferenceMarks {
+// OverrideMarks returns m with overrides instead of its marks that have their subjects.
+func (m ReferenceMarks) OverrideMarks(overrides ReferenceMarks) ReferenceMarks {
 	for _, mark := range overrides {
 		m = m.ReplaceSubject(mark.Subject)
 	}
@@ -141,7 +158,10 @@ func hasReferenceMarks(versions []Version) bool {
 }
 
 // HasReferenceMarks reports whether GetReferenceMarks can return a mark for any index.
-func (r *Row) HasReferenceMarks() bool { return hasReferenceMarks(r.Versions) }
+func (r *Row) HasReferenceMarks() bool { return hasReferenceMarks(r.Versions) || r.HasKeyVersion() }
+
+// hasKeyMarks reports whether the row's identity, or a parent in its primary key, can be another than the default for that key.
+func (r *Row) hasKeyMarks() bool { return hasReferenceMarks(r.GetPresence()) || r.HasKeyVersion() }
 
 // GetIdentity returns the identity of the latest row with the given primary key. If concurrent writes gave the key to
 // different rows, it is the identity of none of them.
@@ -149,7 +169,7 @@ func (r *Row) GetIdentity(key []byte) uint32 {
 	defaultMark := commit.Mark{Identity: GetDefaultIdentity(key, r.GetGeneration())}
 	var distinct ReferenceMarks
 	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
-		if version.Priority != commit.Pending {
+		if (version.Priority != commit.Pending || r.Versions[0].Priority == commit.Pending && version.isKeyWrite()) && !version.HasFlag(FlagRowless) {
 			distinct = distinct.addMarks(append(version.getMarks().SelectSubject(ownSubject), defaultMark)[0])
 		}
 	}
@@ -164,15 +184,6 @@ func (r *Row) GetIdentity(key []byte) uint32 {
 }
 
 func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
-
-// getColumnMarks returns the reference marks of the highest version of column.
-func (r *Row) getColumnMarks(column commit.ColumnID) ReferenceMarks {
-	if register := r.GetRegister(column); len(register) > 0 {
-		return register[0].getMarks().ReplaceSubject(ownSubject).ReplaceSubject(sourceSubject).ReplaceSubject(rankSubject).
-			ReplaceSubject(detachmentSubject).ReplaceSubject(firstWriterSubject)
-	}
-	return nil
-}
 
 // addAgreedMarks adds the parents on which versions, which hold equal references, agree.
 func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
@@ -189,11 +200,12 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 	return m
 }
 
-// listEqualReferences returns the versions of register that must agree on the parent of shown.
+// listEqualReferences returns the versions of register that must agree on the parent of shown. A revert or merge makes another
+// author's reference pending without deciding against its parent.
 func listEqualReferences(register []Version, shown *Version) []Version {
 	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
 		return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
-			version.Priority == commit.Pending && shown.Priority != commit.Pending
+			version.Priority == commit.Pending && shown.Priority != commit.Pending && version.Kind != commit.KindMerge && version.Kind != commit.KindRevert
 	})
 }
 
@@ -201,7 +213,7 @@ func listEqualReferences(register []Version, shown *Version) []Version {
 // can have meant another parent.
 func combineEqualReferences(register []Version, shown Version) Version {
 	if len(register) > 1 && hasReferenceMarks(register) {
-		shown.Marks = commit.NewMarks(ReferenceMarks(nil).addAgreedMarks(listEqualReferences(register, &shown)))
+		shown.Marks = commit.NewMarks(shown.getMarks().SelectSubject(tagSubject).addAgreedMarks(listEqualReferences(register, &shown)))
 	}
 	return shown
 }
@@ -209,12 +221,18 @@ func combineEqualReferences(register []Version, shown Version) Version {
 // getKeyMarks returns the marks with which the references in the row's primary key were written.
 func (r *Row) getKeyMarks() ReferenceMarks {
 	presence := slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration()))
-	return ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool { return version.Priority == commit.Pending }))
+	marks := ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool {
+		return version.Priority == commit.Pending && (r.Versions[0].Priority != commit.Pending || !version.isKeyWrite()) || version.HasFlag(FlagRowless)
+	}))
+	if register := r.GetRegister(commit.KeyColumn); len(register) > 0 {
+		return marks.OverrideMarks(ReferenceMarks(nil).addAgreedMarks(listEqualReferences(register, &register[0])))
+	}
+	return marks
 }
 
 // GetPresenceMarks returns the marks of the references in the row's primary key, overridden by the parents that it has accepted.
 func (r *Row) GetPresenceMarks() ReferenceMarks {
-	return r.getKeyMarks().overrideMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration())))
+	return r.getKeyMarks().OverrideMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration())))
 }
 
 // GetReferenceMarks returns the marks of the values that the row shows in index, overridden by its presence. They include its
@@ -229,8 +247,8 @@ func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []
 			marks = marks.addAgreedMarks(listEqualReferences(r.GetRegister(shown.Column), shown))
 		}
 	}
-	marks = marks.overrideMarks(r.GetPresenceMarks())
-	if index.Unique && hasReferenceMarks(r.GetPresence()) {
+	marks = marks.OverrideMarks(r.GetPresenceMarks())
+	if index.Unique && r.hasKeyMarks() {
 		return append(marks, commit.Mark{Identity: r.GetIdentity(key)})
 	}
 	return marks
@@ -258,24 +276,56 @@ func DecodeReferenceMarks(table *schema.Table, key, encoded []byte) ReferenceMar
 	} else if encoded[0] == marksOnlyFlags {
 		return commit.ReadMarks(new(wire.NewReader(encoded[1:])))
 	}
-	var row Row
-	_ = row.DecodeSeparated(encoded, func(*Version) error { return nil })
-	return row.GetReferenceMarks(table, table.Primary, key)
+	if forwarding, _ := SplitForwarding(encoded); forwarding != nil {
+		return forwarding.getMarks()
+	}
+	var record Record
+	_ = record.DecodeSeparated(encoded, func(version *Version) error { version.Value = UnreadValue; return nil })
+	return record.SelectRow(record.GetGeneration()).GetEntryMarks(table, table.Primary, key)
 }
 
-// FindReturningPresence returns the last presence of the earlier row that returns to the key: by a revert, which writes the presence
-// of origin again, or by a restore if origin is zero. It returns nil if the history lacks that presence.
-func (t *Timeline) FindReturningPresence(table *schema.Table, origin causal.Dot) *Row {
-	generation := t.GetTombstone(table).generation
-	var last *Version
-	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
-		isReturning := version.GetOrigin() == origin || origin.IsZero() && version.Generation == generation
-		if isReturning && version.Priority != commit.Pending && (last == nil || version.Clock > last.Clock) {
-			last = &version
-		}
-	}
-	if last == nil {
+// HoldsReference reports whether the register id can have the marks of key: it is one of the key's stored columns or, if
+// another of them is generated or in the primary key, the presence or the key register.
+func HoldsReference(key *schema.ForeignKey, id commit.ColumnID) bool {
+	return id == commit.KeyColumn && IsInPrimaryKey(key) || slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		column := key.Child.Columns[position]
+		return column.ID == id || !column.IsStored && id == commit.PresenceColumn
+	})
+}
+
+// ListMeantIdentities returns the identities of the rows that reference, of a child with these marks, can mean. It is nil if
+// it means whichever row has that value.
+func (m ReferenceMarks) ListMeantIdentities(key *schema.ForeignKey, reference []byte) (identities []uint32) {
+	if !key.RefersToUniqueKey() {
 		return nil
 	}
-	return &Row{Versions: []Version{*last}}
+	for _, mark := range m.SelectMeantParents(key, reference) {
+		identities = append(identities, mark.Identity)
+	}
+	if identities == nil && key.ParentIndex == key.Parent.Primary {
+		return []uint32{GetDefaultIdentity(reference, 0)}
+	}
+	return identities
+}
+
+// ListIdentities returns the row's identity, and that of each of its inserts, which formats 2 and 3 gave different ones.
+func (r *Row) ListIdentities() []uint32 {
+	identities := []uint32{r.GetIdentity(r.BirthKey)}
+	for index := range r.GetPresence() {
+		identities = append(identities, (&Row{Versions: r.Versions[index : index+1]}).GetIdentity(r.BirthKey))
+	}
+	return slices.Compact(identities)
+}
+
+// MarkParent is MarkParents, but returns no mark for the row that a reference to a primary key means by default.
+func MarkParent(key *schema.ForeignKey, reference []byte, parents ...uint32) ReferenceMarks {
+	if !key.RefersToUniqueIndex() && ReferenceMarks(nil).AcceptsParent(key, reference, parents) {
+		return nil
+	}
+	return MarkParents(key, reference, parents)
+}
+
+// haveOtherParents reports whether versions, which hold equal references, disagree on the parent.
+func haveOtherParents(versions []Version) bool {
+	return slices.ContainsFunc(ReferenceMarks(nil).addAgreedMarks(versions), func(mark commit.Mark) bool { return mark.Identity == noIdentity })
 }

@@ -80,7 +80,7 @@ func (r *replica) commitOperation(kind commit.Kind, operation commit.Operation) 
 
 func (r *replica) getValues() []value.Value {
 	key := r.table.Columns[0].Type.AppendKey(nil, value.FromInteger(1))
-	values, err := new(Projection).GetValues(r.table, key, &r.row)
+	values, err := new(Projection).GetValues(r.table, key, r.getShownRow())
 	require.NoError(r.t, err)
 	return values
 }
@@ -103,7 +103,15 @@ func (r *replica) write(cells string) testCommit {
 		after[r.table.GetPosition(column.ID)] = encoded
 	}
 	var operation commit.Operation
-	require.True(r.t, BuildWrite(&operation, r.table, &r.row, before, after), "%q changes nothing", cells)
+	var draft Draft
+	if draft.Reset(r.table, &r.row, commit.KindWrite); before == nil {
+		draft.Insert(Intent{}, after, true)
+	} else if draft.SelectRow(r.getShownRow().GetGeneration()); after == nil {
+		draft.Remove(Intent{})
+	} else {
+		draft.Update(Intent{}, before, after)
+	}
+	require.True(r.t, draft.BuildOperation(&operation), "%q changes nothing", cells)
 	return r.commitOperation(commit.KindWrite, operation)
 }
 
@@ -122,6 +130,15 @@ func (r *replica) commitDraft(kind commit.Kind, addSteps func(*Draft)) testCommi
 	return r.commitOperation(kind, operation)
 }
 
+func (r *replica) commitPlan(kind commit.Kind, addSteps func(*Planner)) testCommit {
+	var planner Planner
+	planner.Reset(r.table, r.row.BirthKey, &r.row, kind, nil)
+	addSteps(&planner)
+	var operation commit.Operation
+	require.True(r.t, planner.BuildOperation(&operation))
+	return r.commitOperation(kind, operation)
+}
+
 func (r *replica) getHistory() []Supersession {
 	records, err := DecodeHistory(nil, r.row.History.Append(nil))
 	require.NoError(r.t, err)
@@ -133,7 +150,7 @@ func (r *replica) getTimeline() *Timeline { return new(NewTimeline(&r.row, r.get
 func (r *replica) revert(target testCommit) testCommit {
 	var effect Effect
 	require.NoError(r.t, r.getTimeline().LoadEffect(&effect, &target.operation, target.Stamp))
-	return r.commitDraft(commit.KindRevert, func(draft *Draft) { draft.Revert(&effect) })
+	return r.commitPlan(commit.KindRevert, func(planner *Planner) { require.NoError(r.t, planner.Revert(&RevertTarget{Effect: effect})) })
 }
 
 func (r *replica) collectAll() {
@@ -157,7 +174,7 @@ func (r *replica) describe() string {
 			parts = append(parts, cell)
 		}
 	}
-	for _, open := range r.row.AppendConflicts(nil, r.table, values) {
+	for _, open := range r.listConflicts() {
 		name := "!" + open.Kind.String()
 		if open.Kind == ConflictUpdate {
 			name += ":" + FindColumn(r.table, commit.ColumnID(open.Subject)).Name
@@ -174,4 +191,30 @@ func requireMerged(expected string, left, right *replica) {
 	right.pull(left)
 	require.Equal(left.t, left.row.Versions, right.row.Versions)
 	require.Equal(left.t, expected, left.describe())
+}
+
+// getShownRow returns the live row that ranks highest, or an empty one.
+func (r *replica) getShownRow() *Row {
+	shown := new(Row)
+	for _, generation := range r.row.ListGenerations() {
+		if row := r.row.SelectRow(generation); row.IsShown() && (!shown.IsShown() || CompareKeyRanks(row.GetKeyRank(), shown.GetKeyRank()) < 0) {
+			shown = row
+		}
+	}
+	return shown
+}
+
+// listConflicts returns those of all rows, with a unique conflict for each hidden duplicate.
+func (r *replica) listConflicts() (conflicts []Conflict) {
+	for _, generation := range r.row.ListGenerations() {
+		switch row := r.row.SelectRow(generation); {
+		case !row.IsShown():
+			conflicts = row.AppendConflicts(conflicts, r.table, nil)
+		case generation == r.getShownRow().GetGeneration():
+			conflicts = row.AppendConflicts(conflicts, r.table, r.getValues())
+		default:
+			conflicts = append(conflicts, Conflict{Kind: ConflictUnique})
+		}
+	}
+	return conflicts
 }

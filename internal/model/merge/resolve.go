@@ -1,20 +1,18 @@
 package merge
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
 // Keep adds a step that resolves the update conflict of column, and of the other columns of its group, for what they show.
 func (d *Draft) Keep(column *schema.Column) {
 	if !column.IsStored {
-		d.chooseSpelling(d.stored.Versions[0].GetID())
+		d.chooseKey(d.stored.listKeyVersions(d.table, d.row.BirthKey)[0].GetID())
 		return
 	}
 	d.resolveGroup(column, func(member *schema.Column) *Version { return d.stored.FindShown(d.table, member) })
@@ -25,7 +23,7 @@ func (d *Draft) Keep(column *schema.Column) {
 // ErrContentCollected, and changes nothing, if those are gone.
 func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Timeline) error {
 	if !column.IsStored {
-		d.chooseSpelling(id)
+		d.chooseKey(id)
 		return nil
 	}
 	chosen := map[*schema.Column]*Version{}
@@ -47,7 +45,7 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 			return err
 		}
 		// An added column had no version if the records of its writers show none.
-		if chosen[member] = seen.FindShown(d.table, member); chosen[member] == nil &&
+		if chosen[member] = seen.SelectRow(d.generation).FindShown(d.table, member); chosen[member] == nil &&
 			(!member.IsAdded || slices.ContainsFunc(register, func(version Version) bool { return timeline.findRecord(version.Dot) == nil })) {
 			return ErrContentCollected
 		}
@@ -82,98 +80,99 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 			outcome.Generation = d.generation
 			// Writing a Fill that is no row's value would close its conflict.
 			if d.supersedeRegister(member.ID); member == column || !member.HasRowDefault || getOutcome(member) != nil {
-				d.rewrite(outcome, commit.Direct)
+				d.writeOutcome(outcome)
 			}
 		}
 	}
 }
 
-// Delete adds a step that deletes the row, shown or not, with its competing versions. The hidden versions of
+// chooseKey adds a step that resolves the conflicts of the primary key's columns for the write id.
+func (d *Draft) chooseKey(id commit.VersionID) {
+	d.beginStep()
+	versions := d.stored.listKeyVersions(d.table, d.row.BirthKey)
+	d.supersedeRegister(commit.KeyColumn)
+	d.writeOutcome(versions[max(0, findWrite(versions, id))]) // see listRepeatedGeneratedKeys
+}
+
+// writeOutcome writes the version that a resolution has chosen. It gets all tags, which declares the row's inserts one entity.
+func (d *Draft) writeOutcome(outcome Version) {
+	if d.row.HasTags() {
+		outcome = outcome.WithTags(d.row.GetTags())
+	}
+	d.rewrite(outcome, commit.Direct)
+}
+
+// Delete adds a step that deletes the selected row, which is live, with its competing versions. The hidden versions of
 // keptColumns stay in a conflict.
 func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
-	presence := d.row.choosePresence()
-	if d.row.IsShown() {
-		presence = markMoveCopied(presence, d.generation) // a pending key update has shown the row under both keys
-	}
+	deletion := d.NewDeletion(d.row.BirthKey)
 	var shown commit.Operation
-	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
+	builder := Intent{}.startOperation(&shown, d.table, d.stored)
 	for _, id := range keptColumns {
-		if column := FindColumn(d.table, id); d.stored.IsShown() && column.Drop == nil {
+		if id == commit.KeyColumn {
+			builder.supersedeKey(nil)
+		} else if column := FindColumn(d.table, id); column.Drop == nil {
 			builder.supersedeSeen(column)
 		}
 	}
 	d.supersede(func(version *Version) bool {
-		return !slices.Contains(keptColumns, version.Column) || slices.Contains(shown.Supersedes, version.GetReference())
+		return version.Column != commit.SeparationColumn && !slices.Contains(keptColumns, version.Column) || slices.Contains(shown.Supersedes, version.GetReference())
 	})
-	d.writePresence(presence, true, commit.Direct)
+	d.rewrite(deletion, commit.Direct)
+	d.settleMoves()
 }
 
-// KeepDeletion is Delete for a row that is deleted already. A single deletion keeps its author, so restoring the row
-// whose deletion cascaded to this one still restores both.
+// KeepDeletion is Delete for a row that is deleted already. Each deletion keeps its origin, so restoring the row whose deletion cascaded
+// to this one still restores both. The range of one is split at the row, which keeps the record's next generation.
 func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
-	d.Delete(keptColumns...)
-	d.row.Versions[0].Origin = d.stored.findOnlyDeletionOrigin()
-}
-
-// findOnlyDeletionOrigin returns the origin of the row's effective deletions, or zero if they have none or several.
-func (r *Row) findOnlyDeletionOrigin() (origin causal.Dot) {
-	for _, version := range r.GetPresence() {
-		if !version.isEffectiveDeletion() {
-			continue
-		} else if !origin.IsZero() && origin != version.GetOrigin() {
-			return causal.Dot{}
+	d.beginStep()
+	d.supersede(func(version *Version) bool {
+		return version.Column != commit.SeparationColumn && !slices.Contains(keptColumns, version.Column) && (isColumn(version.Column) || !version.IsDeletion())
+	})
+	d.editRecord(func(record *Record) {
+		before := Record{Versions: record.Versions}
+		for _, deletion := range record.removeVersions(func(version *Version) bool {
+			return before.isHiddenBy(d.generation, version) || version.Generation == d.generation && !isColumn(version.Column)
+		}) {
+			if deletion.Generation < d.generation && deletion.GetRangeEnd() == OpenRangeEnd {
+				d.addToRecord(record, deletion.WithRange(deletion.Generation, d.generation), deletion.Priority)
+				deletion = deletion.WithRange(d.generation, OpenRangeEnd)
+			}
+			d.addToRecord(record, deletion, deletion.Priority)
 		}
-		origin = version.GetOrigin()
-	}
-	return origin
+	})
+	d.settleMoves()
 }
 
-// KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.
+// Discard is Delete or KeepDeletion, as the selected row is live or not.
+func (d *Draft) Discard(keptColumns ...commit.ColumnID) {
+	if d.row.IsShown() {
+		d.Delete(keptColumns...)
+	} else {
+		d.KeepDeletion(keptColumns...)
+	}
+}
+
+// KeepRow adds a step that discards the pending deletions of the selected row, which is live.
 func (d *Draft) KeepRow() {
 	d.beginStep()
-	presence := markMoveCopied(d.row.choosePresence(), d.generation)
 	previous := slices.Clone(d.row.GetPresence())
-	d.supersedeRegister(commit.PresenceColumn)
-	d.writePresence(joinPresence(getMoveRecord(presence), false, getSpelling(previous[0].Value)), false, commit.Direct)
-	d.keepSpellings(previous, d.generation)
+	d.rewriteInserts(slices.DeleteFunc(slices.Clone(selectGeneration(previous, d.generation)), func(version Version) bool { return !version.isKeyWrite() }))
 	d.storeImpliedVersions(d.generation, false, previous, d.row.Versions[len(d.row.GetPresence()):])
 	d.alignGroupWrites()
 	d.rewriteExcused()
+	d.settleMoves()
 }
 
-// choosePresence returns the presence value that stands for all of the row's: one with its latest primary key update.
-func (r *Row) choosePresence() value.Value {
-	return slices.MaxFunc(r.GetPresence(), func(left, right Version) int {
-		leftHeader, leftKey := getMoveRecord(left.Value).decode()
-		rightHeader, rightKey := getMoveRecord(right.Value).decode()
-		return cmp.Or(cmp.Compare(uint32(leftHeader), uint32(rightHeader)), cmp.Compare(min(len(leftKey), 1), min(len(rightKey), 1)),
-			cmp.Compare(rightHeader&flagCopied, leftHeader&flagCopied), bytes.Compare(leftKey, rightKey))
-	}).Value
-}
-
-// Write adds a step that changes the row as SQL would; see BuildWrite.
-func (d *Draft) Write(before, after []value.Value) {
+// ClaimKey adds a step that shows the selected row, a hidden duplicate, in place of the row that has its key.
+func (d *Draft) ClaimKey() {
 	d.beginStep()
-	var operation commit.Operation
-	BuildWrite(&operation, d.table, &d.row, before, after)
-	d.row.Apply(&operation, d.stamp)
+	d.promoteVersion(d.row.listKeyVersions(d.table, d.row.BirthKey)[0])
 }
 
-// SupersedeEqualValues follows Write. It supersedes the other versions with a written value, so that a revert hides them again. A
-// write of a group stays whole unless all of its values are equal.
-func (d *Draft) SupersedeEqualValues() {
-	versions := slices.Clone(d.row.Versions)
-	isRepeated := func(version *Version) bool {
-		return slices.ContainsFunc(versions, func(own Version) bool {
-			return own.Dot == d.stamp.Dot && own.Column == version.Column && own.Generation == version.Generation && slices.Equal(own.Value, version.Value)
-		})
-	}
-	d.supersede(func(version *Version) bool {
-		position := d.table.GetPosition(version.Column)
-		return position >= 0 && version.Dot != d.stamp.Dot && isRepeated(version) && !slices.ContainsFunc(versions, func(member Version) bool {
-			other := d.table.GetPosition(member.Column)
-			return other >= 0 && member.GetID() == version.GetID() && isInGroupOf(d.table.Columns[other], d.table.Columns[position]) && !isRepeated(&member)
-		})
-	})
+// AddOwnDeletion adds a step that deletes the selected row, which is deleted already, so that it stays so if its other deletions are undone.
+func (d *Draft) AddOwnDeletion() {
+	d.beginStep()
+	d.rewrite(d.NewDeletion(d.row.BirthKey), commit.Direct)
 }

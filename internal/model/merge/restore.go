@@ -1,92 +1,159 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
-// Restore adds a step that shows a deleted row again, with the edits that survived its deletion. It returns
-// ErrContentCollected, and changes nothing, if a column has neither such an edit nor a retained value.
+// Restore adds a step that undoes all deletions of the selected row, whose content is tombstone. It returns ErrContentCollected, and
+// changes nothing, if a column has neither a surviving edit nor a retained value.
 //
+// Unless showsEdits is true, the row shows what it showed before its deletion, and each surviving edit is in an update conflict.
 // Every column is written, so that the outcome is whole even if a concurrent resolution discards the edits.
-// For that reason each surviving edit is repeated as a pending version. The deleted value competes with
-// an edit only if the edit did not replace it.
-func (d *Draft) Restore(tombstone *Tombstone) error {
-	isShownEdit := func(column *schema.Column, edit *Version) bool {
-		return d.stored.isEditOfDeletedRow(edit) || column.IsAdded && edit.Kind == commit.KindWrite // see repeatImpliedVersions
-	}
-	err := d.restoreColumns(tombstone, true, func(column *schema.Column, edits, last []Version) {
-		priority := commit.Pending
-		if len(edits) > 0 && column.IsAdded && tombstone.IsComplete && len(tombstone.Last.Versions) > 0 && len(last) == 0 && !isShownEdit(column, &edits[0]) {
-			last = []Version{{Value: column.WrittenFill}} // the deleted row showed that, and the pending value is another row's
-		}
-		if len(last) > 0 && (len(edits) == 0 || !tombstone.isOverwritten(&last[0], &edits[0]) && !d.stored.replacesDeletedValue(&edits[0])) {
-			if len(edits) > 0 && isShownEdit(column, &edits[0]) {
-				edits = append(edits, last[0])
-			} else {
-				edits, priority = slices.Insert(edits, 0, last[0]), commit.Derived
-			}
-		}
-		d.writeValues(column, edits, priority)
-	})
-	if err == nil {
-		d.supersede(func(version *Version) bool { return version.isAffirmationBefore(d.generation) })
-	}
-	return err
-}
-
-// RestoreWithoutEdits is Restore for a row whose own delete conflict nobody has decided. The row shows what it showed
-// before its deletion, and each surviving edit stays hidden, in an update conflict.
-func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
+func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	// A row that was inserted concurrently with the deletion of another has no other values than its own.
-	isInserted := len(tombstone.Last.Versions) == 0 && slices.ContainsFunc(d.row.GetPresence(), func(presence Version) bool {
-		return !presence.IsDeletion() && presence.Generation == tombstone.generation
-	})
-	if !isInserted && !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
-		return column.IsStored && len(tombstone.Last.GetRegister(column.ID)) == 0
-	}) {
-		return ErrContentCollected
-	}
-	defer d.keepCompetingMoves(slices.Clone(d.row.GetPresence()))
-	return d.restoreColumns(tombstone, false, func(column *schema.Column, edits, last []Version) {
-		if len(last) == 0 && len(edits) > 0 && !isInserted {
-			last = []Version{{Value: column.WrittenFill}}
-		}
-		d.supersede(func(version *Version) bool { return version.Column == column.ID && version.Generation == d.generation })
-		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
-	})
-}
-
-// restoreColumns makes the row live, and calls writeColumn with the versions of each column that survived the deletion
-// and the one, if any, that the deletion removed. showsEdits is as in Row.chooseRestoredSpelling.
-func (d *Draft) restoreColumns(tombstone *Tombstone, showsEdits bool, writeColumn func(column *schema.Column, edits, last []Version)) error {
-	lacksValue := func(column *schema.Column) bool {
-		return column.IsStored && len(selectGeneration(d.row.GetRegister(column.ID), tombstone.generation))+len(tombstone.Last.GetRegister(column.ID)) == 0
-	}
-	// A dropped column's value returns with the drop's revert. A concurrent insertion has all of its values.
-	needsDroppedValues := tombstone.hasUnknownRemoval && !slices.ContainsFunc(d.row.GetPresence(), func(presence Version) bool {
-		return presence.Priority != commit.Pending && !presence.IsDeletion()
-	})
-	if !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
+	isInserted := len(tombstone.Last.Versions) == 0 && len(d.row.GetTags()) > 0
+	if !d.canRestore(tombstone, showsEdits || isInserted) {
 		return ErrContentCollected
 	}
 	d.beginStep()
-	presence := d.row.chooseRestoredSpelling(markMoveCopied(d.row.choosePresence(), tombstone.generation), tombstone.generation, showsEdits)
-	previous := slices.Clone(d.row.GetPresence())
-	d.supersedePresenceToRestore(tombstone.generation)
-	if tombstone.generation != d.generation {
-		d.resumeGeneration(tombstone.generation)
+	lastKey := d.findLastKey(tombstone, showsEdits || isInserted)
+	d.ReleaseRow(func(*Version) bool { return true })
+	d.rewriteInserts(tombstone.inserts)
+	for _, column := range append(slices.Clip(d.table.Columns), keyRegister) {
+		edits, last := slices.Clone(d.row.getCurrentRegister(column)), tombstone.Last.GetRegister(column.ID)
+		if column == keyRegister {
+			last = lastKey
+		} else if len(last) == 0 && len(edits) > 0 && !isInserted && (!showsEdits || tombstone.IsComplete && !d.isShownEdit(column, &edits[0])) {
+			last = []Version{{Value: column.WrittenFill}}
+		}
+		if showsEdits {
+			d.restoreEditedCell(tombstone, column, edits, last)
+		} else {
+			d.supersedeCell(column)
+			d.writeValues(column, slices.Concat(last, edits), commit.Derived)
+		}
 	}
-	d.writePresence(presence, false, commit.Direct)
-	d.keepSpellings(previous, tombstone.generation)
-	for _, column := range d.table.Columns {
-		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
+	if keys := d.row.GetRegister(commit.KeyColumn); len(keys) > 0 {
+		d.promoteVersion(keys[0])
 	}
-	d.storeImpliedVersions(tombstone.generation, showsEdits, tombstone.inserts, tombstone.Last.Versions, d.stored.Versions[len(d.stored.GetPresence()):])
+	d.storeImpliedVersions(d.generation, showsEdits, tombstone.inserts, tombstone.Last.Versions, d.stored.Versions[len(d.stored.GetPresence()):])
 	d.alignGroupWrites()
 	d.rewriteExcused()
-	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], tombstone.Deletions...)
+	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], slices.Concat(tombstone.writers, tombstone.Causes)...)
+	d.AcceptParents(tombstone.accepted...)
+	d.markDiscardedInserts(tombstone)
+	d.settleMoves()
 	return nil
+}
+
+// keyRegister lets the rules for a cell apply to commit.KeyColumn.
+var keyRegister = &schema.Column{ID: commit.KeyColumn, IsStored: true}
+
+func (d *Draft) canRestore(tombstone *Tombstone, showsEdits bool) bool {
+	lacksValue := func(column *schema.Column) bool {
+		return column.IsStored && (!column.IsAdded || !tombstone.IsComplete) && len(tombstone.Last.GetRegister(column.ID)) == 0 &&
+			(!showsEdits || len(d.row.getCurrentRegister(column)) == 0)
+	}
+	// A dropped column's value returns with the drop's revert. A concurrent insertion has all of its values.
+	needsDroppedValues := tombstone.hasUnknownRemoval && len(d.row.GetTags()) == 0
+	if slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
+		return false
+	}
+	// The edit of a collected insert would count as one of another.
+	known := (&Row{Versions: tombstone.inserts}).GetTags().Add(d.row.GetSeparatedTags()...)
+	return tombstone.IsComplete || len(known) == 0 || !slices.ContainsFunc(d.row.Versions, func(version Version) bool {
+		return isColumn(version.Column) && !known.Includes(version.getMarks().toTags(tagSubject))
+	})
+}
+
+// findLastKey returns the key version that the deleted row needs to have its last key, if any.
+func (d *Draft) findLastKey(tombstone *Tombstone, showsEdits bool) []Version {
+	if last := tombstone.Last.GetRegister(commit.KeyColumn); len(last) > 0 {
+		return last
+	}
+	markers := Row{Versions: d.row.GetPresence()}
+	key, spelling := markers.getSpelledKey(d.row.BirthKey)
+	if d.row.HasKeyVersion() && showsEdits || !d.row.HasKeyVersion() && bytes.Equal(key, d.row.BirthKey) {
+		return nil
+	}
+	return []Version{{Value: joinKeyValue(key, spelling), Annotation: commit.Annotation{Marks: commit.NewMarks(markers.getKeyMarks())}}}
+}
+
+func (d *Draft) isShownEdit(column *schema.Column, edit *Version) bool {
+	isRestored := edit.Kind == commit.KindResolution && d.stored.findCreation(edit.Dot) != nil
+	return isRestored || d.stored.isEditOfDeletedRow(edit) || column.IsAdded && edit.Kind == commit.KindWrite // see repeatImpliedVersions
+}
+
+// restoreEditedCell repeats each surviving edit as a pending version. A deleted value competes with an edit only if the edit did not replace it.
+func (d *Draft) restoreEditedCell(tombstone *Tombstone, column *schema.Column, edits, last []Version) {
+	if len(edits) > 0 && len(last) > 0 && (tombstone.isOverwritten(&last[0], &edits[0]) || d.stored.replacesDeletedValue(&edits[0])) {
+		last = last[1:]
+	}
+	switch {
+	case len(edits) == 0 || len(last) > 0 && !d.isShownEdit(column, &edits[0]):
+		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
+	case edits[0].Priority == commit.Pending: // any later pending version would displace it
+		d.supersedeCell(column)
+		d.writeValues(column, slices.Concat(edits, last), commit.Direct)
+	default:
+		d.writeValues(column, slices.Concat(edits, last), commit.Pending)
+	}
+}
+
+func (d *Draft) supersedeCell(column *schema.Column) {
+	d.supersede(func(version *Version) bool { return version.Column == column.ID && version.Generation == d.generation })
+}
+
+// promoteVersion replaces version by a direct copy.
+func (d *Draft) promoteVersion(version Version) {
+	d.supersede(func(other *Version) bool { return other.GetReference() == version.GetReference() })
+	d.rewrite(version, commit.Direct)
+}
+
+// rewriteInserts replaces the live versions and the pending deletions of the selected row by inserts, or by a new insert if those are collected.
+func (d *Draft) rewriteInserts(inserts []Version) {
+	if len(inserts) == 0 {
+		_, spelling := d.stored.getSpelledKey(nil)
+		insert := d.newPresence(presenceValue{spelling: spelling}, d.generation)
+		insert.Marks = commit.NewMarks(d.stored.GetPresenceMarks().SetIdentity(d.stored.GetIdentity(d.row.BirthKey), d.row.BirthKey, d.generation))
+		inserts = []Version{insert}
+	}
+	d.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) && !version.isEffectiveDeletion() && (!version.isAcceptance() || version.Generation != d.generation)
+	})
+	for _, insert := range inserts {
+		d.rewrite(insert, commit.Direct)
+	}
+}
+
+// UndoDeletions adds a step that undoes the deletions of the selected row whose origin is among causes. Another one keeps the row
+// hidden, and a delete conflict holds its values.
+func (d *Draft) UndoDeletions(tombstone *Tombstone, causes []causal.Dot) {
+	d.beginStep()
+	d.ReleaseRow(func(deletion *Version) bool {
+		return !deletion.IsFoldedFor(d.generation) && slices.Contains(causes, deletion.GetOrigin())
+	})
+	for _, version := range slices.Concat(tombstone.inserts, tombstone.Last.Versions) {
+		isHeld := func(held Version) bool { return bytes.Equal(held.appendContent(nil), version.appendContent(nil)) }
+		isDropped := slices.ContainsFunc(d.table.DroppedColumns, func(column *schema.Column) bool { return column.ID == version.Column })
+		if !isDropped && !slices.ContainsFunc(d.row.GetRegister(version.Column), isHeld) {
+			d.rewrite(version, commit.Pending)
+		}
+	}
+}
+
+// markDiscardedInserts follows the return of the selected row. It marks each insert that a resolution has discarded as separated, so that the
+// children of that insert are conflicts.
+func (d *Draft) markDiscardedInserts(tombstone *Tombstone) {
+	for _, tag := range tombstone.discardedTags {
+		if len(d.table.ReferencedBy) > 0 && !slices.Contains(d.row.GetTags().Add(d.row.GetSeparatedTags()...), tag) {
+			d.write(commit.SeparationColumn, commit.Derived, value.FromInteger(int64(tag)))
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
@@ -74,8 +75,8 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 }
 
 // rankSubject marks a version that ConvertShownValue wrote. Its two marks hold the clock of the converted value, high half first. A column's
-// version has no other use for contentSubject.
-const rankSubject = contentSubject
+// version has no other use for legacymove.ContentSubject.
+const rankSubject = legacymove.ContentSubject
 
 // getRankClock returns the clock by which v, a column's version, ranks. A conversion is no later than the value that it converts.
 func (v *Version) getRankClock() causal.Clock {
@@ -98,13 +99,13 @@ func (v *Version) isConversionOfShown(register []Version) bool {
 }
 
 // isConversionOf reports whether ConvertShownValue wrote v for a value that target wrote, or for a Fill of the row that it inserted.
-func (v *Version) isConversionOf(target *Effect) bool {
+func (v *Version) isConversionOf(target *rowEffect) bool {
 	if v.Kind != commit.KindSchema || !isColumn(v.Column) {
 		return false
 	} else if written := target.Written.GetRegister(v.Column); len(written) > 0 {
 		return v.Origin == written[0].GetOrigin() && v.Generation == written[0].Generation
 	}
-	return v.Origin.IsZero() && v.Priority == commit.Derived && target.IsInsertion() && v.Generation == target.Written.GetGeneration()
+	return v.Origin.IsZero() && v.Priority == commit.Derived && target.showsRow() && v.Generation == target.Written.GetGeneration()
 }
 
 // assignsConvertedValues reports whether the branch changed each column in the group of column whose value a conversion changed on the node.

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -10,352 +11,281 @@ import (
 	"meshdb/internal/model/value"
 )
 
+// ErrSeparated reports a commit whose writes to a row belong to an insert that has become a row of its own.
+var ErrSeparated = errors.New("a resolution has since separated the changed row from a concurrent insert")
+
+// RevertTarget is the effect on one record of a commit to undo.
+type RevertTarget struct {
+	Effect
+	// IsOwnOrigin, unless it is nil, selects the origins besides the commit's ID whose writes it was the first to make on a node.
+	IsOwnOrigin func(causal.Dot) bool
+	// DeletesCopies gives FlagDeletesCopy to the deletions of the rows that the commit inserted.
+	DeletesCopies bool
+	// IsConcurrent, unless it is nil, reports whether later does not depend on earlier.
+	IsConcurrent func(earlier, later causal.Dot) (bool, error)
+}
+
+func (t *RevertTarget) wroteFirst(version *Version) bool {
+	return version.Origin.IsZero() || t.IsOwnOrigin != nil && t.IsOwnOrigin(version.Origin)
+}
+
+// rowEffect is the part of a RevertTarget for one row.
+type rowEffect struct {
+	*RevertTarget
+	Superseded, Written Row
+	// concurrentCommits is the result of findConcurrentCommits.
+	concurrentCommits []causal.Dot
+	// changedParent is the result of findChangedParent.
+	changedParent *schema.ForeignKey
+	undidDeletion bool
+}
+
+// showsRow reports whether the commit inserted or returned the row.
+func (e *rowEffect) showsRow() bool {
+	return e.Written.findLiveVersion() != nil &&
+		(e.Superseded.findLiveVersion() == nil || len(e.Effect.Superseded.ListDeletionsOf(e.Written.GetGeneration())) > 0)
+}
+
 // Revert adds a step that undoes target. Several targets are reverted newest first.
-func (d *Draft) Revert(target *Effect) {
-	defer d.alignGroupWrites()
-	d.beginChange(func(version *Version) relation { return d.relateToTarget(version, target) })
-	// A later revert can have brought the target's row back under another generation.
-	for index, related := range d.relations {
-		if version := &d.row.Versions[index]; related == relationExpected && version.Generation == d.generation && version.Dot != target.Dot {
-			d.adoptGeneration(target.Written.GetRegister(version.Column)[0].Generation)
+func (p *Planner) Revert(target *RevertTarget) error {
+	p.beginStep()
+	for _, generation := range listChangedGenerations(make([]uint32, 0, 4), target.Written.Versions, target.Superseded.Versions) {
+		p.SelectRow(generation)
+		row := &rowEffect{RevertTarget: target, Superseded: filterGeneration(target.Superseded.Versions, generation), Written: filterGeneration(target.Written.Versions, generation)}
+		p.before.Versions = append(p.before.Versions[:0], p.row.Versions...)
+		p.getRelation = func(version *Version) relation { return p.relateToTarget(version, row) }
+		p.getOutcome()
+		p.hasEqualLosers = target.Kind == commit.KindResolution || p.before.HasCollision(p.table)
+		if err := p.revertRow(row); err != nil {
+			return err
+		}
+		p.alignGroupWrites()
+	}
+	return nil
+}
+
+func (p *Planner) revertRow(target *rowEffect) error {
+	if p.isSeparatedSince(target) {
+		return ErrSeparated
+	}
+	made, undone := p.compareDeletions(target)
+	if target.undidDeletion = len(undone) > 0; target.Kind != commit.KindWrite {
+		if err := p.findConcurrentCommits(target); err != nil {
+			return err
 		}
 	}
+	live := target.Written.findLiveVersion()
+	isInsert := target.showsRow() && !live.HasFlag(FlagRepeated) && len(target.Effect.Written.ListDeletionsOf(p.generation)) == 0 &&
+		(target.wroteFirst(live) || live.hidesEarlierRows() || target.Kind == commit.KindResolution && len(target.Effect.Superseded.Versions) == 0)
 	switch {
-	case target.IsReplacement():
-		d.revertReplacement(target)
-	case target.IsInsertion():
-		d.revertInsertion(target)
-	case target.Written.IsDeleted() && target.Superseded.IsDeleted():
-		d.revertRepeatedDeletion(target)
-	case target.Written.IsDeleted() && len(target.Superseded.GetPresence()) == 0:
-		d.revertAddedDeletion(target)
-	case target.Written.IsDeleted():
-		d.revertDeletion(target)
-		d.reopenSpellingConflict(target)
-	default:
-		d.revertUpdate(target)
-		d.reopenImpliedConflicts(target)
-		d.revertAcceptance(target)
-		d.revertMergedAffirmations(target)
-		d.revertLosingKeyWrites(target)
-	}
-	d.keepDeletionsOfMovedRow()
-	if d.previous.HasCompetingMoves() {
-		d.keepCompetingMoves(target.withdrawMove(d.previous.GetPresence()))
-	}
-}
-
-// withdrawMove returns presence without the side of a conflict between primary key updates that the commit added. A
-// move of its own yields to the earlier one that its author knew.
-func (e *Effect) withdrawMove(presence []Version) (remaining []Version) {
-	for _, version := range presence {
-		switch {
-		case version.Dot != e.Dot || e.Superseded.HasCompetingMoves():
-		case version.Priority == commit.Pending || len(e.Superseded.GetPresence()) == 0 && version.GetOwnMove() != nil:
-			continue
-		case version.GetOwnMove() == nil && (&Row{Versions: presence}).IsDeletionOfEarlierRow(&version):
-			continue
-		case version.GetOwnMove() != nil:
-			version.Value = e.Superseded.Versions[0].Value
-		}
-		remaining = append(remaining, version)
-	}
-	return remaining
-}
-
-// FindUnseenEdits precedes Revert. If the commit restored the row, it records the direct edits in stored that the commit had not seen although
-// their clocks are earlier, in the columns where it found a surviving edit. isConcurrent reports whether later does not depend on earlier.
-func (e *Effect) FindUnseenEdits(stored *Row, isConcurrent func(earlier, later causal.Dot) (bool, error)) error {
-	if !e.IsInsertion() {
+	case len(target.Written.GetRegister(commit.SeparationColumn)) > 0 && len(undone) == 0:
+		p.revertSeparation(target)
+		return nil
+	case isInsert && (len(undone) == 0 || target.Superseded.findLiveVersion() == nil && !slices.ContainsFunc(undone, p.isOfSelectedRow) && target.wroteFirst(live)):
+		target.undidDeletion = false
+		p.deleteRow(target, nil)
+		return nil
+	case len(made) > 0:
+		return p.returnRow(target, made, undone)
+	case len(undone) > 0:
+		p.deleteRow(target, undone)
 		return nil
 	}
-	for _, version := range stored.Versions[len(stored.GetPresence()):] {
-		written := e.Written.GetRegister(version.Column)
-		if len(written) == 0 || written[0].Priority != commit.Pending || version.Priority != commit.Direct || version.Clock >= e.Clock ||
-			slices.ContainsFunc(written, func(repeated Version) bool { return repeated.Origin == version.Dot }) {
+	if target.changedParent = p.findChangedParent(target); target.changedParent != nil && p.isDeletedFromNewParent(target) {
+		return p.returnMovedRow(target)
+	}
+	p.revertEdits(target)
+	p.reopenImpliedConflicts(target)
+	return nil
+}
+
+// isSeparatedSince reports whether a separation has moved a write of target out of the selected row.
+func (p *Planner) isSeparatedSince(target *rowEffect) bool {
+	return p.row.hasReservedColumns() && slices.ContainsFunc(p.row.GetRegister(commit.SeparationColumn), func(marker Version) bool {
+		return marker.Clock > target.Clock && !marker.isDrafted() && slices.ContainsFunc(target.Written.Versions, func(written Version) bool {
+			return written.Column != commit.SeparationColumn && isContent(written) && !written.IsAffirmation() &&
+				findWrite(p.row.Strays, written.GetID()) < 0 && slices.Equal(p.row.ListTagsOf(&written), Tags{Tag(marker.Value.GetInteger())})
+		})
+	})
+}
+
+// revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had.
+func (p *Planner) revertSeparation(target *rowEffect) {
+	p.SupersedeInRecord(func(version *Version) bool { return version.Column == commit.SeparationColumn && p.isExpected(version) })
+	p.revertPresence(target, false)
+	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) { p.restoreCell(column, &target.Superseded, target.Dot) })
+}
+
+func (p *Planner) isOfSelectedRow(deletion Version) bool {
+	return deletion.Generation == p.generation && !deletion.HasFlag(FlagRowless)
+}
+
+// revertEdits undoes what target did to a row besides deleting or showing it.
+func (p *Planner) revertEdits(target *rowEffect) {
+	wasDeleted := len(target.Effect.Superseded.ListDeletionsOf(p.generation)) > 0 || target.Written.findLiveVersion() == nil && target.Superseded.findLiveVersion() != nil ||
+		slices.ContainsFunc(target.Written.GetPresence(), func(version Version) bool { return version.IsDeletion() && version.HasFlag(FlagRepeated) })
+	isDeletedSince := p.row.IsDeleted() && !wasDeleted
+	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
+		prior := p.listPriorValues(target, column)
+		if !isDeletedSince && column.MergesByMax && len(prior) > 0 {
+			p.supersedeExpected(column.ID)
+			prior = p.skipRevertedValues(column, prior)
+		}
+		p.replaceCell(column, prior, isDeletedSince || len(prior) > 0 && prior[0].ReplacesDeleted && p.row.IsDeleted())
+	})
+	p.proposeRestOfGroups(target)
+	p.contestEditsUnderNewParent(target)
+	p.revertPresence(target, isDeletedSince)
+	p.revertAcceptedSeparations(target)
+}
+
+// revertAcceptedSeparations gives each deletion the tags that Draft.AcceptSeparations removed in target.
+func (p *Planner) revertAcceptedSeparations(target *rowEffect) {
+	separated := p.row.GetSeparatedTags().toMarks(tagSubject)
+	for _, prior := range target.Superseded.GetPresence() {
+		if len(separated) == 0 || !prior.isEffectiveDeletion() || len(prior.getMarks().subtractMarks(separated)) == len(prior.getMarks()) {
 			continue
 		}
-		if isUnseen, err := isConcurrent(version.Dot, e.Dot); err != nil {
+		for _, accepted := range p.row.removeVersions(func(version *Version) bool {
+			return !isColumn(version.Column) && version.isEffectiveDeletion() && version.Dot == target.Dot && version.GetOrigin() == prior.GetOrigin()
+		}) {
+			accepted.Marks = prior.Marks
+			p.rewrite(accepted, accepted.Priority)
+		}
+	}
+}
+
+// listPriorValues returns what target superseded in column. An effective write that superseded nothing replaced the row's birth key, or
+// the Fill of a column that was added later.
+func (p *Planner) listPriorValues(target *rowEffect, column *schema.Column) []Version {
+	prior, written := target.Superseded.GetRegister(column.ID), target.Written.GetRegister(column.ID)
+	switch {
+	case len(prior) > 0 || column.Drop != nil || column.ID == commit.SeparationColumn || target.Written.findLiveVersion() != nil:
+		return prior
+	case written[0].ReplacesDeleted && p.before.IsShown():
+		// The row has returned with the edit that target made while it was deleted.
+		removed, _ := p.getTimeline().readRemoval(p.generation, func(record *Supersession) bool { return record.By.Clock < target.Clock })
+		if column.ID == commit.KeyColumn {
+			return removed.listKeyVersions(p.table, p.birthKey)
+		}
+		return removed.GetRegister(column.ID)
+	case len(p.before.GetPresence()) > 1 && p.before.HasCollision(p.table) &&
+		slices.ContainsFunc(p.before.GetRegister(column.ID), func(version Version) bool { return version.Clock < target.Clock }):
+		// An update leaves the versions of a collision in place.
+	case column.ID == commit.KeyColumn && value.IsNullKey(p.birthKey):
+		// A separated row has never had its birth key.
+	case column.ID == commit.KeyColumn && !written[0].ReplacesDeleted && (p.before.IsShown() || target.wroteFirst(&written[0])):
+		row := p.before
+		if row.findLiveVersion() == nil {
+			row, _ = p.readRemovedRow()
+		}
+		// A pending key is the row's own if another row had that key.
+		if row.findLiveVersion() != nil && (written[0].Priority != commit.Pending || len(row.GetRegister(column.ID)) == len(written)) {
+			return (&Row{Versions: row.GetPresence()}).listKeyVersions(p.table, p.birthKey)
+		}
+	case column.IsAdded && written[0].Priority != commit.Pending && !target.Written.IsDeleted() && target.wroteFirst(&written[0]):
+		return []Version{{Column: column.ID, Priority: commit.Derived, Value: column.WrittenFill}}
+	}
+	return nil
+}
+
+// revertPresence undoes the changes of target to the live versions, affirmations and pending deletions.
+func (p *Planner) revertPresence(target *rowEffect, isDeletedSince bool) {
+	if len(target.Written.GetPresence())+len(target.Superseded.GetPresence()) == 0 {
+		return
+	}
+	staysLive := p.row.IsDeleted() || target.Superseded.findLiveVersion() != nil ||
+		slices.ContainsFunc(p.row.GetPresence(), func(version Version) bool { return version.isKeyWrite() && !p.isExpected(&version) })
+	p.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) && (staysLive || !version.isKeyWrite()) && p.isExpected(version)
+	})
+	for _, version := range target.Superseded.GetPresence() {
+		if !version.isEffectiveDeletion() && !isDeletedSince {
+			p.writePresenceVersion(version)
+		}
+	}
+}
+
+// findConcurrentCommits records the writers of the row that are concurrent with target, as far as that can change their relation to it.
+func (p *Planner) findConcurrentCommits(target *rowEffect) error {
+	for _, version := range p.before.Versions {
+		earlier, later := version.Dot, target.Dot
+		if version.Dot == target.Dot || target.IsConcurrent == nil || !isContent(version) || !target.undidDeletion && len(target.Written.GetRegister(version.Column)) == 0 {
+			continue
+		} else if version.Clock >= target.Clock {
+			if earlier, later = later, earlier; version.Origin.IsZero() || !version.isIndependentKind(target.Kind) {
+				continue
+			}
+		}
+		if isConcurrent, err := target.IsConcurrent(earlier, later); err != nil {
 			return err
-		} else if isUnseen {
-			e.unseenEdits = append(e.unseenEdits, version.Dot)
+		} else if isConcurrent {
+			target.concurrentCommits = append(target.concurrentCommits, version.Dot)
 		}
 	}
 	return nil
 }
 
-func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
-	if target.MovedFrom != nil && slices.ContainsFunc(d.table.DroppedColumns, func(column *schema.Column) bool {
-		return column.ID == version.Column && d.row.wasDroppedInConflict(column)
-	}) {
-		return relationKnown // under its previous key the value is in no conflict, so the drop would hide it
-	}
-	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) || version.isConversionOf(target) {
-		if d.hasLaterGroupEdit(version.Column, target) {
+// isIndependentKind reports whether v and a concurrent commit of kind are two decisions if they write one value again. Two reverts are one.
+func (v *Version) isIndependentKind(kind commit.Kind) bool {
+	return v.Kind != kind || kind == commit.KindResolution
+}
+
+func (p *Planner) relateToTarget(version *Version, target *rowEffect) relation {
+	mayBeSeen := version.Clock < target.Clock && !slices.Contains(target.concurrentCommits, version.Dot)
+	if version.Dot == target.Dot || p.isCopyOfTarget(version, target) || version.isConversionOf(target) || p.followsNewParent(version, target) {
+		if p.hasLaterGroupEdit(version.Column, target) || mayBeSeen && target.Kind != commit.KindWrite {
 			return relationKnown
 		}
 		return relationExpected
 	}
-	if isColumn(version.Column) && version.Generation < target.Written.GetGeneration() {
-		return relationKnown // an edit of the key's previous row
-	}
-	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
+	// The return of a row writes a pending value wherever it found a direct edit.
 	written := target.Written.GetRegister(version.Column)
-	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock && !slices.Contains(target.unseenEdits, version.Dot) &&
-		(written[0].Priority == commit.Pending || version.Priority == commit.Pending ||
-			version.Kind == commit.KindRevert && bytes.Equal(version.Value, written[0].Value)) {
+	if mayBeSeen && (len(written) == 0 && target.undidDeletion || len(written) > 0 && (isColumn(version.Column) || target.undidDeletion) &&
+		(written[0].Priority == commit.Pending || version.Priority == commit.Pending || version.Priority == commit.Derived && target.undidDeletion)) {
 		return relationKnown
 	}
 	return relationEdit
 }
 
-// isRewrittenByRevert reports whether a revert wrote version with the value and the origin that target had written: in
-// a group, with all of its values. A pending version never took effect, so it counts only within one draft, or if it is what
-// carryDroppedValues wrote.
-func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
+// isCopyOfTarget reports whether version only repeats a write of target. A direct copy is the decision of a person, and so an edit,
+// unless a repair has committed the whole commit again.
+func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 	written := target.Written.GetRegister(version.Column)
-	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 {
+	index := slices.IndexFunc(written, func(own Version) bool { return version.isCopyOf(&own) })
+	switch live := target.Written.findLiveVersion(); {
+	case index < 0:
+		// The revert of a key update writes the birth key under the origin of the insert.
+		return version.Column == commit.KeyColumn && version.Priority != commit.Direct && live != nil && version.Origin == live.GetOrigin()
+	case version.Priority == commit.Direct:
+		return version.Kind == target.Kind && version.Kind != commit.KindResolution && target.wroteFirst(&written[index]) &&
+			p.hasGroupOf(version, target, written[index].GetID())
+	case version.IsAffirmation():
+		return version.Kind == commit.KindRevert && version.Clock > target.Clock
+	case version.isIndependentKind(target.Kind) && !target.wroteFirst(&written[index]) && slices.Contains(target.concurrentCommits, version.Dot):
+		return false // a revert and a restore return a row independently
+	case !p.hasGroupOf(version, target, written[index].GetID()):
 		return false
+	case target.showsRow():
+		return true
 	}
-	// A revert can have written the equal values of several authors.
-	written = written[max(0, slices.IndexFunc(written, func(own Version) bool {
-		return target.Kind == commit.KindRevert && own.Priority == written[0].Priority && own.Origin == version.Origin
-	})):]
-	if editor, isDemoted := d.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {
-		return false // it stands for a resolution that chose target's value
+	if editor, isDemoted := p.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {
+		return false // it stands for a resolution that chose the value
+	} else if target.wroteFirst(&written[index]) || !isColumn(version.Column) {
+		return true
 	}
-	// A revert of format 1 records no origin, nor does one that writes a column's Fill.
-	hasOrigin := isColumn(version.Column) && !version.Origin.IsZero() && (target.Kind != commit.KindRevert || !written[0].Origin.IsZero())
-	if version.GetOrigin() != written[0].GetOrigin() && (hasOrigin || version.Generation != written[0].Generation) {
-		return false
-	}
-	if len(target.Written.GetPresence()) == 0 && version.Generation != written[0].Generation &&
-		!d.isSameRow(target.key, version.Generation, written[0].Generation) {
-		return false // a resolution gave the value to another row, which must not get the prior value of target's row
-	}
-	if version.Priority == commit.Pending && version.isDrafted() && isColumn(version.Column) && version.GetOrigin() != written[0].GetOrigin() {
-		return false // an earlier step kept another author's equal value hidden
-	}
-	isSeen := slices.ContainsFunc(target.Superseded.Versions, func(superseded Version) bool { return superseded.Dot == version.Dot })
-	isUpdate := target.Written.findCreation(target.Dot) == nil
-	if isUpdate && written[0].Priority == commit.Pending && !version.isDrafted() {
-		return false // the version can stand for the edit that outranked target
-	}
-	// An earlier revert stands for target only if both can have undone the same commit.
-	undidOtherCommit := target.Kind == commit.KindRevert && isColumn(version.Column) && isUpdate != (d.row.findCreation(version.Dot) == nil)
-	isOfEarlierRow := isColumn(version.Column) && version.Generation < written[0].Generation
-	if isSeen || (written[0].Priority == commit.Pending || undidOtherCommit || isOfEarlierRow) && version.Clock < target.Clock {
-		return false // target left the version in place
-	}
-	if version.Priority == commit.Pending && !version.isDrafted() &&
-		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || d.row.findCreation(version.Dot) == nil) {
-		return false
-	}
-	// Undoing a write that replaced nothing of its row and was not shown writes nothing back. If that removed any
-	// version but the target's own, it could leave a shown row without a value. A dropped value that a primary key update
-	// took along is an exception, because it goes with the row.
-	isCarried := target.Kind == commit.KindWrite && !isUpdate
-	if len(selectGeneration(target.Superseded.GetRegister(version.Column), written[0].Generation)) == 0 &&
-		(written[0].Priority == commit.Pending && !isCarried || target.Written.IsDeleted()) {
-		return false
-	}
-	if !isColumn(version.Column) && !version.IsDeletion() && !written[0].IsDeletion() {
-		if version.GetOrigin() == written[0].GetOrigin() {
-			return true // the row can have left its key and returned, which changes only the record of moves
-		} else if slices.ContainsFunc(d.row.GetPresence(), func(other Version) bool {
-			return other.Dot == version.Dot && other.Priority != commit.Pending && other.Origin == written[0].GetOrigin()
-		}) && version.Priority != commit.Pending {
-			return false // it stands for another insert; see rewriteEqualInserts
-		}
-	}
-	// A schema change can have moved a column into the group since, so either write can lack it.
-	differsFromTarget := func(id commit.ColumnID) bool {
-		written := target.Written.GetRegister(id)
-		return len(written) > 0 && slices.ContainsFunc(d.row.GetRegister(id), func(member Version) bool {
-			return member.GetID() == version.GetID() && !bytes.Equal(member.Value, written[0].Value)
-		})
-	}
-	if position := d.table.GetPosition(version.Column); position >= 0 && d.table.Columns[position].Group != "" {
-		return !slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
-			return column.Group == d.table.Columns[position].Group && differsFromTarget(column.ID)
-		})
-	}
-	return !differsFromTarget(version.Column)
+	// Of a value that target only put back, a copy stands for it if it had the same effect: both undid one commit, or it undid a later edit.
+	return version.isDrafted() || version.Priority == commit.Derived && written[index].Priority != commit.Pending &&
+		len(target.Superseded.GetRegister(version.Column)) > 0
 }
 
-// isSameRow reports whether the row that held key under laterGeneration is that of generation, restored. A generation
-// whose records are collected or unreadable gets its default identity, which no other row has.
-func (d *Draft) isSameRow(key []byte, laterGeneration, generation uint32) bool {
-	records := append([]Supersession{{Versions: d.row.Versions}, {Versions: d.stored.Versions}}, d.getTimeline().records...)
-	// Concurrent inserts give one generation several identities, and a resolution then their combination.
-	listIdentities := func(generation uint32) (identities []uint32) {
-		row := &Row{Versions: []Version{{Priority: commit.Pending, Annotation: commit.Annotation{Generation: generation}}}}
-		for _, record := range records {
-			for _, version := range record.Versions {
-				if !isColumn(version.Column) && version.Value != nil && !version.IsDeletion() && version.Generation == generation {
-					if row.AddVersion(version); version.Priority != commit.Pending {
-						identities = append(identities, (&Row{Versions: []Version{version}}).GetIdentity(key))
-					}
-				}
-			}
-		}
-		return append(identities, row.GetIdentity(key))
-	}
-	earlier := listIdentities(generation)
-	return slices.ContainsFunc(listIdentities(laterGeneration), func(identity uint32) bool { return slices.Contains(earlier, identity) })
-}
-
-func (d *Draft) revertInsertion(target *Effect) {
-	presence := d.addReverseMove(d.row.Versions[0].Value, true, target)
-	if undone := &target.Superseded; target.MovedFrom == nil && undone.IsDeleted() && undone.GetGeneration() == d.generation {
-		// Target can have undone a primary key update.
-		index := slices.IndexFunc(undone.GetPresence(), func(version Version) bool { return version.isEffectiveDeletion() && version.Generation == d.generation })
-		presence = changePresence(undone.Versions[max(0, index)].Value, true, d.generation)
-	}
-	if d.row.IsShown() {
-		d.combineInsertions(target)
-	}
-	switch {
-	case !d.row.IsShown() && target.MovedFrom != nil:
-		// The row returns under its previous key, so a conflict holds the deletion of its new one.
-		d.proposePresence(Version{Value: presence})
-	case d.row.IsDeleted():
-		d.deleteHiddenRow(target)
-	case d.row.IsShown() && d.deleteUnlessEdited(presence):
-		d.rewritePriorCells(target, false)
-		d.rewriteConflictingPresence(target)
-	}
-}
-
-// combineInsertions makes the step expect the versions of the concurrent inserts that earlier steps have reverted, so that the last
-// of them deletes the row. It skips a target that has more to undo than its own versions.
-func (d *Draft) combineInsertions(target *Effect) {
-	if target.MovedFrom != nil || target.Kind != commit.KindWrite && target.Kind != commit.KindMerge ||
-		len(target.Superseded.Versions) > len(target.Superseded.GetPresence()) {
-		return
-	}
-	for index, related := range d.relations {
-		if reference := d.row.Versions[index].GetReference(); related == relationExpected {
-			d.revertedInsertions = append(d.revertedInsertions, reference)
-		} else if slices.Contains(d.revertedInsertions, reference) {
-			d.relations[index] = relationExpected
-		}
-	}
-}
-
-// deleteHiddenRow undoes the insertion of a row whose key is deleted. The row must stay deleted if that deletion is
-// undone. If it has moved to another key, a conflict holds its deletion.
-func (d *Draft) deleteHiddenRow(target *Effect) {
-	generation := target.Written.GetGeneration()
-	isSameRow := generation == d.generation || generation < d.generation && d.isSameRow(target.key, d.generation, generation)
-	switch presence := d.row.Versions[0]; {
-	case d.row.HasCompetingMoves() ||
-		slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() }):
-	case isSameRow && presence.GetMove() != nil || getMoveRecord(presence.Value).getDestination(generation) != nil:
-		d.proposeMoveRecord(Version{Value: target.Written.Versions[0].Value})
-	case isSameRow:
-		d.writePresence(presence.Value, true, commit.Derived)
-	}
-}
-
-// addReverseMove returns presence with the state isDeleted. If target gave the key to a row by a primary key update,
-// it records the opposite update.
-func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Effect) value.Value {
-	if target.MovedFrom == nil {
-		return changePresence(presence, isDeleted, d.generation)
-	}
-	_, spelling := splitPresence(presence)
-	return joinPresence(target.getReverseMove(d.generation), isDeleted, spelling)
-}
-
-// getReverseMove returns the record of the return to MovedFrom of the row with the given generation.
-func (e *Effect) getReverseMove(generation uint32) moveRecord {
-	return getMoveRecord(e.Written.Versions[0].Value).addMove(generation, e.MovedFrom)
-}
-
-func (d *Draft) revertUpdate(target *Effect) {
-	isDeleted := d.row.IsDeleted()
-	if target.Superseded.IsDeleted() && !isDeleted {
-		if deletion := target.Superseded.Versions[0]; d.row.IsDeletionOfEarlierRow(&deletion) && d.row.outlastsWrites(&deletion) {
-			// The deleted row has left the key to the shown one, and the deletion suppresses it again.
-			d.supersedeExpected(func(commit.ColumnID) bool { return true })
-			d.rewrite(deletion, commit.Derived)
-			return
-		}
-		// The target undid one of several deletions, and the row has returned since. It can show the target's values.
-		d.writePresence(target.Superseded.Versions[0].Value, true, commit.Pending)
-		return
-	}
-	d.supersedeExpected(isColumn)
-	d.rewritePriorCells(target, isDeleted)
-	d.proposeRestOfGroups(target)
-	for _, column := range d.table.Columns {
-		// An effective write that superseded nothing was the row's first value of a column added later.
-		written := target.Written.GetRegister(column.ID)
-		if len(written) > 0 && written[0].Priority != commit.Pending && len(target.Superseded.GetRegister(column.ID)) == 0 {
-			d.replaceCell(column, []Version{{Value: column.WrittenFill}}, isDeleted)
-		}
-	}
-
-	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
-	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
-	if slices.ContainsFunc(written, d.previous.contradictsPresence) {
-		d.supersede(func(version *Version) bool {
-			return !isColumn(version.Column) && version.Priority == commit.Pending && d.previous.contradictsPresence(*version) &&
-				(version.Dot == target.Dot || version.isDrafted())
-		})
-		d.recordWithdrawnMove(written)
-	}
-	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
-		d.respellKey(superseded[0].Value, isExpected)
-		d.reopenSpellingConflict(target)
-	}
-	// The target undid one of several deletions.
-	if target.Superseded.IsDeleted() {
-		d.writePresence(superseded[0].Value, true, commit.Derived)
-	}
-	d.rewriteConflictingPresence(target)
-}
-
-// rewritePriorCells writes the values that target superseded.
-func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
-	superseded := &target.Superseded
-	for start := len(superseded.GetPresence()); start < len(superseded.Versions); {
-		id := superseded.Versions[start].Column
-		end := superseded.findRegisterEnd(start, id)
-		if column := FindColumn(d.table, id); column != nil {
-			prior := superseded.Versions[start:end]
-			if !isDeletedSince {
-				prior = d.skipRevertedValues(column, prior)
-			}
-			d.replaceCell(column, prior, isDeletedSince)
-		}
-		start = end
-	}
-}
-
-// rewriteConflictingPresence reopens the delete conflict that target closed by superseding a pending deletion
-// of a shown row, a live version of a deleted or replaced one, or competing primary key updates.
-func (d *Draft) rewriteConflictingPresence(target *Effect) {
-	suppressing := target.Superseded.ListSuppressingVersions()
-	for _, version := range target.Superseded.GetPresence() {
-		if d.row.IsDeleted() && d.row.Versions[0].isDrafted() && version.isEffectiveDeletion() && findWrite(suppressing, version.GetID()) >= 0 &&
-			d.row.contradictsPresence(version) {
-			d.rewrite(version, commit.Derived) // a pending deletion would not hide the row under its new key
-		} else if target.Superseded.outlastsWrites(&version) && d.row.contradictsPresence(version) && d.row.isUnaffectedBy(&version) {
-			d.rewrite(version, commit.Derived)
-		} else if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
-			version.isAffirmationBefore(target.Superseded.GetGeneration()) ||
-			version.Priority == commit.Pending && target.Superseded.Versions[0].Priority == commit.Pending {
-			d.proposePresence(version)
-		}
-	}
-}
-
-// GetOwnMove returns the new key of the row that v, a presence version, deleted or replaced, or nil if that row did not move.
-func (v *Version) GetOwnMove() []byte {
-	if v.IsDeletion() {
-		return v.GetMove()
-	}
-	return getMoveRecord(v.Value).getDestination(v.Generation - 1)
+// hasGroupOf reports whether the write of version has, in each column of its group, the value of the write id of target.
+// A schema change can have moved a column into the group since, so either write can lack it.
+func (p *Planner) hasGroupOf(version *Version, target *rowEffect, id commit.VersionID) bool {
+	column := FindColumn(p.table, version.Column)
+	return column == nil || !slices.ContainsFunc(column.GroupMembers, func(member *schema.Column) bool {
+		held, written := p.before.GetRegister(member.ID), target.Written.GetRegister(member.ID)
+		heldIndex, writtenIndex := findWrite(held, version.GetID()), findWrite(written, id)
+		return heldIndex >= 0 && writtenIndex >= 0 && !bytes.Equal(held[heldIndex].Value, written[writtenIndex].Value)
+	})
 }

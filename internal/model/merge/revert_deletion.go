@@ -3,259 +3,242 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
-// This file holds the reverts that bring a removed row back.
+// This file holds the reverts that delete a row or return one.
 
-// revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
-func (d *Draft) revertReplacement(target *Effect) {
-	if !d.row.IsShown() && !d.isHiddenByMoveOfReplacedRow(target) || d.limits.KeepsShown || d.isEditedSince(d.generation) {
-		// The moved row returns under its previous key, so a conflict holds its removal from this one.
-		if target.MovedFrom != nil && (!d.row.IsShown() || d.adoptedGeneration == target.Written.GetGeneration()) {
-			d.proposePresence(Version{Value: d.addReverseMove(d.row.Versions[0].Value, true, target)})
-		} else if target.MovedFrom != nil {
-			d.proposePresence(Version{Value: replaceMoveRecord(d.row.Versions[0].Value, target.getReverseMove(target.Written.GetGeneration()))})
+// compareDeletions returns the deletions of the selected row that target put in effect, and those that it undid. A deletion that it
+// only closed, folded or repeated is in neither.
+func (p *Planner) compareDeletions(target *rowEffect) (made, undone []Version) {
+	written, superseded := target.Effect.Written.ListDeletionsOf(p.generation), target.Effect.Superseded.ListDeletionsOf(p.generation)
+	for _, deletion := range written {
+		// Formats 1 to 3 wrote a deletion again without its origin.
+		if len(superseded) > 0 && (p.mayFoldDeletions(&deletion) || deletion.Origin.IsZero() && target.Kind != commit.KindRevert) {
+			return nil, nil
 		}
-		d.proposeRow(target)
-		d.isRemovalPending = true
+		if !hasOrigin(superseded, deletion.GetOrigin()) && !deletion.HasFlag(FlagRepeated) {
+			made = append(made, deletion)
+		}
+	}
+	for _, deletion := range superseded {
+		if !hasOrigin(written, deletion.GetOrigin()) {
+			undone = append(undone, p.unfoldDeletion(deletion)...)
+		}
+	}
+	made = slices.DeleteFunc(made, func(deletion Version) bool { return hasOrigin(undone, deletion.GetOrigin()) })
+	return made, slices.DeleteFunc(undone, func(deletion Version) bool { return hasOrigin(written, deletion.GetOrigin()) })
+}
+
+// mayFoldDeletions reports whether deletion, which hides the selected row, can stand for deletions of other origins.
+func (p *Planner) mayFoldDeletions(deletion *Version) bool {
+	return deletion.HasFlag(FlagFolded) || deletion.Generation > p.generation || deletion.Kind == commit.KindResolution && deletion.Origin.IsZero()
+}
+
+// unfoldDeletion returns the deletions of the selected row that deletion stands for, as far as their records are retained.
+func (p *Planner) unfoldDeletion(deletion Version) (originals []Version) {
+	if p.mayFoldDeletions(&deletion) {
+		folded := *p.storedRecord
+		if !deletion.isDrafted() {
+			folded, _ = p.getTimeline().readSuperseded(deletion.Dot)
+		}
+		for _, version := range folded.ListDeletionsOf(p.generation) {
+			originals = append(originals, p.unfoldDeletion(version)...)
+		}
+	}
+	if len(originals) == 0 {
+		return []Version{deletion}
+	}
+	return originals
+}
+
+// deleteRow undoes the insert of the selected row or, if undone has any, puts those deletions in effect again.
+func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
+	outcome := p.getOutcome()
+	for _, deletion := range undone {
+		outcome.Causes = append(outcome.Causes, deletion.GetOrigin())
+	}
+	if len(undone) == 0 {
+		// A key update of formats 1 to 3 made a copy too.
+		undone = []Version{p.NewDeletion(p.birthKey).WithFlag(FlagDeletesCopy, target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey())}
+	}
+	if p.hasMovedAway() && !target.undidDeletion {
+		p.contestMove(undone)
 		return
 	}
-	presence := target.Superseded.Versions[0]
-	presence.Value = d.addReverseMove(presence.Value, false, target)
-	d.deleteExpected(presence.Value)
-	d.restoreRow(target, presence)
-}
-
-// isHiddenByMoveOfReplacedRow reports whether the row that target inserted is the latest with the key, and each deletion that hides it is a
-// concurrent primary key update of the row that target replaced.
-func (d *Draft) isHiddenByMoveOfReplacedRow(target *Effect) bool {
-	return target.MovedFrom == nil && len(d.relations) > 0 && d.relations[0] == relationExpected && target.Written.Versions[0].GetOwnMove() == nil &&
-		!slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
-			return version.isEffectiveDeletion() && (version.Generation != target.Superseded.GetGeneration() || version.GetMove() == nil)
-		})
-}
-
-// isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
-// can have taken its place, keep the row deleted.
-func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
-	return slices.Contains(d.row.ListDeletions(), target.Dot) ||
-		d.row.IsDeleted() && !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
-			return version.isEffectiveDeletion() && (!version.mayRepeatDeletion() || version.hasOtherMove(target))
-		})
-}
-
-func (v *Version) mayRepeatDeletion() bool {
-	return v.Kind == commit.KindResolution || v.Kind == commit.KindRevert
-}
-
-// hasOtherMove reports whether v, a presence version, records a primary key update that target did not make, of the
-// row that target deleted. The row lives on, or was deleted, under that other key.
-func (v *Version) hasOtherMove(target *Effect) bool {
-	deletion, move := &target.Written.Versions[0], getMoveRecord(v.Value)
-	header, destination := move.decode()
-	return destination != nil && uint32(header) == deletion.Generation && !slices.Equal(move, getMoveRecord(deletion.Value))
-}
-
-// supersedeDeletion supersedes target's deletion or, if that is gone, those of the resolutions and reverts that can
-// have replaced it. Two nodes that revert one commit make the same deletion. It returns false if there is none.
-// Another commit's deletion that such a version stands for is written again.
-func (d *Draft) supersedeDeletion(target *Effect) (isUndone bool) {
-	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot && version.isEffectiveDeletion() })
-	// A target that only withdrew a pending presence was made beside the earlier deletions, and repeats none of them.
-	isWithdrawal := len(target.Superseded.GetPresence()) > 0 && len(target.Superseded.listArrivals()) == 0
-	isEqualRevert := func(version *Version) bool {
-		return target.Kind == commit.KindRevert && version.Kind == commit.KindRevert && (!isWithdrawal || version.Clock > target.Clock)
-	}
-	var others []Version
-	d.supersede(func(version *Version) bool {
-		isSuperseded := !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
-			version.Generation >= target.Superseded.getFirstGeneration() && !version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || isEqualRevert(version)))
-		if isSuperseded && version.Dot != target.Dot {
-			for _, other := range d.listOtherDeletions(*version, target) {
-				other.Value = version.Value
-				others = append(others, other)
+	if p.row.IsShown() && (p.getConstraint().WithholdsDeletion || p.hasEdit()) {
+		for index := range p.row.Versions {
+			if version := &p.row.Versions[index]; undone[0].Dot.IsZero() && p.isExpected(version) {
+				p.revertedInserts = append(p.revertedInserts, version.GetReference())
 			}
 		}
-		isUndone = isUndone || isSuperseded
-		return isSuperseded
+		for _, deletion := range undone {
+			p.withholdDeletion(deletion)
+		}
+		return
+	}
+	outcome.IsWithheld = false
+	p.writeDeletions(undone)
+	p.removeContent()
+	p.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) && version.isDrafted() && version.IsDeletion() && version.Priority == commit.Pending && version.Origin.IsZero()
 	})
-	for _, other := range others {
-		if !slices.ContainsFunc(d.row.GetPresence(), func(held Version) bool { return held.isEffectiveDeletion() && held.GetOrigin() == other.GetOrigin() }) {
-			d.rewrite(other, commit.Derived)
+	p.visitCells(&target.Superseded, new(Row), func(column *schema.Column) { p.writeSurvivors(column, target.Superseded.GetRegister(column.ID)) })
+	p.revertPresence(target, false)
+}
+
+// writeSurvivors writes values, which a delete conflict of the selected row had held.
+func (p *Planner) writeSurvivors(column *schema.Column, values []Version) {
+	if values[0].Priority != commit.Pending {
+		p.replaceCell(column, values, false)
+		return
+	}
+	p.writeValues(column, values, commit.Pending)
+	register := p.row.GetRegister(column.ID)
+	register[slices.IndexFunc(register, func(version Version) bool { return version.Dot == p.stamp.Dot })].ReplacesDeleted = values[0].ReplacesDeleted
+}
+
+// writeDeletions writes deletions again, for the selected row.
+func (p *Planner) writeDeletions(deletions []Version) {
+	model := p.NewDeletion(p.birthKey)
+	model.Priority = commit.Derived
+	for _, deletion := range deletions {
+		origin, held := deletion.GetOrigin(), p.row.ListDeletionsOf(p.generation)
+		if slices.ContainsFunc(held, func(other Version) bool { return other.isDrafted() && other.Origin == origin }) {
+			continue
+		} else if !p.isOfSelectedRow(deletion) || !deletion.IsDeletion() {
+			deletion.Value, deletion.Annotation = model.Value, model.Annotation
+		}
+		deletion.Origin = origin
+		p.rewrite(deletion.WithRange(p.generation, model.GetRangeEnd()).WithFlag(FlagRepeated, hasOrigin(held, origin)), commit.Derived)
+	}
+}
+
+// returnRow undoes the deletions in made, and puts those in undone in effect again. It writes every prior value, so that none is lost
+// whatever arrives later. Another commit's deletion of the row stays, in a delete conflict.
+func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
+	hasRemovedRow := target.Superseded.findLiveVersion() != nil
+	isReverted := func(deletion Version) bool {
+		return hasOrigin(made, deletion.getFirstWriter()) || hasRemovedRow && made[0].Origin.IsZero() && p.undoesSameInsert(&deletion, target)
+	}
+	var remaining []Version
+	for _, deletion := range p.GetRecord().ListDeletionsOf(p.generation) {
+		originals := p.unfoldDeletion(deletion)
+		if deletion.Kind == commit.KindResolution && deletion.Origin.IsZero() && !isReverted(deletion) && p.getTimeline().findRecord(deletion.Dot) == nil {
+			return ErrContentCollected
+		}
+		if others := slices.DeleteFunc(slices.Clone(originals), isReverted); len(others) < len(originals) {
+			undone = append(undone, others...)
+		} else {
+			remaining = append(remaining, deletion)
 		}
 	}
-	return isUndone
+	isWhole := p.hasValues(&target.Superseded) && (hasRemovedRow || p.row.findLiveVersion() != nil)
+	if isWhole || len(remaining)+len(undone) > 0 {
+		p.ReleaseRow(func(deletion *Version) bool { return slices.ContainsFunc(p.unfoldDeletion(*deletion), isReverted) })
+		p.supersede(func(version *Version) bool {
+			return !isColumn(version.Column) && version.IsDeletion() && version.Priority == commit.Pending && hasOrigin(made, version.getFirstWriter())
+		})
+	}
+	if len(undone) > 0 {
+		p.writeDeletions(undone)
+	}
+	if p.revertPresence(target, false); p.row.IsDeleted() || p.before.IsShown() {
+		p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
+			if prior := target.Superseded.GetRegister(column.ID); column.Drop == nil || len(prior) == 0 || target.Superseded.hasColumnDropConflict(column) {
+				p.replaceCell(column, prior, false)
+			}
+		})
+		return nil
+	}
+	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
+		p.restoreCell(column, &target.Superseded, target.Dot)
+	})
+	p.restoreImpliedVersions(target)
+	if slices.ContainsFunc(p.stored.GetPresence(), func(deletion Version) bool { return deletion.Kind == commit.KindResolution }) {
+		p.markDiscardedInserts(new(p.getTimeline().GetRowTombstone(p.table, p.generation)))
+	}
+	return nil
+}
+
+// undoesSameInsert reports whether deletion and target are concurrent reverts of one insert, which are one deletion.
+func (p *Planner) undoesSameInsert(deletion *Version, target *rowEffect) bool {
+	if target.Kind != commit.KindRevert || deletion.Kind != commit.KindRevert || !deletion.Origin.IsZero() || deletion.isDrafted() {
+		return false
+	}
+	removed, _ := p.getTimeline().readSuperseded(deletion.Dot)
+	return slices.ContainsFunc(removed.GetPresence(), func(version Version) bool { return version.isCopyOf(target.Superseded.findLiveVersion()) })
+}
+
+// hasValues reports whether the selected row or removed has a value in each cell that ever had one. A resolution can have discarded them.
+func (p *Planner) hasValues(removed *Row) bool {
+	isMissing := func(column *schema.Column) bool {
+		return column.IsStored && !column.IsAdded && len(removed.GetRegister(column.ID))+len(p.getCell(column)) == 0 &&
+			(len(removed.Versions) == len(removed.GetPresence()) || slices.ContainsFunc(p.getTimeline().listVersions(), func(version Version) bool {
+				return version.Column == column.ID && version.Generation == p.generation
+			}))
+	}
+	return !slices.ContainsFunc(p.table.Columns, isMissing) && (!value.IsNullKey(p.birthKey) || !isMissing(keyRegister))
+}
+
+// restoreCell gives a row that has returned its values of column in removed, which the commit deleter removed.
+func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causal.Dot) {
+	prior := removed.GetRegister(column.ID)
+	if len(prior) == 0 {
+		p.withdrawCell(column)
+		return
+	}
+	p.supersedeExpected(column.ID)
+	prior, _ = p.applyReferences(column, p.skipRevertedValues(column, prior))
+	switch {
+	case column.Drop != nil:
+		p.restoreDroppedCell(column, removed, deleter)
+	case p.isGreatestToRestore(column, prior):
+		greatest := *findGreatest(column, prior)
+		greatest.Marks = commit.NewMarks(greatest.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
+		p.rewrite(greatest, p.getRestorePriority(column.ID))
+	default:
+		p.writeAboveLosers(column, prior, func(version *Version) bool { return p.hadLostTo(column, version, &prior[0]) })
+	}
+}
+
+// restoreDroppedCell is restoreCell for a dropped column, so that the row is whole if the drop is undone. If the row was deleted
+// when the column was dropped, a migration cannot have copied its value, and a schema conflict holds it.
+func (p *Planner) restoreDroppedCell(column *schema.Column, removed *Row, deleter causal.Dot) {
+	prior, edits := slices.Clone(removed.GetRegister(column.ID)), p.getCell(column)
+	switch wasDeletedAtDrop := column.Drop.Seen.Covers(deleter); {
+	case removed.hasColumnDropConflict(column):
+		p.writeValues(column, prior, p.getRestorePriority(column.ID))
+	case len(edits) > 0:
+		if edits[0].Priority != commit.Pending && wasDeletedAtDrop && p.stored.wasDroppedInConflict(column) && !p.row.hasColumnDropConflict(column) {
+			p.rewrite(edits[0], commit.Derived) // the edit was in its conflict only because the row was deleted
+		}
+	case wasDeletedAtDrop && !prior[0].Value.IsNull():
+		p.writeValues(column, prior, commit.Derived)
+	default:
+		for index := range prior {
+			// A drop covers the commits of the versions that it saw, which need not include their origins.
+			if !column.Drop.Seen.Covers(prior[index].GetOrigin()) {
+				prior[index].Origin = prior[index].Dot
+			}
+		}
+		p.writeValues(column, prior, commit.Pending)
+	}
 }
 
 // hadLostTo reports whether version, which survived the deletion that removed prior, competed with prior and lost. A
 // revert or merge that replaced prior can rank below it too, but is a surviving edit.
-func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
-	// resumeGeneration can have given the version a new stamp.
-	if index := slices.IndexFunc(d.previous.Versions, func(held Version) bool {
-		return held.Column == version.Column && held.GetOrigin() == version.GetOrigin()
-	}); index >= 0 {
-		version = &d.previous.Versions[index]
-	}
+func (p *Planner) hadLostTo(column *schema.Column, version, prior *Version) bool {
 	if version.Priority == commit.Pending {
-		return true
+		return !version.ReplacesDeleted
 	} else if column.MergesByMax || compareVersions(version, prior) < 0 {
 		return false
 	}
-	return !slices.ContainsFunc(d.getTimeline().records, func(record Supersession) bool {
+	return !slices.ContainsFunc(p.getTimeline().records, func(record Supersession) bool {
 		return record.By.Dot == version.Dot &&
 			slices.ContainsFunc(record.Versions, func(replaced Version) bool { return replaced.GetReference() == prior.GetReference() })
-	})
-}
-
-// revertDeletion writes every column's prior value, so that none is lost whatever arrives later. Another
-// commit's deletion of the row stays, in a delete conflict.
-func (d *Draft) revertDeletion(target *Effect) {
-	d.supersedeExpected(isColumn)
-	isUndone, presence := d.supersedeDeletion(target), target.Superseded.Versions[0]
-	if move := getMoveRecord(d.previous.Versions[0].Value); move.isAboutRowAfter(presence.Generation) {
-		presence.Value = replaceMoveRecord(presence.Value, move)
-	}
-	presence.Value = changePresence(presence.Value, false, presence.Generation)
-	if isUndone && !d.row.hasDeletionOf(&target.Superseded) && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
-		d.restoreRow(target, presence)
-		return
-	}
-	if isUndone {
-		d.writePresence(d.row.Versions[0].Value, false, commit.Pending)
-	}
-	d.proposeRow(target)
-}
-
-// revertAddedDeletion undoes a deletion that was written beside another, and so has no row to bring back.
-func (d *Draft) revertAddedDeletion(target *Effect) {
-	d.withdrawValues(target)
-	d.rewritePriorCells(target, d.row.IsDeleted())
-	// An effective deletion of target stays if the row has no other presence; see AddOmittedTombstone.
-	hasOther := slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot != target.Dot })
-	d.supersede(func(version *Version) bool {
-		return !isColumn(version.Column) && version.Dot == target.Dot && (hasOther || !version.isEffectiveDeletion())
-	})
-}
-
-// proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs. A row
-// without values conflicts by its presence alone.
-func (d *Draft) proposeRow(target *Effect) {
-	d.adoptGeneration(target.Superseded.GetGeneration())
-	for _, column := range d.table.Columns {
-		d.writeValues(column, target.Superseded.GetRegister(column.ID), commit.Pending)
-	}
-	if d.row.IsDeleted() && !d.row.hasDeleteConflict(d.table) {
-		d.writePresence(d.row.Versions[0].Value, false, commit.Pending)
-	}
-	d.reopenDropConflicts(target)
-}
-
-// restoreRow shows the row that target removed, whose live version was presence.
-func (d *Draft) restoreRow(target *Effect, presence Version) {
-	d.keepEarlierRemovals(func() { d.supersedePresenceToRestore(presence.Generation) })
-	if presence.Generation != d.generation {
-		d.resumeGeneration(presence.Generation)
-	}
-	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
-	presence.Marks = commit.NewMarks(slices.Concat(presence.getMarks(), target.markReturn(d.generation)))
-	d.rewrite(presence, commit.Derived)
-	d.rewriteEqualInserts(target, &presence)
-	d.reopenSpellingConflict(target)
-	d.keepSpellings(d.previous.GetPresence(), presence.Generation)
-	d.rewriteConflictingPresence(target)
-	d.keepPendingDeletions(target, presence.Generation)
-	for _, column := range d.table.Columns {
-		prior := d.skipRevertedValues(column, target.Superseded.GetRegister(column.ID))
-		if d.isGreatestToRestore(column, prior) {
-			greatest := *findGreatest(column, prior)
-			greatest.IsComputed = true
-			d.rewrite(greatest, d.getRestorePriority(column.ID))
-			continue
-		}
-		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
-	}
-	d.restoreImpliedVersions(target)
-	d.reopenDropConflicts(target)
-	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
-	d.restoreAcceptance(target)
-}
-
-// rewriteEqualInserts follows the write of restored, the highest presence that target superseded. The other commits that
-// inserted the row keep a version each, so that neither a revert nor a suppression takes the row for that of one alone.
-func (d *Draft) rewriteEqualInserts(target *Effect, restored *Version) {
-	for _, version := range target.Superseded.listArrivals() {
-		isWritten := func(held Version) bool { return held.GetOrigin() == version.GetOrigin() }
-		if slices.Equal(version.Value, target.Superseded.Versions[0].Value) && (version.Kind == commit.KindWrite || !version.Origin.IsZero()) &&
-			!slices.ContainsFunc(d.row.GetPresence(), isWritten) {
-			own := slices.DeleteFunc(slices.Clone(version.getMarks()), isReferenceMark)
-			shared := slices.DeleteFunc(slices.Clone(restored.getMarks()), func(mark commit.Mark) bool { return !isReferenceMark(mark) })
-			version.Value, version.Marks = restored.Value, commit.NewMarks(append(shared, own...))
-			d.rewrite(version, commit.Derived)
-		}
-	}
-}
-
-// keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which
-// had the given generation. One that only repeats a deletion which the step undoes is undone with it.
-func (d *Draft) keepPendingDeletions(target *Effect, generation uint32) {
-	presence := d.previous.GetPresence()
-	for _, version := range presence {
-		isRepeated := func(other Version) bool {
-			return other.isEffectiveDeletion() && other.GetOrigin() == version.GetOrigin()
-		}
-		if version.IsDeletion() && version.Generation == generation && version.Dot != target.Dot && !slices.ContainsFunc(presence, isRepeated) {
-			d.proposePresence(version)
-		}
-	}
-}
-
-// resumeGeneration passes the key back to the row of the given generation, with the edits that survived its removal.
-func (d *Draft) resumeGeneration(generation uint32) {
-	d.beginGeneration(generation)
-	d.rewriteSelected(func(version *Version) bool {
-		return version.Generation == generation && (isColumn(version.Column) || version.Priority == commit.Pending)
-	})
-}
-
-// reopenDropConflicts writes the values of dropped columns that were in a schema conflict before target removed them.
-func (d *Draft) reopenDropConflicts(target *Effect) {
-	for _, column := range d.table.DroppedColumns {
-		if target.Superseded.hasColumnDropConflict(column) {
-			d.writeValues(column, target.Superseded.GetRegister(column.ID), d.getRestorePriority(column.ID))
-		}
-	}
-}
-
-// revertRepeatedDeletion undoes the deletion of a row that was deleted already, as a resolution makes. The
-// row stays deleted, and the edits that target discarded return.
-func (d *Draft) revertRepeatedDeletion(target *Effect) {
-	isRepeated := d.isDeletedOnlyBy(target)
-	d.withdrawValues(target)
-	// Target can have reopened a delete conflict.
-	d.supersede(func(version *Version) bool {
-		return version.Dot == target.Dot && !isColumn(version.Column) && !version.IsDeletion()
-	})
-	if isRepeated {
-		d.supersedeDeletion(target)
-		for _, deletion := range target.Superseded.GetPresence() {
-			if deletion.isEffectiveDeletion() {
-				if !target.Superseded.HasCompetingMoves() || deletion.Generation == target.Superseded.GetGeneration() {
-					deletion.Generation = d.generation
-				}
-				d.rewrite(deletion, commit.Derived)
-			}
-		}
-	}
-	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
-	d.rewriteConflictingPresence(target)
-}
-
-// withdrawValues supersedes the values that target wrote to a deleted row. If the row has returned since, a cell keeps them unless it has another value to show.
-func (d *Draft) withdrawValues(target *Effect) {
-	d.supersedeExpected(func(id commit.ColumnID) bool {
-		return isColumn(id) && (!d.previous.IsShown() || len(target.Superseded.GetRegister(id)) > 0 ||
-			slices.ContainsFunc(d.previous.GetRegister(id), func(version Version) bool { return version.Dot != target.Dot }))
 	})
 }

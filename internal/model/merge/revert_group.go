@@ -12,18 +12,18 @@ import (
 
 // hasLaterGroupEdit reports whether a column in the group of the column id, which target did not write, shows a later
 // value. The prior value must not be combined with that one.
-func (d *Draft) hasLaterGroupEdit(id commit.ColumnID, target *Effect) bool {
-	position := d.table.GetPosition(id)
-	if position < 0 || d.table.Columns[position].Group == "" || len(target.Written.GetPresence()) > 0 {
+func (p *Planner) hasLaterGroupEdit(id commit.ColumnID, target *rowEffect) bool {
+	position := p.table.GetPosition(id)
+	if position < 0 || p.table.Columns[position].Group == "" || len(target.Written.GetPresence()) > 0 {
 		return false
 	}
-	return slices.ContainsFunc(d.table.Columns, func(member *schema.Column) bool {
-		if !isInGroupOf(member, d.table.Columns[position]) || len(target.Written.GetRegister(member.ID)) > 0 ||
-			d.previous.isOmittedBy(member, commit.VersionID{Dot: target.Dot}) {
+	return slices.ContainsFunc(p.table.Columns, func(member *schema.Column) bool {
+		if !isInGroupOf(member, p.table.Columns[position]) || len(target.Written.GetRegister(member.ID)) > 0 ||
+			p.before.isOmittedBy(member, commit.VersionID{Dot: target.Dot}) {
 			return false
 		}
-		shown := d.previous.FindShown(d.table, member)
-		return shown != nil && shown.Clock > target.Clock && slices.ContainsFunc(d.getTimeline().listVersions(), func(version Version) bool {
+		shown := p.before.FindShown(p.table, member)
+		return shown != nil && shown.Clock > target.Clock && slices.ContainsFunc(p.getTimeline().listVersions(), func(version Version) bool {
 			return version.Dot == shown.GetOrigin() && version.Clock > target.Clock
 		})
 	})
@@ -31,21 +31,30 @@ func (d *Draft) hasLaterGroupEdit(id commit.ColumnID, target *Effect) bool {
 
 // proposeRestOfGroups completes each pending prior value with what its group's other columns showed before target, so that
 // choosing it gives a combination that somebody wrote.
-func (d *Draft) proposeRestOfGroups(target *Effect) {
-	for _, member := range d.table.Columns {
-		if !member.IsStored || len(target.Written.GetRegister(member.ID)) > 0 || !slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
-			return isInGroupOf(member, column) && len(target.Written.GetRegister(column.ID)) > 0 && d.hasLaterGroupEdit(column.ID, target)
+func (p *Planner) proposeRestOfGroups(target *rowEffect) {
+	for _, member := range p.table.Columns {
+		if !member.IsStored || len(target.Written.GetRegister(member.ID)) > 0 || !slices.ContainsFunc(p.table.Columns, func(column *schema.Column) bool {
+			return isInGroupOf(member, column) && len(target.Written.GetRegister(column.ID)) > 0 && p.hasLaterGroupEdit(column.ID, target)
 		}) {
 			continue
 		}
-		prior := Version{Value: member.Fill}
-		for _, version := range (&Row{Versions: d.getTimeline().listVersions()}).GetRegister(member.ID) {
-			if version.Generation == target.Written.GetGeneration() && version.Priority != commit.Pending && version.Clock < target.Clock && version.Clock > prior.Clock {
-				prior = version
-			}
+		p.proposeEarlierValue(member, target)
+	}
+}
+
+// proposeEarlierValue writes what column showed before target as a pending version, if that is retained.
+func (p *Planner) proposeEarlierValue(column *schema.Column, target *rowEffect) {
+	if shown := p.before.FindShown(p.table, column); shown != nil && shown.Clock < target.Clock {
+		p.writeValues(column, []Version{*shown}, commit.Pending)
+		return
+	}
+	prior, timeline := Version{Value: column.Fill}, p.getTimeline()
+	for _, version := range (&Row{Versions: timeline.listVersions()}).GetRegister(column.ID) {
+		if version.Generation == p.generation && version.Priority != commit.Pending && version.Clock < target.Clock && version.Clock > prior.Clock {
+			prior = version
 		}
-		if loaded, isLoaded := d.getTimeline().loadValues([]Version{prior}); isLoaded {
-			d.writeValues(member, loaded, commit.Pending)
-		}
+	}
+	if loaded, isLoaded := timeline.loadValues([]Version{prior}); isLoaded && (prior.Clock != 0 || column.IsAdded) {
+		p.writeValues(column, loaded, commit.Pending)
 	}
 }

@@ -11,15 +11,15 @@ import (
 
 // skipRevertedValues returns the versions to put back in place of prior. If the commit that wrote them was reverted while a
 // later edit hid it, that revert left its own prior value as a pending version, which now takes effect.
-func (d *Draft) skipRevertedValues(column *schema.Column, prior []Version) []Version {
-	register := selectGeneration(d.row.GetRegister(column.ID), d.generation)
+func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []Version {
+	register := selectGeneration(p.row.GetRegister(column.ID), p.generation)
 	if !column.MergesByMax || len(prior) == 0 || len(register) == 0 || register[0].Priority != commit.Pending {
 		return prior
 	}
 	for range register { // each version replaces prior at most once
-		replaced, _ := d.getTimeline().readSuperseded(findGreatest(column, prior).GetOrigin())
+		replaced, _ := p.getTimeline().readSuperseded(findGreatest(column, prior).GetOrigin())
 		index := slices.IndexFunc(register, func(pending Version) bool {
-			return pending.Kind == commit.KindRevert && !pending.IsComputed &&
+			return pending.Kind == commit.KindRevert && !pending.isRestoredGreatest() &&
 				slices.ContainsFunc(replaced.GetRegister(column.ID), func(version Version) bool { return version.GetOrigin() == pending.GetOrigin() })
 		})
 		if index < 0 {
@@ -32,17 +32,17 @@ func (d *Draft) skipRevertedValues(column *schema.Column, prior []Version) []Ver
 
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions
 // before the row's removal. The greatest then keeps competing with concurrent edits; see findGreatest.
-func (d *Draft) isGreatestToRestore(column *schema.Column, prior []Version) bool {
-	if !column.MergesByMax || len(prior) == 0 || prior[len(prior)-1].Generation != d.adoptedGeneration && prior[len(prior)-1].Generation != d.generation {
+func (p *Planner) isGreatestToRestore(column *schema.Column, prior []Version) bool {
+	if !column.MergesByMax || len(prior) == 0 {
 		return false
 	}
 	greatest, supersessionCount := findGreatest(column, prior), 0
-	if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) > 0 {
-		for _, record := range d.getTimeline().records {
+	if len(selectGeneration(p.row.GetRegister(column.ID), p.generation)) > 0 {
+		for _, record := range p.getTimeline().records {
 			if slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == greatest.GetReference() }) {
 				supersessionCount++
 			}
 		}
 	}
-	return supersessionCount <= 1 && (greatest.Kind != commit.KindRevert || greatest.IsComputed)
+	return supersessionCount <= 1 && (greatest.Kind != commit.KindRevert || greatest.isRestoredGreatest())
 }

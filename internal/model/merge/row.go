@@ -1,6 +1,10 @@
 // Package merge holds the rules by which row operations combine. It is pure: no I/O, time or randomness.
 //
-// A row is one multi-value register per column, plus one for presence. An operation removes the
+// A Record holds the rows that were inserted under one key; a RowID names one of them for good (record.go). Start with row.go, presence.go
+// and row_key.go for what a row shows, write.go for SQL, resolve.go and restore.go for resolutions, and planner.go for reverts and
+// branch merges. The files legacy_*.go only read formats 1 to 3.
+//
+// A row is one multi-value register per column, plus one for presence and one for its primary key. An operation removes the
 // versions that it names and adds its own, so concurrent operations commute, and a row's versions are
 // a function of the set of commits applied. What the row shows, and its conflicts, derive from its
 // versions and the table's definition.
@@ -9,6 +13,8 @@ package merge
 import (
 	"cmp"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -73,20 +79,27 @@ func compareRanks(left, right *Version) int {
 		right.Dot.Compare(left.Dot), cmp.Compare(left.Ordinal, right.Ordinal))
 }
 
-// Row is the replicated state of one primary key. The zero Row was never written. Values alias the
+// Row is the replicated state of one row or, as a Record, of all rows with one birth key. The zero Row was never written. Values alias the
 // buffers that the row was decoded or built from.
 type Row struct {
 	// Versions holds every register, ordered by column and then highest first.
 	Versions []Version
 	// History is local: it depends on arrival order and retention, and never affects what is shown.
 	History History
-	// IsSuppressed is derived from the row's previous key; see suppression.go.
-	IsSuppressed bool
+	// BirthKey is the key of the record. It is not encoded: whoever reads a stored record sets it.
+	BirthKey []byte
+	// Strays is set by SelectRow; see separation.go.
+	Strays []Version
+	// IsSuppressed is derived; see suppressed_rows.go. In a record it is that of the highest generation, and earlierSuppressed lists the others.
+	IsSuppressed      bool
+	earlierSuppressed []uint32
+	// Forwarding is derived from the rows that have the record's key. Append omits it.
+	Forwarding Forwarding
 }
 
 // Reset empties the row and keeps its capacity.
 func (r *Row) Reset() {
-	r.Versions, r.IsSuppressed = r.Versions[:0], false
+	r.Versions, r.Strays, r.IsSuppressed, r.earlierSuppressed, r.Forwarding = r.Versions[:0], nil, false, nil, nil
 	r.History.Reset()
 }
 
@@ -119,7 +132,7 @@ func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
 // the operations that its author had seen. The superseded versions move to the row's history.
 func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 	vacantCount := 0
-	if len(operation.Supersedes) > 0 || stamp.Kind == commit.KindMerge && CountRowWrites(operation) < len(operation.Writes) {
+	if len(operation.Supersedes) > 0 || stamp.Kind != commit.KindWrite && CountRowWrites(operation) < len(operation.Writes) {
 		vacantCount = r.supersede(operation.Supersedes, ListLastValues(operation, stamp), stamp)
 	}
 	ordinal := uint32(0)
@@ -222,13 +235,16 @@ func (r *Row) findVersion(reference commit.Reference) int {
 	return -1
 }
 
-// GetFingerprint returns a hash of the IDs of the row's versions, and of IsSuppressed. Any operation changes it, and
+// GetFingerprint returns a hash of the IDs of the row's versions, and of the derived fields. Any operation changes it, and
 // garbage collection does not.
 func (r *Row) GetFingerprint() uint64 {
 	const prime = 0x9e3779b97f4a7c15
-	var fingerprint uint64
+	fingerprint := uint64(len(r.earlierSuppressed))
 	if r.IsSuppressed {
-		fingerprint = prime
+		fingerprint += prime
+	}
+	if r.Forwarding != nil {
+		fingerprint += xxhash.Sum64(r.Forwarding)
 	}
 	for index := range r.Versions {
 		version := &r.Versions[index]

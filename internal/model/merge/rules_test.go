@@ -109,7 +109,7 @@ func TestRevert(t *testing.T) {
 		{name: "insertion edited since", writes: []string{"delete", "name=Eve"}, laterEdit: "phone=333", expected: "name=Eve phone=333 !delete"},
 		{name: "insertion edited offline", writes: []string{"delete", "name=Eve"}, offlineEdit: "phone=333", expected: "deleted !delete"},
 		{name: "deletion", writes: []string{"phone=222", "delete"}, expected: "phone=222"},
-		{name: "deletion of a row inserted since", writes: []string{"delete"}, laterEdit: "name=Eve", expected: "name=Eve !update:name"},
+		{name: "deletion of a row inserted since", writes: []string{"delete"}, laterEdit: "name=Eve", expected: "name=Eve !unique"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			clinic, laptop := newReplicas(t)
@@ -145,7 +145,7 @@ func TestResolutionAndItsRevert(t *testing.T) {
 	}
 	deleteRow := func(_ *replica, draft *Draft) { draft.Delete() }
 	restoreRow := func(r *replica, draft *Draft) {
-		require.NoError(r.t, draft.Restore(new(r.getTimeline().GetTombstone(r.table))))
+		require.NoError(r.t, draft.Restore(new(r.getTimeline().GetRowTombstone(r.table, 0)), true))
 	}
 	for _, test := range []struct {
 		name, clinic, laptop string
@@ -181,7 +181,7 @@ func TestDeletionMarkerCannotBeRestored(t *testing.T) {
 
 	var draft Draft
 	draft.Reset(clinic.table, &clinic.row, commit.KindResolution)
-	require.ErrorIs(t, draft.Restore(new(clinic.getTimeline().GetTombstone(clinic.table))), ErrContentCollected)
+	require.ErrorIs(t, draft.Restore(new(clinic.getTimeline().GetRowTombstone(clinic.table, 0)), true), ErrContentCollected)
 	require.ErrorIs(t, clinic.getTimeline().LoadEffect(new(Effect), &deletion.operation, deletion.Stamp), ErrContentCollected)
 }
 
@@ -191,7 +191,7 @@ func TestMergeBranch(t *testing.T) {
 		branch, node []string
 		expected     string
 	}{
-		{"net change", []string{"name=Eve phone=222", "name=Ada"}, []string{"name=Ben"}, "name=Ben phone=222"},
+		{"undone change", []string{"name=Eve phone=222", "name=Ada"}, []string{"name=Ben"}, "name=Ben phone=222 !update:name"},
 		{"cell edited on the node", []string{"name=Eve phone=222"}, []string{"phone=333"}, "name=Eve phone=333 !update:phone"},
 		{"deletion", []string{"delete"}, nil, "deleted"},
 		{"deletion of a row edited on the node", []string{"delete"}, []string{"phone=333"}, "phone=333 !delete"},
@@ -199,12 +199,12 @@ func TestMergeBranch(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			node, branch := newReplicas(t)
-			state := BranchState{Held: branch.applied, Base: causal.Coverage{}, Merged: maps.Clone(branch.applied)}
+			state := BranchState{Held: branch.applied, Base: maps.Clone(branch.applied), Merged: maps.Clone(branch.applied)}
 			node.writeAll(test.node)
 			branch.writeAll(test.branch)
-			change := BranchChange{State: &state, Table: branch.table, Before: new(Row), After: &branch.row}
+			change := BranchChange{State: &state, Table: branch.table, Before: new(Row), After: &branch.row, Timeline: branch.getTimeline()}
 			require.NoError(t, branch.getTimeline().Rewind(change.Before, state.IsUnmerged))
-			node.commitDraft(commit.KindMerge, func(draft *Draft) { draft.MergeBranch(&change) })
+			node.commitPlan(commit.KindMerge, func(planner *Planner) { planner.MergeBranch(&change) })
 			require.Equal(t, test.expected, node.describe())
 		})
 	}
@@ -238,7 +238,7 @@ func TestLocalValuesAreRestoredOnlyIfTheMarkerHasTheirChecksum(t *testing.T) {
 
 			var draft Draft
 			draft.Reset(laptop.table, &laptop.row, commit.KindResolution)
-			require.ErrorIs(t, draft.Restore(new(laptop.getTimeline().GetTombstone(laptop.table))), test.expectedErr)
+			require.ErrorIs(t, draft.Restore(new(laptop.getTimeline().GetRowTombstone(laptop.table, 0)), true), test.expectedErr)
 			require.Equal(t, test.expectedErr == nil, draft.GetRow().IsShown())
 		})
 	}

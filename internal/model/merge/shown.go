@@ -43,12 +43,12 @@ func findWrite(register []Version, id commit.VersionID) int {
 
 // findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
 // a value that a revert or a retype wrote again beside a merge's or one of higher priority, which it would hide without a conflict, unless
-// IsComputed marks it as the greatest value of a row that the revert restored. It also skips the value of another row.
+// it is the greatest value of a row that the revert restored. It also skips the value of another row.
 func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
 	var greatestKey []byte
 	for index := range register {
 		isBelowEdit := register[index].Priority < register[0].Priority || register[index].IsPriorValue && register[0].Kind == commit.KindMerge
-		if register[index].Kind == commit.KindRevert && isBelowEdit && !register[index].IsComputed || register[index].Kind == commit.KindSchema && isBelowEdit ||
+		if register[index].Kind == commit.KindRevert && isBelowEdit && !register[index].isRestoredGreatest() || register[index].Kind == commit.KindSchema && isBelowEdit ||
 			register[index].isOfOtherRow() != register[0].isOfOtherRow() {
 			continue
 		}

@@ -38,7 +38,7 @@ func (e *Effect) IsInsertion() bool {
 
 // IsReplacement reports whether the commit passed the key of a shown row to another row.
 func (e *Effect) IsReplacement() bool {
-	return e.Superseded.IsShown() && e.Written.IsShown() && e.Written.GetGeneration() > e.Superseded.GetGeneration()
+	return e.Superseded.IsShown() && e.Written.IsShown() && e.Written.GetGeneration() != e.Superseded.GetGeneration()
 }
 
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
@@ -215,6 +215,7 @@ func (t *Timeline) listVersions() []Version {
 // those must include every commit that depends on it.
 func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 	past.Reset()
+	past.BirthKey = t.row.BirthKey
 	past.Versions = append(past.Versions, t.row.Versions...)
 	for index := range t.records {
 		record, isComplete := &t.records[index], true
@@ -271,3 +272,21 @@ func (t *Timeline) collectReferences(isSelected func(by causal.Dot) bool) map[co
 	}
 	return references
 }
+
+// ReadRemovedRow returns the retained versions that the commit by superseded.
+func (t *Timeline) ReadRemovedRow(by causal.Dot) *Row {
+	removed, _ := t.readSuperseded(by)
+	return &removed
+}
+
+// readSuperseded returns the versions of any row that a commit removed, and whether it has all of them.
+func (t *Timeline) readSuperseded(by causal.Dot) (superseded Record, isComplete bool) {
+	if record := t.findRecord(by); record != nil {
+		superseded.Versions, isComplete = t.appendCompleted(nil, record)
+		sortVersions(superseded.Versions)
+	}
+	return superseded, isComplete
+}
+
+// HasRecord reports whether the timeline has the record of what the commit by superseded.
+func (t *Timeline) HasRecord(by causal.Dot) bool { return t.findRecord(by) != nil }

@@ -10,140 +10,107 @@ import (
 
 // Tombstone is the content of a deleted row.
 type Tombstone struct {
-	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded or repeated.
-	// Each commit is followed by the origin of its deletion.
-	Deletions []causal.Dot
-	// OriginalDeletions lists the origins of the deletions that a revert among Deletions put back in effect by undoing the row's return,
-	// those of the replacements that a merge left pending beside a deletion, and those of the row's removals that the key's later rows
-	// have superseded. All of them removed children too.
-	OriginalDeletions []causal.Dot
-	// Last holds, for each column, the version that the row showed before the deletions.
+	// Deletions lists the versions that hide the row, with each folded marker replaced by the retained deletions that it stands for.
+	Deletions []Version
+	// Causes lists the origins of the row's own deletions, with those that a later one has replaced. Each can have removed children.
+	Causes []causal.Dot
+	// Last holds, for each column and for the key, the version that the row showed before the deletions. If those removed
+	// different inserts, it holds the version of each.
 	Last Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
 	IsComplete bool
+	// HasIncompleteRecord is true if the record of a deletion is retained, but lacks a value.
+	HasIncompleteRecord bool
 	// HasRetainedChildren is true if the row has the record of its only deletion. Garbage collection keeps that record
 	// and those of the rows that the deletion cascaded to together.
 	HasRetainedChildren bool
-	// IsAmbiguous is true if a resolution discarded another row that was inserted under the key concurrently with the
-	// deletion. A reference to the key can mean either row.
+	// IsAmbiguous is true if a resolution discarded a concurrent insert of the row with other values. A reference can mean either.
 	IsAmbiguous bool
-	// hasUnknownRemoval is true if a deletion is a marker, and this node lacks the versions that it removed.
+	// discardedTags holds the tags of such inserts.
+	discardedTags Tags
+	// hasUnknownRemoval is true if this node lacks the versions that a deletion removed.
 	hasUnknownRemoval bool
-	// generation is that of the latest row with the key that no resolution has discarded.
-	generation uint32
-	// inserts holds the live presence versions, current or removed by the deletions.
+	generation        uint32
+	// inserts holds the live presence versions, current or removed by the deletions, one for each origin.
 	inserts []Version
-	// overwritten holds the versions that a commit other than the deletions superseded.
+	// accepted holds the parents that the row had accepted.
+	accepted ReferenceMarks
+	// writers lists the commits that wrote or repeated a deletion of the row.
+	writers []causal.Dot
+	// overwritten holds the versions that an edit replaced.
 	overwritten map[commit.Reference]bool
 }
 
-// GetTombstone returns the content of the row, which is deleted.
-func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
-	tombstone := Tombstone{IsComplete: true, HasRetainedChildren: true, generation: t.row.GetGeneration()}
+// GetRowTombstone returns the content of the deleted row of the given generation.
+func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombstone {
+	tombstone := Tombstone{Deletions: t.UnfoldDeletions(generation), IsComplete: true, generation: generation}
+	row := t.row.SelectRow(generation)
 	removed, discarded := t.collectRemoved(&tombstone)
-	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
+	t.addUndoneCauses(&tombstone, row)
+	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.writers, by) })
 	t.applyLastValues(&tombstone, &removed)
-
-	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(presence Version) bool {
-		return presence.IsDeletion() || t.hasOutlivedRow(table, &presence, &removed, &discarded)
-	})
-	if sortVersions(live); len(live) > 0 {
-		tombstone.generation, tombstone.inserts = live[0].Generation, slices.CompactFunc(slices.Clone(live), func(left, right Version) bool { return left.GetID() == right.GetID() })
-	}
-	if t.row.GetGeneration() > tombstone.generation {
-		tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, t.listRemovalsOf(tombstone.inserts, tombstone.generation)...)
-	}
 	// One resolution can have kept a row while another discarded its insertion.
-	if t.row.lacksColumnOf(table, &discarded, tombstone.generation) &&
-		!slices.ContainsFunc(removed.Versions, func(version Version) bool {
-			return isColumn(version.Column) && version.Generation == tombstone.generation
-		}) {
+	if tombstone.IsComplete && len(removed.Versions) == len(removed.GetPresence()) && row.lacksColumnOf(table, &discarded) {
 		removed = discarded
 	}
-	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}
-	candidates.Versions[0].Generation = tombstone.generation
-	for _, version := range removed.Versions[len(removed.GetPresence()):] {
-		// One deletion can have removed an edit, and a concurrent one the value before that edit.
-		isNewer := func(other Version) bool {
-			return other.Generation == tombstone.generation && !tombstone.overwritten[other.GetReference()]
-		}
-		if isNewer(version) || version.Generation == tombstone.generation && !slices.ContainsFunc(removed.GetRegister(version.Column), isNewer) {
-			candidates.Versions = append(candidates.Versions, version)
+	presence := slices.Concat(selectGeneration(row.GetPresence(), generation), removed.GetPresence())
+	for _, version := range presence {
+		if version.isKeyWrite() && !tombstone.hasInsert(version.GetOrigin()) {
+			tombstone.inserts = append(tombstone.inserts, version)
 		}
 	}
-	tombstone.Last.Versions = removed.Versions[:0] // removed is not read again
-	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
-		if shown := candidates.FindShown(table, column); shown != nil {
-			tombstone.Last.AddVersion(combineEqualReferences(candidates.GetRegister(column.ID), *shown))
+	tombstone.accepted = listAcceptedParents(removed.GetPresence()).OverrideMarks(row.listAcceptedParents())
+	tombstone.setLastValues(table, &removed)
+	for _, insert := range discarded.GetPresence() {
+		if insert.isKeyWrite() && !tombstone.hasInsert(insert.GetOrigin()) && tombstone.differsFrom(&discarded, insert.GetOrigin()) {
+			tombstone.IsAmbiguous, tombstone.discardedTags = true, tombstone.discardedTags.Add(insert.GetInsertTag())
 		}
 	}
-	tombstone.IsAmbiguous = slices.ContainsFunc(discarded.GetPresence(), func(insertion Version) bool {
-		return !insertion.IsDeletion() && insertion.Generation >= tombstone.generation && tombstone.differsFrom(&discarded, insertion.GetOrigin()) &&
-			!slices.ContainsFunc(live, func(presence Version) bool { return presence.GetOrigin() == insertion.GetOrigin() })
-	})
 	return tombstone
 }
 
-// listDeletionsOfEarlierRows returns the commits whose deletions in row, with their origins, removed an earlier row with the key
-// than that of the tombstone.
-func (t *Tombstone) listDeletionsOfEarlierRows(row *Row) (deletions []causal.Dot) {
-	for _, version := range row.GetPresence() {
-		if version.isEffectiveDeletion() && version.Generation < t.generation {
-			deletions = append(deletions, version.Dot, version.GetOrigin())
-		}
-	}
-	return deletions
+func (t *Tombstone) hasInsert(origin causal.Dot) bool {
+	return slices.ContainsFunc(t.inserts, func(insert Version) bool { return insert.GetOrigin() == origin })
 }
 
-// listRemovalsOf returns the origins of the retained deletions and replacements that superseded one of inserts, which are presence
-// versions, in the row of the given generation.
-func (t *Timeline) listRemovalsOf(inserts []Version, generation uint32) (origins []causal.Dot) {
-	for _, removal := range (&Row{Versions: t.listVersions()}).GetPresence() {
-		record := t.findRecord(removal.Dot)
-		if record == nil || removal.Priority == commit.Pending || !removal.IsDeletion() && removal.Generation <= generation ||
-			getMoveRecord(removal.Value).getDestination(generation) != nil {
-			continue
-		}
-		if slices.ContainsFunc(inserts, func(insert Version) bool {
-			return insert.Generation == generation && slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == insert.GetReference() })
-		}) {
-			origins = append(origins, removal.GetOrigin(), removal.Dot)
+func (t *Tombstone) setLastValues(table *schema.Table, removed *Row) {
+	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}
+	candidates.Versions[0].Generation, candidates.Versions[0].Value = t.generation, presenceLive
+	// One deletion can have removed an edit, and a concurrent one the value before that edit.
+	isNewer := func(version Version) bool { return !t.overwritten[version.GetReference()] }
+	for _, version := range removed.Versions[len(removed.GetPresence()):] {
+		if isNewer(version) || !slices.ContainsFunc(removed.GetRegister(version.Column), isNewer) {
+			candidates.Versions = append(candidates.Versions, version)
 		}
 	}
-	return origins
+	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
+		if register := candidates.GetRegister(column.ID); len(t.inserts) > 1 && column.Drop == nil {
+			for index, version := range register {
+				if findWrite(register, version.GetID()) == index {
+					t.Last.AddVersion(version)
+				}
+			}
+		} else if shown := candidates.FindShown(table, column); shown != nil {
+			t.Last.AddVersion(combineEqualReferences(candidates.GetRegister(column.ID), *shown))
+		}
+	}
+	if keys := candidates.GetRegister(commit.KeyColumn); len(keys) > 0 {
+		t.Last.AddVersion(keys[0])
+	}
 }
 
 // isOverwritten reports whether a commit other than the deletions superseded last, a version of Last. edit has survived in its column.
 // Without the record of edit, that is known only of an inserted value: a transaction has seen its row's only insert.
 func (t *Tombstone) isOverwritten(last, edit *Version) bool {
-	return t.overwritten[last.GetReference()] || t.IsComplete && len(t.inserts) == 1 && t.inserts[0].Dot == last.Dot &&
+	isConversionOfOverwritten := last.IsPriorValue && last.Kind == commit.KindMerge && t.overwritten[commit.Reference{Column: last.Column, ID: commit.VersionID{Dot: last.Origin}}]
+	return t.overwritten[last.GetReference()] || isConversionOfOverwritten || t.IsComplete && len(t.inserts) == 1 && t.inserts[0].Dot == last.Dot &&
 		last.Kind == commit.KindWrite && edit.Kind == commit.KindWrite && edit.Priority == commit.Direct && edit.Origin.IsZero() && !t.inserts[0].isRespelling()
 }
 
-// hasOutlivedRow reports whether presence is a live version without values, such as an affirmation, whose row was
-// discarded or replaced. removed and discarded are the results of collectRemoved.
-func (t *Timeline) hasOutlivedRow(table *schema.Table, presence *Version, removed, discarded *Row) bool {
-	if slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot }) {
-		return false
-	}
-	isOfRow := func(version Version) bool {
-		return isColumn(version.Column) && version.Generation == presence.Generation
-	}
-	if presence.Priority == commit.Pending { // a row that several reverts brought back can have no other presence
-		return presence.Generation != removed.GetGeneration() || removed.findVersion(presence.GetReference()) < 0 || !slices.ContainsFunc(removed.Versions, isOfRow)
-	}
-	return !slices.ContainsFunc(removed.Versions, isOfRow) &&
-		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
-			return len(removed.GetRegister(column.ID)) > 0 &&
-				!slices.ContainsFunc(slices.Concat(t.row.GetRegister(column.ID), discarded.GetRegister(column.ID)), isOfRow)
-		})
-}
-
-// lacksColumnOf reports whether other has a value of the given generation in a live column where r has none.
-func (r *Row) lacksColumnOf(table *schema.Table, other *Row, generation uint32) bool {
-	isOfRow := func(version Version) bool { return version.Generation == generation }
+// lacksColumnOf reports whether other has a value in a live column where r has none.
+func (r *Row) lacksColumnOf(table *schema.Table, other *Row) bool {
 	return slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
-		return slices.ContainsFunc(other.GetRegister(column.ID), isOfRow) && !slices.ContainsFunc(r.GetRegister(column.ID), isOfRow)
+		return len(other.GetRegister(column.ID)) > 0 && len(r.getCurrentRegister(column)) == 0
 	})
 }
 
@@ -155,38 +122,65 @@ func (t *Tombstone) differsFrom(other *Row, origin causal.Dot) bool {
 	})
 }
 
-// collectRemoved returns the versions that the row's deletions removed, and lists those in tombstone.
-// What a repeated deletion removed was hidden already, and was discarded on purpose.
-func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
-	var writers []causal.Dot
-	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
-		deletion := pending[0]
-		if deletion.isPendingReplacement() {
-			tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, deletion.GetOrigin())
-		}
-		if !deletion.isEffectiveDeletion() || slices.Contains(writers, deletion.Dot) {
+// UnfoldDeletions returns Tombstone.Deletions for the row of the given generation.
+func (t *Timeline) UnfoldDeletions(generation uint32) []Version {
+	return t.UnfoldMarkers(generation, t.row.ListDeletionsOf(generation))
+}
+
+// UnfoldMarkers is UnfoldDeletions for markers, which are current or superseded versions that cover the row. It modifies them.
+func (t *Timeline) UnfoldMarkers(generation uint32, markers []Version) (deletions []Version) {
+	isVisited := map[commit.VersionID]bool{}
+	for ; len(markers) > 0; markers = markers[1:] {
+		marker, count := markers[0], len(markers)
+		if isVisited[marker.GetID()] {
 			continue
 		}
-		writers = append(writers, deletion.Dot)
-		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
-		if deletion.Kind == commit.KindRevert {
-			for _, original := range t.listOriginalDeletions(deletion) {
-				tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, original.GetOrigin())
-			}
+		if isVisited[marker.GetID()] = true; marker.IsFoldedFor(generation) {
+			superseded, _ := t.readSuperseded(marker.Dot)
+			markers = append(markers, superseded.ListDeletionsOf(generation)...)
 		}
+		if len(markers) == count {
+			deletions = append(deletions, marker)
+		}
+	}
+	return deletions
+}
+
+// IsFoldedFor reports whether v, which covers the given generation, can have replaced that row's deletions without their origins.
+func (v *Version) IsFoldedFor(generation uint32) bool {
+	return v.HasFlag(FlagFolded) || v.Generation > generation
+}
+
+// mayHaveRemoved reports whether the author of v, which covers the given generation, can have seen that row.
+func (v *Version) mayHaveRemoved(generation uint32) bool {
+	return v.IsFoldedFor(generation) || v.Generation == generation && !v.HasFlag(FlagRowless)
+}
+
+// collectRemoved returns the versions of the row that its deletions removed. What a repeated deletion removed was hidden already, and was
+// discarded on purpose.
+func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
+	generation := tombstone.generation
+	for pending := t.row.ListDeletionsOf(generation); len(pending) > 0; pending = pending[1:] {
+		deletion := pending[0]
+		if tombstone.addCause(&deletion); slices.Contains(tombstone.writers, deletion.Dot) {
+			continue
+		}
+		tombstone.writers = append(tombstone.writers, deletion.Dot)
 		superseded, isComplete := t.readSuperseded(deletion.Dot)
-		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
-		if len(superseded.GetPresence()) == 0 {
-			superseded, isComplete = t.inferRemoval(&deletion)
-			tombstone.hasUnknownRemoval = tombstone.hasUnknownRemoval || len(superseded.Versions) == 0 && deletion.Clock <= MaxMarkerChecksum
+		tombstone.HasIncompleteRecord = tombstone.HasIncompleteRecord || !isComplete && t.HasRecord(deletion.Dot)
+		repeated, own := superseded.ListDeletionsOf(generation), superseded.selectContent(generation)
+		if tombstone.HasRetainedChildren = isComplete && len(tombstone.writers) == 1; deletion.mayHaveRemoved(generation) {
+			if len(repeated)+len(own.GetPresence()) == 0 {
+				superseded, isComplete = t.inferRemoval(&deletion, generation)
+				repeated, own = superseded.ListDeletionsOf(generation), superseded.selectContent(generation)
+				tombstone.hasUnknownRemoval = tombstone.hasUnknownRemoval || !isComplete
+			}
+			tombstone.IsComplete = tombstone.IsComplete && isComplete
 		}
-		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
-			pending = append(pending, superseded.GetPresence()...)
-			discarded.Versions = append(discarded.Versions, superseded.Versions...)
-		} else if removed.Versions == nil {
-			removed = superseded
+		if pending = append(pending, repeated...); len(repeated) > 0 {
+			discarded.Versions = append(discarded.Versions, own.Versions...)
 		} else {
-			removed.Versions = append(removed.Versions, superseded.Versions...)
+			removed.Versions = append(removed.Versions, own.Versions...)
 		}
 	}
 	if tombstone.hasUnknownRemoval { // that deletion can have removed newer values than the others
@@ -197,47 +191,83 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	return removed, discarded
 }
 
-// isPendingReplacement reports whether v is the presence of a branch's row, which a deletion outranked in the merge.
-func (v *Version) isPendingReplacement() bool {
-	return v.Kind == commit.KindMerge && v.Priority == commit.Pending && !v.IsDeletion() && !v.IsAffirmation()
+// selectContent returns the versions of the given generation, except its deletions.
+func (r *Record) selectContent(generation uint32) Row {
+	return Row{Versions: slices.DeleteFunc(slices.Clone(r.Versions), func(version Version) bool {
+		return version.Generation != generation || !isColumn(version.Column) && version.IsDeletion()
+	})}
 }
 
-// inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded no presence.
-func (t *Timeline) inferRemoval(deletion *Version) (removed Row, isComplete bool) {
-	if deletion.Clock != 0 && deletion.Clock <= MaxMarkerChecksum {
-		if removed.Versions = t.findRemovedByChecksum(deletion); removed.Versions == nil && deletion.Kind == commit.KindMerge {
-			if last, hasAll := t.readLastRemoval(deletion.Generation); hasAll && matchesMarker(last.Versions, deletion) {
-				removed = last
-			}
-		}
-		return removed, removed.Versions != nil
-	} else if deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert {
-		return t.readLastRemoval(deletion.Generation)
+func (t *Tombstone) addCause(deletion *Version) {
+	isUnfolded := slices.ContainsFunc(t.Deletions, func(other Version) bool { return other.GetID() == deletion.GetID() })
+	if origin := deletion.GetOrigin(); deletion.mayHaveRemoved(t.generation) && (isUnfolded || !deletion.IsFoldedFor(t.generation)) && !slices.Contains(t.Causes, origin) {
+		t.Causes = append(t.Causes, origin)
 	}
-	return removed, false
 }
 
-// readSuperseded returns the versions that a commit removed, and whether it has all of them. For a reference that a merge has
-// cleared, that is the one which the row had on the branch.
-func (t *Timeline) readSuperseded(by causal.Dot) (superseded Row, isComplete bool) {
-	if record := t.findRecord(by); record != nil {
-		superseded.Versions, isComplete = t.appendCompleted(nil, record)
-		superseded.Versions = t.replaceByClearedReferences(superseded.Versions, record)
-		sortVersions(superseded.Versions)
-	}
-	return superseded, isComplete
-}
-
-// readLastRemoval is readSuperseded for the latest deletion of the shown row of the given generation. It stands for a
-// deletion that a merge or revert added beside it, which superseded nothing.
-func (t *Timeline) readLastRemoval(generation uint32) (removed Row, isComplete bool) {
-	var clock causal.Clock
-	for _, deletion := range (&Row{Versions: t.listVersions()}).GetPresence() {
-		if deletion.isEffectiveDeletion() && deletion.Generation == generation && deletion.Clock >= clock {
-			if superseded, hasAll := t.readSuperseded(deletion.Dot); superseded.IsShown() {
-				removed, isComplete, clock = superseded, hasAll, deletion.Clock
+// addUndoneCauses adds the deletions that a commit undid while another kept row hidden, so that their children did not return.
+func (t *Timeline) addUndoneCauses(tombstone *Tombstone, row *Row) {
+	for _, version := range row.GetPresence() {
+		if !version.IsDeletion() && version.Kind != commit.KindWrite {
+			superseded, _ := t.readSuperseded(version.Dot)
+			for _, deletion := range superseded.ListDeletionsOf(tombstone.generation) {
+				tombstone.addCause(&deletion)
 			}
 		}
 	}
-	return removed, isComplete
+}
+
+// inferRemoval is readSuperseded for a deletion without a record of the row: a deletion marker, or one that a merge or a revert
+// wrote beside another and that removed nothing.
+func (t *Timeline) inferRemoval(deletion *Version, generation uint32) (removed Row, isComplete bool) {
+	if deletion.Clock > MaxMarkerChecksum {
+		return removed, deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert
+	} else if deletion.Clock != 0 {
+		removed.Versions = t.findRemovedByChecksum(deletion, generation)
+	}
+	return removed, removed.Versions != nil
+}
+
+// applyLastValues adds the last values of the tombstone's deletions to removed, and counts the versions that those replace as overwritten.
+func (t *Timeline) applyLastValues(tombstone *Tombstone, removed *Row) {
+	if tombstone.hasUnknownRemoval { // see collectRemoved
+		return
+	}
+	for _, writer := range tombstone.writers {
+		for _, last := range t.readLastValues(writer) {
+			if last.Generation != tombstone.generation {
+				continue
+			}
+			for _, version := range t.findRecord(writer).Versions {
+				if version.Column == last.Column && !version.IsLastValue() && (version.Value == nil || version.Generation == last.Generation) {
+					tombstone.overwritten[version.GetReference()] = true
+				}
+			}
+			removed.AddVersion(last)
+		}
+	}
+}
+
+// ListDeletedGenerations returns, in ascending order, the generations of the deleted rows that have a current or a retained version.
+func (t *Timeline) ListDeletedGenerations() []uint32 {
+	generations := t.row.ListGenerations()
+	for _, record := range t.records {
+		for index := range record.Versions {
+			if version := &record.Versions[index]; !isColumn(version.Column) && version.Value != nil && !version.IsDeletion() {
+				generations = append(generations, version.Generation)
+			}
+		}
+	}
+	slices.Sort(generations)
+	return slices.DeleteFunc(slices.Compact(generations), func(generation uint32) bool { return len(t.row.ListDeletionsOf(generation)) == 0 })
+}
+
+// GetLastRow returns the retained versions that stored, the deleted row, showed last. Its presence is that of stored if the inserts are collected.
+func (t *Tombstone) GetLastRow(stored *Row) *Row {
+	last := &Row{BirthKey: stored.BirthKey, Versions: slices.Concat(t.inserts, t.Last.Versions)}
+	if len(t.inserts) == 0 {
+		last.Versions = append(last.Versions, stored.GetPresence()...)
+	}
+	sortVersions(last.Versions)
+	return last
 }

@@ -55,25 +55,23 @@ func (r *Row) hasUnfitValue(table *schema.Table, column *schema.Column) bool {
 	return column.HasFillConflict && r.FindShown(table, column) == nil || len(r.ListUnfitVersions(table, column)) > 0
 }
 
-// repeatUnfitValue applies if written is the placeholder that source shows in column. It writes the value behind
+// repeatUnfitValue applies if written is the placeholder that the row shows in column. It writes the value behind
 // that, if there is one, and returns true.
-func (b *writeBuilder) repeatUnfitValue(source *Row, column *schema.Column, written value.Value) bool {
-	if source == nil || !column.MayHoldOtherTypes && !column.HasFillConflict {
+func (b *writeBuilder) repeatUnfitValue(column *schema.Column, written value.Value) bool {
+	if !column.MayHoldOtherTypes && !column.HasFillConflict {
 		return false
 	}
-	shown := source.FindShown(b.table, column)
+	shown := b.row.FindShown(b.table, column)
 	if shown == nil {
 		return column.HasFillConflict && bytes.Equal(written, column.Fill)
 	} else if !isUnfit(column, shown.Value) || !bytes.Equal(written, coerce(column, shown.Value)) {
 		return false
 	}
-	b.repeatVersion(shown, shown.GetOrigin())
+	b.repeatVersion(shown)
 	return true
 }
 
-// supersedeSeen is supersedeShown for the removal of the row. An unfit value stays, unless it moves to the row's new key.
+// supersedeSeen is supersedeShown for the removal of the row. An unfit value stays.
 func (b *writeBuilder) supersedeSeen(column *schema.Column) {
-	b.supersedeShownIf(column, func(version, shown *Version) bool {
-		return !isUnfit(column, version.Value) || b.MovedTo != nil && bytes.Equal(version.Value, shown.Value)
-	})
+	b.supersedeShownIf(column, func(version *Version) bool { return !isUnfit(column, version.Value) })
 }

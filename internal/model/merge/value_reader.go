@@ -46,7 +46,7 @@ func NewValueReader(table *schema.Table, positions []int) *ValueReader {
 	return r
 }
 
-// Read returns the values of an encoded row by position, or nil if the row is not shown. The values of columns that
+// Read returns the values of the resident row of an encoded record without a Forwarding, or nil. The values of columns that
 // are not selected are undefined. The result aliases encoded, and is valid until the next call.
 func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 	if !IsShownEncoding(encoded) {
@@ -59,15 +59,12 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 	for _, position := range r.positions {
 		values[position] = r.table.Columns[position].Fill
 	}
-	presence, needsRow, err := r.readRegisters(encoded[1:])
+	presence, generation, needsRow, err := r.readRegisters(encoded)
 	if needsRow {
-		if err := r.row.Decode(encoded); err != nil {
-			return nil, err
-		}
-		return r.projection.GetValues(r.table, key, &r.row)
+		return r.ReadRow(key, generation, encoded)
 	}
 	if err == nil && r.needsKey {
-		err = r.projection.decodeKey(r.table, key, presence)
+		err = r.projection.decodeKey(r.table, key, getSpelling(presence))
 	}
 	if err != nil {
 		return nil, err
@@ -78,10 +75,21 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 	return values, nil
 }
 
+// ReadRow is Read for any row of the record at birthKey.
+func (r *ValueReader) ReadRow(birthKey []byte, generation uint32, encoded []byte) ([]value.Value, error) {
+	if err := r.row.Decode(encoded); err != nil {
+		return nil, err
+	}
+	return r.projection.GetValues(r.table, birthKey, r.row.SelectRow(generation))
+}
+
 // readRegisters sets the selected stored columns, and returns the value of the highest presence version.
-func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, needsRow bool, _ error) {
-	reader, values := wire.NewReader(versions), r.projection.values
-	previous, generation, hasSeveralPresences := commit.PresenceColumn, uint32(0), false
+func (r *ValueReader) readRegisters(encoded []byte) (presence value.Value, generation uint32, needsRow bool, _ error) {
+	reader, values := wire.NewReader(encoded[1:]), r.projection.values
+	if encoded[0]&flagSuppressed != 0 {
+		readSuppressed(&reader, encoded[0])
+	}
+	previous, hasSeveralPresences := commit.PresenceColumn, false
 	var annotation commit.Annotation
 	for count, runLength := reader.ReadCount(), 0; count > 0; count-- {
 		id, hasRun := previous+1, false
@@ -108,16 +116,16 @@ func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, need
 			switch column := r.table.Columns[position]; {
 			case annotation.Generation < generation:
 			case column.IsAddedToGroup || column.IsAdded && hasSeveralPresences:
-				return nil, true, nil
+				return nil, generation, true, nil
 			case id != previous:
 				values[position] = coerce(column, stored)
 			case column.MergesByMax || column.Group != "":
-				return nil, true, nil
+				return nil, generation, true, nil
 			}
 		}
 		previous = id
 	}
-	return presence, false, reader.Err()
+	return presence, generation, false, reader.Err()
 }
 
 // skipToValue reads a version from its attributes up to its value.

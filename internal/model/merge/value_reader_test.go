@@ -13,7 +13,7 @@ func TestValueReaderMatchesProjection(t *testing.T) {
 	table := clinic.table
 	key := table.Columns[0].Type.AppendKey(nil, value.FromInteger(1))
 	for _, row := range listExampleRows(t) {
-		expected, err := new(Projection).GetValues(table, key, row)
+		expected, err := new(Projection).GetValues(table, key, row.SelectLastRow())
 		require.NoError(t, err)
 		for selection := range 1 << len(table.Columns) {
 			positions := []int{}

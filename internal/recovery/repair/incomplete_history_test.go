@@ -169,7 +169,7 @@ func TestRestoreIsRefusedWithoutTheHistoryOfAnUnreadableChild(t *testing.T) {
 			joined.PullSnapshot(repaired)
 			for _, node := range []*storetest.Node{repaired, joined} {
 				_, err = conflict.Resolve(t.Context(), node.Store, historytest.ListConflicts(t, node)[0].ID, conflict.Request{Action: conflict.ActionRestore})
-				if name == "marked null" { // the NULL names its parent, so the restore needs no history
+				if testCase.action == "SET NULL" { // the NULL names its parent, so the restore needs no history
 					require.NoError(t, err)
 					require.Equal(t, []string{"1|20|Ada"}, node.ListRows("patients"))
 					require.True(t, strings.HasPrefix(node.ListRows("scans")[2], "1|1|"))

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history"
 	"meshdb/internal/history/historytest"
+	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage/damagetest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
@@ -67,6 +69,62 @@ func TestRewrittenCommitRanksAsItsOriginal(t *testing.T) {
 			storetest.RequireConverged(f.server, repaired)
 			require.Contains(t, repaired.ListRows("doses"), "2|corrected")
 			require.Equal(t, []string{"update doses 2"}, repaired.DescribeConflicts())
+		})
+	}
+}
+
+// The server has received a commit that the laptop's repair makes again, and has changed its row since.
+func TestRewrittenCommitYieldsToWhatFollowedItsOriginal(t *testing.T) {
+	update := func(writer *storetest.Writer) { writer.Update("doses", 2, "dose", "mistake") }
+	deletion := func(writer *storetest.Writer) { writer.Remove("doses", 2) }
+	for name, testCase := range map[string]struct {
+		change func(*storetest.Writer)
+		// reusesKey makes the server insert another row instead of reverting the change.
+		reusesKey    bool
+		expectedRows []string
+	}{
+		"reverted update":   {change: update, expectedRows: []string{"2|first"}},
+		"reverted deletion": {change: deletion, expectedRows: []string{"2|first"}},
+		"reverted insert":   {change: func(writer *storetest.Writer) { writer.Insert("doses", 3, "mistake") }, expectedRows: []string{"2|first"}},
+		"reused key":        {change: deletion, reusesKey: true, expectedRows: []string{"2|second"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.server.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY, dose VARCHAR(2000))")
+			historytest.Insert(f.server, "doses", 1, "")
+			historytest.Insert(f.server, "doses", 2, "first")
+			f.laptop.Pull(f.server)
+			f.insertNotes(2000+len(f.writers), 10, "spacing")
+			historytest.Update(f.laptop, "doses", 1, "dose", strings.Repeat("x", 600)+"damaged_record"+strings.Repeat("x", 600))
+			f.insertNotes(2000+len(f.writers), 10, "spacing")
+			original := f.laptop.Write(testCase.change)
+			disk := damagetest.CloneDisk(f.laptop.Disk)
+			if f.server.Pull(f.laptop); testCase.reusesKey {
+				historytest.Insert(f.server, "doses", 2, "second")
+			} else {
+				historytest.Revert(t, f.server, original)
+			}
+			damageLog(t, disk, damagetest.ZeroSector, "damaged_record")
+			_, err := repairDisk(t, disk, nil)
+			require.NoError(t, err)
+
+			repaired := storetest.OpenNode(t, "repaired", disk)
+			storetest.Sync(f.server, repaired)
+			copies, err := repair.ListSalvagedCopies(repaired.Store)
+			require.NoError(t, err)
+			for _, expectsCommit := range []bool{!testCase.reusesKey, false} {
+				isChanged, err := history.RevertSalvagedCopies(t.Context(), repaired.Store, copies)
+				require.NoError(t, err)
+				require.Equal(t, expectsCommit, isChanged)
+			}
+			storetest.Sync(f.server, repaired)
+			storetest.RequireConverged(f.server, repaired)
+			require.Equal(t, testCase.expectedRows, repaired.ListRows("doses")[1:])
+			if testCase.reusesKey {
+				require.Equal(t, []string{"delete doses 2"}, repaired.DescribeConflicts())
+			} else {
+				require.Empty(t, repaired.DescribeConflicts())
+			}
 		})
 	}
 }

@@ -95,8 +95,6 @@ type storeRepair struct {
 	salvaged map[causal.Dot]*salvagedCommit
 	// merged holds the same of a branch's commits that its node has merged.
 	merged map[causal.Dot]*salvagedCommit
-	// priorRows lists the rows that restorePriorRows has replaced. They have the versions of merged commits under their own IDs.
-	priorRows map[derive.RowID]bool
 	// unreadableRows lists rows of the target whose history restoreHistory could not read.
 	unreadableRows map[derive.RowID]bool
 	// replacements maps a commit that target lacks to the one that has its operations.
@@ -249,9 +247,6 @@ func (r *storeRepair) syncWithPeer() error {
 }
 
 func (r *storeRepair) finishTarget() error {
-	if len(r.priorRows) > 0 {
-		return nil // the target is never installed, and its foreign key conflicts assume that no row's generation decreases
-	}
 	problems, err := r.verifyTarget()
 	if len(problems) > 0 {
 		return fmt.Errorf("the repaired store does not verify, so nothing was replaced: %s", problems[0])

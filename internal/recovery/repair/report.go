@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -111,4 +112,15 @@ func (r *storeRepair) saveHistory() error {
 	}
 	encoded, _ := json.Marshal(Report{Rewritten: append(history.Rewritten, r.report.Rewritten...), Lost: append(history.Lost, r.report.Lost...)}) // cannot fail
 	return r.target.SetLocal(historyKey, encoded, true)
+}
+
+// ListSalvagedCopies returns the commits that the repairs of source have made again, by their originals.
+func ListSalvagedCopies(source *store.Store) (map[causal.Dot]causal.Dot, error) {
+	repairs, err := loadHistory(source)
+	copies := map[causal.Dot]causal.Dot{}
+	// A later repair can have rewritten a commit again.
+	for _, rewritten := range slices.Backward(repairs.Rewritten) {
+		copies[rewritten.Original] = cmp.Or(copies[rewritten.Commit], rewritten.Commit)
+	}
+	return copies, err
 }

@@ -13,12 +13,11 @@ import (
 // A merge omits a branch's writes to a table or column that the branch has dropped, so the node lacks them. If an unmerged
 // commit undoes that drop, its replacement makes those writes.
 
-// addOmittedWork adds to each salvaged commit of a branch the writes under the merged drops that it undoes, and returns their rows.
-func (r *storeRepair) addOmittedWork() (rows map[derive.RowID]bool, _ error) {
+// addOmittedWork adds to each salvaged commit of a branch the writes under the merged drops that it undoes.
+func (r *storeRepair) addOmittedWork() error {
 	if len(r.merged) == 0 {
-		return nil, nil
+		return nil
 	}
-	rows = map[derive.RowID]bool{}
 	mergesByDropped := map[droppedObject]causal.Dot{}
 	for _, salvaged := range slices.Concat(sortCausally(r.merged), sortCausally(r.salvaged)) {
 		if len(salvaged.header.Schema) == 0 {
@@ -26,14 +25,14 @@ func (r *storeRepair) addOmittedWork() (rows map[derive.RowID]bool, _ error) {
 		}
 		changes, err := schema.DecodeChanges(salvaged.header.Schema)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		isMerged := r.merged[salvaged.header.Dot] != nil
 		for _, change := range changes {
 			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
 				restored := droppedObject{change.Table, change.Column}
 				if mergeCommit, isDropped := mergesByDropped[restored]; isDropped && !isMerged {
-					r.copyOmittedWrites(salvaged, mergeCommit, change.Table, change.Column, rows)
+					r.copyOmittedWrites(salvaged, mergeCommit, change.Table, change.Column)
 				}
 				delete(mergesByDropped, restored)
 			} else if isMerged {
@@ -43,12 +42,12 @@ func (r *storeRepair) addOmittedWork() (rows map[derive.RowID]bool, _ error) {
 			}
 		}
 	}
-	return rows, nil
+	return nil
 }
 
 // copyOmittedWrites adds to restore the current writes to table, or to its column unless that is zero, of the commits that
-// mergeCommit merged. It adds their rows to rows.
-func (r *storeRepair) copyOmittedWrites(restore *salvagedCommit, mergeCommit causal.Dot, table commit.TableID, column commit.ColumnID, rows map[derive.RowID]bool) {
+// mergeCommit merged.
+func (r *storeRepair) copyOmittedWrites(restore *salvagedCommit, mergeCommit causal.Dot, table commit.TableID, column commit.ColumnID) {
 	type version struct {
 		key       string
 		reference commit.Reference
@@ -82,7 +81,6 @@ func (r *storeRepair) copyOmittedWrites(restore *salvagedCommit, mergeCommit cau
 			}
 			if len(current.writes) > 0 {
 				restore.addOperation(row, current)
-				rows[row] = true
 			}
 		}
 	}

@@ -20,8 +20,7 @@ func (r *storeRepair) rewriteCommits() error {
 	r.attributeEpochs()
 	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
 	r.addBranchReplacements()
-	omittedRows, err := r.addOmittedWork()
-	if err != nil {
+	if err := r.addOmittedWork(); err != nil {
 		return err
 	}
 	held, hasUnattributedEpoch := r.getCoverage(), false
@@ -47,9 +46,6 @@ func (r *storeRepair) rewriteCommits() error {
 	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
-	}
-	if err := r.restorePriorRows(omittedRows); err != nil {
-		return err
 	}
 	sorted := sortCausally(r.salvaged)
 	for index, salvaged := range sorted {
@@ -115,7 +111,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 			transaction.AddSchemaChanges(changes)
 		}
 	}
-	hasOmittedWrites, err := r.addOperations(transaction, salvaged, hasOmittedChanges)
+	hasOmittedWrites, err := r.addOperations(transaction, salvaged, later[1:], hasOmittedChanges)
 	if err != nil {
 		return err
 	}
@@ -123,6 +119,9 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 	settings := r.translateSettings(header.Settings)
 	if transaction.HasChanges() { // a commit of which nothing is usable is listed as lost
 		settings = r.addSnapshotSetting(settings, salvaged)
+		if r.Branch == nil {
+			settings = store.AddSalvageSetting(settings, header.Dot)
+		}
 	}
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
 		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: settings, AllowedConflicts: store.AllConstraintConflicts,
@@ -148,7 +147,7 @@ func (r *storeRepair) assignClock(header *commit.Header) causal.Clock {
 }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
-func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
+func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
 	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
@@ -164,13 +163,16 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		}
 		operation := r.translateOperation(row, salvaged.operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
-			isOmitted := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil ||
+			isOmitted := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column) == nil ||
 				hasOmittedChanges && r.isProtected(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
 			hasOmittedWrites = hasOmittedWrites || isOmitted
 			return isOmitted
 		})
 		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
 			continue
+		}
+		if r.Branch == nil {
+			closeDeletions(operation, later)
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
 			return false, err
@@ -199,12 +201,9 @@ func compareReferences(left, right commit.Reference) int {
 }
 
 // listSuperseded returns what an operation on row superseded. For a branch, that includes what its merged commits had
-// superseded in the same cells: a merge leaves out a cell that they changed and changed back.
+// superseded in the same cells: a merge of formats 1 to 3 left out a cell that they changed and changed back.
 func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperation) map[commit.Reference]bool {
 	superseded := maps.Clone(salvaged.supersedes)
-	if r.priorRows[row] {
-		return superseded
-	}
 	for queue := slices.Collect(maps.Keys(superseded)); len(queue) > 0; queue = queue[1:] {
 		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.operations[row] != nil {
 			for earlier := range merged.operations[row].supersedes {
@@ -219,14 +218,8 @@ func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperati
 
 func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Row) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
-	translateDot := func(dot causal.Dot) causal.Dot {
-		if r.priorRows[row] && r.isMergedCommit(dot) {
-			return dot
-		}
-		return r.translateDot(dot)
-	}
 	for reference := range r.listSuperseded(row, salvaged) {
-		reference.ID.Dot = translateDot(reference.ID.Dot)
+		reference = r.translateReference(row, reference, stored)
 		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
 		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
 		if !reference.ID.Dot.IsZero() && (r.Branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
@@ -237,11 +230,66 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 	operation.Supersedes = slices.Compact(operation.Supersedes)
 	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
 		write := salvaged.writes[reference]
-		// An origin only identifies a value, and that of a branch's private commit is on no node.
-		write.Origin = cmp.Or(translateDot(write.Origin), write.Origin)
+		write.Origin = r.translateOrigin(&write, reference.ID.Dot)
 		operation.Writes = append(operation.Writes, write)
 	}
 	return operation
+}
+
+// translateReference names the target's version for reference. That of a merged commit is its copy in the merge.
+func (r *storeRepair) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Row) commit.Reference {
+	translated := reference
+	translated.ID.Dot = r.translateDot(reference.ID.Dot)
+	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.operations[row] != nil {
+		original := merged.operations[row].writes[reference]
+		for _, version := range stored.GetRegister(reference.Column) {
+			if version.Dot == translated.ID.Dot && version.Generation == original.Generation && version.Origin == cmp.Or(original.Origin, reference.ID.Dot) {
+				return version.GetReference()
+			}
+		}
+	}
+	return translated
+}
+
+// translateOrigin returns the origin for write, of the commit dot. A peer can hold a node's original commit, which is then the same
+// write. Only the rewritten commits of a branch are merged.
+func (r *storeRepair) translateOrigin(write *commit.Write, dot causal.Dot) causal.Dot {
+	switch version := (merge.Version{Column: write.Column, Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}); {
+	case r.Branch != nil && r.salvaged[write.Origin] != nil:
+		return cmp.Or(r.translateDot(write.Origin), write.Origin)
+	case r.Branch != nil, write.Column == commit.PresenceColumn && write.Priority == commit.Pending && !version.IsDeletion():
+		return write.Origin
+	}
+	return cmp.Or(write.Origin, dot)
+}
+
+// closeDeletions limits each deletion of operation to its own row, because a peer can have inserted a later one after the original
+// deletion. A pending deletion of the next row keeps a concurrent REPLACE from undoing it silently, unless a commit in later reuses the key.
+func closeDeletions(operation *commit.Operation, later []*salvagedCommit) {
+	var guards []commit.Write
+	for index := range operation.Writes {
+		write := &operation.Writes[index]
+		deletion := merge.Version{Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
+		if write.Column != commit.PresenceColumn || deletion.GetRangeEnd() != merge.OpenRangeEnd {
+			continue
+		} else if deletion.HasFlag(merge.FlagRowless) {
+			write.Priority = commit.Pending
+			continue
+		}
+		guard := deletion.WithRange(write.Generation+1, merge.OpenRangeEnd)
+		write.Value = deletion.WithRange(write.Generation, write.Generation+1).Value
+		if !slices.ContainsFunc(later, func(salvaged *salvagedCommit) bool { return salvaged.writesPresence(operation) }) {
+			guards = append(guards, commit.Write{Priority: commit.Pending, Value: guard.Value, Annotation: guard.Annotation})
+		}
+	}
+	operation.Writes = append(operation.Writes, guards...)
+	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
+}
+
+// writesPresence reports whether the commit writes a presence version in the record of operation.
+func (c *salvagedCommit) writesPresence(operation *commit.Operation) bool {
+	own := c.operations[derive.RowID{Table: operation.Table, Key: string(operation.Key)}]
+	return own != nil && own.writes[commit.Reference{ID: commit.VersionID{Dot: c.header.Dot}}].Value != nil
 }
 
 // translateSettings makes each mark of a reverted commit name the commit that replaces it, unless that is a branch's merge, which

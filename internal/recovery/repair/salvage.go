@@ -109,7 +109,7 @@ func (r *storeRepair) scanRows(visit rowVisitor, visitSchemaRecord func(key, val
 	return kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
 		row := derive.RowID{Table: commit.TableID(target.ID), Key: string(key)}
 		switch {
-		case value == nil:
+		case value == nil, target.Kind == kv.KindRow && !merge.HasVersionsEncoding(value):
 		case target.Kind == kv.KindRow && decoded.DecodeSeparated(value, omitValue) == nil:
 			visit(row, &decoded, decoded.Versions, decodeHistory(decoded.History.Append(nil)))
 		case target.Kind == kv.KindLargeValue && decoded.Decode(value) == nil:

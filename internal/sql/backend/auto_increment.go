@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -68,6 +69,13 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 		a.written.transaction.MarkGenerated(table.ID, position, int64(keys.First), int64(keys.First+count-1))
 	}
 	return keys.First, err
+}
+
+// GenerateKey returns the next AUTO_INCREMENT key of table, which is in transaction, outside any statement.
+func (p *Provider) GenerateKey(ctx context.Context, transaction *store.Transaction, table *schema.Table) (uint64, error) {
+	allocator := p.newKeyAllocator(&source{Transaction: transaction, branchName: transaction.GetView().Store.GetOptions().BranchName}, table)
+	defer allocator.close()
+	return allocator.generateKeys(sql.NewContext(ctx), 1, false)
 }
 
 // GetNextAutoIncrementValue leaves an explicit value to recordWrittenKey, since its row may not be written.

@@ -12,12 +12,6 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// copySource is the table whose rows an INSERT copies.
-type copySource struct {
-	table     commit.TableID
-	keepsKeys bool
-}
-
 // TraceCopies records the table whose rows insert, which is about to execute, copies; see
 // store.Transaction.MarkCopied. origins has, for each column of its query, the stored column that it shows unchanged, or nil.
 func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Column) error {
@@ -38,9 +32,6 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 			isCopiedColumn := func(column *schema.Column) bool {
 				return slices.ContainsFunc(origins, func(origin *sql.Column) bool { return showsColumn(origin, column) })
 			}
-			isCopiedOrNamedColumn := func(column *schema.Column) bool {
-				return isCopiedColumn(column) || target.definition.GetColumn(column.Name) != nil
-			}
 			if source.branchName != target.branchName {
 				continue
 			}
@@ -52,13 +43,12 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 			keepsKeys := slices.EqualFunc(target.definition.Primary.Positions, source.definition.Primary.Positions, isCopiedKey) &&
 				catalog.IsCopyTarget(targetID, sourceID) &&
 				(source.definition.HasColumnMajority(isCopiedColumn) || catalog.ResemblesSource(target.definition, source.definition))
-			if _, hasSource := transaction.Statement.copySources[targetID]; !keepsKeys &&
-				(hasSource || targetID == sourceID || !source.definition.HasColumnMajority(isCopiedOrNamedColumn)) {
+			if !keepsKeys {
 				continue
 			} else if transaction.Statement.copySources == nil {
-				transaction.Statement.copySources = map[commit.TableID]copySource{}
+				transaction.Statement.copySources = map[commit.TableID]commit.TableID{}
 			}
-			transaction.Statement.copySources[targetID] = copySource{sourceID, keepsKeys}
+			transaction.Statement.copySources[targetID] = sourceID
 		}
 	}
 	return nil
@@ -66,9 +56,7 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 
 // markCopied follows the insert of a row with values into table.
 func (t *Transaction) markCopied(target *source, table *schema.Table, values []value.Value) {
-	if copied, isCopy := t.Statement.copySources[table.ID]; copied.keepsKeys {
-		target.MarkCopied(table.ID, table.AppendKey(nil, table.Primary, values), copied.table)
-	} else if isCopy {
-		target.MarkRekeyedCopy(table.ID, table.AppendKey(nil, table.Primary, values), copied.table)
+	if copied, isCopy := t.Statement.copySources[table.ID]; isCopy {
+		target.MarkCopied(table.ID, table.AppendKey(nil, table.Primary, values), copied)
 	}
 }

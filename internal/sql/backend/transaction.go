@@ -98,7 +98,7 @@ type Statement struct {
 	computedColumns  columnSet
 	assignsVariables bool
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
-	copySources map[commit.TableID]copySource
+	copySources map[commit.TableID]commit.TableID
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.

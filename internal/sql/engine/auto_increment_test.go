@@ -143,3 +143,23 @@ func TestChangelogRenumbersWidenedTable(t *testing.T) {
 	peer.root.requireRows("SELECT * FROM mesh_conflicts")
 	node.root.assertInsertID("INSERT INTO patients VALUES ()", 10)
 }
+
+func TestRepeatedGeneratedKeyIsACollisionUntilItIsResolved(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY); CREATE TABLE doses (id INT AUTO_INCREMENT PRIMARY KEY, dose INT)")
+	// The epochs of a store depend on the name of its test.
+	t.Run("image", func(t *testing.T) {
+		image := startEngine(t, storetest.NewNode(t, founderName))
+		node.syncWith(image)
+		for _, session := range []testSession{node.root, image.root} {
+			session.execute("USE main; INSERT INTO tickets VALUES (); INSERT INTO doses (dose) VALUES (5); UPDATE doses SET dose = 6")
+		}
+		node.syncWith(image)
+		node.root.requireRows(listConflicts, "update [1] id", "update [1] id")
+		node.root.resolveConflict("table_name = 'doses'", "keep")
+		node.root.execute("SELECT id, detail->>'$.versions[1].id' INTO @id, @chosen FROM mesh_conflicts; CALL mesh_resolve(@id, 'separate', @chosen, '[7]')")
+		node.root.requireRows("SELECT id FROM tickets ORDER BY id", "1", "7")
+		node.root.requireRows(listConflicts)
+		node.syncWith(image)
+	})
+}

@@ -77,6 +77,23 @@ func BenchmarkLoad(b *testing.B) {
 	b.ReportMetric(float64(b.N*benchmarkVisitCount)/b.Elapsed().Seconds(), "rows/s")
 }
 
+// BenchmarkLoadChildrenOfTaggedRows imports references to parents whose inserts have tags, as explicit integer keys do in a cluster.
+func BenchmarkLoadChildrenOfTaggedRows(b *testing.B) {
+	node, other := newBenchmarkNode(b), storetest.NewNode(b, "laptop")
+	other.ChangeSchema("")
+	node.node.Pull(other)
+	node.root.execute(`CREATE TABLE wards (id INT PRIMARY KEY, name VARCHAR(80));
+		CREATE TABLE beds (id INT PRIMARY KEY, ward_id INT, label VARCHAR(80), FOREIGN KEY (ward_id) REFERENCES wards (id));
+		CREATE TABLE stays (id INT PRIMARY KEY, bed_id INT, FOREIGN KEY (bed_id) REFERENCES beds (id))`)
+	loadGenerated(b, node.root, "wards", benchmarkPatientCount, func(number int) []string { return []string{strconv.Itoa(number), "North"} }, "id", "name")
+	for firstID := 0; b.Loop(); firstID += benchmarkVisitCount {
+		loadGenerated(b, node.root, "beds", benchmarkVisitCount, func(number int) []string {
+			return []string{strconv.Itoa(firstID + number), strconv.Itoa(number * 7919 % benchmarkPatientCount), "by the window"}
+		}, "id", "ward_id", "label")
+	}
+	b.ReportMetric(float64(b.N*benchmarkVisitCount)/b.Elapsed().Seconds(), "rows/s")
+}
+
 // BenchmarkStatement measures statements over loopback, client included.
 func BenchmarkStatement(b *testing.B) {
 	node := newBenchmarkNode(b)

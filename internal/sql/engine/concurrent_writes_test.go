@@ -152,19 +152,19 @@ func TestKeyPassesToANewRow(t *testing.T) {
 		left, right, rows string
 		conflicts         []string
 	}{
-		{"BEGIN; " + deleteAda + insertCy + "; COMMIT", editAda, "1 Cy,2 Bob", []string{"update [1] allergy"}},
-		{deleteAda + insertCy, editAda, "1 Cy,2 Bob", []string{"update [1] allergy"}},
-		{"REPLACE INTO p VALUES (1, 'Cy', 'nuts')", editAda, "1 Cy nuts,2 Bob", []string{"update [1] allergy"}},
-		{"UPDATE p SET id = id - 1 ORDER BY id", editAda, "0 Ada,1 Bob", []string{"update [1] allergy"}},
+		{"BEGIN; " + deleteAda + insertCy + "; COMMIT", editAda, "1 Cy,2 Bob", []string{"delete [1] NULL"}},
+		{deleteAda + insertCy, editAda, "1 Cy,2 Bob", []string{"delete [1] NULL"}},
+		{"REPLACE INTO p VALUES (1, 'Cy', 'nuts')", editAda, "1 Cy nuts,2 Bob", []string{"delete [1] NULL"}},
+		{"UPDATE p SET id = id - 1 ORDER BY id", editAda, "0 Ada nuts,1 Bob", nil},
 		{"BEGIN; " + moveAda + "; UPDATE p SET id = 1, name = 'Eda' WHERE id = 6; COMMIT", editAda, "1 Eda nuts,2 Bob", nil},
-		{moveAda, editAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
-		{moveAda, deleteAda, "2 Bob", []string{"delete [1] NULL", "delete [6] NULL"}},
-		{moveAda, "UPDATE p SET id = 7 WHERE id = 1", "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"}},
+		{moveAda, editAda, "2 Bob,6 Ada nuts", nil},
+		{moveAda, deleteAda, "2 Bob", []string{"delete [6] NULL"}},
+		{moveAda, "UPDATE p SET id = 4 WHERE id = 1; UPDATE p SET id = 5 WHERE id = 4; UPDATE p SET id = 7 WHERE id = 5", "2 Bob,7 Ada", []string{"update [7] id"}},
 		{
 			"CALL mesh_branch('b'); USE `main@b`; " + moveAda + "; UPDATE p SET id = 7 WHERE id = 6; USE main; CALL mesh_merge('b')",
-			moveAda, "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"},
+			moveAda, "2 Bob,6 Ada", []string{"update [6] id"},
 		},
-		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob", []string{"delete [1] NULL", "delete [6] NULL"}},
+		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob", []string{"delete [6] NULL"}},
 		{moveAda, "BEGIN; UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5; COMMIT", "2 Bob,6 Ada", nil},
 		{"BEGIN; " + moveAda + "; DELETE FROM p WHERE id = 6; COMMIT", deleteAda, "2 Bob", nil},
 	} {
@@ -179,7 +179,7 @@ func TestKeyPassesToANewRow(t *testing.T) {
 func TestEditOfPreviousRowIsHiddenInAnAddedColumn(t *testing.T) {
 	node, _ := mergeScripts(t, patientsSetup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", "ALTER TABLE p ADD weight INT; UPDATE p SET weight = 60")
 	node.root.requireRows("SELECT name, weight FROM p ORDER BY id", "Cy NULL", "Bob 60")
-	node.root.requireRows(listConflicts, "update [1] weight")
+	node.root.requireRows(listConflicts, "delete [1] NULL")
 }
 
 func TestGroupShowsOneWriteAgainstAnEditOfOneColumn(t *testing.T) {
@@ -220,7 +220,8 @@ func TestReferenceToAPassedKeyIsAConflict(t *testing.T) {
 	t.Run("branch against its node", func(t *testing.T) {
 		session := newTestNode(t).root
 		session.execute(setup + "; CALL mesh_branch('b'); REPLACE INTO `main@b`.p VALUES (1, 'Cy', NULL);" + reference + "; CALL mesh_merge('b')")
-		session.requireRows(listConflicts, "foreign_key [1, 7] NULL", "foreign_key [7] NULL")
+		session.requireRows("SELECT name FROM p WHERE id = 1", "Ada")
+		session.requireRows(listConflicts, "delete [1] NULL", "unique [1] NULL")
 	})
 	t.Run("revert", func(t *testing.T) {
 		node, peer := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", reference)

@@ -27,6 +27,7 @@ import (
 
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 	"meshdb/internal/sql/planner"
@@ -147,4 +148,9 @@ func (e *Engine) listSessions() (sessions []*Session) {
 		sessions = append(sessions, session)
 	}
 	return sessions
+}
+
+// GenerateKey is backend.Provider.GenerateKey.
+func (e *Engine) GenerateKey(ctx context.Context, transaction *store.Transaction, table *schema.Table) (uint64, error) {
+	return e.provider.GenerateKey(ctx, transaction, table)
 }

@@ -88,7 +88,8 @@ func TestChildrenOfASharedUniqueValueKeepTheirParent(t *testing.T) {
 	t.Run("adoption against a key update", func(t *testing.T) {
 		node, _ := mergeScripts(t, recordNumberSetup+"; INSERT INTO v VALUES (7, 'A', 0)",
 			"SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', 'A')", "UPDATE p SET id = 5 WHERE id = 1")
-		node.root.requireRows(listBrokenKeys, "v [7]")
+		node.root.requireRows("SELECT name FROM p JOIN v USING (mrn)", "Cy")
+		node.root.requireRows(listConflicts, "delete [5] NULL")
 	})
 	t.Run("deletion", func(t *testing.T) {
 		node, peer := mergeScripts(t, recordNumberSetup, "SELECT 1", "SELECT 1")
@@ -137,10 +138,9 @@ func TestNewParentAdoptsOnlySeenChildren(t *testing.T) {
 		node.root.execute("CALL mesh_revert(@first)")
 		node.root.requireRows(listConflicts)
 	})
-	t.Run("restore of another row", func(t *testing.T) {
+	t.Run("restore of an earlier row", func(t *testing.T) {
 		node, _ := mergeScripts(t, setup, "DELETE FROM v; REPLACE INTO p VALUES (1, 'Cy', NULL); DELETE FROM p", "INSERT INTO v VALUES (7, 1)")
-		_, err := node.root.run("CALL mesh_resolve_all('restore')")
-		require.ErrorContains(t, err, "was written for another parent")
+		node.root.requireRows("CALL mesh_resolve_all('restore'); SELECT name FROM p", "Ada")
 	})
 	t.Run("concurrent foreign key", func(t *testing.T) {
 		node, _ := mergeScripts(t, patientsSetup, replace, strings.TrimPrefix(setup, patientsSetup+";"))
@@ -201,12 +201,12 @@ func TestRevertedAcceptanceReopensBesideThatOfAPreviousRow(t *testing.T) {
 }
 
 func TestConflictClosesWhenAReferenceLosesItsMark(t *testing.T) {
-	session := newTestNode(t).root
-	session.execute(patientsSetup + `; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id));
-		CALL mesh_branch('b'); INSERT INTO ` + "`main@b`" + `.v VALUES (7, 1);
-		REPLACE INTO p VALUES (1, 'Cy', NULL); SET @replacement = mesh_last_commit();
-		CALL mesh_merge('b'); CALL mesh_resolve_all('keep'); SET @acceptance = mesh_last_commit(); CALL mesh_revert(@replacement)`)
-	session.requireRows(listConflicts, "foreign_key [7] NULL")
-	session.execute("CALL mesh_revert(@acceptance)")
-	session.requireRows(listConflicts)
+	node, peer := mergeScripts(t, patientsSetup+"; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id))",
+		"INSERT INTO v VALUES (7, 1)", "REPLACE INTO p VALUES (1, 'Cy', NULL); SET @replacement = mesh_last_commit()")
+	node.root.execute("CALL mesh_resolve_all('keep'); SET @acceptance = mesh_last_commit()")
+	peer.root.execute("CALL mesh_revert(@replacement)")
+	node.syncWith(peer)
+	node.root.requireRows(listConflicts, "foreign_key [7] NULL")
+	node.root.execute("CALL mesh_revert(@acceptance)")
+	node.root.requireRows(listConflicts)
 }

@@ -62,7 +62,7 @@ const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
 var procedures = map[string]procedure{
 	"mesh_revert":  {"id [, id ...]" + commitUsage, 1, 0, revertColumns, (*procedureCall).revert},
 	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
-	"mesh_resolve": {"id, action [, version]" + commitUsage, 2, 3, resolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve": {"id, action [, version [, key]]" + commitUsage, 2, 4, resolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all": {
 		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--skip-changed']" + commitUsage,
 		1, 2, resolutionColumns, (*procedureCall).resolveAll,
@@ -250,10 +250,13 @@ func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
 	request := conflict.Request{
 		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options,
-		Connection: &c.session.transaction.ConflictListings, IsFromClient: true, SkipsChanged: c.skipsChanged,
+		Connection: &c.session.transaction.ConflictListings, IsFromClient: true, SkipsChanged: c.skipsChanged, GenerateKey: c.session.engine.GenerateKey,
 	}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]
+	}
+	if len(arguments) > 2 {
+		request.Key = json.RawMessage(arguments[2])
 	}
 	result, err := runOnStore(c, func(target *store.Store) (conflict.Result, error) { return resolve(target, request) })
 	if err != nil {

@@ -54,10 +54,10 @@ func TestOppositeResolutionsReopenAConflict(t *testing.T) {
 	}
 	t.Run("key update", func(t *testing.T) {
 		node, peer := mergeScripts(t, patientsSetup, "DELETE FROM p WHERE id = 1", "UPDATE p SET id = 6 WHERE id = 1")
-		node.root.requireRows(`SELECT detail LIKE '%"moved_to"%[6]%' FROM mesh_conflicts WHERE row_key->>'$[0]' = 1`, "1")
-		node.root.resolveConflict("row_key->>'$[0]' = 1", "delete")
+		node.root.requireRows("SELECT row_key, detail->>'$.versions[0].value' FROM mesh_conflicts", "[6] 6")
+		node.root.resolveConflict("row_key->>'$[0]' = 6", "delete")
 		node.root.requireRows("SELECT id FROM p", "2")
-		peer.root.resolveConflict("row_key->>'$[0]' = 1", "restore")
+		peer.root.resolveConflict("row_key->>'$[0]' = 6", "restore")
 		peer.root.requireRows("SELECT id FROM p ORDER BY id", "2", "6")
 		node.syncWith(peer)
 		node.root.requireRows(listConflicts, "delete [6] NULL")
@@ -149,8 +149,8 @@ func TestRestoreOfAParentLeavesItsKeyUpdateInConflict(t *testing.T) {
 	node, _ := mergeScripts(t, clinicSetup+"; INSERT INTO p (id) VALUES (2)",
 		"UPDATE p SET id = 3 WHERE id = 2; DELETE FROM p WHERE id = 1; INSERT INTO p (id) VALUES (2); INSERT INTO rx VALUES (2, 2, 5)", "DELETE FROM p WHERE id = 2")
 	node.root.resolveConflict("kind = 'foreign_key'", "restore")
-	node.root.requireRows("SELECT id FROM p ORDER BY id", "2", "3")
-	node.root.requireRows(listConflicts, "delete [2] NULL")
+	node.root.requireRows("SELECT id FROM p ORDER BY id", "2")
+	node.root.requireRows(listConflicts, "delete [3] NULL")
 }
 
 func TestKeepingADeletionLeavesItsSchemaConflict(t *testing.T) {

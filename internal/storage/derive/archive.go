@@ -41,11 +41,11 @@ func (f *RowUpdater) ArchiveRecords(key, encoded []byte) error {
 // archiveLongHistory bounds the inline history. A tombstone keeps its last part, which marks it as one.
 func (f *RowUpdater) archiveLongHistory(key []byte) error {
 	size := f.row.History.GetSize()
-	if size <= maxInlineHistoryBytes || size <= ArchivePartBytes && !f.row.IsShown() {
+	if size <= maxInlineHistoryBytes || size <= ArchivePartBytes && !f.row.SelectLastRow().IsShown() {
 		return nil
 	}
 	f.history = f.row.History.Append(f.history[:0])
-	if !f.row.IsShown() {
+	if !f.row.SelectLastRow().IsShown() {
 		parts := merge.SplitHistory(f.history, ArchivePartBytes)
 		size -= len(parts[len(parts)-1])
 	}

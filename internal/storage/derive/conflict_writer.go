@@ -27,8 +27,8 @@ type conflictChanges struct {
 	required, obsolete kv.Run
 }
 
-func (c *conflictChanges) require(conflict merge.Conflict, constraintValue, rowKey []byte) {
-	c.required.Add(EncodeConflictKey(conflict, constraintValue, rowKey), binary.AppendUvarint(nil, uint64(len(constraintValue))))
+func (c *conflictChanges) require(conflict merge.Conflict, constraintValue, rowKey []byte, suffix ...byte) {
+	c.required.Add(EncodeConflictKey(conflict, constraintValue, rowKey), append(binary.AppendUvarint(nil, uint64(len(constraintValue))), suffix...))
 }
 
 // conflictReader reads the stored conflicts of one constraint.
@@ -62,6 +62,8 @@ func (r *conflictReader) reportObsolete(report func(*schema.Table) *conflictChan
 // OpenedConflicts summarizes, by kind, the conflicts that a change opens.
 type OpenedConflicts [merge.ConflictKindCount]struct {
 	Count int
+	// ExemptCount is the part of Count that breaks no constraint: hidden duplicates, and children of uncertain parents. First is none of those.
+	ExemptCount int
 	// First is of a dropped table or column only if all are.
 	First Conflict
 }
@@ -72,18 +74,27 @@ func (c Conflict) IsOfDroppedObject() bool {
 }
 
 func (o *OpenedConflicts) add(conflict Conflict, count int) {
-	if o[conflict.Kind].Count == 0 || o[conflict.Kind].First.IsOfDroppedObject() && !conflict.IsOfDroppedObject() {
+	if conflict.IsHiddenDuplicate() || conflict.HasUncertainParent {
+		o.addExempt(conflict.Kind, count)
+		return
+	}
+	if o[conflict.Kind].First.Table == nil || o[conflict.Kind].First.IsOfDroppedObject() && !conflict.IsOfDroppedObject() {
 		o[conflict.Kind].First = conflict
 	}
 	o[conflict.Kind].Count += count
 }
 
 func (o *OpenedConflicts) addAll(other OpenedConflicts) {
-	for _, opened := range other {
-		if opened.Count > 0 {
-			o.add(opened.First, opened.Count)
+	for kind, opened := range other {
+		if o.addExempt(merge.ConflictKind(kind), opened.ExemptCount); opened.Count > opened.ExemptCount {
+			o.add(opened.First, opened.Count-opened.ExemptCount)
 		}
 	}
+}
+
+func (o *OpenedConflicts) addExempt(kind merge.ConflictKind, count int) {
+	o[kind].Count += count
+	o[kind].ExemptCount += count
 }
 
 func (o *OpenedConflicts) GetTotal() (total int) {
@@ -108,23 +119,39 @@ func (w *conflictWrites) compareConflicts(base State, tableID commit.TableID, ch
 	}
 	stored := base.NewCursor(kv.GetConflictSpace(tableID))
 	var idKey []byte
+	writeID := func(key, encoded, written []byte) Conflict {
+		conflict := DecodeConflict(base.Catalog.Tables[tableID], key, encoded)
+		idKey = append(binary.BigEndian.AppendUint64(append(idKey[:0], conflict.ID[:]...), uint64(tableID)), key...)
+		w.byID.Add(idKey, written)
+		return conflict
+	}
+	// A hidden duplicate that follows its key to another value is no new conflict.
+	var addedDuplicates []Conflict
+	removedDuplicates := map[ConflictID]bool{}
 	for key, value := range (kv.SortedRuns{kv.CombineRuns(append(obsolete, required...)...)}).Iterate() {
 		storedValue := stored.Lookup(key)
-		if (storedValue == nil) == (value == nil) {
+		if bytes.Equal(storedValue, value) {
 			continue
 		}
-		var conflict Conflict
-		if value != nil {
-			conflict = DecodeConflict(base.Catalog.Tables[tableID], key, value)
-			w.opened.add(conflict, 1)
-			w.addedCount++
-		} else {
-			conflict = DecodeConflict(base.Catalog.Tables[tableID], key, storedValue)
+		if w.byKey.Add(key, value); storedValue != nil {
+			if conflict := writeID(key, storedValue, nil); conflict.IsHiddenDuplicate() {
+				removedDuplicates[conflict.ID] = true
+			}
 			w.addedCount--
 		}
-		idKey = append(binary.BigEndian.AppendUint64(append(idKey[:0], conflict.ID[:]...), uint64(tableID)), key...)
-		w.byKey.Add(key, value)
-		w.byID.Add(idKey, value)
+		if value != nil {
+			if conflict := writeID(key, value, value); conflict.IsHiddenDuplicate() {
+				addedDuplicates = append(addedDuplicates, conflict)
+			} else if storedValue == nil {
+				w.opened.add(conflict, 1)
+			}
+			w.addedCount++
+		}
+	}
+	for _, conflict := range addedDuplicates {
+		if !removedDuplicates[conflict.ID] {
+			w.opened.add(conflict, 1)
+		}
 	}
 	return stored.Close()
 }

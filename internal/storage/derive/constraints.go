@@ -140,14 +140,14 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		conflict := GetForeignKeyConflict(key)
 		stored := newConflictReader(after, key.Child, conflict)
 		defer kv.CloseCursor(stored.cursor, &err)
-		// An added entry without marks opens no conflict of a child of a primary key, but it can of those that mean another holder of a UNIQUE value.
-		checksAdditions := key.RefersToUniqueIndex()
+		// An added entry without marks opens the conflicts of children that mean another holder of its UNIQUE value, or a later row with its key.
+		checksAdditions := key.RefersToUniqueIndex() || after.Counts[key.Parent.ID].Marked > 0
 		if stored.isEmpty && !checksAdditions && !hasRemovedOrMarked(changes) {
 			return nil
 		}
-		parents := parentSet{reader: NewIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)}
+		parents := parentSet{source: after, reader: NewIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)}
 		children := NewIndexReader(after, key.Child, key.ChildIndex, key.ColumnCount)
-		defer kv.CloseCursor(parents.reader.Cursor, &err)
+		defer parents.close(&err)
 		defer kv.CloseCursor(children.Cursor, &err)
 		for group := range groupByValue(changes, key.ColumnCount) {
 			if group.hasAddition && stored.hasConflicts(group.value) {
@@ -159,10 +159,8 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 			if parents.loadParents(group.value); (parents.isFirstRow || len(parents.identities) > 0) && !key.RefersToUniqueKey() {
 				continue
 			}
-			for rowKey := range children.FindRows(group.value) {
-				if !parents.hasParentOf(key, children.Cursor.GetKey(), children.Cursor.GetValue()) {
-					report(key.Child).require(conflict, group.value, rowKey)
-				}
+			for range children.FindRows(group.value) {
+				parents.checkChild(key, children.Cursor.GetKey(), children.Cursor.GetValue(), report)
 			}
 		}
 		return nil
@@ -259,12 +257,12 @@ func (p *parentLookups) sortGroups() {
 // checkAddedChildren opens the conflicts of new references to missing parents.
 func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
-		var parents parentSet
+		parents := parentSet{source: after}
+		defer parents.close(&err)
 		if first := p.keys[0]; first.Parent != nil {
 			if parents.reader = NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount); parents.reader.isWholeKey {
 				parents.reader.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
-			defer kv.CloseCursor(parents.reader.Cursor, &err)
 		}
 		getValue := func(sorted *kv.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }
 		for index, sorted := range groups {
@@ -275,8 +273,8 @@ func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constr
 			}
 			key, changes := p.keys[group.keyIndex], p.changes[group.keyIndex]
 			for _, change := range changes.Entries[group.start:group.end] {
-				if !change.IsDeletion() && !parents.hasParentOf(key, changes.GetKey(change), changes.GetValue(change)) {
-					report(key.Child).require(GetForeignKeyConflict(key), parents.reference, GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change)))
+				if !change.IsDeletion() {
+					parents.checkChild(key, changes.GetKey(change), changes.GetValue(change), report)
 				}
 			}
 		}

@@ -1,7 +1,6 @@
 package derive
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/kv"
 )
 
@@ -31,6 +29,7 @@ type foldOutput struct {
 	indexChanges []*kv.Run
 	conflicts    *conflictChanges
 	counts       TableCounts
+	claims       kv.Run // see addClaimChange
 	// mayAffectSuppression is true if ComputeSuppression must follow.
 	mayAffectSuppression bool
 	// mayFormStaleCopy is true if it must search for new stale copies; see SuppressionScope.
@@ -53,26 +52,28 @@ type RowUpdater struct {
 	rows         kv.Cursor
 	hasConflicts bool
 	tracksKeys   bool
-	output       foldOutput
+	// tracksParentTags is true if a foreign_key conflict can depend on who wrote a reference; see merge.Row.HasUncertainParent.
+	tracksParentTags  bool
+	parentTagSubjects []uint32
+	// suppressedRows, if not nil, replaces the suppressed generations of each edited record.
+	suppressedRows map[string][]uint32
+	output         foldOutput
 	// onRowGrowth, if set, bounds the memory of runs: it empties them, or fails. reportedBytes is their
 	// size after the last call.
 	onRowGrowth   func() error
 	reportedBytes int
 
-	row           merge.Row
-	operation     commit.Operation
-	located       []stampedOperation
-	unfolded      []stampedOperation // from the current row on; empty unless the task only applies operations
-	before, after merge.Projection
-	// marksBefore is parallel to foldOutput.indexChanges, or empty if the row had no marks.
-	marksBefore                     []merge.ReferenceMarks
-	conflictsBefore, conflictsAfter []merge.Conflict
-	runs                            [storedRunCount]kv.Run
-	archiveSuffix                   uint64 // of the last part that the current edit archived, or 0
-	largeKeys                       [][]byte
-	history                         []byte
-	indexRuns                       []kv.Run
-	encoded, keyBefore, keyAfter    []byte
+	row                          merge.Row
+	operation                    commit.Operation
+	located                      []stampedOperation
+	unfolded                     []stampedOperation // from the current row on; empty unless the task only applies operations
+	before, after                recordState
+	runs                         [storedRunCount]kv.Run
+	archiveSuffix                uint64 // of the last part that the current edit archived, or 0
+	largeKeys                    [][]byte
+	history                      []byte
+	indexRuns                    []kv.Run
+	encoded, keyBefore, keyAfter []byte
 }
 
 var rowUpdaterPool = sync.Pool{New: func() any { return new(RowUpdater) }}
@@ -86,6 +87,10 @@ func runFoldTask(base State, task FoldTask, rows *stepTables) (output foldOutput
 	updater.output = foldOutput{table: table, conflicts: new(conflictChanges)}
 	updater.base, updater.hasConflicts = base, base.Counts[table.ID].Conflicts > 0
 	updater.tracksKeys = isIndexInForeignKey(table, table.Primary)
+	updater.parentTagSubjects = merge.ListParentTagSubjects(table)
+	updater.tracksParentTags = slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
+		return key.Parent != nil && base.Counts[key.Parent.ID].Colliding > 0
+	})
 	for len(updater.indexRuns) <= len(table.Indexes) {
 		updater.indexRuns = append(updater.indexRuns, kv.Run{})
 	}
@@ -110,7 +115,7 @@ func runFoldTask(base State, task FoldTask, rows *stepTables) (output foldOutput
 	for index := range len(table.Indexes) + 1 {
 		output.indexChanges = append(output.indexChanges, updater.indexRuns[index].Take())
 	}
-	updater.rows, updater.base = nil, State{}
+	updater.rows, updater.base, updater.suppressedRows = nil, State{}, nil
 	rowUpdaterPool.Put(updater)
 	return output, nil
 }
@@ -120,28 +125,26 @@ func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
 		slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return key.ParentIndex == index })
 }
 
-// EditRow lets edit change the row at key, and records the consequences.
+// EditRow lets edit change the record at key, and records the consequences.
 func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	stored := f.rows.Lookup(key)
 	f.archiveSuffix = 0
 	if err := f.decodeRow(key, stored); err != nil {
 		return err
 	}
-	before, err := f.before.GetValues(f.Table, key, &f.row)
-	if err != nil {
+	if err := f.readRecordState(&f.before, f.hasConflicts, -1); err != nil {
 		return kv.MarkCorrupt(err)
 	}
-	f.conflictsBefore = f.conflictsBefore[:0]
-	if f.hasConflicts {
-		f.conflictsBefore = f.row.AppendConflicts(f.conflictsBefore, f.Table, before)
-	}
-	f.marksBefore = f.appendMarks(f.marksBefore[:0], key)
+	forwarding, suppressed := f.row.Forwarding, f.row.ListSuppressed()
 	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint()
-	f.output.counts.addSuppression(&f.row, -1)
 	if err := edit(&f.row); err != nil {
 		return err
 	}
-	f.output.counts.addSuppression(&f.row, 1)
+	f.row.BirthKey, f.row.Forwarding = key, forwarding // edit can have replaced the record
+	if f.suppressedRows != nil {
+		suppressed = f.suppressedRows[string(key)]
+	}
+	f.row.SetSuppressed(suppressed)
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
 		(&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy
@@ -150,107 +153,36 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 		return err
 	}
 	if f.encodeRow(key); len(f.row.Versions) == 0 {
-		f.encoded = nil // deletes the key
+		f.encoded = nil
 	}
-	f.runs[rowRun].Add(key, f.encoded)
+	encoded := forwarding.Wrap(f.encoded)
+	f.runs[rowRun].Add(key, encoded)
 	if err := f.reportGrowth(); err != nil {
 		return err
 	}
-	f.output.counts.addRow(stored, -1)
-	f.output.counts.addRow(f.encoded, 1)
-	return f.deriveChanges(key, before)
-}
-
-// deriveRow records the index entries and conflicts of a stored row as if it were new.
-func (f *RowUpdater) deriveRow(key, stored []byte) error {
-	if err := f.decodeRow(key, stored); err != nil {
+	f.output.counts.addEncoding(stored, -1)
+	f.output.counts.addEncoding(encoded, 1)
+	if err := f.readRecordState(&f.after, true, 1); err != nil {
 		return err
 	}
-	f.conflictsBefore, f.marksBefore = f.conflictsBefore[:0], f.marksBefore[:0]
-	f.output.counts.addRow(stored, 1)
-	f.output.counts.addSuppression(&f.row, 1)
-	return f.deriveChanges(key, nil)
-}
-
-func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {
-	after, err := f.after.GetValues(f.Table, key, &f.row)
-	if err != nil {
-		return err
-	}
-	marks := markChanges{f.marksBefore, f.appendMarks(nil, key)}
-	for ordinal, index := range f.Table.Indexes {
-		entry, isChanged := marks.encodeEntry(ordinal, kv.EmptyValue)
-		if !f.updateIndex(&f.indexRuns[ordinal], index, key, entry, before, after) && isChanged && after != nil {
-			f.indexRuns[ordinal].Add(append(f.Table.AppendKey(nil, index, after), key...), entry)
-		}
-	}
-	entry, isChanged := marks.encodeEntry(len(f.Table.Indexes), merge.ShownEncoding)
-	if keys := &f.indexRuns[len(f.Table.Indexes)]; f.tracksKeys && (before == nil || isChanged) && after != nil {
-		keys.Add(key, entry)
-	} else if f.tracksKeys && before != nil && after == nil {
-		keys.Add(key, nil)
-	}
-	f.conflictsAfter = f.row.AppendConflicts(f.conflictsAfter[:0], f.Table, after)
-	for _, conflict := range f.conflictsBefore {
-		if !slices.Contains(f.conflictsAfter, conflict) {
-			f.output.conflicts.obsolete.Add(EncodeConflictKey(conflict, nil, key), nil)
-		}
-	}
-	for _, conflict := range f.conflictsAfter {
-		if !slices.Contains(f.conflictsBefore, conflict) {
-			f.output.conflicts.require(conflict, nil, key)
-		}
-	}
+	f.deriveIndexChanges(key, &f.before.resident, &f.after.resident)
+	f.deriveConflictChanges(key)
+	f.reportClaims(key)
 	return nil
 }
 
-// appendMarks appends the row's marks for each index and for the primary key, or nothing if it has none.
-func (f *RowUpdater) appendMarks(marks []merge.ReferenceMarks, key []byte) []merge.ReferenceMarks {
-	if f.row.HasReferenceMarks() {
-		for _, index := range append(slices.Clip(f.Table.Indexes), f.Table.Primary) {
-			marks = append(marks, f.row.GetReferenceMarks(f.Table, index, key))
-		}
+// deriveRow records the index entries and conflicts of a stored record as if it were new.
+func (f *RowUpdater) deriveRow(key, stored []byte) error {
+	if err := f.decodeRow(key, stored); err != nil {
+		return err
+	} else if err := f.readRecordState(&f.after, true, 1); err != nil {
+		return err
 	}
-	return marks
-}
-
-// markChanges holds the results of appendMarks around an edit.
-type markChanges struct{ before, after []merge.ReferenceMarks }
-
-// encodeEntry returns the value of an index entry, from which a foreign key check reads the row's marks.
-func (c markChanges) encodeEntry(ordinal int, unmarked []byte) (entry []byte, isChanged bool) {
-	var before, after merge.ReferenceMarks
-	if len(c.before) > 0 {
-		before = c.before[ordinal]
+	f.before.conflicts = f.before.conflicts[:0]
+	f.output.counts.addEncoding(stored, 1)
+	if f.deriveConflictChanges(key); f.row.Forwarding != nil {
+		return f.deriveForwardedKey(key)
 	}
-	if len(c.after) > 0 {
-		after = c.after[ordinal]
-	}
-	return after.Encode(unmarked), !slices.Equal(before, after)
-}
-
-// updateIndex returns false if the key of the row's entry is unchanged.
-func (f *RowUpdater) updateIndex(changes *kv.Run, index *schema.Index, key, entry []byte, before, after []value.Value) bool {
-	if before != nil && after != nil && !slices.ContainsFunc(index.Positions, func(position int) bool {
-		return !bytes.Equal(before[position], after[position])
-	}) {
-		return false
-	}
-	f.keyBefore, f.keyAfter = f.keyBefore[:0], f.keyAfter[:0]
-	if before != nil {
-		f.keyBefore = append(f.Table.AppendKey(f.keyBefore, index, before), key...)
-	}
-	if after != nil {
-		f.keyAfter = append(f.Table.AppendKey(f.keyAfter, index, after), key...)
-	}
-	if bytes.Equal(f.keyBefore, f.keyAfter) {
-		return false
-	}
-	if before != nil {
-		changes.Add(f.keyBefore, nil)
-	}
-	if after != nil {
-		changes.Add(f.keyAfter, entry)
-	}
-	return true
+	f.deriveIndexChanges(key, &indexedRow{}, &f.after.resident)
+	return nil
 }

@@ -2,7 +2,9 @@ package derive
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
+	"slices"
 
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -38,22 +40,25 @@ func (r *IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] {
 // AppendIdentities appends the identity of each shown row with the value reference; see merge.ReferenceMarks. It stops
 // after one unless the reader's columns are a unique key.
 func (r *IndexReader) AppendIdentities(identities []uint32, reference []byte) []uint32 {
-	if r.isWholeKey {
-		return r.appendIdentity(identities, reference, r.Cursor.Lookup(reference))
-	}
-	for rowKey := range r.FindRows(reference) {
-		if identities = append(identities, merge.DecodeReferenceMarks(r.Table, rowKey, r.Cursor.GetValue()).GetIdentity(rowKey)); !r.isUniqueKey {
-			break
-		}
-	}
+	r.visitEntries(reference, func(rowKey, entry []byte) {
+		identities = append(identities, merge.DecodeReferenceMarks(r.Table, rowKey, entry).GetIdentity(rowKey))
+	})
 	return identities
 }
 
-func (r *IndexReader) appendIdentity(identities []uint32, rowKey, stored []byte) []uint32 {
-	if !merge.IsShownEncoding(stored) {
-		return identities
+// visitEntries passes the present key and the entry of each row of AppendIdentities to visit.
+func (r *IndexReader) visitEntries(reference []byte, visit func(rowKey, entry []byte)) {
+	if r.isWholeKey {
+		if stored := r.Cursor.Lookup(reference); merge.IsShownEncoding(stored) {
+			visit(reference, stored)
+		}
+		return
 	}
-	return append(identities, merge.DecodeReferenceMarks(r.Table, rowKey, stored).GetIdentity(rowKey))
+	for rowKey := range r.FindRows(reference) {
+		if visit(rowKey, r.Cursor.GetValue()); !r.isUniqueKey {
+			break
+		}
+	}
 }
 
 // parentSet is the shown rows that hold one referenced value.
@@ -65,31 +70,86 @@ type parentSet struct {
 	// isFirstRow is true if the parent is the only row that its primary key has had. Every child without marks then
 	// belongs to it, and identities is not loaded. A branch can have marked a child for a row that never got the key.
 	isFirstRow bool
+	// collidingKeys has the present keys of the rows for which merge.Row.MayHaveCollision is true, until they are loaded. uncertainRows then
+	// has those for which merge.Row.HasUncertainChildren is.
+	collidingKeys [][]byte
+	uncertainRows []*merge.Row
+	source        State
+	finders       map[*schema.Table]*rowFinder
+	err           error
 }
 
 func (p *parentSet) loadParents(reference []byte) {
-	p.reference, p.identities, p.isFirstRow = reference, p.identities[:0], false
-	if p.reader != nil && p.reader.isWholeKey {
-		stored := p.reader.Cursor.Lookup(reference)
-		if p.isFirstRow = merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored); !p.isFirstRow {
-			p.identities = p.reader.appendIdentity(p.identities, reference, stored)
+	p.reference, p.identities, p.isFirstRow, p.collidingKeys, p.uncertainRows = reference, p.identities[:0], false, nil, nil
+	if p.reader == nil {
+		return
+	}
+	p.reader.visitEntries(reference, func(rowKey, entry []byte) {
+		if p.isFirstRow = p.reader.isWholeKey && !merge.HasMarksEncoding(entry); p.isFirstRow {
+			return
 		}
-	} else if p.reader != nil {
-		p.identities = p.reader.AppendIdentities(p.identities, reference)
+		marks := merge.DecodeReferenceMarks(p.reader.Table, rowKey, entry)
+		if p.identities = append(p.identities, marks.GetIdentity(rowKey)); marks.MayHaveCollision() && p.reader.isUniqueKey {
+			p.collidingKeys = append(p.collidingKeys, bytes.Clone(rowKey))
+		}
+	})
+}
+
+// close stores the first read error in result.
+func (p *parentSet) close(result *error) {
+	*result = cmp.Or(*result, p.err)
+	for _, finder := range p.finders {
+		kv.CloseCursor(finder.Cursor, result)
+	}
+	if p.reader != nil {
+		kv.CloseCursor(p.reader.Cursor, result)
 	}
 }
 
-// hasParentOf reports whether the child with the given entry in key.ChildIndex belongs to one of the rows.
-func (p *parentSet) hasParentOf(key *schema.ForeignKey, entryKey, entry []byte) bool {
+func (p *parentSet) loadShownRow(table *schema.Table, presentKey []byte) *merge.Row {
+	if p.finders == nil {
+		p.finders = map[*schema.Table]*rowFinder{}
+	}
+	if p.finders[table] == nil {
+		p.finders[table] = newRowFinder(p.source, table, 0)
+	}
+	row, err := p.finders[table].loadShownRow(presentKey)
+	p.err = cmp.Or(p.err, err)
+	return row
+}
+
+// checkChild reports the conflict of the child with the given entry in key.ChildIndex, unless it certainly belongs to one of the rows.
+func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, report func(*schema.Table) *conflictChanges) {
 	if p.isFirstRow && !merge.HasMarksEncoding(entry) {
-		return true
+		return
 	} else if p.isFirstRow {
 		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
 	}
-	return merge.DecodeReferenceMarks(key.Child, GetRowKey(key.Child, key.ChildIndex, entryKey), entry).AcceptsParent(key, p.reference, p.identities)
+	childKey := GetRowKey(key.Child, key.ChildIndex, entryKey)
+	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); !marks.AcceptsParent(key, p.reference, p.identities) {
+		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey)
+	} else if p.isUncertainFor(key, childKey, marks) {
+		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey, suffixUncertainParent)
+	}
 }
 
-// GetRowKey returns the primary key at the end of an index entry's key.
+// isUncertainFor is merge.Row.HasUncertainParent for the child that is shown under childKey, and the rows that its marks accept.
+func (p *parentSet) isUncertainFor(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks) bool {
+	for _, parentKey := range p.collidingKeys {
+		if parent := p.loadShownRow(key.Parent, parentKey); parent != nil && parent.HasUncertainChildren(key.Parent) {
+			p.uncertainRows = append(p.uncertainRows, parent)
+		}
+	}
+	if p.collidingKeys = nil; len(p.uncertainRows) == 0 {
+		return false
+	}
+	child := p.loadShownRow(key.Child, childKey)
+	return child != nil && slices.ContainsFunc(p.uncertainRows, func(parent *merge.Row) bool {
+		return marks.AcceptsParent(key, p.reference, []uint32{parent.GetIdentity(parent.BirthKey)}) && child.HasUncertainParent(key, parent)
+	})
+}
+
+// GetRowKey returns the present primary key at the end of an index entry's key.
 func GetRowKey(table *schema.Table, index *schema.Index, entryKey []byte) []byte {
 	if index == table.Primary {
 		return entryKey

@@ -42,6 +42,7 @@ func loadLargeValue(source kv.State, table commit.TableID, key []byte, version *
 // DecodeRow sets row to the stored row at key, with the large values that isNeeded selects. The others are NULL.
 func DecodeRow(row *merge.Row, source *State, table commit.TableID, key, stored []byte, isNeeded func(*merge.Version) bool) error {
 	var readErr error
+	row.BirthKey = key
 	err := row.DecodeSeparated(stored, func(version *merge.Version) error {
 		if isNeeded(version) {
 			readErr = loadLargeValue(source.State, table, key, version)
@@ -74,7 +75,7 @@ func InlineLargeValues(source *State, table commit.TableID, key, stored []byte, 
 
 // decodeRow sets f.row, and lists the keys of its large values. Those that the edit cannot use are merge.UnreadValue.
 func (f *RowUpdater) decodeRow(key, stored []byte) error {
-	if f.largeKeys = f.largeKeys[:0]; !merge.HasLargeValuesEncoding(stored) {
+	if f.largeKeys, f.row.BirthKey = f.largeKeys[:0], key; !merge.HasLargeValuesEncoding(stored) {
 		return kv.MarkCorrupt(f.row.Decode(stored))
 	}
 	changed := listChangedColumns(key, f.unfolded)

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -23,6 +24,9 @@ type TableCounts struct {
 	// Suppressions counts the rows that are suppressed, or that can suppress another.
 	Suppressions int64
 	Copies       int64 // rows for which merge.Row.HasCopyMark is true
+	Forwarded    int64 // keys that have a merge.Forwarding
+	Tagged       int64 // records for which merge.Row.HasTags is true
+	Colliding    int64 // rows for which merge.Row.MayHaveCollision is true
 }
 
 func (c *TableCounts) Add(other TableCounts) {
@@ -31,9 +35,12 @@ func (c *TableCounts) Add(other TableCounts) {
 	c.Marked += other.Marked
 	c.Suppressions += other.Suppressions
 	c.Copies += other.Copies
+	c.Forwarded += other.Forwarded
+	c.Tagged += other.Tagged
+	c.Colliding += other.Colliding
 }
 
-func (c *TableCounts) addRow(encoded []byte, sign int64) {
+func (c *TableCounts) addEncoding(encoded []byte, sign int64) {
 	if merge.HasHistoryEncoding(encoded) {
 		c.Histories += sign
 	}
@@ -42,7 +49,11 @@ func (c *TableCounts) addRow(encoded []byte, sign int64) {
 	}
 	if merge.IsShownEncoding(encoded) {
 		c.Rows += sign
-	} else if merge.IsTombstoneEncoding(encoded) {
+	}
+	if merge.HasForwardingEncoding(encoded) {
+		c.Forwarded += sign
+	}
+	if merge.IsTombstoneEncoding(encoded) {
 		c.Tombstones += sign
 	}
 }
@@ -147,39 +158,61 @@ type FoldedRows struct {
 	suppression SuppressionScope
 }
 
-// foldRows runs tasks and sorts the index changes that they cause.
+// foldRows runs tasks and the update of the forwardings, and sorts the index changes that they cause.
 func foldRows(pool concurrent.Pool, base State, tasks []FoldTask) (*FoldedRows, error) {
-	outputs := make([]foldOutput, len(tasks))
-	err := pool.Run(len(tasks), func(index int) (err error) {
-		outputs[index], err = runFoldTask(base, tasks[index], nil)
-		return err
-	})
+	outputs, err := runFoldTasks(pool, base, tasks)
 	if err != nil {
 		return nil, err
 	}
-	return combineOutputs(pool, outputs)
+	rows := takeRowWrites(outputs)
+	if tasks = planForwarding(base, outputs); len(tasks) > 0 {
+		forwarded, err := runFoldTasks(pool, base.withLayer(rows), tasks)
+		if err != nil {
+			return nil, err
+		}
+		rows, outputs = rows.Overlay(takeRowWrites(forwarded)), append(outputs, forwarded...)
+		slices.SortStableFunc(outputs, func(left, right foldOutput) int { return cmp.Compare(left.table.ID, right.table.ID) })
+	}
+	return combineOutputs(pool, outputs, rows)
 }
 
-// combineOutputs sorts the index changes in outputs, which are in key order, and takes them over.
-func combineOutputs(pool concurrent.Pool, outputs []foldOutput) (*FoldedRows, error) {
+func runFoldTasks(pool concurrent.Pool, base State, tasks []FoldTask) ([]foldOutput, error) {
+	outputs := make([]foldOutput, len(tasks))
+	return outputs, pool.Run(len(tasks), func(index int) (err error) {
+		outputs[index], err = runFoldTask(base, tasks[index], nil)
+		return err
+	})
+}
+
+// takeRowWrites removes the runs from outputs, which are in key order.
+func takeRowWrites(outputs []foldOutput) kv.Layer {
+	writes := kv.Layer{}
+	for index := range outputs {
+		output := &outputs[index]
+		for ordinal, written := range output.runs {
+			if output.runs[ordinal] = nil; written != nil {
+				writes.AddRun(kv.Space{Kind: storedRunKinds[ordinal], ID: uint64(output.table.ID)}, written)
+			}
+		}
+	}
+	return writes
+}
+
+// combineOutputs sorts the index changes in outputs, which are grouped by table, and adds them to writes. It takes over both.
+func combineOutputs(pool concurrent.Pool, outputs []foldOutput, writes kv.Layer) (*FoldedRows, error) {
 	type indexSort struct {
 		changes *TableChanges
 		ordinal int
 		outputs []foldOutput
 	}
 	var sorts []indexSort
-	folded := &FoldedRows{pool: pool, writes: kv.Layer{}, conflicts: map[commit.TableID][]*conflictChanges{}}
+	folded := &FoldedRows{pool: pool, writes: writes, conflicts: map[commit.TableID][]*conflictChanges{}}
 	for start, end := 0, 0; start < len(outputs); start = end {
 		table := outputs[start].table
 		changes := &TableChanges{table: table, IndexChanges: make([]*kv.Run, len(table.Indexes)+1)}
 		folded.Tables = append(folded.Tables, changes)
 		for ; end < len(outputs) && outputs[end].table == table; end++ {
 			output := &outputs[end]
-			for index, written := range output.runs {
-				if written != nil {
-					folded.writes.AddRun(kv.Space{Kind: storedRunKinds[index], ID: uint64(table.ID)}, written)
-				}
-			}
 			folded.addConflicts(table.ID, output.conflicts)
 			changes.Counts.Add(output.counts)
 			if output.mayAffectSuppression {

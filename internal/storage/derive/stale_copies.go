@@ -15,21 +15,23 @@ func (s State) ListCopySources(table *schema.Table) []commit.TableID {
 	return s.Catalog.ListCopySources(table)
 }
 
-// FindStaleCopies adds to keys those of the rows of table that merge.Row.IsStaleCopy selects for one of sources, which it scans.
-func (s State) FindStaleCopies(table *schema.Table, sources []commit.TableID, keys map[string][]string) error {
-	var original, row merge.Row
+// FindStaleCopies adds to suppressed the rows of table that merge.Row.IsStaleCopy selects for one of sources, which it scans.
+func (s State) FindStaleCopies(table *schema.Table, sources []commit.TableID, suppressed map[merge.RowID][]string) error {
+	var originals, record merge.Record
 	for _, id := range sources {
 		err := s.ScanPrefix(kv.GetRowSpace(id), nil, func(key, stored []byte) error {
-			if merge.IsShownEncoding(stored) {
+			if merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored) {
 				return nil
-			} else if err := DecodeRow(&original, &s, id, key, stored, SelectNoValues); err != nil || !original.HasDeletionWithoutCopy(table.ID) {
+			} else if err := DecodeRow(&originals, &s, id, key, stored, SelectNoValues); err != nil || !originals.HasDeletionWithoutCopy(table.ID) {
 				return err
 			}
-			err := s.ReadPresence(&row, table.ID, key)
-			if _, isListed := keys[string(key)]; err == nil && !isListed && row.IsStaleCopy(table, s.Catalog.Tables[id], &original) {
-				keys[string(key)] = nil
+			for _, copyKey := range originals.ListKeys() {
+				if err := s.ReadPresence(&record, table.ID, copyKey); err != nil {
+					return err
+				}
+				addStaleCopies(suppressed, record.ListStaleCopies(table, s.Catalog.Tables[id], &originals))
 			}
-			return err
+			return nil
 		})
 		if err != nil {
 			return err
@@ -38,17 +40,26 @@ func (s State) FindStaleCopies(table *schema.Table, sources []commit.TableID, ke
 	return nil
 }
 
-// isStaleCopy is merge.Row.IsStaleCopy for row, which table has at key, and any of sources.
-func (s State) isStaleCopy(table *schema.Table, sources []commit.TableID, key []byte, row *merge.Row) (bool, error) {
-	var original merge.Row
-	for _, id := range sources {
-		if !row.HasCopyMarkOf(id) {
-			continue
-		} else if err := s.ReadPresence(&original, id, key); err != nil || row.IsStaleCopy(table, s.Catalog.Tables[id], &original) {
-			return err == nil, err
+func addStaleCopies(suppressed map[merge.RowID][]string, ids []merge.RowID) {
+	for _, id := range ids {
+		if _, isListed := suppressed[id]; !isListed {
+			suppressed[id] = nil
 		}
 	}
-	return false, nil
+}
+
+// findStaleCopiesIn is FindStaleCopies for one record of table, and the originals that were inserted under its key.
+func (s State) findStaleCopiesIn(table *schema.Table, sources []commit.TableID, record *merge.Record, suppressed map[merge.RowID][]string) error {
+	var originals merge.Record
+	for _, id := range sources {
+		if !record.HasCopyMarkOf(id) {
+			continue
+		} else if err := s.ReadPresence(&originals, id, record.BirthKey); err != nil {
+			return err
+		}
+		addStaleCopies(suppressed, record.ListStaleCopies(table, s.Catalog.Tables[id], &originals))
+	}
+	return nil
 }
 
 // ListCopyTables returns the tables into which migrations have copied source.

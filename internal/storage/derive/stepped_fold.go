@@ -2,7 +2,9 @@ package derive
 
 import (
 	"cmp"
+	"errors"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +55,10 @@ type SteppedFold struct {
 	isUnused func(*schema.Table, *schema.Index) bool
 
 	suppression SuppressionScope // as in FoldedRows
+	// claims has the claim changes of the combined steps, and forwardedRows the records that updateForwarding rewrote for them.
+	claims        []foldOutput
+	hasClaims     atomic.Bool
+	forwardedRows kv.Layer
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
@@ -83,10 +89,8 @@ func (f *SteppedFold) StartStep(step FoldStep) error {
 	if err := f.pool.Context.Err(); err != nil || f.hasFailed.Load() {
 		return cmp.Or(f.Wait(), err)
 	}
-	if f.pendingBytes.Load() > int64(f.size.getPendingIndexBytes()) {
-		if err := f.spillIndexChanges(); err != nil {
-			return err
-		}
+	if err := f.limitPendingBytes(); err != nil {
+		return err
 	}
 	output := new(stepOutput)
 	f.pending = append(f.pending, output)
@@ -122,6 +126,9 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 					folded.indexChanges[ordinal] = new(kv.Run)
 				}
 			}
+			if len(folded.claims.Entries) > 0 {
+				f.hasClaims.Store(true)
+			}
 			output.tasks = append(output.tasks, folded)
 			f.pendingBytes.Add(int64(folded.measure()))
 		}
@@ -147,7 +154,12 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	}
 	f.pending = nil
 	f.pendingBytes.Store(0)
-	folded, err := combineOutputs(f.pool, outputs)
+	for _, output := range outputs {
+		if len(output.claims.Entries) > 0 {
+			f.claims = append(f.claims, foldOutput{table: output.table, claims: output.claims})
+		}
+	}
+	folded, err := combineOutputs(f.pool, outputs, kv.Layer{})
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +172,13 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	}
 	folded.conflicts = f.conflicts
 	return folded, nil
+}
+
+func (f *SteppedFold) limitPendingBytes() error {
+	if f.pendingBytes.Load() <= int64(f.size.getPendingIndexBytes()) {
+		return nil
+	}
+	return f.spillIndexChanges()
 }
 
 func (f *SteppedFold) spillIndexChanges() error {
@@ -190,8 +209,39 @@ func (d *Delta) SpillIndexWrites(pool concurrent.Pool, spilled *kv.Spill) error 
 	return spilled.AddLayer(pool, indexes)
 }
 
+// updateForwarding runs the second fold of forwarding.go. Its records stay in memory, because they can replace those of the spill.
+func (f *SteppedFold) updateForwarding() error {
+	if err := f.workers.Wait(); err != nil || !f.hasClaims.Load() {
+		return err
+	} else if err := errors.Join(f.spillIndexChanges(), f.syncing.Wait()); err != nil {
+		return err
+	}
+	after := f.result.After
+	after.Spilled, f.forwardedRows = f.spilled, kv.Layer{}
+	for tasks := range slices.Chunk(planForwarding(f.result.After, f.claims), f.pool.Size) {
+		outputs, err := runFoldTasks(f.pool, after, tasks)
+		if err != nil {
+			return err
+		}
+		for target, runs := range takeRowWrites(outputs) {
+			f.forwardedRows[target] = append(f.forwardedRows[target], runs...)
+		}
+		for index := range outputs {
+			f.pendingBytes.Add(int64(outputs[index].measure()))
+		}
+		f.pending = append(f.pending, &stepOutput{tasks: outputs})
+		if err := f.limitPendingBytes(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Finish checks the constraints, and adds the fold to the result.
 func (f *SteppedFold) Finish() error {
+	if err := f.updateForwarding(); err != nil {
+		return cmp.Or(f.Wait(), err)
+	}
 	checkConstraints := f.checkPendingChanges
 	if f.hasSpilledIndexes {
 		checkConstraints = f.checkSpilledChanges
@@ -202,6 +252,8 @@ func (f *SteppedFold) Finish() error {
 	}
 	after := f.result.After
 	after.Spilled = f.spilled
+	maps.Copy(folded.writes, f.forwardedRows)
+	f.result.OverridesSpill = f.result.OverridesSpill || len(f.forwardedRows) > 0
 	if err := f.result.Add(folded.Finish(after, f.counts)); err != nil {
 		return err
 	}

@@ -16,7 +16,15 @@ func (f *SteppedFold) checkPendingChanges() (*FoldedRows, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
+	for tableID, counts := range f.counts {
+		if after := f.result.After; counts.Colliding > 0 && len(after.Catalog.Tables[tableID].ReferencedBy) > 0 {
+			if after.Spilled = f.spilled; f.syncing.Wait() != nil {
+				return nil, f.Wait()
+			}
+			return folded, folded.checkConstraints(f.pool, after.withLayer(folded.writes))
+		}
+	}
+	// Without a collision, a check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
 	writes := maps.Clone(folded.writes)
 	for _, changed := range folded.Tables {
 		writes.AddRun(kv.GetRowSpace(changed.table.ID), changed.getKeyChanges())
@@ -31,7 +39,7 @@ func (f *SteppedFold) checkSpilledChanges() (*FoldedRows, error) {
 	if err := f.spilled.MergeOverlaps(f.pool); err != nil {
 		return nil, err
 	}
-	after := f.result.After
+	after := f.result.After.withLayer(f.forwardedRows)
 	after.Spilled = f.spilled
 	folded := &FoldedRows{pool: f.pool, writes: kv.Layer{}, conflicts: f.conflicts}
 	for _, group := range f.groupSpilledChanges(after.Catalog) {

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
 )
@@ -17,7 +19,7 @@ import (
 // reads nothing if TableCounts.Suppressions is zero.
 
 func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
-	if row.IsSuppressed || row.HasCompetingMoves() && len(row.ListSuppressingVersions()) > 0 {
+	if len(row.ListSuppressed()) > 0 || row.HasCompetingMoves() && len(row.ListSuppressingVersions()) > 0 {
 		c.Suppressions += sign
 	}
 	if row.HasCopyMark() {
@@ -32,35 +34,36 @@ func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) er
 }
 
 // FindSuppressedKeys is merge.Row.FindSuppressedKeys for source, the row of table at key.
-func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (keys []string, untraced []merge.SourceName, _ error) {
+func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (ids []merge.RowID, untraced []legacymove.SourceName, _ error) {
 	var moved merge.Row
 	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, s.ReadPresence(&moved, table, key) })
 }
 
-// FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
-// a copy. It omits the new results of FindStaleCopies. It also returns the keys of the rows that are stored as suppressed.
-func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
-	if sources = map[string][]string{}; source.Counts[table.ID].Suppressions == 0 {
+// FindSuppressedRows returns, for each row that must be suppressed, the keys of the records that suppress it, which are none for
+// a copy. It can omit the new results of FindStaleCopies. It also returns the rows that are stored as suppressed.
+func FindSuppressedRows(source State, table *schema.Table) (sources map[merge.RowID][]string, storedIDs []merge.RowID, err error) {
+	if sources = map[merge.RowID][]string{}; source.Counts[table.ID].Suppressions == 0 {
 		return sources, nil, nil
 	}
-	var row merge.Row
-	copySources := source.ListCopySources(table)
-	untracedSources := map[merge.SourceName]string{}
+	var record merge.Record
+	copySources, searchesCopies := source.ListCopySources(table), false
+	untracedSources := map[legacymove.SourceName]string{}
 	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
-	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
-		key := conflictKey[len(prefix):]
-		if err := source.ReadPresence(&row, table.ID, key); err != nil {
+	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, value []byte) error {
+		key := DecodeConflict(table, conflictKey, value).RowKey
+		if bytes.Equal(key, record.BirthKey) {
+			return nil
+		} else if err := source.ReadPresence(&record, table.ID, key); err != nil {
 			return err
-		} else if row.IsSuppressed {
-			storedKeys = append(storedKeys, string(key))
-			if isStale, err := source.isStaleCopy(table, copySources, key, &row); err != nil {
+		}
+		for _, generation := range record.ListSuppressed() {
+			storedIDs, searchesCopies = append(storedIDs, merge.RowID{Key: string(key), Generation: generation}), searchesCopies || record.IsCopyOfMovedRow()
+			if err := source.findStaleCopiesIn(table, copySources, &record, sources); err != nil {
 				return err
-			} else if _, isListed := sources[string(key)]; isStale && !isListed {
-				sources[string(key)] = nil
 			}
 		}
-		suppressedKeys, untraced, err := source.FindSuppressedKeys(table.ID, key, &row)
-		for _, suppressed := range suppressedKeys {
+		suppressedIDs, untraced, err := source.FindSuppressedKeys(table.ID, key, &record)
+		for _, suppressed := range suppressedIDs {
 			sources[suppressed] = append(sources[suppressed], string(key))
 		}
 		for _, name := range untraced {
@@ -68,21 +71,27 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 		}
 		return err
 	})
+	if err == nil && searchesCopies {
+		err = source.FindStaleCopies(table, copySources, sources)
+	}
 	if err != nil || len(untracedSources) == 0 {
-		return sources, storedKeys, err
+		return sources, storedIDs, err
 	}
 	err = source.ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, stored []byte) error {
-		if err := DecodeRow(&row, &source, table.ID, key, stored, SelectNoValues); err != nil {
+		if err := DecodeRow(&record, &source, table.ID, key, stored, SelectNoValues); err != nil {
 			return err
 		}
-		for _, name := range row.ListCommonSources() {
-			if sourceKey, isRemoved := untracedSources[name]; isRemoved && !slices.Contains(sources[string(key)], sourceKey) {
-				sources[string(key)] = append(sources[string(key)], sourceKey)
+		for row := range record.IterateRows() {
+			for _, name := range row.ReadMoves().ListCommonSources() {
+				id := merge.RowID{Key: string(key), Generation: row.GetGeneration()}
+				if sourceKey, isRemoved := untracedSources[name]; isRemoved && row.IsShown() && !slices.Contains(sources[id], sourceKey) {
+					sources[id] = append(sources[id], sourceKey)
+				}
 			}
 		}
 		return nil
 	})
-	return sources, storedKeys, err
+	return sources, storedIDs, err
 }
 
 // SuppressionScope is the tables of a call of ComputeSuppression. Its zero value is empty.
@@ -120,25 +129,14 @@ func ComputeSuppression(pool concurrent.Pool, base State, scope SuppressionScope
 		if table.Drop != nil {
 			continue
 		}
-		sources, storedKeys, err := FindSuppressedRows(base, table)
+		sources, storedIDs, err := FindSuppressedRows(base, table)
 		if err == nil && searchesCopies[id] {
 			err = base.FindStaleCopies(table, base.ListCopySources(table), sources)
 		}
 		if err != nil {
 			return Delta{}, err
 		}
-		changes := map[string]bool{}
-		for key := range sources {
-			changes[key] = true
-		}
-		for _, key := range storedKeys {
-			if changes[key] {
-				delete(changes, key)
-			} else {
-				changes[key] = false
-			}
-		}
-		if len(changes) > 0 {
+		if changes := compareSuppression(sources, storedIDs); len(changes) > 0 {
 			tasks = append(tasks, FoldTask{Table: table, Run: func(updater *RowUpdater) error { return updater.setSuppression(changes) }})
 		}
 	}
@@ -158,9 +156,32 @@ func (d *Delta) UpdateSuppression(pool concurrent.Pool, scope SuppressionScope) 
 	return d.Add(added, nil)
 }
 
-func (f *RowUpdater) setSuppression(isSuppressed map[string]bool) error {
-	for _, key := range slices.Sorted(maps.Keys(isSuppressed)) {
-		if err := f.EditRow([]byte(key), func(row *merge.Row) error { row.IsSuppressed = isSuppressed[key]; return nil }); err != nil {
+// compareSuppression returns the expected suppressed generations of each record in which they differ from the stored ones.
+func compareSuppression(expected map[merge.RowID][]string, storedIDs []merge.RowID) map[string][]uint32 {
+	changes, isStored := map[string][]uint32{}, map[merge.RowID]bool{}
+	for _, id := range storedIDs {
+		isStored[id] = true
+		if _, isExpected := expected[id]; !isExpected {
+			changes[id.Key] = nil
+		}
+	}
+	for id := range expected {
+		if !isStored[id] {
+			changes[id.Key] = nil
+		}
+	}
+	for id := range expected {
+		if generations, isChanged := changes[id.Key]; isChanged {
+			changes[id.Key] = append(generations, id.Generation)
+		}
+	}
+	return changes
+}
+
+func (f *RowUpdater) setSuppression(changes map[string][]uint32) error {
+	f.suppressedRows = changes
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		if err := f.EditRow([]byte(key), func(*merge.Row) error { return nil }); err != nil {
 			return err
 		}
 	}

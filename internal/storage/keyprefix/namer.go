@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
@@ -101,10 +102,10 @@ func (c *keyCursor) isSufficientLength(uuids []commit.UUID, length int) bool {
 }
 
 // measureUniquePrefix returns the number of bits that distinguish uuid from the neighbouring keys. It is above
-// commit.MaxNameBits if no key starts with uuid.
+// commit.MaxNameBits if no record's key starts with uuid: a key that is only forwarded need not exist on the receiver.
 func (c *keyCursor) measureUniquePrefix(uuid commit.UUID) int {
 	component := c.encodeComponent(uuid)
-	if !c.Seek(component) || !bytes.HasPrefix(c.GetKey(), component) {
+	if !c.Seek(component) || !bytes.HasPrefix(c.GetKey(), component) || !merge.HasVersionsEncoding(c.GetValue()) {
 		return 8 * len(uuid)
 	}
 	length := c.measureDistinctPrefix(c.Previous(), uuid)

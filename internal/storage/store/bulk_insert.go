@@ -70,6 +70,7 @@ func (b *BulkInsert) Finish() error {
 	b.built = &localCommit{base: t.view, file: &t.file, expected: expectedRows{inMemory: kv.Layer{}}}
 	b.built.commit.Body = make([]byte, 0, min(2*t.pending.byteCount, t.store.options.StepBytes))
 	builder := operationBuilder{transaction: t, local: b.built, maySpillBody: true, isInsertOnly: true}
+	builder.startTable(b.table.ID)
 	if err := builder.finishCommit(b.buildOperations(&builder)); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (b *BulkInsert) ScanRows(visit func(number int, key []byte, values []value.
 			}
 			row.Reset()
 			row.Apply(operation, merge.Stamp{})
-			values, err := projection.GetValues(b.table, operation.Key, &row)
+			values, err := projection.GetValues(b.table, operation.Key, row.SelectLastRow())
 			if err != nil {
 				return err
 			}

@@ -3,14 +3,12 @@ package store
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
@@ -26,12 +24,12 @@ type tombstonePins struct {
 	rows        pinnedRows
 }
 
-// pinRule selects the row of table whose key is value, or the parent to which value refers by foreignKey. childKey is as in
-// cascade.Restoration.AddParent.
+// pinRule selects a row of table or, if foreignKey is set, the parent to which that row refers by reference.
 type pinRule struct {
-	table           *schema.Table
-	foreignKey      *schema.ForeignKey
-	value, childKey string
+	table      *schema.Table
+	row        merge.RowID
+	foreignKey *schema.ForeignKey
+	reference  string
 }
 
 func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
@@ -67,17 +65,11 @@ type pinRules []pinRule
 
 func (r *pinRules) addConflict(conflict Conflict) error {
 	if conflict.Kind == merge.ConflictDelete || conflict.Kind == merge.ConflictSchema {
-		*r = append(*r, pinRule{table: conflict.Table, value: string(conflict.RowKey)})
+		*r = append(*r, pinRule{table: conflict.Table, row: conflict.GetRowID()})
 	}
 	for _, key := range conflict.Table.ForeignKeys {
-		if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil {
-			rule := pinRule{foreignKey: key, value: string(conflict.ConstraintValue)}
-			if !cascade.RefersToPrimaryKey(key) {
-				rule.childKey = string(conflict.RowKey)
-			}
-			if len(*r) == 0 || (*r)[len(*r)-1] != rule {
-				*r = append(*r, rule)
-			}
+		if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil && !conflict.HasUncertainParent {
+			*r = append(*r, pinRule{conflict.Table, conflict.GetRowID(), key, string(conflict.ConstraintValue)})
 		}
 	}
 	return nil
@@ -88,11 +80,12 @@ func findPinnedRows(view *View, rules pinRules) (pinnedRows, error) {
 	rows, readers := pinnedRows{}, view.NewRowReaders()
 	defer readers.Close()
 	restoration := cascade.NewRestoration(readers, rows)
+	restoration.ReturnsAllChildren = true
 	for _, rule := range rules {
 		if rule.foreignKey != nil {
-			restoration.AddParent(rule.foreignKey, rule.value, []byte(rule.childKey))
+			restoration.AddParent(rule.foreignKey, rule.reference, rule.row)
 		} else {
-			restoration.AddRow(rule.table, []byte(rule.value))
+			restoration.AddRow(rule.table, rule.row)
 		}
 	}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
@@ -109,20 +102,19 @@ func pinChildrenOfSuppressedRows(restoration *cascade.Restoration, readers *RowR
 		return nil
 	}
 	sources, _, err := derive.FindSuppressedRows(readers.state, table)
-	for key, sourceKeys := range sources {
-		row, err := readers.GetRow(table.ID, []byte(key))
+	for id, sourceKeys := range sources {
+		record, err := readers.CopyRecord(table.ID, []byte(id.Key))
 		if err != nil {
 			return err
 		}
-		values, err := new(merge.Projection).GetHiddenValues(table, []byte(key), row)
+		row := record.SelectRow(id.Generation)
+		values, err := new(merge.Projection).GetHiddenValues(table, row.BirthKey, row)
 		if err != nil {
 			return kv.MarkCorrupt(err)
 		}
-		for position := range values {
-			values[position] = slices.Clone(values[position])
-		}
+		moved := &cascade.Parent{Row: row, Values: values}
 		for _, sourceKey := range sourceKeys {
-			restoration.AddMovedChildren(table, []byte(sourceKey), row.ListSources(), values)
+			restoration.AddMovedChildren(table, []byte(sourceKey), row.ReadMoves().ListSources(), moved)
 		}
 	}
 	return err
@@ -132,40 +124,31 @@ func pinChildrenOfSuppressedRows(restoration *cascade.Restoration, readers *RowR
 type pinnedRows map[derive.RowID]bool
 
 // RestoreRow returns the row with and without its surviving edits, since a resolution can show either.
-func (p pinnedRows) RestoreRow(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) (contents [][]value.Value, _ error) {
-	p[derive.RowID{Table: table.ID, Key: string(key)}] = true
-	var draft merge.Draft
-	for _, restore := range []func(*merge.Tombstone) error{draft.Restore, draft.RestoreWithoutEdits} {
-		if draft.Reset(table, row, commit.KindResolution); restore(tombstone) != nil {
-			continue
-		}
-		values, err := new(merge.Projection).GetValues(table, key, draft.GetRow())
-		if err != nil {
-			return nil, kv.MarkCorrupt(err)
-		}
-		contents = append(contents, values)
-	}
-	return slices.CompactFunc(contents, func(left, right []value.Value) bool { return slices.EqualFunc(left, right, slices.Equal) }), nil
+func (p pinnedRows) RestoreRow(row *cascade.DeletedRow) ([]*merge.Row, error) {
+	p.VisitCandidate(row.Table, row.Record.BirthKey)
+	return []*merge.Row{row.Preview(true), row.Preview(false)}, nil
 }
 
-func (pinnedRows) ShowsEdits(*schema.Table, []byte) bool { return false }
-
-func (p pinnedRows) ReattachChild(key *schema.ForeignKey, childKey []byte, _ string, _ []value.Value) error {
-	p[derive.RowID{Table: key.Child.ID, Key: string(childKey)}] = true
+func (p pinnedRows) UndoDeletions(row *cascade.DeletedRow, _ []causal.Dot) error {
+	p.VisitCandidate(row.Table, row.Record.BirthKey)
 	return nil
 }
 
-func (p pinnedRows) ProposeValues(table *schema.Table, key []byte, _ []merge.Version) error {
-	p.VisitCandidate(table, key)
+func (p pinnedRows) AttachChild(key *schema.ForeignKey, child merge.RowID, _ []causal.Dot, _ *cascade.Parent) error {
+	p.VisitCandidate(key.Child, []byte(child.Key))
+	return nil
+}
+
+func (pinnedRows) RepointChild(*schema.ForeignKey, merge.RowID, string, *cascade.Parent) error {
 	return nil
 }
 
 // RestoreSuppressedRow pins nothing, because the row has a delete conflict of its own.
-func (pinnedRows) RestoreSuppressedRow(*schema.Table, []byte) error { return nil }
+func (pinnedRows) RestoreSuppressedRow(*schema.Table, merge.RowID) error { return nil }
 
 func (pinnedRows) ReportMissingParent(*schema.ForeignKey) error { return nil }
 
-func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { return nil }
+func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, merge.RowID) error { return nil }
 
 func (p pinnedRows) VisitCandidate(table *schema.Table, key []byte) {
 	p[derive.RowID{Table: table.ID, Key: string(key)}] = true

@@ -76,7 +76,7 @@ func describeTombstone(t *testing.T, node *storetest.Node, tableName string, pri
 	inspectRow(t, node, tableName, primaryKey, func(row *merge.Row, history []merge.Supersession) {
 		require.True(t, row.IsDeleted())
 		timeline := merge.NewTimeline(row, history)
-		tombstone := timeline.GetTombstone(node.GetTable(tableName))
+		tombstone := timeline.GetRowTombstone(node.GetTable(tableName), 0)
 		if description = "collected"; tombstone.IsComplete {
 			var fields []string
 			for _, version := range tombstone.Last.Versions {

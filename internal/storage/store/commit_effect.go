@@ -15,21 +15,21 @@ type CommitEffect struct {
 	Commit *commit.Commit
 	// Catalog is the schema after the commit.
 	Catalog *schema.Catalog
-	after   derive.State
+	After   derive.State
 }
 
 // NewRowCursor returns a cursor over the encoded rows of table after the commit. It must be closed.
 func (e CommitEffect) NewRowCursor(table commit.TableID) kv.Cursor {
-	return e.after.NewCursor(kv.GetRowSpace(table))
+	return e.After.NewCursor(kv.GetRowSpace(table))
 }
 
 // ScanClosedConflicts calls visit for each conflict of a row that is open in Before and not after the commit, until
 // visit returns an error.
 func (e CommitEffect) ScanClosedConflicts(visit func(Conflict) error) error {
 	for _, table := range derive.ListTables(e.Before.GetCatalog()) {
-		remaining := e.after.NewCursor(kv.GetConflictSpace(table.ID))
+		remaining := e.After.NewCursor(kv.GetConflictSpace(table.ID))
 		err := e.Before.ScanConflicts(table, func(open Conflict) error {
-			if remaining.Lookup(derive.EncodeConflictKey(open.Conflict, open.ConstraintValue, open.RowKey)) != nil {
+			if remaining.Lookup(open.StorageKey) != nil {
 				return nil
 			}
 			return visit(open)

@@ -35,7 +35,11 @@ func (v *View) ScanConflicts(table *schema.Table, visit func(Conflict) error) er
 
 // visitConflict decodes a stored conflict for visit.
 func (v *View) visitConflict(table *schema.Table, key, value []byte, visit func(Conflict) error) error {
-	return visit(derive.DecodeConflict(table, key, value))
+	conflict := derive.DecodeConflict(table, key, value)
+	if err := v.state.IdentifyRow(&conflict); err != nil {
+		return err
+	}
+	return visit(conflict)
 }
 
 // GetConflict returns the conflict with the given ID, if it is open.
@@ -43,7 +47,7 @@ func (v *View) GetConflict(id ConflictID) (conflict Conflict, found bool, err er
 	err = v.state.ScanPrefix(kv.ConflictIDSpace, id[:], func(key, value []byte) error {
 		tableID := commit.TableID(binary.BigEndian.Uint64(key[len(id):]))
 		conflict, found = derive.DecodeConflict(v.state.Catalog.Tables[tableID], key[len(id)+8:], value), true
-		return nil
+		return v.state.IdentifyRow(&conflict)
 	})
 	return conflict, found, err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -22,15 +23,12 @@ func (t *Transaction) MarkCopied(table commit.TableID, key []byte, source commit
 	t.pending.writes.Set(getCopiedSpace(table), key, kv.EncodeNumbers(uint64(source)))
 }
 
-// MarkRekeyedCopy is MarkCopied for a row whose original can have any key.
-func (t *Transaction) MarkRekeyedCopy(table commit.TableID, key []byte, source commit.TableID) {
-	t.pending.writes.Set(kv.Space{Kind: kindRekeyed, ID: uint64(table)}, key, kv.EncodeNumbers(uint64(source)))
-}
-
 // copyMarker marks the operations of one commit. Its caller must close it.
 type copyMarker struct {
 	*Transaction
 	rows *RowReaders
+	// marksRepeats is true if a deletion with an origin counts as one of the commit, as in a merge.
+	marksRepeats bool
 	// source is the table of the last deletion. copyTables can hold copies of its rows, and a migration can be filling targets.
 	source              commit.TableID
 	copyTables, targets []*schema.Table
@@ -91,14 +89,12 @@ func (m *copyMarker) markOperation(operation *commit.Operation) (isMarked bool, 
 	for index := 0; index < len(operation.Writes) && operation.Writes[index].Column == commit.PresenceColumn; index++ {
 		write := &operation.Writes[index]
 		var marks []commit.Mark
-		if write.Priority == commit.Pending {
+		if write.Priority == commit.Pending || write.IsLastValue() || !write.Origin.IsZero() && !m.marksRepeats {
 			continue
 		} else if (&merge.Version{Value: write.Value}).IsDeletion() {
-			marks, err = m.listDeletionMarks(operation)
+			marks, err = m.listDeletionMarks(operation, (&merge.Row{Versions: []merge.Version{{Priority: write.Priority, Value: write.Value}}}).GetKey(operation.Key))
 		} else if source := m.findCopySource(operation.Table, operation.Key); source != 0 {
 			marks, err = m.listInsertMarks(operation, source)
-		} else if source, _ := m.pending.writes.Get(kv.Space{Kind: kindRekeyed, ID: uint64(operation.Table)}, operation.Key); source != nil {
-			marks = []commit.Mark{merge.NewCopyMark(merge.RoleRekeyedCopy, commit.TableID(binary.BigEndian.Uint64(source)))}
 		}
 		if err != nil {
 			return false, err
@@ -113,7 +109,7 @@ func (m *copyMarker) listInsertMarks(operation *commit.Operation, source commit.
 	if m.rows == nil {
 		m.rows = m.view.NewRowReaders()
 	}
-	original, err := m.rows.GetRow(source, operation.Key)
+	id, originals, err := m.rows.GetShownRow(source, operation.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -121,19 +117,20 @@ func (m *copyMarker) listInsertMarks(operation *commit.Operation, source commit.
 		catalog := m.GetCatalog()
 		m.comparedTables, m.isRenamed = tables, !catalog.ResemblesSource(catalog.Tables[operation.Table], catalog.Tables[source])
 	}
-	return merge.ListInsertMarks(source, original, m.isRenamed), nil
+	return merge.ListInsertMarks(source, cmp.Or(originals, new(merge.Record)).SelectRow(id.Generation), m.isRenamed), nil
 }
 
-func (m *copyMarker) listDeletionMarks(operation *commit.Operation) ([]commit.Mark, error) {
+// listDeletionMarks applies to a deletion of the row that had key.
+func (m *copyMarker) listDeletionMarks(operation *commit.Operation, key []byte) ([]commit.Mark, error) {
 	if m.source != operation.Table {
 		m.selectSource(operation.Table)
 	}
 	var holders []*schema.Table
 	for _, target := range m.copyTables {
-		row, err := m.rows.GetRow(target.ID, operation.Key)
+		record, err := m.rows.GetRow(target.ID, key)
 		if err != nil {
 			return nil, err
-		} else if row.IsVisible() && row.HasCopyMarkOf(m.source) || m.findCopySource(target.ID, operation.Key) == m.source {
+		} else if row := record.SelectLastRow(); row.IsVisible() && row.HasCopyMarkOf(m.source) || m.findCopySource(target.ID, key) == m.source {
 			holders = append(holders, target)
 		}
 	}
@@ -141,12 +138,12 @@ func (m *copyMarker) listDeletionMarks(operation *commit.Operation) ([]commit.Ma
 	return append(merge.ListCopyMarks(merge.RoleSeenCopy, holders), merge.ListCopyMarks(merge.RoleSeenTarget, others)...), nil
 }
 
-// markDraftedDeletions marks the deletions of a revert, a merge or a resolution. It follows markReferences, which replaces their marks.
+// markDraftedDeletions marks the deletions of a revert, a merge or a resolution.
 func (t *Transaction) markDraftedDeletions(local *commit.Commit) error {
-	if isTransactionKind(local.Kind) {
+	if local.Kind != commit.KindRevert && local.Kind != commit.KindMerge && local.Kind != commit.KindResolution {
 		return nil
 	}
-	marker := copyMarker{Transaction: t}
+	marker := copyMarker{Transaction: t, marksRepeats: true}
 	defer marker.close()
 	var body []byte // nil until an operation changes
 	var operation commit.Operation

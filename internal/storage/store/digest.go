@@ -33,15 +33,15 @@ func (v *View) digestTable(table *schema.Table) ([]byte, error) {
 	}
 	hash := sha256.New()
 	hash.Write(buffer)
-	var projection merge.Projection
-	err := v.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
-		values, err := projection.GetValues(table, key, row)
+	decoder, rows := merge.NewValueReader(table, nil), kv.GetRowSpace(table.ID)
+	err := v.state.ScanPrefix(rows, nil, func(key, stored []byte) error {
+		values, err := v.decodeValues(decoder, table, key, stored, func(birthKey []byte) ([]byte, error) { return v.state.Get(rows, birthKey) })
 		buffer = buffer[:0]
 		for _, shown := range values {
 			buffer = append(buffer, shown...)
 		}
 		hash.Write(buffer)
-		return kv.MarkCorrupt(err)
+		return err
 	})
 	return hash.Sum(nil), err
 }

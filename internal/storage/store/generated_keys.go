@@ -1,10 +1,7 @@
 package store
 
 import (
-	"slices"
-
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
 
@@ -33,12 +30,4 @@ func (t *Transaction) hasGeneratedKey(table commit.TableID, values []value.Value
 	}
 	key := values[keys.position].GetInteger()
 	return keys.first <= key && key <= keys.last
-}
-
-// appendInsertMark adds to computedPositions the first column of table in which two inserts can conflict.
-func appendInsertMark(computedPositions []int, table *schema.Table) []int {
-	if position := slices.IndexFunc(table.Columns, func(column *schema.Column) bool { return column.IsStored && !column.MergesByMax }); position >= 0 {
-		return append(computedPositions, position)
-	}
-	return computedPositions
 }

@@ -21,9 +21,12 @@ func (t *Transaction) deleteHiddenCopies(kind commit.Kind) error {
 		if len(sources) == 0 || after.Tables[table.ID].Drop != nil {
 			continue
 		}
-		keys := map[string][]string{}
-		if err := t.view.state.FindStaleCopies(table, sources, keys); err != nil {
+		copies, keys := map[merge.RowID][]string{}, map[string][]uint32{}
+		if err := t.view.state.FindStaleCopies(table, sources, copies); err != nil {
 			return err
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(copies), merge.RowID.Compare) {
+			keys[id.Key] = append(keys[id.Key], id.Generation)
 		}
 		for operation, err := range commit.ReadOperations(t.pending.operations) {
 			if err != nil {
@@ -40,7 +43,10 @@ func (t *Transaction) deleteHiddenCopies(kind commit.Kind) error {
 			}
 			operation := commit.Operation{Table: table.ID, Key: []byte(key)}
 			draft.Reset(table, &row, kind)
-			draft.DeleteIntoConflict()
+			for _, generation := range keys[key] {
+				draft.SelectRow(generation)
+				draft.DeleteIntoConflict()
+			}
 			draft.BuildOperation(&operation)
 			if err := t.AddOperations(commit.AppendOperation(nil, &operation), 1); err != nil {
 				return err

@@ -212,28 +212,30 @@ func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool, _ err
 }
 
 func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
+	stored, err := i.readRecord(key)
+	if err != nil {
+		return nil, err
+	}
+	return i.decodeRow(key, stored)
+}
+
+// readRecord returns the stored value of key, or nil. It is valid until the next call.
+func (i *Iterator) readRecord(key []byte) ([]byte, error) {
 	rows := &i.rows
 	if !i.hasLookedUpRow { // a Pebble iterator opens every level, which pays only if it is used again
 		i.hasLookedUpRow = true
 		rows.FullKey = rows.Target.AppendKey(rows.FullKey[:0], key)
-		stored, err := kv.GetValue(rows.Reader, rows.FullKey)
-		if err != nil {
-			return nil, err
-		}
-		return i.decodeRow(key, stored)
+		return kv.GetValue(rows.Reader, rows.FullKey)
 	}
 	if !rows.SeekExactly(key) {
 		return nil, rows.Err
 	}
 	stored := rows.GetValue()
-	if rows.Err != nil {
-		return nil, rows.Err
-	}
-	return i.decodeRow(key, stored)
+	return stored, rows.Err
 }
 
 func (i *Iterator) decodeRow(key, stored []byte) ([]value.Value, error) {
-	return i.view.decodeValues(i.decoder, i.table, key, stored)
+	return i.view.decodeValues(i.decoder, i.table, key, stored, i.readRecord)
 }
 
 // decodeEntry returns the selected values from the key of a covering index's entry.

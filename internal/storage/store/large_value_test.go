@@ -117,9 +117,10 @@ func TestSmallOperationsThatMoveLargeValuesCommitAsAMergeJob(t *testing.T) {
 		table := w.GetTable("documents")
 		require.NoError(t, w.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 			operation := commit.Operation{Table: table.ID, Key: key}
-			before, err := new(merge.Projection).GetValues(table, key, row)
-			require.NoError(t, err)
-			merge.BuildWrite(&operation, table, row, before, nil)
+			var draft merge.Draft
+			draft.Reset(table, row, commit.KindWrite)
+			draft.Remove(merge.Intent{})
+			draft.BuildOperation(&operation)
 			return w.AddOperations(commit.AppendOperation(nil, &operation), 1)
 		}))
 	})

@@ -137,7 +137,8 @@ func (c *localCommit) validateConstraints(before derive.State, applied *derive.D
 	opened := &applied.Opened
 	for _, kind := range AllConstraintConflicts {
 		// A drop always applies, and takes over the open conflicts of what it drops.
-		if opened[kind].Count > keptCounts[kind] && c.isRefused(kind) && (len(c.changes) == 0 || !opened[kind].First.IsOfDroppedObject()) {
+		if opened[kind].Count > keptCounts[kind]+opened[kind].ExemptCount && c.isRefused(kind) &&
+			(len(c.changes) == 0 || !opened[kind].First.IsOfDroppedObject()) {
 			return &ConstraintError{opened[kind].First}
 		}
 	}

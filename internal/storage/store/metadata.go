@@ -56,7 +56,9 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
 	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
-	optional := []uint64{uint64(counts.Marked), uint64(counts.Suppressions), uint64(counts.Copies)}
+	optional := []uint64{
+		uint64(counts.Marked), uint64(counts.Suppressions), uint64(counts.Copies), uint64(counts.Forwarded), uint64(counts.Tagged), uint64(counts.Colliding),
+	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
 	}
@@ -71,7 +73,7 @@ func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error
 		loaded := TableCounts{
 			Rows: int64(decoder.ReadUint64()), Tombstones: int64(decoder.ReadUint64()), Conflicts: int64(decoder.ReadUint64()), Histories: int64(decoder.ReadUint64()),
 		}
-		for _, optional := range []*int64{&loaded.Marked, &loaded.Suppressions, &loaded.Copies} {
+		for _, optional := range []*int64{&loaded.Marked, &loaded.Suppressions, &loaded.Copies, &loaded.Forwarded, &loaded.Tagged, &loaded.Colliding} {
 			if len(decoder.Remaining()) > 0 {
 				*optional = int64(decoder.ReadUint64())
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -19,6 +20,8 @@ type operationBuilder struct {
 	maySpillBody bool
 	// isInsertOnly makes addRow fail with errRowIsShown for a row that the snapshot shows.
 	isInsertOnly bool
+	// mayCollide caches Store.mayCollide.
+	mayCollide *bool
 
 	table             *schema.Table
 	rows              *RowReader
@@ -28,6 +31,11 @@ type operationBuilder struct {
 	after             []value.Value
 	computedPositions []int
 	copies            copyMarker
+	draft             merge.Draft
+
+	// movedOperations holds, by birth key, the encoded operations of draftMovedRows. movedKeys lists, in order, those that are not added yet.
+	movedOperations map[string][]byte
+	movedKeys       []string
 }
 
 var errRowIsShown = errors.New("the table already has the row")
@@ -36,12 +44,17 @@ func (b *operationBuilder) addWriteSet() error {
 	writes := b.transaction.pending.writes
 	for _, kind := range []byte{kindLock, kv.KindRow} {
 		for _, target := range writes.ListSpaces(kind) {
+			if b.startTable(commit.TableID(target.ID)); kind == kv.KindRow {
+				if err := b.draftMovedRows(); err != nil {
+					return err
+				}
+			}
 			for key, values := range writes.Iterate(target) {
 				if err := b.addRow(target, key, values); err != nil {
 					return err
 				}
 			}
-			if err := b.finishTable(); err != nil {
+			if err := errors.Join(b.addMovedOperations(nil), b.finishTable()); err != nil {
 				return err
 			}
 		}
@@ -73,73 +86,143 @@ func (b *operationBuilder) finishCommit(err error) error {
 	return err
 }
 
-func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) error {
-	tableID, pending := commit.TableID(target.ID), &b.transaction.pending
-	if b.table == nil || b.table.ID != tableID {
-		if err := b.finishTable(); err != nil {
-			return err
-		}
-		b.table, b.rows, b.expected = pending.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(kv.Run)
-		b.copies = copyMarker{Transaction: b.transaction}
+func (b *operationBuilder) startTable(table commit.TableID) {
+	b.table, b.rows, b.expected = b.transaction.pending.catalog.Tables[table], b.local.base.NewRowReader(table), new(kv.Run)
+	b.copies = copyMarker{Transaction: b.transaction}
+}
+
+// addRow adds an entry of the write set. written is the row's values, or nil if it is deleted.
+func (b *operationBuilder) addRow(target kv.Space, key, written []byte) error {
+	if target.Kind == kindLock && len(written) > len(readLockMarker) {
+		b.expected.Add(key, written)
+		return b.limitMemory()
 	}
+	_, isMoved := b.movedOperations[string(key)]
+	if err := b.addMovedOperations(key); err != nil || isMoved {
+		return err
+	}
+	record, err := b.expectRecord(key)
+	if err != nil || target.Kind == kindLock {
+		return err
+	}
+	if hasChanges, err := b.buildDirectWrite(record, key, written); err != nil || !hasChanges {
+		return err
+	}
+	b.operation.Table, b.operation.Key = b.table.ID, key
+	return b.addOperation()
+}
+
+// expectRecord returns the record at key, and makes the commit fail if another changes it first.
+func (b *operationBuilder) expectRecord(key []byte) (*merge.Record, error) {
 	if err := b.limitMemory(); err != nil {
-		return err
+		return nil, err
 	}
-	if target.Kind == kindLock && len(encodedValues) > len(readLockMarker) {
-		b.expected.Add(key, encodedValues)
-		return nil
-	}
-	row, err := b.rows.GetRow(key)
+	record, err := b.rows.GetRow(key)
 	if err != nil {
-		return err
-	} else if b.isInsertOnly && row.IsVisible() {
-		return errRowIsShown
+		return nil, err
 	}
 	var fingerprint [8]byte
-	binary.BigEndian.PutUint64(fingerprint[:], row.GetFingerprint())
+	binary.BigEndian.PutUint64(fingerprint[:], record.GetFingerprint())
 	b.expected.Add(key, fingerprint[:])
-	if target.Kind == kindLock {
-		return nil
+	return record, nil
+}
+
+// buildDirectWrite sets b.operation to a write for which isDirectWrite is true, or to an insert of a BulkInsert.
+func (b *operationBuilder) buildDirectWrite(record *merge.Record, key, written []byte) (hasChanges bool, err error) {
+	row := record.FindLiveRow(key)
+	if b.isInsertOnly && (row != nil || len(record.Forwarding) > 0) {
+		return false, errRowIsShown
 	}
-	before, err := b.projection.GetValues(b.table, key, row)
+	intent := b.transaction.pending.intents.get(b.table.ID, key)
+	switch {
+	case written != nil && len(record.Versions) == 0:
+		b.after = splitValues(b.after[:0], written, nil)
+		b.getInsertIntent(key, b.after).BuildInsert(&b.operation, b.table, b.after)
+		return true, nil
+	case written != nil && row != nil && !intent.isRemoved && !b.transaction.pending.hasLastValues:
+		before, err := b.projectRow(row)
+		b.after = splitValues(b.after[:0], written, before)
+		return err == nil && b.getIntent(key).BuildUpdate(&b.operation, b.table, row, before, b.after), err
+	}
+	if b.draft.Reset(b.table, record, commit.KindWrite); row != nil {
+		b.draft.SelectRow(row.GetGeneration())
+		_, err = b.draftShownRow(&b.draft, key, written, intent)
+	}
+	if err == nil && written != nil && (row == nil || intent.isRemoved) {
+		err = b.draftInsert(&b.draft, key, written)
+	}
+	return b.draft.BuildOperation(&b.operation), err
+}
+
+func (b *operationBuilder) projectRow(row *merge.Row) ([]value.Value, error) {
+	values, err := b.projection.GetValues(b.table, row.BirthKey, row)
+	for _, shown := range values {
+		b.local.rowBytes += len(shown)
+	}
+	return values, kv.MarkCorrupt(err)
+}
+
+// getIntent describes the write that the transaction has left at key.
+func (b *operationBuilder) getIntent(key []byte) merge.Intent {
+	if b.mayCollide == nil {
+		b.mayCollide = new(b.transaction.store.mayCollide())
+	}
+	b.computedPositions = appendComputedPositions(b.computedPositions[:0], b.transaction.pending.writes, b.table.ID, key)
+	return merge.Intent{ComputedPositions: b.computedPositions, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide}
+}
+
+func (b *operationBuilder) getInsertIntent(key []byte, values []value.Value) merge.Intent {
+	intent := b.getIntent(key)
+	intent.HasGeneratedKey = b.transaction.hasGeneratedKey(b.table.ID, values)
+	return intent
+}
+
+// draftShownRow updates or deletes the selected row of draft, which the snapshot shows at key. It returns the row's values afterwards.
+func (b *operationBuilder) draftShownRow(draft *merge.Draft, key, written []byte, intent keyIntent) ([]value.Value, error) {
+	before, err := b.projectRow(draft.GetRow())
 	if err != nil {
-		return kv.MarkCorrupt(err)
+		return nil, err
 	}
-	var after []value.Value
-	if encodedValues != nil {
-		b.after = splitValues(b.after[:0], encodedValues, before)
-		after = b.after
+	writes, newKey := b.transaction.pending.writes, key
+	if intent.movedTo != nil {
+		newKey = intent.movedTo
+		written, _ = writes.Get(kv.GetRowSpace(b.table.ID), newKey)
+		err = b.local.keepMovedConflicts(b.table, before, key, newKey)
+	} else if intent.isRemoved {
+		written = nil
 	}
-	intent := pending.intents.get(tableID, key)
-	b.computedPositions = appendComputedPositions(b.computedPositions[:0], pending.writes, tableID, key)
-	if before == nil && b.transaction.hasGeneratedKey(tableID, after) {
-		b.computedPositions = appendInsertMark(b.computedPositions, b.table)
+	after, decodeErr := b.local.base.decodeWrittenRow(nil, b.table, newKey, written)
+	if err = cmp.Or(err, decodeErr); err != nil {
+		return nil, err
 	}
-	intent.ComputedPositions = b.computedPositions
-	if intent.movedFrom != nil {
-		sources := b.local.base.NewRowReader(tableID)
-		defer sources.Close()
-		intent.SourceKey, intent.Key = intent.movedFrom, key
-		if intent.Source, err = sources.GetRow(intent.movedFrom); err != nil {
-			return err
-		}
-		if err := b.local.keepMovedConflicts(b.table, intent.Source, intent.movedFrom, key); err != nil {
-			return err
+	if encoded, _ := writes.Get(getLastValueSpace(b.table.ID), key); encoded != nil {
+		if last := splitValues(nil, encoded, nil); after == nil || clearsReference(b.table, last, after) {
+			draft.RecordLastValues(before, last)
 		}
 	}
-	if intent.BuildWrite(&b.operation, b.table, row, before, after) {
-		b.operation.Table, b.operation.Key = tableID, key
-		if _, err := b.copies.markOperation(&b.operation); err != nil {
-			return err
-		}
-		b.markDetachments(before, after)
-		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
-		b.local.commit.OperationCount++
-		for _, shown := range before {
-			b.local.rowBytes += len(shown)
-		}
+	if after == nil {
+		draft.Remove(b.getIntent(key))
+	} else {
+		draft.Update(b.getIntent(newKey), before, after)
 	}
-	return nil
+	return after, nil
+}
+
+func (b *operationBuilder) draftInsert(draft *merge.Draft, key, written []byte) error {
+	values, err := b.local.base.decodeWrittenRow(nil, b.table, key, written)
+	if err == nil {
+		// A merge needs the origin of each deletion of a branch.
+		draft.Insert(b.getInsertIntent(key, values), values, b.transaction.store.options.BranchName == "")
+	}
+	return err
+}
+
+// addOperation adds b.operation to the commit.
+func (b *operationBuilder) addOperation() error {
+	_, err := b.copies.markOperation(&b.operation)
+	b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
+	b.local.commit.OperationCount++
+	return err
 }
 
 func (b *operationBuilder) finishTable() error {

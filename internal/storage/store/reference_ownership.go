@@ -12,7 +12,7 @@ import (
 
 // HasLostParent reports whether the value that child refers to by key has passed to another row than its parent.
 func (t *Transaction) HasLostParent(key *schema.ForeignKey, child []value.Value) (bool, error) {
-	if !t.mayHaveLostParents(key) {
+	if !key.RefersToUniqueKey() || t.view.GetTableCounts(key.Child.ID).Conflicts == 0 {
 		return false, nil
 	}
 	marks, reference, err := t.findStoredReference(key, child)
@@ -39,7 +39,7 @@ func (t *Transaction) BelongsToAny(key *schema.ForeignKey, child []value.Value, 
 // findStoredReference returns the reference of child and its marks, or nil if the snapshot has another.
 func (t *Transaction) findStoredReference(key *schema.ForeignKey, child []value.Value) (marks merge.ReferenceMarks, reference []byte, err error) {
 	err = t.visitStoredRow(key.Child, child, func(rowKey []byte, stored *merge.Row) error {
-		values, err := projectRow(key.Child, rowKey, stored)
+		values, err := new(merge.Projection).GetValues(key.Child, rowKey, stored)
 		if encoded := cascade.EncodeReference(key, child); encoded == cascade.EncodeReference(key, values) {
 			marks, reference = stored.GetReferenceMarks(key.Child, key.ChildIndex, rowKey), []byte(encoded)
 		}
@@ -48,20 +48,18 @@ func (t *Transaction) findStoredReference(key *schema.ForeignKey, child []value.
 	return marks, reference, err
 }
 
-// visitStoredRow calls visit with the snapshot's key and versions of the row that now has values, unless the
+// visitStoredRow calls visit with the birth key and the snapshot's versions of the row that now has values, unless the
 // transaction inserted that row.
-func (t *Transaction) visitStoredRow(table *schema.Table, values []value.Value, visit func(key []byte, stored *merge.Row) error) error {
-	key := table.AppendKey(nil, table.Primary, values)
-	if intent := t.pending.intents.get(table.ID, key); intent.movedFrom != nil {
-		key = intent.movedFrom
-	} else if intent.IsRemoved {
+func (t *Transaction) visitStoredRow(table *schema.Table, values []value.Value, visit func(birthKey []byte, stored *merge.Row) error) error {
+	key := t.findSnapshotKey(table.ID, table.AppendKey(nil, table.Primary, values))
+	if key == nil {
 		return nil
 	}
 	rows := t.view.NewRowReaders()
 	defer rows.Close()
-	stored, err := rows.GetRow(table.ID, key)
-	if err != nil || !stored.IsVisible() {
+	id, record, err := rows.GetShownRow(table.ID, key)
+	if err != nil || record == nil {
 		return err
 	}
-	return visit(key, stored)
+	return visit([]byte(id.Key), record.SelectRow(id.Generation))
 }

@@ -29,7 +29,7 @@ func (v *View) NewRowReader(table commit.TableID) *RowReader {
 	return &RowReader{view: v, table: table, rows: kv.NewPebbleCursor(v.state.Snapshot, kv.GetRowSpace(table))}
 }
 
-// GetRow returns the row at key, which has no versions if it was never written. The row and its values
+// GetRow returns the record at key, which has no versions if it was never written. The record and its values
 // are valid until the next call.
 func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
 	r.readCount++
@@ -39,6 +39,33 @@ func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
 		return nil, r.rows.Err
 	}
 	return &r.row, derive.DecodeRow(&r.row, &r.view.state, r.table, key, stored, derive.SelectAllValues)
+}
+
+// ListKeyHolders returns the live rows whose primary key is presentKey. The first is shown, and the others are hidden duplicates.
+// It ends the validity of the previous row.
+func (r *RowReader) ListKeyHolders(presentKey []byte) ([]merge.RowID, error) {
+	record, err := r.GetRow(presentKey)
+	if err != nil {
+		return nil, err
+	}
+	return record.ListKeyHolders(), nil
+}
+
+// GetShownRow returns the ID and the record of the row that presentKey shows. The record is nil without one, and valid until the next read.
+func (r *RowReader) GetShownRow(presentKey []byte) (id merge.RowID, record *merge.Record, err error) {
+	holders, err := r.ListKeyHolders(presentKey)
+	if len(holders) == 0 {
+		return id, nil, err
+	} else if id, record = holders[0], &r.row; id.Key != string(presentKey) {
+		record, err = r.GetRow([]byte(id.Key))
+	}
+	return id, record, err
+}
+
+// FindConflictRow is GetShownRow for the row of a conflict that the reader's view has returned.
+func (r *RowReader) FindConflictRow(conflict Conflict) (merge.RowID, *merge.Record, error) {
+	record, err := r.GetRow(conflict.RowKey)
+	return conflict.GetRowID(), record, err
 }
 
 // GetHistory returns the retained supersessions of row, which is at key, in no particular order. It fails with
@@ -101,6 +128,9 @@ func (v *View) NewRowReaders() *RowReaders {
 
 // GetReader returns the reader of table.
 func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
+	if r.readers == nil {
+		r.readers = map[commit.TableID]*RowReader{}
+	}
 	if r.readers[table] == nil {
 		r.readers[table] = r.NewRowReader(table)
 	}
@@ -110,6 +140,28 @@ func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
 // GetRow is RowReader.GetRow. The row is valid until the next read of the same table.
 func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error) {
 	return r.GetReader(table).GetRow(key)
+}
+
+// ListKeyHolders is RowReader.ListKeyHolders.
+func (r *RowReaders) ListKeyHolders(table commit.TableID, presentKey []byte) ([]merge.RowID, error) {
+	return r.GetReader(table).ListKeyHolders(presentKey)
+}
+
+// ListKeyHolders is RowReader.ListKeyHolders for one key.
+func (v *View) ListKeyHolders(table commit.TableID, presentKey []byte) ([]merge.RowID, error) {
+	var record merge.Record
+	err := v.state.ReadPresence(&record, table, presentKey)
+	return record.ListKeyHolders(), err
+}
+
+// GetShownRow is RowReader.GetShownRow.
+func (r *RowReaders) GetShownRow(table commit.TableID, presentKey []byte) (merge.RowID, *merge.Record, error) {
+	return r.GetReader(table).GetShownRow(presentKey)
+}
+
+// FindConflictRow is RowReader.FindConflictRow.
+func (r *RowReaders) FindConflictRow(conflict Conflict) (merge.RowID, *merge.Record, error) {
+	return r.GetReader(conflict.Table.ID).FindConflictRow(conflict)
 }
 
 // GetHistory is RowReader.GetHistory.
@@ -139,19 +191,13 @@ func (r *RowReaders) Close() {
 	}
 }
 
-// ScanRows calls visit for every stored row of a table, shown or not, in key order, until visit returns
-// an error. Its arguments are valid during the call.
+// ScanRows calls visit for every record of a table, in the order of their birth keys, until visit returns an error. Its arguments
+// are valid during the call.
 func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
-	var row merge.Row
-	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
-		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
-			return err
-		}
-		return visit(key, &row)
-	})
+	return v.scanRowsExcept(table, func([]byte) bool { return false }, visit)
 }
 
-// ScanDeletedRows is ScanRows for the rows that are not shown. It does not decode the others.
+// ScanDeletedRows is ScanRows for the records without a resident row. It does not decode the others.
 func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
 	return v.scanRowsExcept(table, merge.IsShownEncoding, visit)
 }
@@ -164,7 +210,7 @@ func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte,
 func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Row) error) error {
 	var row merge.Row
 	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
-		if isSkipped(stored) {
+		if _, record := merge.SplitForwarding(stored); len(record) == 0 || isSkipped(record) {
 			return nil
 		}
 		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {

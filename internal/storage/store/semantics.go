@@ -38,6 +38,11 @@ func deleteIndexesAndConflicts(batch *pebble.Batch) (err error) {
 // rebuildDerivedData follows deleteDerivedData, before Open returns.
 func (s *Store) rebuildDerivedData() error {
 	tables := derive.ListTables(s.view.GetCatalog())
+	for _, table := range tables {
+		if err := s.rebuildForwarding(table); err != nil {
+			return fmt.Errorf("rebuilding the forwarding index of table %s: %w", table.Name, err)
+		}
+	}
 	var loggedAt time.Time
 	for index, table := range tables {
 		if time.Since(loggedAt) >= progressInterval {
@@ -53,6 +58,15 @@ func (s *Store) rebuildDerivedData() error {
 	}
 	s.logProgress("rebuilt indexes and conflicts", "table_count", len(tables), "open_conflicts", s.view.GetTotalCounts().Conflicts)
 	return s.commitDurably(writeSemanticsVersion)
+}
+
+func (s *Store) rebuildForwarding(table *schema.Table) error {
+	job := s.StartMergeJob(s.lifetime)
+	defer job.Close()
+	if err := job.Result.Add(derive.ComputeForwarding(job.Result.After, table)); err != nil || len(job.Result.Writes) == 0 {
+		return err
+	}
+	return job.Install()
 }
 
 func (s *Store) rebuildTable(table *schema.Table) error {

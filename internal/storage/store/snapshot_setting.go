@@ -48,3 +48,24 @@ func (a *Admission) countReverts() (revertCount uint64) {
 	}
 	return revertCount
 }
+
+// salvageKey is the setting of a commit that a repair has made again under a new ID. Its value is the ID that the commit had first.
+const salvageKey = "salvaged"
+
+// AddSalvageSetting returns settings for a commit that replaces original. An earlier repair's setting stays.
+func AddSalvageSetting(settings []commit.Setting, original causal.Dot) []commit.Setting {
+	if !FindSalvagedCommit(&commit.Header{Settings: settings}).IsZero() {
+		return settings
+	}
+	return append(settings, commit.Setting{Key: salvageKey, Value: causal.AppendDot(nil, original)})
+}
+
+// FindSalvagedCommit returns the commit that header replaces, which is the origin of its versions, or the zero Dot.
+func FindSalvagedCommit(header *commit.Header) causal.Dot {
+	for _, setting := range header.Settings {
+		if setting.Key == salvageKey {
+			return causal.ReadDot(new(wire.NewReader(setting.Value)))
+		}
+	}
+	return causal.Dot{}
+}

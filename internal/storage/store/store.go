@@ -58,13 +58,14 @@ type Store struct {
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
 
-	localEpoch    atomic.Uint64 // zero until this process commits
-	clock         atomic.Uint64
-	randomMutex   sync.Mutex
-	confirmations confirmations
-	age           retentionclock.Clock
-	log           *commitlog.Log
-	cleanup       atomic.Pointer[func() error]
+	hasOtherWriter atomic.Bool   // see mayCollide
+	localEpoch     atomic.Uint64 // zero until this process commits
+	clock          atomic.Uint64
+	randomMutex    sync.Mutex
+	confirmations  confirmations
+	age            retentionclock.Clock
+	log            *commitlog.Log
+	cleanup        atomic.Pointer[func() error]
 
 	// localWriteCount counts the calls of SetLocalBeforeCommit, and syncedLocalWriteCount those that SyncLocal has covered.
 	localWriteCount, syncedLocalWriteCount atomic.Uint64

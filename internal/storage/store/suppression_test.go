@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/historytest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
@@ -17,20 +20,35 @@ import (
 
 const movedRowCount = 200
 
-// moveAndDeleteRows returns unsynced nodes. The laptop has given every row a new key, and the clinic has deleted every second row.
+// encodeFormat3Move returns the deletion and the insert by which format 3 added movedRowCount to the key of the bed id.
+func encodeFormat3Move(writer *storetest.Writer, insert causal.Dot, id int) []byte {
+	table, oldKey, newKey := writer.GetTable("beds"), writer.EncodeKey("beds", id), writer.EncodeKey("beds", id+movedRowCount)
+	code, inserted, identity := table.GetColumn("code").ID, commit.VersionID{Dot: insert}, commit.GetDefaultIdentity(oldKey, 0)
+	record := value.FromBytes(append([]byte{0}, newKey...))
+	body := commit.AppendOperation(nil, &commit.Operation{
+		Table: table.ID, Key: oldKey, Supersedes: []commit.Reference{{ID: inserted}, {Column: code, ID: inserted}},
+		Writes: []commit.Write{{Priority: commit.Direct, Value: value.FromBytes(append(record, value.Null...))}},
+	})
+	marks := commit.NewMarks([]commit.Mark{{Identity: identity}, {Subject: legacymove.SourceSubject, Identity: identity}})
+	return commit.AppendOperation(body, &commit.Operation{Table: table.ID, Key: newKey, Writes: []commit.Write{
+		{Priority: commit.Direct, Value: value.FromInteger(0), Annotation: commit.Annotation{Marks: marks}},
+		{Column: code, Priority: commit.Direct, Value: value.FromInteger(int64(id))},
+	}})
+}
+
+// moveAndDeleteRows returns unsynced nodes. The laptop has given every row a new key as format 3 did, and the clinic has deleted every second row.
 func moveAndDeleteRows(t *testing.T, configure func(*store.Options)) (clinic, laptop *storetest.Node) {
 	clinic, laptop = storetest.NewNode(t, "clinic", configure), storetest.NewNode(t, "laptop", configure)
 	clinic.ChangeSchema("CREATE TABLE beds (id INT PRIMARY KEY, code INT, UNIQUE (code))")
-	clinic.Write(func(writer *storetest.Writer) {
+	insert := clinic.Write(func(writer *storetest.Writer) {
 		for id := range movedRowCount {
 			writer.Insert("beds", id, id)
 		}
 	})
 	storetest.Sync(clinic, laptop)
 	laptop.Write(func(writer *storetest.Writer) {
-		for id := range int64(movedRowCount) {
-			moved := []value.Value{value.FromInteger(id + movedRowCount), value.FromInteger(id)}
-			require.NoError(t, writer.Move(writer.GetTable("beds"), writer.EncodeKey("beds", int(id)), moved))
+		for id := range movedRowCount {
+			require.NoError(t, writer.AddOperations(encodeFormat3Move(writer, insert, id), 2))
 		}
 	})
 	clinic.Write(func(writer *storetest.Writer) {

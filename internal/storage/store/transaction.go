@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -54,14 +55,16 @@ const (
 type Savepoint struct {
 	// writes maps the key of a row to its values (transaction_values.go), or to nil if it is deleted. It also
 	// holds index entries (transaction_scan.go), and the kinds of space below.
-	writes         *kv.SpillingMap
-	intents        intentMap
-	byteCount      int
-	readLockCount  uint64
-	catalog        *schema.Catalog
-	changes        []schema.Change
-	operations     []byte
-	operationCount int
+	writes              *kv.SpillingMap
+	intents             intentMap
+	byteCount, keyCount int
+	// hasKeyUpdates is true after a Move, and hasLastValues once writes has an entry of kindLastValues.
+	hasKeyUpdates, hasLastValues bool
+	readLockCount                uint64
+	catalog                      *schema.Catalog
+	changes                      []schema.Change
+	operations                   []byte
+	operationCount               int
 	// expected, spilled and keptConflicts are as in localCommit; see setOperations.
 	expected      expectedRows
 	spilled       *spilledBody
@@ -70,12 +73,12 @@ type Savepoint struct {
 
 // Kinds of space that exist only in a write set.
 const (
-	kindLock      = 'l' // per table: the rows locked
-	kindIndexFlag = 'm' // per index: present once the index's entries are in the write set
-	kindComputed  = 'n' // per table: row key -> the positions of MarkComputed, as varints
-	kindCopied    = 'o' // per table: row key -> the source of MarkCopied
-	kindRekeyed   = 'p' // per table: row key -> the source of MarkRekeyedCopy
-	kindReadLock  = 'q' // sequence number -> the table and row key of LockForRead
+	kindLock       = 'l' // per table: the rows locked
+	kindIndexFlag  = 'm' // per index: present once the index's entries are in the write set
+	kindComputed   = 'n' // per table: row key -> the positions of MarkComputed, as varints
+	kindCopied     = 'o' // per table: row key -> the source of MarkCopied
+	kindLastValues = 'u' // per table: a row's key in the snapshot -> the values of recordLastValues
+	kindReadLock   = 'q' // sequence number -> the table and row key of LockForRead
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
@@ -264,6 +267,11 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 			t.addIndexEntry(table, index, key, values)
 		}
 	}
+	if hasNullReference(table, values) {
+		if err := t.recordLastValues(table, key, values); err != nil {
+			return err
+		}
+	}
 	written, err := t.encodeWrittenRow(table, key, values)
 	if err != nil {
 		return err
@@ -273,6 +281,10 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 
 // Delete deletes the row at key, if there is one.
 func (t *Transaction) Delete(table *schema.Table, key []byte) error {
+	return cmp.Or(t.recordLastValues(table, key, nil), t.vacateKey(table, key))
+}
+
+func (t *Transaction) vacateKey(table *schema.Table, key []byte) error {
 	t.forgetRow(table.ID, key)
 	return t.write(kv.GetRowSpace(table.ID), key, nil)
 }
@@ -296,10 +308,11 @@ func (t *Transaction) write(target kv.Space, key, values []byte) error {
 	t.pending.writes.Set(target, key, values)
 	if replaced {
 		if target.Kind == kv.KindRow && previous == nil && values != nil {
-			t.pending.intents.update(commit.TableID(target.ID), key, func(intent *keyIntent) { intent.IsRemoved = true })
+			t.pending.intents.update(commit.TableID(target.ID), key, func(intent *keyIntent) { intent.isRemoved = true })
 		}
 		return t.addBytes(len(values) - len(previous))
 	}
+	t.pending.keyCount++
 	return t.addBytes(len(key) + len(values))
 }
 

@@ -57,7 +57,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		return CommitResult{}, nil
 	}
 	if len(t.pending.changes) > 0 && options.Kind == commit.KindWrite {
-		if err := t.convertRetypedValues(); err != nil {
+		if err := t.addSchemaOperations(); err != nil {
 			return CommitResult{}, err
 		}
 	}
@@ -66,11 +66,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	}
 	local, err := t.buildCommit(options)
 	if err == nil {
-		// The mark of one operation can depend on any other.
-		err = local.loadBodyIf(func(part *commit.Commit) bool { return options.Inspect != nil || t.needsMarks(part) })
-	}
-	if err == nil && !options.IsMarked {
-		err = cmp.Or(t.markReferences(local), t.markDraftedDeletions(&local.commit))
+		err = t.markOperations(local)
 	}
 	if options.Kind != commit.KindWrite {
 		err = cmp.Or(t.checkEpochReads(), err)

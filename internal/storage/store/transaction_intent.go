@@ -9,7 +9,6 @@ import (
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/kv"
@@ -17,7 +16,11 @@ import (
 
 // keyIntent is what a transaction did to a key besides leaving values at it.
 type keyIntent struct {
-	merge.Intent
+	// isRemoved is true if the row that held the key was deleted or given another key, so that any row which holds
+	// the key afterwards is another.
+	isRemoved bool
+	// movedTo is the key of the removed row after the transaction, or nil.
+	movedTo []byte
 	// movedFrom is the key that the row at this key has in the snapshot, if that is another.
 	movedFrom []byte
 }
@@ -71,7 +74,7 @@ func appendComputedPositions(positions []int, writes *kv.SpillingMap, table comm
 func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
 	intents := &t.pending.intents
 	if origin := intents.get(table, key).movedFrom; origin != nil {
-		intents.update(table, origin, func(vacated *keyIntent) { vacated.MovedTo = nil })
+		intents.update(table, origin, func(vacated *keyIntent) { vacated.movedTo = nil })
 		intents.update(table, key, func(deleted *keyIntent) { deleted.movedFrom = nil })
 	}
 	for _, space := range [...]kv.Space{getComputedSpace(table), getCopiedSpace(table)} {
@@ -86,10 +89,11 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 	intents := &t.pending.intents
 	previous, newKey := intents.get(table.ID, oldKey), table.AppendKey(nil, table.Primary, values)
 	origin, computedPositions := previous.movedFrom, appendComputedPositions(nil, t.pending.writes, table.ID, oldKey)
-	if origin == nil && !previous.IsRemoved {
+	if origin == nil && !previous.isRemoved {
 		origin = bytes.Clone(oldKey)
 	}
-	if err := t.Delete(table, oldKey); err != nil {
+	t.pending.hasKeyUpdates = true
+	if err := t.vacateKey(table, oldKey); err != nil {
 		return err
 	}
 	if err := t.Put(table, values); err != nil {
@@ -101,13 +105,13 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 	hasReturned := bytes.Equal(origin, newKey)
 	intents.update(table.ID, newKey, func(moved *keyIntent) {
 		if hasReturned {
-			moved.IsRemoved = false
+			moved.isRemoved = false
 		} else {
 			moved.movedFrom = origin
 		}
 	})
 	if origin != nil && !hasReturned {
-		intents.update(table.ID, origin, func(vacated *keyIntent) { vacated.MovedTo = newKey })
+		intents.update(table.ID, origin, func(vacated *keyIntent) { vacated.movedTo = newKey })
 	}
 	return nil
 }
@@ -128,4 +132,44 @@ func (t *Transaction) MarkComputed(table commit.TableID, key []byte, positions [
 func (t *Transaction) HasLocked(table commit.TableID, key []byte) bool {
 	_, found := t.pending.writes.Get(kv.Space{Kind: kindLock, ID: uint64(table)}, key)
 	return found
+}
+
+func getLastValueSpace(table commit.TableID) kv.Space {
+	return kv.Space{Kind: kindLastValues, ID: uint64(table)}
+}
+
+// findSnapshotKey returns the key that the row at key has in the snapshot, or nil if it has replaced another there.
+func (t *Transaction) findSnapshotKey(table commit.TableID, key []byte) []byte {
+	if intent := t.pending.intents.get(table, key); intent.movedFrom != nil || intent.isRemoved {
+		return intent.movedFrom
+	}
+	return key
+}
+
+// recordLastValues keeps what the transaction has written to the row at key, if next, which replaces that, is nil or clears a reference.
+func (t *Transaction) recordLastValues(table *schema.Table, key []byte, next []value.Value) error {
+	written, _ := t.pending.writes.Get(kv.GetRowSpace(table.ID), key)
+	if written == nil {
+		return nil
+	}
+	last, err := t.view.decodeWrittenRow(nil, table, key, written)
+	if snapshotKey := t.findSnapshotKey(table.ID, key); err == nil && snapshotKey != nil && (next == nil || clearsReference(table, last, next)) {
+		t.pending.writes.Set(getLastValueSpace(table.ID), snapshotKey, slices.Concat(last...))
+		t.pending.hasLastValues = true
+	}
+	return err
+}
+
+func isNullReference(key *schema.ForeignKey, values []value.Value) bool {
+	return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return values[position].IsNull() })
+}
+
+func hasNullReference(table *schema.Table, values []value.Value) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return isNullReference(key, values) })
+}
+
+func clearsReference(table *schema.Table, before, after []value.Value) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
+		return key.Parent != nil && isNullReference(key, after) && !isNullReference(key, before)
+	})
 }

@@ -82,7 +82,9 @@ func (v *View) readValues(table *schema.Table, key []byte) ([]value.Value, error
 	if !merge.IsShownEncoding(stored) {
 		return nil, err
 	}
-	return v.decodeValues(merge.NewValueReader(table, nil), table, key, stored)
+	return v.decodeValues(merge.NewValueReader(table, nil), table, key, stored, func(birthKey []byte) ([]byte, error) {
+		return v.state.Get(kv.GetRowSpace(table.ID), birthKey)
+	})
 }
 
 // minIteratorReadCount is the number of lookups after which a transaction keeps an iterator for each table.
@@ -109,15 +111,32 @@ func (t *Transaction) readValues(table *schema.Table, key []byte) ([]value.Value
 	return splitValues(make([]value.Value, 0, len(values)), slices.Concat(values...), nil), nil
 }
 
-// decodeValues is decoder.Read for a stored row. It reads only the large values that decoder selects.
-func (v *View) decodeValues(decoder *merge.ValueReader, table *schema.Table, key, stored []byte) (values []value.Value, err error) {
+// decodeValues returns the values of the row that key shows, given its stored value. It follows a merge.Forwarding with readRecord, and
+// reads only the large values that decoder selects.
+func (v *View) decodeValues(
+	decoder *merge.ValueReader, table *schema.Table, key, stored []byte, readRecord func(birthKey []byte) ([]byte, error),
+) (values []value.Value, err error) {
+	var generation uint32
+	forwarding, stored := merge.SplitForwarding(stored)
+	if forwarding != nil {
+		key, generation = forwarding.GetShownRow()
+		key = bytes.Clone(key) // readRecord can move the cursor that holds it
+		if stored, err = readRecord(key); err != nil {
+			return nil, err
+		}
+	}
 	if merge.HasLargeValuesEncoding(stored) {
 		isNeeded := func(version *merge.Version) bool { return decoder.NeedsColumn(version.Column) }
 		if stored, err = derive.InlineLargeValues(&v.state, table.ID, key, stored, isNeeded); err != nil {
 			return nil, err
 		}
 	}
-	if values, err = decoder.Read(key, stored); err != nil {
+	if forwarding == nil {
+		values, err = decoder.Read(key, stored)
+	} else if values, err = decoder.ReadRow(key, generation, stored); values == nil && err == nil {
+		err = derive.ErrBrokenForwarding
+	}
+	if err != nil {
 		return nil, kv.MarkCorrupt(err)
 	}
 	return values, nil

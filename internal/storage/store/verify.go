@@ -96,6 +96,11 @@ func (d *keySetDigest) addKey(key []byte) {
 }
 
 func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *VerifyReport) error {
+	if forwarding, err := derive.ComputeForwarding(v.state, table); err != nil {
+		return err
+	} else if len(forwarding.Writes) > 0 {
+		report.addProblem("table %s: the forwarding index differs from the keys of the rows", table.Name)
+	}
 	expected := make([]keySetDigest, len(table.Indexes))
 	counts, hasEqualConflicts, err := derive.CheckTable(pool, derive.StepSize(v.Store.options.StepBytes), v.state, table,
 		func(ordinal int, key []byte) { expected[ordinal].addKey(key) })

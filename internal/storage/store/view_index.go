@@ -3,12 +3,13 @@ package store
 import (
 	"iter"
 
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
 
-// FindRows calls visit with the key of each shown row whose entry in index starts with the key
+// FindRows calls visit with the present key of each shown row whose entry in index starts with the key
 // components in prefix, until visit returns an error. The key is valid during the call.
 func (v *View) FindRows(table *schema.Table, index *schema.Index, prefix []byte, visit func(rowKey []byte) error) (err error) {
 	reader := derive.IndexReader{Cursor: v.state.NewPrefixCursor(kv.GetIndexSpace(table, index), prefix), Table: table, Index: index}
@@ -19,6 +20,17 @@ func (v *View) FindRows(table *schema.Table, index *schema.Index, prefix []byte,
 		}
 	}
 	return nil
+}
+
+// FindRowIDs is FindRows with the ID of each row.
+func (v *View) FindRowIDs(table *schema.Table, index *schema.Index, prefix []byte, visit func(merge.RowID) error) error {
+	return v.FindRows(table, index, prefix, func(presentKey []byte) error {
+		id, err := v.state.FindShownRow(table.ID, presentKey)
+		if err != nil {
+			return err
+		}
+		return visit(id)
+	})
 }
 
 // IndexReader is View.FindRows for many prefixes, which are fastest in ascending order. It is not safe

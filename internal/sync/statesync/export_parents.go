@@ -6,7 +6,9 @@ import (
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/snapshot"
@@ -63,6 +65,9 @@ func measureDepth(table *schema.Table, depths map[*schema.Table]int) int {
 // hasUUIDKeys judges by the table's first key. The export's scan reports an error in reading it.
 func (e *Exporter) hasUUIDKeys(table commit.TableID) (isUUID bool) {
 	_ = e.view.GetState().ScanPrefix(kv.GetRowSpace(table), nil, func(key, _ []byte) error {
+		if value.IsNullKey(key) {
+			return nil // see merge.GetSeparatedKey
+		}
 		_, _, isUUID = commit.ReadKeyUUID(key)
 		return errStopScan
 	})
@@ -74,7 +79,7 @@ func appendParentKeys(keys []commit.UUID, view *store.View, table commit.TableID
 	counts := view.GetState().Counts[table]
 	keys = slices.Grow(keys, int(min(counts.Rows+counts.Tombstones, snapshot.MaxParentKeyCount)))
 	err := view.GetState().ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
-		if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID && len(keys) <= snapshot.MaxParentKeyCount && isSelected(key, stored) {
+		if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID && len(keys) <= snapshot.MaxParentKeyCount && merge.HasVersionsEncoding(stored) && isSelected(key, stored) {
 			keys = append(keys, uuid)
 		}
 		return nil

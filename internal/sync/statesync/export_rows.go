@@ -87,6 +87,9 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 			break
 		}
 		frame.scannedBytes += len(key) + len(stored)
+		if _, stored = merge.SplitForwarding(stored); len(stored) == 0 {
+			continue
+		}
 		// This scan is the serial part of an export, so a first copy skips the decoding.
 		base := e.getRowBase(table, key)
 		if e.hasBase || e.findPart(snapshot.RowPosition{Table: table, Key: key}) != nil || !e.readsHistory {

@@ -132,20 +132,22 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 		return
 	}
 	base, work := n.getState(model.merged), n.getState(model.durable)
-	for id, values := range work.Rows {
+	for key, values := range work.Rows {
+		id := work.Holders[key][0]
 		for position, column := range work.Catalog.Tables[id.Table].Columns {
 			register := work.Versions[id][column.ID]
 			if len(register) == 0 || model.merged.Covers(register[0].ID.Dot) ||
-				base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(work.Catalog.Tables[id.Table], column), values[position]) {
+				base.Versions[id].IsShown() && slices.Equal(base.Versions[id].GetValue(work.Catalog.Tables[id.Table], column), values[position]) {
 				continue
 			}
 			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax,
 				"%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
 		}
 	}
-	for id := range base.Rows {
+	for key := range base.Rows {
+		id := base.Holders[key][0]
 		isListed := after.Conflicts[reference.Conflict{Kind: reference.KindDelete, Row: id}]
-		require.True(n.t, work.Versions[id].IsShown() || after.Rows[id] == nil || isListed, "%s: the branch's deletion of %s is lost",
+		require.True(n.t, work.Versions[id].IsShown() || !after.Versions[id].IsShown() || isListed, "%s: the branch's deletion of %s is lost",
 			promiseDurability, base.DescribeRow(id))
 	}
 }

@@ -24,25 +24,18 @@ type commitRegistry struct {
 	coverage causal.Coverage
 	// ancestors holds the commits that each commit depends on, directly or not.
 	ancestors map[causal.Dot]causal.Coverage
-	// deletions and creations list the commits that wrote an effective `deleted` or a `live` to each row.
-	deletions, creations map[reference.RowID][]causal.Dot
-	undoneDeletions      map[reference.RowID][]undoneDeletion
-	// presenceWrites holds the effective presence versions that each commit wrote to each row.
-	presenceWrites map[reference.RowID]map[causal.Dot][]commit.Write
+	// presenceWrites holds every write of the presence of each record.
+	presenceWrites map[reference.RowID][]*presenceWrite
 
 	catalogs map[string]*schema.Catalog  // by formatCoverage of the schema commits
 	states   map[string]*reference.State // by formatCoverage
 }
 
-// undoneDeletion is the revert of one of several deletions. The row returns once the others are undone too.
-type undoneDeletion struct{ revert, deletion causal.Dot }
-
 func newCommitRegistry(t testing.TB) *commitRegistry {
 	return &commitRegistry{
 		t: t, coverage: causal.Coverage{}, ancestors: map[causal.Dot]causal.Coverage{},
-		deletions: map[reference.RowID][]causal.Dot{}, creations: map[reference.RowID][]causal.Dot{},
-		undoneDeletions: map[reference.RowID][]undoneDeletion{}, presenceWrites: map[reference.RowID]map[causal.Dot][]commit.Write{},
-		catalogs: map[string]*schema.Catalog{}, states: map[string]*reference.State{},
+		presenceWrites: map[reference.RowID][]*presenceWrite{},
+		catalogs:       map[string]*schema.Catalog{}, states: map[string]*reference.State{},
 	}
 }
 
@@ -90,25 +83,7 @@ func (r *commitRegistry) addCommit(added *commit.Commit) {
 	for operation, err := range commit.ReadOperations(added.Body) {
 		require.NoError(r.t, err)
 		id := reference.RowID{Table: operation.Table, Key: string(operation.Key)}
-		if r.presenceWrites[id] == nil {
-			r.presenceWrites[id] = map[causal.Dot][]commit.Write{}
-		}
-		for _, write := range operation.Writes {
-			if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
-				write.Value = slices.Clone(write.Value)
-				r.presenceWrites[id][added.Dot] = append(r.presenceWrites[id][added.Dot], write)
-			}
-			if reference.IsEffectiveDeletion(write) {
-				r.deletions[id] = append(r.deletions[id], added.Dot)
-			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
-				r.creations[id] = append(r.creations[id], added.Dot)
-			}
-		}
-		for _, superseded := range operation.Supersedes {
-			if added.Kind == commit.KindRevert && superseded.Column == commit.PresenceColumn && slices.Contains(r.deletions[id], superseded.ID.Dot) {
-				r.undoneDeletions[id] = append(r.undoneDeletions[id], undoneDeletion{added.Dot, superseded.ID.Dot})
-			}
-		}
+		r.recordPresence(id, operation, &added.Header)
 	}
 	r.commits, r.ancestors[added.Dot] = append(r.commits, added), ancestors
 	r.coverage.Add(added.Dot)
@@ -157,4 +132,24 @@ func (r *commitRegistry) computeState(commits []*commit.Commit) *reference.State
 	state, err := reference.ComputeState(r.catalogs[key], commits)
 	require.NoError(r.t, err)
 	return state
+}
+
+// presenceWrite is a presence version, with the commits that superseded it.
+type presenceWrite struct {
+	reference.Version
+	supersededBy []*commit.Header
+}
+
+func (r *commitRegistry) recordPresence(record reference.RowID, operation *commit.Operation, writer *commit.Header) {
+	for _, earlier := range r.presenceWrites[record] {
+		if slices.Contains(operation.Supersedes, commit.Reference{ID: earlier.ID}) {
+			earlier.supersededBy = append(earlier.supersededBy, writer)
+		}
+	}
+	for ordinal, write := range operation.Writes {
+		if write.Column == commit.PresenceColumn && !write.IsLastValue() {
+			version := reference.Version{Write: write, ID: commit.VersionID{Dot: writer.Dot, Ordinal: uint32(ordinal)}, Writer: writer}
+			r.presenceWrites[record] = append(r.presenceWrites[record], &presenceWrite{Version: version})
+		}
+	}
 }

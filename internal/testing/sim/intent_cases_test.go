@@ -10,26 +10,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/conflict"
-	"meshdb/internal/testing/sim/intent"
 )
 
 // intentCases are histories on the initial rows of linkGenerator, in the language of runCommand. Each has a control, in
-// which the text trigger is replaced with control, and which must pass. expectedKind is empty if the merge rules pass the case too.
+// which the text trigger is replaced with control. The rules of format 3 passed only the controls.
 var intentCases = []struct {
 	name, script, trigger, control string
-	expectedKind                   intent.LossKind
 }{
 	{"delete resolution removes moved row", `
 		0 INSERT INTO allergies VALUES (2, 3, 9100, 9200)
 		1 INSERT INTO allergies VALUES (2, 3, 9300, 9400)
 		0 merge-patients
 		0 pull
-		0 resolve-deletion delete`, "deletion delete", "deletion keep", intent.UnlistedDeletion},
+		0 resolve-deletion delete`, "deletion delete", "deletion keep"},
 	{"delete resolution removes returned row", `
 		0 merge-patients
 		0 DELETE FROM allergies WHERE patient = 1
 		0 revert IGNORE
-		0 resolve-deletion delete`, "deletion delete", "deletion keep", intent.UnlistedDeletion},
+		0 resolve-deletion delete`, "deletion delete", "deletion keep"},
 	{"restore loses reference above losing NULL", `
 		0 UPDATE visits SET nurse = NULL WHERE id = 1
 		1 UPDATE visits SET nurse = 2 WHERE id = 1
@@ -37,22 +35,22 @@ var intentCases = []struct {
 		0 DELETE FROM nurses WHERE id = 2
 		1 UPDATE nurses SET note = 9100 WHERE id = 2
 		0 pull
-		0 resolve-deletion restore`, "nurse = NULL", "note = 9200", intent.MissingChild},
+		0 resolve-deletion restore`, "nurse = NULL", "note = 9200"},
 	{"revert hides reinserted link row", `
 		0 merge-patients
 		0 BEGIN; DELETE FROM allergies WHERE patient = 1; INSERT INTO allergies VALUES (1, 1, 9100, 9200), (1, 2, 9300, 9400); COMMIT
-		0 revert IGNORE`, ", (1, 2, 9300, 9400)", "", intent.MissingMovedChild},
+		0 revert IGNORE`, ", (1, 2, 9300, 9400)", ""},
 	{"revert keeps adopted losing value", `
 		0 UPDATE patients SET note = 9100 WHERE id = 1
 		1 UPDATE patients SET note = 9200 WHERE id = 1
 		0 pull
 		0 UPDATE patients SET note = 9100 WHERE id < 2
-		0 revert id < 2`, "9100 WHERE id < 2", "9300 WHERE id < 2", intent.InexactUndo},
+		0 revert id < 2`, "9100 WHERE id < 2", "9300 WHERE id < 2"},
 	{"revert of equal key updates leaves copy", `
 		0 merge-patients
 		1 merge-patients
 		0 pull
-		0 revert IGNORE`, "1 merge-patients", "1 pull", intent.IncompleteRevert},
+		0 revert IGNORE`, "1 merge-patients", "1 pull"},
 	{"stale merge displaces restored edit", `
 		1 on-branch UPDATE nurses SET note = 9100 WHERE id = 1
 		0 on-branch UPDATE nurses SET note = 9200 WHERE id = 1
@@ -60,35 +58,31 @@ var intentCases = []struct {
 		0 merge-branch
 		0 resolve-deletion restore
 		1 pull
-		1 merge-branch`, "DELETE FROM nurses WHERE id = 1", "pull", intent.DisplacedEdit},
+		1 merge-branch`, "DELETE FROM nurses WHERE id = 1", "pull"},
 }
 
-// TestIntentCases shows that the oracle detects each kind of loss that ordinary use has found, and not in its control.
+// TestIntentCases replays each kind of loss that ordinary use found in format 3.
 func TestIntentCases(t *testing.T) {
 	t.Parallel()
 	for _, test := range intentCases {
 		t.Run(test.name, func(t *testing.T) {
 			require.Contains(t, test.script, test.trigger)
-			requireFailureKind(t, "", runIntentScript(t, strings.Replace(test.script, test.trigger, test.control, 1)))
-			requireFailureKind(t, test.expectedKind, runIntentScript(t, test.script))
+			requireNoFailure(t, runIntentScript(t, strings.Replace(test.script, test.trigger, test.control, 1)))
+			requireNoFailure(t, runIntentScript(t, test.script))
 		})
 	}
 }
 
-// TestLinkIntentHistories replays the first histories of the survey's links workload, and one for each kind of loss that is still open.
+// TestLinkIntentHistories replays the first histories of the survey's links workload, and one for each kind of loss that format 3 had.
 func TestLinkIntentHistories(t *testing.T) {
 	t.Parallel()
-	for seed, expectedKind := range map[uint64]intent.LossKind{
-		1: "", 2: "", 3: "", 4: "",
-		30: intent.IncompleteRevert, 79: intent.MissingChild, 88: intent.MissingMovedChild, 114: intent.UnlistedDeletion,
-		289: intent.RevealedRow, 509: intent.InexactUndo,
-	} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireFailureKind(t, expectedKind, surveyHistory(t, "links", seed, nil)) })
+	for _, seed := range []uint64{1, 2, 3, 4, 30, 79, 88, 114, 289, 509} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "links", seed, nil)) })
 	}
 }
 
-func requireFailureKind(t testing.TB, expected intent.LossKind, result historyResult) {
-	require.Equal(t, string(expected), strings.Join(result.FailureKinds, ", "), "seed %d: %s", result.Seed, result.output)
+func requireNoFailure(t testing.TB, result historyResult) {
+	require.Empty(t, result.FailureKinds, "seed %d: %s", result.Seed, result.output)
 }
 
 // runIntentScript runs each line, which is the index of one of two users and a command.

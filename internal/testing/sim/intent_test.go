@@ -4,15 +4,10 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-
-	"meshdb/internal/testing/sim/intent"
 )
 
 // engineMutex makes histories run one at a time, because creating an engine writes global variables of go-mysql-server.
 var engineMutex sync.Mutex
-
-// openIntentSeeds holds the histories of the short run that show a known issue, and are expected to fail.
-var openIntentSeeds = map[uint64]intent.LossKind{22: intent.UnlistedDeletion, 111: intent.UnlistedDeletion}
 
 // TestIntentHistories checks random SQL, resolutions, reverts, branch work, drops and erasures against package intent.
 func TestIntentHistories(t *testing.T) {
@@ -22,11 +17,6 @@ func TestIntentHistories(t *testing.T) {
 		"delete by restore", "foreign_key by restore", "foreign_key by delete", "unique by delete", "schema by keep", "schema by restore",
 	}
 	runSeeds(t, 20, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		if expectedKind, isOpen := openIntentSeeds[seed]; isOpen {
-			result := recordHistory(t, seed, func(h *intentHistory) { runIntentHistory(h.t, seed) })
-			requireFailureKind(t, expectedKind, result)
-			return nil
-		}
 		engineMutex.Lock()
 		t.Cleanup(engineMutex.Unlock)
 		return runIntentHistory(t, seed)

@@ -89,7 +89,7 @@ func (n *node) runInsideMergeJob() {
 		n.paths["local commit during a merge job"]++
 		n.logStep("inside a merge job")
 		begun := n.beginTransaction(1)
-		if adoptedCount := begun.countAdoptableChildren(); adoptedCount > 0 && len(begun.writes)+adoptedCount > n.GetOptions().MaxGroupedRowCount {
+		if adoptedCount := begun.countAddedOperations(); adoptedCount > 0 && len(begun.writes)+adoptedCount > n.GetOptions().MaxGroupedRowCount {
 			begun.Rollback() // a large commit would wait for the job, which runs on this goroutine
 			continue
 		}

@@ -14,16 +14,11 @@ func TestOpenWideHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	const otherResult = "gives another result than full history"
 	for seed, expectedMessage := range map[int]string{
-		30185: "did not return to a conflict",
-		36384: "the decision to keep samples row 1400 is neither in effect nor in a conflict",
 		36791: otherResult,
 		50817: otherResult,
 		53277: otherResult,
-		60574: otherResult,
 		60799: otherResult,
-		62446: "row 100 is shown without its child 900",
 		70519: otherResult,
-		71711: "the deletion or key update (to 0) of visits row 900 is neither in effect nor in a conflict",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}

@@ -48,7 +48,7 @@ func (c *checker) checkStore(source *store.Store, durable causal.Coverage) causa
 		labelFailures(promiseDurability, findLostCommits(durable, coverage)),
 		labelFailures(promiseConvergence, c.findDivergence(coverage, computeDigest(c.t, source))),
 		labelFailures(promiseCausality, append(c.findMissingDependencies(coverage), expected.DiffRows(actual)...)),
-		labelFailures(promiseDeletion, c.findResurrectedRows(coverage, actual)),
+		labelFailures(promiseDeletion, c.findResurrectedRows(coverage, source, actual)),
 		labelFailures(promiseConflicts, expected.DiffConflicts(actual)),
 	)
 	if len(failures) > 0 {
@@ -95,27 +95,34 @@ func (c *checker) findMissingDependencies(coverage causal.Coverage) (failures []
 	return failures
 }
 
-// findResurrectedRows uses the commit graph alone: each deletion of a shown row must be an ancestor of a
-// commit that created or restored the row, unless a primary key update has brought another row to its key.
-func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference.Snapshot) (failures []string) {
-	for id := range actual.Rows {
-		for _, deletion := range c.deletions[id] {
-			isUndoneBy := func(creation causal.Dot) bool {
-				deletesArrival := func(removal commit.Write) bool {
-					arrival := c.presenceWrites[id][creation][0]
-					return reference.IsDeletion(removal) && !reference.IsOtherRow(arrival, removal.Generation) && !reference.IsOtherMovedRow(arrival, removal)
+// findResurrectedRows checks each row of actual, the snapshot of source, against the commit graph alone.
+func (c *checker) findResurrectedRows(coverage causal.Coverage, source *store.Store, actual reference.Snapshot) (failures []string) {
+	view := source.AcquireView()
+	defer view.Release()
+	for key := range actual.Rows {
+		holders, err := view.ListKeyHolders(key.Table, []byte(key.Key))
+		require.NoError(c.t, err)
+		for _, id := range holders {
+			writes := c.presenceWrites[reference.RowID{Table: key.Table, Key: id.Key}]
+			for _, deletion := range writes {
+				if coverage.Covers(deletion.ID.Dot) && reference.Covers(deletion.Write, id.Generation) && !c.isUndone(coverage, deletion, id.Generation, writes) {
+					failures = append(failures, fmt.Sprintf("row %s is shown after its deletion by commit %s", actual.DescribeRow(key), deletion.ID.Dot))
 				}
-				return coverage.Covers(creation) && (c.ancestors[creation].Covers(deletion) || !slices.ContainsFunc(c.presenceWrites[id][deletion], deletesArrival))
-			}
-			isReverted := slices.ContainsFunc(c.undoneDeletions[id], func(undone undoneDeletion) bool {
-				return coverage.Covers(undone.revert) && (undone.deletion == deletion || c.ancestors[undone.deletion].Covers(deletion))
-			})
-			if coverage.Covers(deletion) && !isReverted && !slices.ContainsFunc(c.creations[id], isUndoneBy) {
-				failures = append(failures, fmt.Sprintf("row %s is shown after its deletion by commit %s", actual.DescribeRow(id), deletion))
 			}
 		}
 	}
 	return failures
+}
+
+// isUndone reports whether a commit has superseded deletion, which covers the row of the given generation, and was entitled to: a revert,
+// a merge, a resolution, or a transaction that wrote another such deletion, or that inserted a later row than the deleted one, up to that generation.
+func (c *checker) isUndone(coverage causal.Coverage, deletion *presenceWrite, generation uint32, writes []*presenceWrite) bool {
+	return slices.ContainsFunc(deletion.supersededBy, func(later *commit.Header) bool {
+		return coverage.Covers(later.Dot) && (later.Kind != commit.KindWrite || slices.ContainsFunc(writes, func(write *presenceWrite) bool {
+			isInsert := !reference.IsDeletion(write.Write) && write.Priority == commit.Direct && write.Generation > deletion.Generation && write.Generation <= generation
+			return write.ID.Dot == later.Dot && (isInsert || reference.Covers(write.Write, generation))
+		}))
+	})
 }
 
 // checkNewCommit fails the test unless a commit depends on all that its node held, and supersedes only
@@ -144,7 +151,7 @@ func tryReadSnapshot(source *store.Store) (reference.Snapshot, error) {
 	snapshot := reference.NewSnapshot(transaction.GetCatalog())
 	for _, table := range derive.ListTables(snapshot.Catalog) {
 		err := transaction.GetView().ScanConflicts(table, func(open store.Conflict) error {
-			id := reference.RowID{Table: table.ID, Key: string(open.RowKey)}
+			id := reference.RowID{Table: table.ID, Key: string(open.RowKey), Generation: open.Generation}
 			snapshot.Conflicts[reference.Conflict{
 				Kind: open.Kind.String(), Row: id, Subject: open.Subject, Value: string(open.ConstraintValue),
 			}] = true
@@ -202,6 +209,6 @@ func verifyStore(t testing.TB, source *store.Store) {
 // listOpenedBreaks returns the constraint breaks of after that before does not have.
 func listOpenedBreaks(before, after *reference.State) []reference.Conflict {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(after.Conflicts)), func(open reference.Conflict) bool {
-		return before.Conflicts[open] || !open.IsConstraintBreak()
+		return before.Conflicts[open] || after.UncertainChildren[open] || !open.IsConstraintBreak()
 	})
 }

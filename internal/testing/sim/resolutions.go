@@ -45,8 +45,11 @@ func (r *replica) resolveRandomConflict() {
 	}
 	resolved, held := chooseItem(r.random, open...), r.durable
 	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
-	if request.Action == conflict.ActionChoose {
+	if request.Action == conflict.ActionChoose || request.Action == conflict.ActionSeparate && resolved.Kind == "update" {
 		request.Version = chooseItem(r.random, r.decodeDetail(resolved).Versions...).ID
+	}
+	if request.Action == conflict.ActionSeparate {
+		request.Key = r.chooseOtherKey(resolved.Key)
 	}
 	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
 	r.logStep("%s %s of %s conflict of %s%s %s: %v",
@@ -62,6 +65,14 @@ func (r *replica) resolveRandomConflict() {
 	}
 }
 
+// chooseOtherKey returns key with a random number as its last value. Another row can have the result.
+func (c *cluster) chooseOtherKey(key json.RawMessage) json.RawMessage {
+	var values []any
+	require.NoError(c.t, json.Unmarshal(key, &values))
+	values[len(values)-1] = c.random.IntN(20)
+	return history.EncodeJSON(values)
+}
+
 // resolveConflictsInBulk requires that resolving all conflicts of a kind is refused, or closes them all.
 func (r *replica) resolveConflictsInBulk() {
 	open, held := r.listConflicts(), r.durable
@@ -70,7 +81,7 @@ func (r *replica) resolveConflictsInBulk() {
 	}
 	sample := chooseItem(r.random, open...)
 	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool {
-		return action == conflict.ActionChoose
+		return action == conflict.ActionChoose || action == conflict.ActionSeparate
 	})...)
 	result, err := conflict.ResolveAll(context.Background(), r.Store, conflict.Filter{Kind: sample.Kind}, conflict.Request{Action: action})
 	r.logStep("%s of all %s conflicts: %v", action, sample.Kind, err)

@@ -75,7 +75,8 @@ func (r *replica) checkPriorValues(target *commit.Commit, revert causal.Dot) {
 	}
 	original, changed := r.getStatesAround(target.Dot)
 	_, reverted := r.getStatesAround(revert)
-	for id := range original.Rows {
+	for key := range original.Rows {
+		id := original.Holders[key][0]
 		for _, column := range reverted.Catalog.Tables[id.Table].Columns {
 			prior := original.Versions[id][column.ID]
 			if len(prior) == 0 || column.MergesByMax ||

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -238,14 +239,20 @@ func (s *scenario) showDiff(n *node) error {
 	return err
 }
 
-// resolveConflict resolves the first conflict of the given kind and, if one is given, row key. With all, it resolves each of that kind.
+// resolveConflict resolves the first, or last, conflict of the given kind and, if one is given, row key. With all, it resolves each of that kind.
 func (s *scenario) resolveConflict(n *node) error {
 	open := n.listConflicts()
+	if s.command.HasArg("last") {
+		slices.Reverse(open)
+	}
 	index := slices.IndexFunc(open, func(candidate conflict.Conflict) bool {
 		return candidate.Kind == s.getArgument("kind") && (!s.command.HasArg("key") || string(candidate.Key) == "["+s.getArgument("key")+"]")
 	})
 	require.NotEqual(s.t, -1, index, "%s: no such conflict", s.command.Pos)
 	request := conflict.Request{Action: conflict.Action(s.getArgument("action")), Version: s.commitIDs[s.getArgument("version")]}
+	if s.command.HasArg("new_key") {
+		request.Key = json.RawMessage("[" + s.getArgument("new_key") + "]")
+	}
 	if s.command.HasArg("all") {
 		_, err := conflict.ResolveAll(context.Background(), n.Store, conflict.Filter{Kind: open[index].Kind}, request)
 		return err

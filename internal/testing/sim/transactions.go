@@ -44,9 +44,12 @@ func (r *replica) beginTransaction(editCount int) *transaction {
 	return begun
 }
 
-// countAdoptableChildren returns an upper bound on the acceptances that the store adds to the transaction's commit.
-func (t *transaction) countAdoptableChildren() (childCount int) {
+// countAddedOperations bounds the operations besides those of the written keys: for adopted children, hidden duplicates and guards.
+func (t *transaction) countAddedOperations() (operationCount int) {
 	for parentID, after := range t.writes {
+		if after == nil {
+			operationCount += len(t.base.Holders[parentID])
+		}
 		for _, key := range t.base.Catalog.Tables[parentID.Table].ReferencedBy {
 			lost, gained := cascade.EncodeReferenced(key, t.base.Rows[parentID]), cascade.EncodeReferenced(key, after)
 			for childID, child := range t.base.Rows {
@@ -54,12 +57,12 @@ func (t *transaction) countAdoptableChildren() (childCount int) {
 					continue
 				}
 				if referenced := cascade.EncodeReference(key, child); referenced != "" && (referenced == gained || referenced == lost && key.RefersToUniqueIndex()) {
-					childCount++
+					operationCount++
 				}
 			}
 		}
 	}
-	return childCount
+	return operationCount
 }
 
 // writeRandomRows commits a transaction at once.
@@ -132,32 +135,17 @@ func (r *replica) checkOperations(base *reference.State, made *commit.Commit, ex
 	for operation, err := range commit.ReadOperations(made.Body) {
 		require.NoError(r.t, err)
 		// The reference predicts neither marks nor acceptances. A wrong one shows as a conflict, or to package intent.
-		written, stored := commit.Operation{Table: operation.Table, Key: operation.Key}, base.Versions[reference.RowID{Table: operation.Table, Key: string(operation.Key)}]
-		for _, superseded := range operation.Supersedes {
-			if operation.Writes[0].Priority == commit.Direct || !slices.ContainsFunc(stored[superseded.Column], func(version reference.Version) bool {
-				return version.ID == superseded.ID && reference.IsAcceptance(version.Write)
-			}) {
-				written.Supersedes = append(written.Supersedes, superseded)
-			}
-		}
-		for _, write := range operation.Writes {
-			if !reference.IsAcceptance(write) {
-				write.Marks = commit.Marks{}
-				written.Writes = append(written.Writes, write)
-			}
-		}
-		if reference.SortOperation(&written); len(written.Writes) > 0 {
-			actual = append(actual, written)
-		}
+		actual = append(actual, commit.Operation{Table: operation.Table, Key: operation.Key, Supersedes: slices.Clone(operation.Supersedes), Writes: slices.Clone(operation.Writes)})
 	}
-	require.Equal(r.t, expected, actual, "the operations of commit %s", made.Dot)
+	require.Equal(r.t, base.NormalizeOperations(expected), base.NormalizeOperations(actual), "the operations of commit %s", made.Dot)
 }
 
 // checkIsolation requires that a commit overwrote no change after its snapshot, and that its writes are shown.
 func (r *replica) checkIsolation(begun *transaction, dot causal.Dot) {
 	before, after := r.getStatesAround(dot)
 	for id, values := range begun.writes {
-		require.Equal(r.t, begun.base.Versions[id], before.Versions[id], "commit %s overwrote a change of %s after its snapshot",
+		row := append(slices.Clone(begun.base.Holders[id]), id)[0]
+		require.Equal(r.t, begun.base.Versions[row], before.Versions[row], "commit %s overwrote a change of %s after its snapshot",
 			dot, before.DescribeRow(id))
 		if begun.base.Catalog == after.Catalog {
 			require.Equal(r.t, values, after.Rows[id], "row %s after commit %s", after.DescribeRow(id), dot)
@@ -183,7 +171,8 @@ func (r *replica) changeSchema() {
 			isDropped := opened.Kind == reference.KindSchema && after.Catalog.Tables[opened.Row.Table].GetPosition(commit.ColumnID(opened.Subject)) < 0
 			wasInConflict := slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool {
 				holdsValue := open.Kind == reference.KindUpdate || open.Kind == reference.KindSchema
-				return open.Row == opened.Row && (open.Kind == reference.KindDelete || holdsValue && (opened.Subject == 0 || open.Subject == opened.Subject))
+				return open.Row == opened.Row && (open.Kind == reference.KindDelete || open.Kind == reference.KindUnique && open.Subject == uint64(before.Catalog.Tables[open.Row.Table].Primary.ID) ||
+					holdsValue && (opened.Subject == 0 || open.Subject == opened.Subject))
 			})
 			// It has not seen a local write that committed while it ran.
 			isUnseen := false

@@ -30,16 +30,20 @@ export function renderEffectList(variant, heading, items, totalCount, renderItem
  */
 function renderConflictSubject(conflict, loadRow) {
   if (conflict.row_key.length === 0) return conflict.table_name || 'Database';
-  return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink(conflict, loadRow);
+  return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink({ ...conflict, conflict: conflict.id }, loadRow);
 }
 
 /** @param {Preview} preview @param {RowLoader} loadRow */
 function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
   /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
   const formatEffect = (table, verb, rowCount) => `${verb} ${formatCount(rowCount, 'row')} of ${formatTableName(table.database, table.table_name)}`;
+  // A key alone does not name a hidden row.
+  const conflictIDs = new Map(closedConflicts.map((closed) => [formatRowName(closed), closed.id]));
+  /** @param {RowName} row */
+  const renderRow = (row) => renderLabelledRowLink({ ...row, conflict: conflictIDs.get(formatRowName(row)) }, loadRow);
   /** @param {TablePreview} table @param {string} variant @param {string} verb @param {Scalar[][]} keys @param {number} rowCount */
   const renderRows = (table, variant, verb, keys, rowCount) =>
-    renderEffectList(variant, formatEffect(table, verb, rowCount), keys, rowCount, (key) => renderLabelledRowLink({ ...table, row_key: key }, loadRow));
+    renderEffectList(variant, formatEffect(table, verb, rowCount), keys, rowCount, (key) => renderRow({ ...table, row_key: key }));
   return [
     renderEffectList('warning', 'Changes the schema', schemaChanges, schemaChanges.length, (change) => createElement('code', '', change)),
     tables.map((table) => renderRows(table, 'danger', 'Deletes', table.deleted_rows, table.deleted_count)),

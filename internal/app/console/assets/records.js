@@ -39,7 +39,7 @@ export function renderValues(entries) {
 
 /** @param {RowName} row */
 export function getRowParameters(row) {
-  return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key) };
+  return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key), conflict: row.conflict };
 }
 
 /** @param {RowName & {title?: string}} row @param {string} [branch] */

@@ -67,7 +67,7 @@ export function createRowLoader(tables, signal) {
   return (row) => {
     const query = getRowParameters(row);
     const described = rows.get(JSON.stringify(query)) ?? callAPI('GET', '/history', { query, signal })
-      .then((loaded) => describeRow(loaded, tables), () => describeKey(row));
+      .then((loaded) => ({ ...describeRow(loaded, tables), conflict: row.conflict }), () => describeKey(row));
     rows.set(JSON.stringify(query), described);
     return described;
   };

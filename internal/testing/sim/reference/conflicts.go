@@ -14,15 +14,18 @@ func (s *State) findConflicts() {
 	for id, row := range s.Versions {
 		table := s.Catalog.Tables[id.Table]
 		s.findDropConflicts(table, id, row)
-		if table.Drop == nil && (row.hasDeleteConflict(table) || row.hasEqualArrivals()) {
+		if table.Drop == nil && row.hasDeleteConflict(table) {
 			s.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
 		}
 	}
-	for id, values := range s.Rows {
+	for key, values := range s.Rows {
+		s.findUniqueConflicts(s.Catalog.Tables[key.Table], s.Holders[key][0], values)
+		s.findForeignKeyConflicts(s.Catalog.Tables[key.Table], s.Holders[key][0], values)
+	}
+	for _, id := range slices.Concat(slices.Collect(maps.Values(s.Holders))...) {
 		table := s.Catalog.Tables[id.Table]
+		values := s.Versions[id].computeValues(table, id.Key)
 		s.findColumnConflicts(table, id, values)
-		s.findUniqueConflicts(table, id, values)
-		s.findForeignKeyConflicts(table, id, values)
 		for _, check := range table.Checks {
 			if !check.IsSatisfied(values) {
 				s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(check.ID)}] = true
@@ -115,6 +118,10 @@ func (r Row) hasTableDropConflict(table *schema.Table) bool {
 }
 
 func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
+	row = maps.Clone(row)
+	for _, stray := range row[strayColumn] {
+		row[stray.Column] = append(slices.Clip(row[stray.Column]), stray)
+	}
 	if table.Drop != nil && row.hasTableDropConflict(table) {
 		s.Conflicts[Conflict{Kind: KindSchema, Row: id}] = true
 	}
@@ -125,33 +132,26 @@ func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
 	}
 }
 
-// affirmsRemovedRow reports whether version, a presence version, is a resolution's decision to keep a row that is not shown.
-func (r Row) affirmsRemovedRow(version Version) bool {
-	kind := version.Writer.Kind
-	return version.Priority == commit.Pending && !IsDeletion(version.Write) &&
-		(kind == commit.KindResolution || kind == commit.KindRevert && !version.Origin.IsZero() || version.IsComputed) &&
-		(!r.IsShown() || version.Generation < r[commit.PresenceColumn][0].Generation)
-}
-
 func (r Row) hasDeleteConflict(table *schema.Table) bool {
 	presence := r[commit.PresenceColumn]
-	if slices.ContainsFunc(presence, func(version Version) bool {
-		return !slices.Equal(getMove(version.Value), getMove(presence[0].Value)) || r.affirmsRemovedRow(version)
-	}) {
-		return true
-	}
 	if r.IsShown() {
-		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) && isPending(version) })
+		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) })
 	}
-	return slices.ContainsFunc(presence, func(version Version) bool { return !IsDeletion(version.Write) }) ||
-		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })
+	return slices.ContainsFunc(presence, func(version Version) bool {
+		return !IsDeletion(version.Write) || IsEffectiveDeletion(version.Write) && haveCommonTag(listIdentities(version, tagSubject), r.listSeparatedTags()) ||
+			hasFlag(version.Write, flagDeletesCopy) != hasFlag(presence[0].Write, flagDeletesCopy)
+	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })
 }
 
 func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []value.Value) {
 	row := s.Versions[id]
 	for position, column := range table.Columns {
-		register := row[column.ID]
-		if competes, _ := row.findImpliedFill(table, column); competes || slices.Contains(row.listRespelledColumns(table), column) ||
+		register, keys := row[column.ID], row.listKeys(table, id.Key)
+		hasOtherKey := slices.Contains(table.Primary.Positions, position) &&
+			slices.ContainsFunc(keys, func(key Version) bool {
+				return !haveSameValue(column, decodeKey(table, key)[position], values[position])
+			})
+		if competes, _ := row.findImpliedFill(table, column); competes || hasOtherKey || row.hasStrayIn(table, position) ||
 			slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
@@ -208,9 +208,14 @@ func (s *State) findUniqueConflicts(table *schema.Table, id RowID, values []valu
 
 func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []value.Value) {
 	for _, key := range table.ForeignKeys {
-		referenced := encodeColumns(table, key.Columns, nil, values)
-		if referenced != "" && (key.Parent == nil || s.countRows(key.Parent, key.ParentColumns, nil, referenced) == 0 || s.hasOtherParent(key, id, referenced)) {
-			s.Conflicts[Conflict{KindForeignKey, id, uint64(key.ID), referenced}] = true
+		conflict := Conflict{KindForeignKey, id, uint64(key.ID), encodeColumns(table, key.Columns, nil, values)}
+		if conflict.Value == "" {
+			continue
+		}
+		if parents := s.listMeantRows(key, id, conflict.Value); len(parents) == 0 {
+			s.Conflicts[conflict] = true
+		} else if key.RefersToUniqueKey() && slices.ContainsFunc(parents, func(parent RowID) bool { return hasUncertainParent(key, s.Versions[id], s.Versions[parent]) }) {
+			s.Conflicts[conflict], s.UncertainChildren[conflict] = true, true
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
 // findImpliedFill reports whether a write that lacks the added column competes with all of its versions, and whether it wins.
@@ -97,30 +96,4 @@ func (r Row) findOmittingWrite(table *schema.Table, column *schema.Column) (exis
 		}
 	}
 	return exists, isHigher
-}
-
-// listSpellingVersions returns the presence versions that are writes of the shown row's key.
-func (r Row) listSpellingVersions() []Version {
-	return slices.DeleteFunc(r.listCurrent(new(schema.Column)), func(version Version) bool {
-		return IsDeletion(version.Write) || !slices.Equal(getMove(version.Value), getMove(r[commit.PresenceColumn][0].Value)) ||
-			isPending(version) && (version.Origin.IsZero() || version.Writer.Kind == commit.KindResolution || version.IsComputed)
-	})
-}
-
-// listRespelledColumns returns the primary key columns whose spellings compete.
-func (r Row) listRespelledColumns(table *schema.Table) (columns []*schema.Column) {
-	ordinal := 0
-	for _, position := range table.Primary.Positions {
-		if column := table.Columns[position]; !column.Type.HasReversibleKey() {
-			ordinal++
-			var spellings []value.Value
-			for _, version := range r.listSpellingVersions() {
-				spellings = append(spellings, decodePresence(version.Value)[ordinal])
-			}
-			if slices.ContainsFunc(spellings, func(spelling value.Value) bool { return !haveSameValue(column, spelling, spellings[0]) }) {
-				columns = append(columns, column)
-			}
-		}
-	}
-	return columns
 }

@@ -14,38 +14,75 @@ import (
 // WriteSet holds what a transaction leaves in each row that it writes: its values, or nil for no row.
 type WriteSet map[RowID][]value.Value
 
-// BuildOperations returns the operations of a SQL transaction that ran on s, ordered by row.
+// BuildOperations returns the operations of a SQL transaction that ran on s. They have no marks, tags or guards.
 func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation) {
-	for _, id := range slices.SortedFunc(maps.Keys(writes), CompareRowIDs) {
-		builder := operationBuilder{Operation: commit.Operation{Table: id.Table, Key: []byte(id.Key)}, table: s.Catalog.Tables[id.Table], row: s.Versions[id]}
-		if presence := builder.row[commit.PresenceColumn]; len(presence) > 0 {
-			builder.generation, builder.move = presence[0].Generation, getMove(presence[0].Value)
+	byRecord := map[RowID]commit.Operation{}
+	for _, key := range slices.SortedFunc(maps.Keys(writes), CompareRowIDs) {
+		id := append(slices.Clone(s.Holders[key]), RowID{key.Table, key.Key, s.records[key].getNextGeneration()})[0]
+		build := func(id RowID, add func(*operationBuilder)) {
+			record := RowID{Table: id.Table, Key: id.Key}
+			builder := operationBuilder{byRecord[record], s.Catalog.Tables[id.Table], s.Versions[id], id.Generation}
+			builder.Table, builder.Key = id.Table, []byte(id.Key)
+			if add(&builder); len(builder.Writes) > 0 {
+				SortOperation(&builder.Operation)
+				byRecord[record] = builder.Operation
+			}
 		}
-		switch before, after := s.Rows[id], writes[id]; {
+		switch before, after := s.Rows[key], writes[key]; {
 		case before == nil && after != nil:
-			builder.addInsert(after)
+			build(id, func(b *operationBuilder) { b.addInsert(s.records[key], after) })
 		case before != nil && after != nil:
-			builder.addUpdate(before, after)
-			builder.repeatImpliedFills()
+			build(id, func(b *operationBuilder) { b.addUpdate(before, after) })
 		case before != nil:
-			builder.addDelete(before)
+			for index, holder := range s.Holders[key] {
+				build(holder, func(b *operationBuilder) { b.addDelete(before, index > 0) })
+			}
 		}
-		if len(builder.Writes) > 0 {
-			SortOperation(&builder.Operation)
-			operations = append(operations, builder.Operation)
-		}
+	}
+	for _, record := range slices.SortedFunc(maps.Keys(byRecord), CompareRowIDs) {
+		operations = append(operations, byRecord[record])
 	}
 	return operations
 }
 
+// NormalizeOperations returns what operations, which ran on s, say of their own rows: without marks, flags, ranges, acceptances and guards.
+func (s *State) NormalizeOperations(operations []commit.Operation) (normalized []commit.Operation) {
+	for _, operation := range operations {
+		written, record := commit.Operation{Table: operation.Table, Key: operation.Key}, s.records[RowID{Table: operation.Table, Key: string(operation.Key)}]
+		for _, superseded := range operation.Supersedes {
+			register := record[superseded.Column]
+			if stored := register[findVersion(register, superseded.ID)]; !IsAcceptance(stored.Write) && !IsEffectiveDeletion(stored.Write) {
+				written.Supersedes = append(written.Supersedes, superseded)
+			}
+		}
+		for _, write := range operation.Writes {
+			if write.Column == commit.PresenceColumn {
+				if IsAcceptance(write) || IsRowless(write) || !write.Origin.IsZero() {
+					continue
+				}
+				state, spelling := decodePresence(write.Value)
+				write.Value = encodePresence(state&flagDeleted, spelling)
+			}
+			write.Marks = commit.Marks{}
+			written.Writes = append(written.Writes, write)
+		}
+		if SortOperation(&written); len(written.Writes) > 0 {
+			normalized = append(normalized, written)
+		}
+	}
+	return normalized
+}
+
 // CompareRowIDs orders rows by table and key.
 func CompareRowIDs(left, right RowID) int {
-	return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
+	return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key), cmp.Compare(left.Generation, right.Generation))
 }
 
 // SortOperation sorts the references and writes of operation, so that equivalent operations are equal.
 func SortOperation(operation *commit.Operation) {
-	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
+	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int {
+		return cmp.Or(cmp.Compare(left.Column, right.Column), cmp.Compare(right.Generation, left.Generation))
+	})
 	slices.SortFunc(operation.Supersedes, func(left, right commit.Reference) int {
 		return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
 	})
@@ -56,24 +93,38 @@ type operationBuilder struct {
 	table      *schema.Table
 	row        Row
 	generation uint32
-	move       value.Value
 }
 
-func (b *operationBuilder) addInsert(values []value.Value) {
-	if b.row != nil {
-		b.generation++
-	}
-	b.replacePresence(b.encodePresence(value.FromInteger(0), values))
-	for position, column := range b.table.Columns {
-		if !b.row.IsShown() {
-			b.supersede(column.ID, func(version Version) bool { return b.isRepeatedBy(column, version, values) })
+func (b *operationBuilder) addInsert(record Row, values []value.Value) {
+	b.write(commit.PresenceColumn, encodePresence(0, b.encodeSpelling(values)))
+	for _, open := range record[commit.PresenceColumn] {
+		if state, spelling := decodePresence(open.Value); Covers(open.Write, b.generation) {
+			open.Origin, open.Value = cmp.Or(open.Origin, open.ID.Dot), encodePresence(state|int64(b.generation-open.Generation)<<12, spelling)
+			b.Supersedes, b.Writes = append(b.Supersedes, commit.Reference{ID: open.ID}), append(b.Writes, open.Write)
 		}
+	}
+	for position, column := range b.table.Columns {
 		if column.IsStored {
 			b.write(column.ID, values[position])
 		}
 	}
-	for _, column := range b.table.DroppedColumns {
-		b.supersedeExcused(column)
+}
+
+// mayReplace reports whether an update can supersede version.
+func (b *operationBuilder) mayReplace(version Version) bool {
+	return !b.row.hasCollision(b.table) || b.row.hasSeenAllInserts(b.row.listSeenTags(version, tagSubject))
+}
+
+// respellKey writes a key that is equal under its collation but spelled differently.
+func (b *operationBuilder) respellKey(values []value.Value) {
+	keys, written := b.row.listKeys(b.table, string(b.Key)), encodeKeyValue(string(b.table.AppendKey(nil, b.table.Primary, values)), b.encodeSpelling(values))
+	isReplaced := func(key Version) bool {
+		return slices.Equal(key.Value, keys[0].Value) || slices.Equal(key.Value, written)
+	}
+	b.supersede(commit.KeyColumn, func(key Version) bool { return isReplaced(key) && b.mayReplace(key) })
+	b.write(commit.KeyColumn, written)
+	for _, insert := range slices.DeleteFunc(slices.Clone(keys[len(b.row[commit.KeyColumn]):]), isReplaced) {
+		b.repeat(insert, commit.Pending, cmp.Or(insert.Origin, insert.ID.Dot))
 	}
 }
 
@@ -87,7 +138,12 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 	for position, column := range b.table.Columns {
 		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) {
 			b.supersede(column.ID, func(version Version) bool {
-				return b.isShown(column, version) || (version.IsComputed || version.Generation < b.generation) && b.isRepeatedBy(column, version, after)
+				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
+					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
+				})
+				shown, _ := column.Type.Coerce(version.Value)
+				isGreater := column.MergesByMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
+				return (isGreater || b.mayReplace(version)) && (b.isShown(column, version) || !isNullReference && b.isRepeatedBy(column, version, after))
 			})
 			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.
 			switch shown := b.row.FindShown(b.table, column); {
@@ -100,68 +156,35 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			}
 		}
 	}
-	// A key that is equal under its collation but spelled differently.
-	live := value.FromInteger(0)
-	if presence := b.encodePresence(live, after); !slices.Equal(presence, b.encodePresence(live, before)) {
-		b.supersede(commit.PresenceColumn, func(version Version) bool {
-			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move) && !b.row.affirmsRemovedRow(version)
-		})
-		b.write(commit.PresenceColumn, presence)
-		b.Writes[len(b.Writes)-1].IsComputed = true
-		for _, version := range b.row.listSpellingVersions() {
-			if !slices.Equal(version.Value, presence) && !slices.Equal(version.Value, b.encodePresence(live, before)) {
-				b.repeat(version, commit.Pending, cmp.Or(version.Origin, version.ID.Dot))
-			}
-		}
-		for _, column := range b.table.DroppedColumns {
-			excused := b.supersedeExcused(column)
-			if version := (Row{commit.PresenceColumn: b.row[commit.PresenceColumn], column.ID: excused}).FindShown(new(schema.Table), withoutImpliedFill(column)); version != nil {
-				origin := version.ID.Dot
-				if !version.Origin.IsZero() && column.Drop.Seen.Covers(version.Origin) {
-					origin = version.Origin
-				}
-				b.repeat(*version, commit.Pending, origin)
-			}
-		}
+	if !slices.Equal(b.encodeSpelling(before), b.encodeSpelling(after)) {
+		b.respellKey(after)
 	}
+	b.repeatImpliedFills()
 }
 
-// repeatImpliedFills stores each Fill of a concurrent insert that the update would end by writing its column or the presence, unless
-// the author was shown it and replaces it.
+// repeatImpliedFills stores each losing Fill of a concurrent insert that the update would end by writing its column.
 func (b *operationBuilder) repeatImpliedFills() {
-	isWritten := func(id commit.ColumnID) bool {
-		return slices.ContainsFunc(b.Writes, func(write commit.Write) bool { return write.Column == id })
-	}
 	for _, column := range b.table.Columns {
 		insert, wins := b.row.findOmittingInsert(b.table, column)
-		fill := Version{Write: commit.Write{Column: column.ID, Value: column.WrittenFill}}
-		if insert != nil && !wins && (isWritten(column.ID) || isWritten(commit.PresenceColumn)) {
-			b.repeat(fill, commit.Pending, cmp.Or(insert.Origin, insert.ID.Dot))
-		} else if wins && !isWritten(column.ID) && isWritten(commit.PresenceColumn) {
-			b.repeat(fill, commit.Direct, cmp.Or(insert.Origin, insert.ID.Dot))
+		if insert != nil && !wins && slices.ContainsFunc(b.Writes, func(write commit.Write) bool { return write.Column == column.ID }) {
+			b.repeat(Version{Write: commit.Write{Column: column.ID, Value: column.WrittenFill}}, commit.Pending, cmp.Or(insert.Origin, insert.ID.Dot))
 		}
 	}
-}
-
-// supersedeExcused supersedes and returns the versions of a dropped column that only their commit's presence keeps out of a conflict.
-func (b *operationBuilder) supersedeExcused(column *schema.Column) []Version {
-	isExcused := func(version Version) bool {
-		return !column.Drop.Seen.Covers(version.ID.Dot) && !b.row.isInDropConflict(column, version)
-	}
-	b.supersede(column.ID, isExcused)
-	return slices.DeleteFunc(slices.Clone(b.row[column.ID]), func(version Version) bool { return !isExcused(version) })
 }
 
 func (b *operationBuilder) repeat(version Version, priority commit.Priority, origin causal.Dot) {
-	isRespelling := version.Column == commit.PresenceColumn && version.Priority == commit.Direct && version.Writer.Kind == commit.KindWrite
 	b.Writes = append(b.Writes, commit.Write{
 		Column: version.Column, Priority: priority, Value: version.Value,
-		Annotation: commit.Annotation{Generation: b.generation, Origin: origin, IsComputed: version.IsComputed && !isRespelling},
+		Annotation: commit.Annotation{Generation: b.generation, Origin: origin, IsComputed: version.IsComputed},
 	})
 }
 
-func (b *operationBuilder) addDelete(values []value.Value) {
-	b.replacePresence(b.encodePresence(value.Null, values))
+func (b *operationBuilder) addDelete(values []value.Value, isDuplicate bool) {
+	b.supersede(commit.PresenceColumn, func(Version) bool { return true })
+	b.supersede(commit.KeyColumn, func(key Version) bool { return slices.Equal(key.Value, b.row[commit.KeyColumn][0].Value) })
+	if b.write(commit.PresenceColumn, encodePresence(flagDeleted|1<<12, b.encodeSpelling(values))); isDuplicate {
+		return
+	}
 	for _, column := range b.table.Columns {
 		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) && !isUnfit(column, version) })
 	}
@@ -170,22 +193,17 @@ func (b *operationBuilder) addDelete(values []value.Value) {
 	}
 }
 
-func (b *operationBuilder) encodePresence(state value.Value, values []value.Value) value.Value {
-	var spelling []byte
+func (b *operationBuilder) encodeSpelling(values []value.Value) (spelling []byte) {
 	for _, position := range b.table.Primary.Positions {
 		if !b.table.Columns[position].Type.HasReversibleKey() {
 			spelling = append(spelling, values[position]...)
 		}
 	}
-	if spelling == nil && b.move == nil {
-		return state
-	}
-	return value.FromBytes(slices.Concat([]byte(b.move), state, spelling))
+	return spelling
 }
 
-func (b *operationBuilder) replacePresence(presence value.Value) {
-	b.supersede(commit.PresenceColumn, func(version Version) bool { return !b.row.affirmsRemovedRow(version) })
-	b.write(commit.PresenceColumn, presence)
+func encodePresence(state int64, spelling []byte) value.Value {
+	return value.FromBytes(append(value.FromInteger(state), spelling...))
 }
 
 // isShown reports whether the author was shown the value of version. The value of a grouped column is that of

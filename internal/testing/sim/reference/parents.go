@@ -12,7 +12,7 @@ import (
 
 // IsAcceptance reports whether write makes its row a child of the parents in its marks.
 func IsAcceptance(write commit.Write) bool {
-	return write.Column == commit.PresenceColumn && write.Priority == commit.Pending && !write.Marks.IsEmpty() && write.Origin.IsZero() && !IsDeletion(write)
+	return write.Column == commit.PresenceColumn && write.Priority == commit.Pending && !write.Marks.IsEmpty() && hasFlag(write, flagAffirmation)
 }
 
 func hashMark(prefix []byte, encoded string) uint32 {
@@ -52,10 +52,7 @@ func (r Row) getIdentity(key string) (sum uint32) {
 // listMeantParents returns the identities that child has accepted for the value referenced of key, or else those on which all
 // equal writes of one of its registers agree. isMarked is false if none of these versions has a mark for the value.
 func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (meant []uint32, isMarked bool) {
-	prefix := binary.BigEndian.AppendUint64(nil, uint64(key.Parent.ID))
-	for index, column := range key.Columns {
-		prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(column.ID)), uint32(key.ParentColumns[index].ID))
-	}
+	prefix := encodeForeignKey(key)
 	subject := hashMark(prefix, referenced)
 	if meant, isMarked = listMarkedParents(key, child, subject); isMarked || !key.MayHaveOtherMarks {
 		return meant, isMarked
@@ -64,7 +61,7 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 	for _, register := range child {
 		for _, version := range register {
 			for _, mark := range version.Marks.GetList() {
-				if other, hasOther := listMarkedParents(key, child, mark.Subject); hasOther && mark.Subject != 0 && mark.Subject < detachmentSubject {
+				if other, hasOther := listMarkedParents(key, child, mark.Subject); hasOther && mark.Subject != 0 && mark.Subject < minReservedSubject && mark.Subject != hashMark(prefix, "\xff") {
 					meant, isMarked = append(meant, other...), true
 				}
 			}
@@ -81,11 +78,15 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 		}
 	}
 	isMarked = len(meant) > 0
-	registers := [][]Version{slices.DeleteFunc(presence, isPending)}
+	registers := [][]Version{listEqualVersions(slices.DeleteFunc(presence, func(version Version) bool { return !isInsert(version) }))}
+	if keys := listEqualVersions(child[commit.KeyColumn]); slices.ContainsFunc(keys, func(key Version) bool { return len(listIdentities(key, subject)) > 0 }) {
+		registers[0] = keys
+	}
 	for _, position := range key.ChildIndex.Positions {
 		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
 			registers = append(registers, slices.DeleteFunc(child.listCurrent(key.Child.Columns[position]), func(version Version) bool {
-				return !slices.Equal(version.Value, shown.Value) || isPending(version) && !isPending(*shown)
+				return !slices.Equal(version.Value, shown.Value) ||
+					isPending(version) && !isPending(*shown) && version.Writer.Kind != commit.KindMerge && version.Writer.Kind != commit.KindRevert
 			}))
 		}
 	}
@@ -104,26 +105,24 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 	return meant, isMarked
 }
 
-// hasOtherParent reports whether no row with the value referenced is the one that the child id means.
-func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced string) bool {
+// listMeantRows returns the shown rows with the value referenced that the child id belongs to.
+func (s *State) listMeantRows(key *schema.ForeignKey, id RowID, referenced string) []RowID {
+	if key.Parent == nil {
+		return nil
+	}
 	meant, isMarked := listMeantParents(key, s.Versions[id], referenced)
 	if !key.RefersToUniqueKey() || key.RefersToUniqueIndex() && !isMarked {
-		return false
+		return s.listParents(key, referenced)
 	} else if !isMarked {
 		meant = []uint32{getDefaultIdentity(referenced, 0)}
 	}
-	for _, parentID := range s.listParents(key, referenced) {
-		if slices.Contains(meant, s.Versions[parentID].getIdentity(parentID.Key)) {
-			return false
-		}
-	}
-	return true
+	return slices.DeleteFunc(s.listParents(key, referenced), func(parent RowID) bool { return !slices.Contains(meant, s.Versions[parent].getIdentity(parent.Key)) })
 }
 
 func (s *State) listParents(key *schema.ForeignKey, referenced string) (parents []RowID) {
 	for id, values := range s.Rows {
 		if id.Table == key.Parent.ID && encodeColumns(key.Parent, key.ParentColumns, nil, values) == referenced {
-			parents = append(parents, id)
+			parents = append(parents, s.Holders[id][0])
 		}
 	}
 	return parents
@@ -139,4 +138,47 @@ func (s *State) ListParentIdentities(table commit.TableID, keyID schema.ID, refe
 		}
 	}
 	return identities
+}
+
+func encodeForeignKey(key *schema.ForeignKey) []byte {
+	prefix := binary.BigEndian.AppendUint64(nil, uint64(key.Parent.ID))
+	for index, column := range key.Columns {
+		prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(column.ID)), uint32(key.ParentColumns[index].ID))
+	}
+	return prefix
+}
+
+// listEqualVersions returns the versions of register that must agree with the first.
+func listEqualVersions(register []Version) []Version {
+	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
+		return version.Column != commit.PresenceColumn && !slices.Equal(version.Value, register[0].Value) || isPending(version) && !isPending(register[0])
+	})
+}
+
+// hasUncertainParent reports whether an author of the child's reference saw a separated insert of parent, or not all inserts of its collision.
+func hasUncertainParent(key *schema.ForeignKey, child, parent Row) bool {
+	subject := hashMark(encodeForeignKey(key), "\xff")
+	isUncertain := func(tags []uint32) bool {
+		return haveCommonTag(tags, parent.listSeparatedTags()) || parent.hasCollision(key.Parent) && !parent.hasSeenAllInserts(tags)
+	}
+	var accepted []uint32
+	var authors []Version
+	for _, version := range child[commit.PresenceColumn] {
+		if IsAcceptance(version.Write) {
+			accepted = append(accepted, listIdentities(version, subject)...)
+		} else if isInsert(version) {
+			authors = append(authors, version)
+		}
+	}
+	if haveCommonTag(accepted, parent.listTags()) {
+		return isUncertain(accepted)
+	} else if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
+		authors = listEqualVersions(child[commit.KeyColumn])
+	}
+	for _, column := range slices.Backward(key.Columns) {
+		if len(child[column.ID]) > 0 {
+			authors = listEqualVersions(child[column.ID])
+		}
+	}
+	return slices.ContainsFunc(authors, func(version Version) bool { return isUncertain(parent.listSeenTags(version, subject)) })
 }

@@ -46,7 +46,7 @@ func NewSnapshot(catalog *schema.Catalog) Snapshot {
 
 // DescribeRow names a row in a failure message.
 func (s Snapshot) DescribeRow(id RowID) string {
-	return fmt.Sprintf("%s[%x]", s.Catalog.Tables[id.Table].Name, id.Key)
+	return fmt.Sprintf("%s[%x/%d]", s.Catalog.Tables[id.Table].Name, id.Key, id.Generation)
 }
 
 // DiffRows describes, in sorted lines, how the rows of actual differ from those of s.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/schema"
 )
 
 // A mark of copySubject holds a table's hash, and a role in its three low bits. Table zero stands for every table.
@@ -25,8 +24,9 @@ func hasCopyMark(version Version, role uint32, table commit.TableID) bool {
 }
 
 // isStaleCopy reports whether each insert of the row id has the mark of one dropped table, in which a deletion had not seen a copy.
-func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
-	inserts := slices.DeleteFunc(slices.Clone(rows[id][commit.PresenceColumn]), func(version Version) bool {
+func (s *State) isStaleCopy(id RowID) bool {
+	catalog := s.Catalog
+	inserts := slices.DeleteFunc(slices.Clone(s.Versions[id][commit.PresenceColumn]), func(version Version) bool {
 		return isPending(version) && version.Writer.Kind == commit.KindRevert && version.Origin.IsZero() && !IsDeletion(version.Write)
 	})
 	if len(inserts) == 0 || !hasCopyRole(inserts[0], roleCopy) {
@@ -36,13 +36,8 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 	followsCopy := func(deletion Version) bool {
 		return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool { return insert.ID.Dot == deletion.ID.Dot })
 	}
-	mayHaveCopied := func(generation uint32) bool {
-		return slices.ContainsFunc(inserts, func(insert Version) bool {
-			return !slices.ContainsFunc(listIdentities(insert, copySubject), func(identity uint32) bool { return identity&7 == roleSourceGeneration && identity>>3 > generation })
-		})
-	}
 	return slices.ContainsFunc(catalog.ListCopySources(table), func(source commit.TableID) bool {
-		original, generation := rows[RowID{source, id.Key}][commit.PresenceColumn], uint32(0)
+		original, generation := s.findOriginal(source, id.Key, inserts[0])[commit.PresenceColumn], uint32(0)
 		for _, version := range original {
 			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) &&
 				version.Writer.Kind != commit.KindRevert && version.Writer.Kind != commit.KindResolution {
@@ -50,9 +45,8 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 			}
 		}
 		deletions := slices.DeleteFunc(slices.Clone(original), func(version Version) bool {
-			departure, isMove := decodeMove(version)
-			return !IsEffectiveDeletion(version.Write) || catalog.Tables[source].Drop.Accepted.Covers(version.ID.Dot) ||
-				isMove && !departure.isCopied && (departure.generation == version.Generation || mayHaveCopied(departure.generation)) || version.Generation < generation
+			return !IsEffectiveDeletion(version.Write) || IsRowless(version.Write) || catalog.Tables[source].Drop.Accepted.Covers(version.ID.Dot) ||
+				version.Generation < generation
 		})
 		return !slices.ContainsFunc(inserts, func(insert Version) bool {
 			return !hasCopyMark(insert, roleCopy, source) || insert.Writer.Kind == commit.KindRevert || insert.Writer.Kind == commit.KindResolution
@@ -62,4 +56,15 @@ func isStaleCopy(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 			return !followsCopy(deletion) && (!mayBeOfMigration || !slices.ContainsFunc(deletions, followsCopy))
 		})
 	})
+}
+
+// findOriginal returns the moved row of source that a mark of insert names, or else the record at key.
+func (s *State) findOriginal(source commit.TableID, key string, insert Version) Row {
+	const roleMovedSource = 6
+	for id, row := range s.Versions {
+		if id.Table == source && slices.Contains(listIdentities(insert, copySubject), getDefaultIdentity(id.Key, id.Generation)&^7|roleMovedSource) {
+			return row
+		}
+	}
+	return s.records[RowID{Table: source, Key: key}]
 }

@@ -2,12 +2,13 @@
 // conflicts from a whole commit set, with maps and full scans, so it has no notion of order, batch or index.
 //
 // It shares the commit format, value types and the schema catalog with the product. It must not import
-// the packages that it checks: merge and store.
+// the packages that it checks: merge and store. It does not read the key updates and replacements of formats 1 to 3.
 package reference
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"meshdb/internal/base/wire"
@@ -17,10 +18,11 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// RowID identifies a row by its table and encoded primary key.
+// RowID identifies a row by its table, birth key and generation. With generation zero it also names a record, or a primary key.
 type RowID struct {
-	Table commit.TableID
-	Key   string
+	Table      commit.TableID
+	Key        string
+	Generation uint32
 }
 
 // Version is a write that no commit of the set supersedes.
@@ -30,7 +32,7 @@ type Version struct {
 	Writer *commit.Header
 }
 
-// Row holds the registers of one key, each with its highest version first.
+// Row holds the registers of one row, each with its highest version first.
 type Row map[commit.ColumnID][]Version
 
 // State is everything that follows from one commit set.
@@ -38,6 +40,11 @@ type State struct {
 	Snapshot
 	// Versions has every row that was ever written, shown or not.
 	Versions map[RowID]Row
+	// Holders has the live rows with each primary key. The first is shown.
+	Holders map[RowID][]RowID
+	// UncertainChildren holds the foreign_key conflicts whose parent is shown, and which so break no constraint.
+	UncertainChildren map[Conflict]bool
+	records           map[RowID]Row
 }
 
 // ComputeCatalog returns the schema after commits, which can be in any order.
@@ -57,14 +64,14 @@ func ComputeCatalog(commits []*commit.Commit) (*schema.Catalog, error) {
 
 // ComputeState returns the state after commits, which can be in any order. catalog is their ComputeCatalog.
 func ComputeState(catalog *schema.Catalog, commits []*commit.Commit) (*State, error) {
-	rows, err := collectVersions(commits)
+	records, err := collectVersions(commits)
 	if err != nil {
 		return nil, err
 	}
-	state := &State{Snapshot: NewSnapshot(catalog), Versions: rows}
-	suppressed := findSuppressedRows(rows)
-	for id, row := range rows {
-		if table := catalog.Tables[id.Table]; table.Drop == nil && (suppressed[id] || isStaleCopy(catalog, rows, id)) {
+	state := &State{NewSnapshot(catalog), splitRecords(records), map[RowID][]RowID{}, map[Conflict]bool{}, records}
+	for _, id := range slices.SortedFunc(maps.Keys(state.Versions), CompareRowIDs) {
+		table, row := catalog.Tables[id.Table], state.Versions[id]
+		if table.Drop == nil && state.isStaleCopy(id) {
 			state.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
 			for _, column := range table.DroppedColumns {
 				if row.hasUnacceptedValue(column.Drop, column) {
@@ -72,7 +79,18 @@ func ComputeState(catalog *schema.Catalog, commits []*commit.Commit) (*State, er
 				}
 			}
 		} else if table.Drop == nil && row.IsShown() {
-			state.Rows[id] = row.computeValues(table, []byte(id.Key))
+			key := RowID{Table: id.Table, Key: string(new(wire.NewReader(row.listKeys(table, id.Key)[0].Value.GetPayload())).ReadBytes())}
+			state.Holders[key] = append(state.Holders[key], id)
+		}
+	}
+	for key, holders := range state.Holders {
+		table := catalog.Tables[key.Table]
+		slices.SortStableFunc(holders, func(left, right RowID) int {
+			return compareKeyRanks(state.Versions[right].getKeyRank(table), state.Versions[left].getKeyRank(table))
+		})
+		state.Rows[key] = state.Versions[holders[0]].computeValues(table, holders[0].Key)
+		for _, duplicate := range holders[1:] {
+			state.Conflicts[Conflict{KindUnique, duplicate, uint64(table.Primary.ID), key.Key}] = true
 		}
 	}
 	state.findConflicts()
@@ -87,7 +105,7 @@ func collectVersions(commits []*commit.Commit) (map[RowID]Row, error) {
 			if err != nil {
 				return nil, fmt.Errorf("commit %s: %w", held.Dot, err)
 			}
-			id := RowID{operation.Table, string(operation.Key)}
+			id := RowID{Table: operation.Table, Key: string(operation.Key)}
 			if rows[id] == nil {
 				rows[id] = Row{}
 			}
@@ -142,91 +160,31 @@ func (v Version) getClock() causal.Clock {
 	return v.Writer.Clock
 }
 
-// decodePresence returns the values in a presence value: NULL for `deleted` or zero for `live`, and then
-// the key's collated columns as the author spelled them.
-func decodePresence(presence value.Value) (values []value.Value) {
-	if presence[0] != value.TagBytes {
-		return []value.Value{presence}
-	}
-	for reader := wire.NewReader(presence.GetPayload()[len(getMove(presence)):]); len(reader.Remaining()) > 0; {
-		values = append(values, value.Read(&reader))
-	}
-	return values
-}
-
-// getMove returns the binary string that starts a presence value if a row has left its key, or nil.
-func getMove(presence value.Value) value.Value {
-	if presence[0] != value.TagBytes || presence.GetPayload()[0] != value.TagBytes {
-		return nil
-	}
-	return value.Read(new(wire.NewReader(presence.GetPayload())))
-}
-
-// IsDeletion reports whether write is `deleted`, at any priority.
-func IsDeletion(write commit.Write) bool {
-	return write.Column == commit.PresenceColumn && decodePresence(write.Value)[0].IsNull()
-}
-
 // IsEffectiveDeletion reports whether write is a `deleted` that hides its row.
 func IsEffectiveDeletion(write commit.Write) bool {
 	return IsDeletion(write) && write.Priority != commit.Pending
 }
 
-// IsShown reports whether the row has a presence version, and no effective deletion that one of the latest row's writes can have repeated.
+// IsShown reports whether the row has a presence version, and no effective deletion.
 func (r Row) IsShown() bool {
 	presence := r[commit.PresenceColumn]
-	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool {
-		if !IsEffectiveDeletion(version.Write) {
-			return false
-		}
-		arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
-		return len(arrivals) == 0 || slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherRow(arrival.Write, version.Generation) }) &&
-			slices.ContainsFunc(arrivals, func(arrival Version) bool { return !IsOtherMovedRow(arrival.Write, version.Write) })
-	})
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return IsEffectiveDeletion(version.Write) })
 }
 
-// IsOtherMovedRow reports whether write and the earlier deletion, both effective presence versions, are marked as those of rows with
-// different first keys, and write records the primary key update of the deleted row.
-func IsOtherMovedRow(write, deletion commit.Write) bool {
-	arrival, removal := Version{Write: write, Writer: new(commit.Header)}, Version{Write: deletion, Writer: new(commit.Header)}
-	sources, removals := listIdentities(arrival, sourceSubject), listIdentities(removal, removalSubject)
-	first := append(listIdentities(arrival, firstGenerationSubject), 0)[0]
-	departure, hasDeparture := findDeparture(arrival)
-	return !IsDeletion(write) && first < deletion.Generation && deletion.Generation < write.Generation &&
-		len(sources) > 0 && len(removals) == 1 && removals[0] != sources[len(sources)-1] &&
-		hasDeparture && removesDepartedRow(removal, arrival, departure)
-}
-
-// IsOtherRow reports whether write, a presence version, is marked as that of a row which never had the given generation of its key.
-func IsOtherRow(write commit.Write, generation uint32) bool {
-	first := listIdentities(Version{Write: write}, firstGenerationSubject)
-	return !IsDeletion(write) && len(first) > 0 && generation < first[0] && generation < write.Generation
-}
-
-func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
+func (r Row) computeValues(table *schema.Table, birthKey string) []value.Value {
 	values := make([]value.Value, len(table.Columns))
 	for position, column := range table.Columns {
 		values[position] = r.GetValue(table, column)
 	}
-	spelling := decodePresence(r[commit.PresenceColumn][0].Value)[1:]
-	for _, position := range table.Primary.Positions {
-		column, length := table.Columns[position], value.GetKeyLength(key)
-		written, _ := value.DecodeKey(nil, key[:length])
-		if !column.Type.HasReversibleKey() {
-			written, spelling = spelling[0], spelling[1:]
-		}
-		values[position], key = convertIfFitting(column, written), key[length:]
+	for position, shown := range decodeKey(table, r.listKeys(table, birthKey)[0]) {
+		values[position] = shown
 	}
 	table.ComputeGenerated(values)
 	return values
 }
 
-// listCurrent returns the versions of column that belong to the latest row with the key.
-func (r Row) listCurrent(column *schema.Column) []Version {
-	return slices.DeleteFunc(slices.Clone(r[column.ID]), func(version Version) bool {
-		return version.Generation < r[commit.PresenceColumn][0].Generation
-	})
-}
+// listCurrent returns a copy of the register of column.
+func (r Row) listCurrent(column *schema.Column) []Version { return slices.Clone(r[column.ID]) }
 
 func findVersion(register []Version, id commit.VersionID) int {
 	return slices.IndexFunc(register, func(version Version) bool { return version.ID == id })
@@ -248,7 +206,7 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
 			isBelowEdit := version.Priority < highest.Priority || version.IsPriorValue && highest.Writer.Kind == commit.KindMerge
 			return version.Writer.Kind == commit.KindSchema && isBelowEdit ||
-				version.Writer.Kind == commit.KindRevert && isBelowEdit && !version.IsComputed || version.isOfOtherRow() != highest.isOfOtherRow()
+				version.Writer.Kind == commit.KindRevert && isBelowEdit && len(listIdentities(version, greatestSubject)) == 0
 		})
 		encode := func(version Version) []byte {
 			converted, _ := column.Type.Coerce(version.Value)
@@ -299,23 +257,15 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 	return written
 }
 
-// isOfOtherRow reports whether v is a value of a branch's row that did not get the key. Such a value has its row's identity.
-func (v Version) isOfOtherRow() bool {
-	return isPending(v) && slices.ContainsFunc(v.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject == 0 })
-}
-
 // isLosing reports whether version is not represented by what its column shows.
 func (r Row) isLosing(table *schema.Table, column *schema.Column, version Version) bool {
 	shown := r.FindShown(table, column)
-	switch {
-	case shown == nil || version.Generation != shown.Generation:
-		return true
-	case column.MergesByMax && version.isOfOtherRow() == shown.isOfOtherRow():
-		return false
-	case !column.MergesByMax && (version.IsComputed || shown.IsComputed) && cmp.Or(version.Origin, version.ID.Dot) != cmp.Or(shown.Origin, shown.ID.Dot):
-		return true
-	}
-	return !haveSameValue(column, version.Value, shown.Value)
+	return shown == nil || competes(column, version, *shown)
+}
+
+func competes(column *schema.Column, left, right Version) bool {
+	return !column.MergesByMax && (!haveSameValue(column, left.Value, right.Value) ||
+		(left.IsComputed || right.IsComputed) && cmp.Or(left.Origin, left.ID.Dot) != cmp.Or(right.Origin, right.ID.Dot))
 }
 
 func haveSameValue(column *schema.Column, left, right value.Value) bool {

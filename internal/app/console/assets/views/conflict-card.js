@@ -7,9 +7,10 @@ import { createElement } from '../dom.js';
 import { conflictKindLabels } from '../format.js';
 import { renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
-import { describeConflict, isInDroppedTable } from './conflict-kinds.js';
+import { describeConflict, isHiddenDuplicate, isInDroppedTable } from './conflict-kinds.js';
 import { confirmCorrection } from './correction.js';
 import { confirmResolution } from './resolution.js';
+import { confirmSeparation } from './separation.js';
 
 /** @import { DescribedRow, RowLoader } from '../row-loader.js' */
 /** @import { LoadedConflict, RowConflict, Side } from './conflict-kinds.js' */
@@ -35,7 +36,7 @@ function renderCorrectionButton(conflict, table) {
 }
 
 /** @param {Conflict} conflict @param {Side} side @param {Table | undefined} table */
-function renderSide(conflict, { label, origin, content, isShown, resolution, violation }, table) {
+function renderSide(conflict, { label, origin, content, isShown, resolution, separation, violation }, table) {
   const [commit, rewriter] = [origin?.commit, origin?.rewritten_by]
     .map((expected) => (violation ?? conflict).commits?.find(({ id }) => id === expected));
   return createElement('section', isShown ? 'side shown' : 'side',
@@ -47,7 +48,8 @@ function renderSide(conflict, { label, origin, content, isShown, resolution, vio
       rewriter && createElement('p', '', 'Written again by ', renderCommitLink(rewriter), renderAttribution(rewriter)),
       resolution && createElement('div', 'actions', violation
         ? [renderCorrectionButton(violation, table), renderResolutionButton(violation, resolution, 'Delete…')]
-        : renderResolutionButton(conflict, resolution))));
+        : [renderResolutionButton(conflict, resolution),
+          separation && table && canResolve() && renderButton(`${separation.label}…`, () => confirmSeparation(conflict, separation, table))])));
 }
 
 /**
@@ -64,11 +66,11 @@ async function loadParents(row, table, loadRow) {
  * The values of a reference to UNIQUE columns are no key, so such a parent is described by them and has an empty row_key.
  * @param {Conflict} conflict @param {string} parentTable @param {Table | undefined} table @param {RowLoader} loadRow
  */
-function loadMissingParent({ database, detail: { columns = [], values = [], deletions } }, parentTable, table, loadRow) {
+function loadMissingParent({ database, detail: { columns = [], values = [], deletions, cause } }, parentTable, table, loadRow) {
   const reference = (table?.references ?? []).find((key) =>
     key.table_name === parentTable && key.columns.length === columns.length && key.columns.every((column) => columns.includes(column)));
   const name = { database, table_name: parentTable, row_key: reference?.columns.map((column) => values[columns.indexOf(column)]) ?? [] };
-  if (reference) return (deletions ? loadRow : describeKey)(name);
+  if (reference) return (deletions || cause ? loadRow : describeKey)(name);
   return { ...describeKey(name), title: `the row of ${parentTable} for ${columns.map((column, index) => `${column} ${values[index]}`).join(', ')}` };
 }
 
@@ -80,10 +82,12 @@ async function loadRelatedRows(conflict, table, loadRow, signal) {
   const { parent_table: parentTable } = conflict.detail;
   /** @type {ConflictListing} */
   const noDuplicates = { conflicts: [], conflict_count: 0 };
+  // Another row can have the key of a deleted one.
+  const listedRow = conflict.kind === 'delete' ? { ...conflict, conflict: conflict.id } : conflict;
   const [row, parent, others] = await Promise.all([
-    conflict.row_key.length > 0 && !isInDroppedTable(conflict) ? loadRow(conflict) : describeKey(conflict),
+    conflict.row_key.length > 0 && !isInDroppedTable(conflict) ? loadRow(listedRow) : describeKey(conflict),
     parentTable ? loadMissingParent(conflict, parentTable, table, loadRow) : undefined,
-    conflict.kind === 'unique'
+    conflict.kind === 'unique' && !isHiddenDuplicate(conflict)
       ? /** @type {Promise<ConflictListing>} */ (callAPI('GET', '/conflicts', { query: { duplicates_of: conflict.id, limit: sideBatchSize - 1 }, signal }))
         .catch(recoverFromStatus(404, noDuplicates))
       : noDuplicates,

@@ -22,6 +22,7 @@ import { renderRowLink, renderValue, renderValues } from '../records.js';
  * @property {Content} content
  * @property {boolean} [isShown] Whether the tables show this side.
  * @property {Resolution} [resolution]
+ * @property {Resolution} [separation] Makes this side's insert a row of its own, once it has a key.
  * @property {RowConflict} [violation] The conflict of this side's row, which a corrected value closes.
  */
 /** @typedef {{explanation: Content, sides: Side[], resolutions: Resolution[]}} Description */
@@ -39,7 +40,12 @@ function formatKey(key) {
 
 /** Such a conflict's table name can belong to another table now. @param {Conflict} conflict */
 export function isInDroppedTable({ kind, actions, detail }) {
-  return kind === 'schema' && actions.includes('restore') && !detail.columns;
+  return kind === 'schema' ? actions.includes('restore') && !detail.columns : kind === 'delete' && !actions.includes('restore');
+}
+
+/** The row that the table shows under such a conflict's key is another one. @param {Conflict} conflict */
+export function isHiddenDuplicate({ kind, detail }) {
+  return kind === 'unique' && detail.constraint === 'PRIMARY';
 }
 
 /**
@@ -77,6 +83,39 @@ function renderInvisibleCharacters(value, others) {
     && createElement('p', 'muted', 'With its invisible characters: ', renderValue(JSON.stringify(value).replace(invisible, escapeCharacter)));
 }
 
+/** @param {LoadedConflict} conflict @param {Side[]} versionSides Parallel to the conflict's versions. @returns {Description} */
+function describeConcurrentInserts(conflict, versionSides) {
+  const { insertions = [], versions } = conflict.detail;
+  /** @type {Side[]} */
+  const sides = versionSides.map((side, index) => {
+    const { id, inserts = [], moved_to: newKey } = versions[index];
+    if (newKey) {
+      const effect = `The edits and the related rows that arrived for ${formatKey(newKey)} will be moved there.`;
+      return { ...side, resolution: { action: 'separate', version: id, label: `Move it to ${formatKey(newKey)}`, effect } };
+    }
+    const insert = inserts.length === 1 && insertions.find(({ commit }) => commit === inserts[0]);
+    if (!insert) return side;
+    const children = Object.entries(insert.child_counts ?? {}).map(([table, count]) => `${formatCount(count, 'row')} of ${table}`).join(', ');
+    const entries = Object.entries(insert.values ?? {});
+    return {
+      ...side,
+      content: [side.content, renderValues(entries.filter(([column]) => column !== conflict.column_name)), children && createElement('p', 'muted', `With ${children}`)],
+      separation: { action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)] },
+    };
+  });
+  if (insertions.length === 0) {
+    return {
+      explanation: 'Two rows with this key were separated. An edit of the other row arrived afterwards, and is not applied to either yet.',
+      sides, resolutions: [],
+    };
+  }
+  return {
+    explanation: ['Rows with this key were added separately, and are shown as one. If they are different entities, separate them. ',
+      'Choosing a value declares them the same, and joins the rows that refer to them.'],
+    sides, resolutions: [],
+  };
+}
+
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeUpdate(conflict) {
   const { versions } = conflict.detail;
@@ -95,6 +134,7 @@ function describeUpdate(conflict) {
     ];
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
+  if (conflict.detail.cause === 'concurrent_inserts') return describeConcurrentInserts(conflict, sides);
   const [{ priority, rewritten_by: rewriter }] = versions;
   if (priority === 'derived' && conflict.commits?.some(({ id, kind }) => id === rewriter && kind === 'resolution')) {
     return {
@@ -190,6 +230,7 @@ function describeUnseenWrite(conflict) {
       restored: `The row that was written under ${formatKey(conflict.row_key)} will be shown`, discarded: ', and the row that was written will be discarded',
     };
   }
+  if (versions.length + insertions.length === 0) return { event: 'changed it', sides: [], restored: `${name} will return`, discarded: '' };
   if (versions.length === 0) {
     const sides = insertions.map((origin) => ({ label: 'Decision', origin, content: 'Row kept' }));
     return { event: 'decided to keep it', sides, restored: `${name} will return`, discarded: '' };
@@ -232,7 +273,16 @@ function describeHiddenRow(conflict, newKey) {
 /** @type {Record<string, (conflict: LoadedConflict) => Description>} */
 const describersByCause = {
   moved_and_removed: describeHiddenKeyChange,
-  copied_and_deleted: (conflict) => ({
+  concurrent_inserts(conflict) {
+    const description = describeHiddenRow(conflict);
+    const keys = (conflict.detail.separated_to ?? []).map(formatKey).join(', ');
+    return { ...description, explanation: [description.explanation, keys && ` A part of it was separated as ${keys} meanwhile, and is not deleted.`] };
+  },
+  copied_and_deleted: (conflict) => (isInDroppedTable(conflict) ? {
+    explanation: 'This row was deleted while somebody else reverted the migration that made its table. If its original is shown again, delete that too.',
+    sides: listDeletions(conflict, 'Row deleted'),
+    resolutions: [{ action: 'keep', label: 'Dismiss', effect: 'The tables will stay as they are.' }],
+  } : {
     explanation: 'A migration copied this row from a table in which somebody else had deleted it. It is hidden for now.',
     sides: listWrites(conflict),
     resolutions: [
@@ -278,6 +328,20 @@ function describeDelete(conflict) {
 function describeForeignKey(conflict) {
   const { parent: parentRow, detail: { deletions } } = conflict;
   const parent = parentRow?.title;
+  if (conflict.detail.cause === 'concurrent_inserts') {
+    const newKey = conflict.detail.parent_moved_to && formatKey(conflict.detail.parent_moved_to);
+    return {
+      explanation: newKey
+        ? `This row was written for a row that has since been separated from ${parent}, as ${newKey}. Queries still join it to ${parent}.`
+        : ['Rows with the key of ', parentRow?.row_key.length ? renderRowLink(parentRow) : parent,
+          ' were added separately, and this row was written for only one of them. Queries can join it to the other’s values. Resolve that row’s conflict first.'],
+      sides: listWrites(conflict),
+      resolutions: [
+        { action: 'separate', label: `Move it to ${newKey}`, effect: `The edits and the related rows that arrived for ${newKey} will be moved there.` },
+        { action: 'keep', label: `Keep it with ${parent}`, effect: `The row will belong to ${parent}.` }, describeRowDeletion(conflict),
+      ],
+    };
+  }
   if (conflict.actions.includes('keep')) {
     return {
       explanation: `This row was written for an earlier row with the key that ${parent} has now, and may not belong to it.`,
@@ -286,6 +350,14 @@ function describeForeignKey(conflict) {
     };
   }
   const newKey = deletions?.every((origin) => origin.moved_to) && deletions[0].moved_to;
+  if (newKey && conflict.detail.cause === 'parent_moved') {
+    const effect = `The row will refer to ${formatKey(newKey)}.`;
+    return {
+      explanation: `This row refers to ${parent} by the key that it had before that was changed to ${formatKey(newKey)}.`,
+      sides: [...listWrites(conflict), ...listDeletions(conflict, '')],
+      resolutions: [{ action: 'restore', label: 'Follow the new key', effect }, describeRowDeletion(conflict)],
+    };
+  }
   const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with any edit that its deletion hid, and the rows that were deleted along with it.`;
   const removal = newKey ? `whose key was changed to ${formatKey(newKey)}` : 'which was deleted';
   return {
@@ -302,6 +374,16 @@ function describeForeignKey(conflict) {
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeUnique(conflict) {
   const { duplicates, duplicateCount, detail: { columns = [] } } = conflict;
+  if (isHiddenDuplicate(conflict)) {
+    return {
+      explanation: 'Two different rows were given this key. The table shows one, and the other is hidden.',
+      sides: [{ label: 'The shown row', content: renderValues(conflict.row.values), isShown: true }, ...listWrites(conflict).map((side) => ({ ...side, label: 'The hidden row' }))],
+      resolutions: [
+        { action: 'restore', label: 'Show the hidden row instead', effect: 'The row that is shown now will be hidden, in a conflict like this one.' },
+        { action: 'delete', label: 'Delete the hidden row', effect: `The hidden row will be deleted. ${conflict.row.title} will stay as it is.` },
+      ],
+    };
+  }
   return {
     explanation: [
       `${duplicateCount > 1 ? `${formatCount(duplicateCount, 'other row')} have` : 'Another row has'} the same ${columns.join(', ')}, which must be unique. `,

@@ -19,7 +19,7 @@ export const bulkResolutions = [
  * @param {Resolution} resolution @param {string} defaultMessage
  * @param {object} target The request's fields that select conflicts, and refuse it if the page is out of date.
  */
-function openDialog({ action, version, label, effect }, defaultMessage, target) {
+export function openDialog({ action, version, label, effect }, defaultMessage, target) {
   confirmCommit({
     title: `${label}?`,
     verb: 'Resolve',
@@ -28,15 +28,18 @@ function openDialog({ action, version, label, effect }, defaultMessage, target) 
     body: { ...target, action, version },
     introduction: createElement('div', 'stack compact', effect),
     conflictNote: 'Each is listed under Conflicts. An edit that it holds stays hidden until somebody chooses it.',
-    renderWarning: (/** @type {ResolutionResult} */ { skipped_count: skippedCount = 0, skipped_rows: rows = [] }) =>
+    renderWarning: (/** @type {ResolutionResult} */ { skipped_count: skippedCount = 0, skipped_rows: rows = [], shared_edits: edits = [] }) => [
+      renderEffectList('warning', 'These edits were made after the rows met, and stay under the old key', edits, edits.length,
+        (edit) => `${formatRowName(edit)}: ${edit.column_name} ${edit.value}`),
       renderEffectList('warning', `Leaves ${formatCount(skippedCount, 'conflict')} open, for values that arrived after you listed them`,
         rows, skippedCount, formatRowName),
+    ],
     formatOutcome: (preview) => `${formatCount(preview.closed_conflict_count, 'conflict')} closed.`,
   });
 }
 
 /** @param {Conflict[]} conflicts */
-function listRevisions(conflicts) {
+export function listRevisions(conflicts) {
   return Object.fromEntries(conflicts.map(({ id, revision }) => [id, revision]));
 }
 

@@ -36,7 +36,7 @@ export async function renderRowView({ parameters, signal }) {
   /** @type {[[RowHistory, ConflictListing], Table[]]} */
   const [[row, { conflicts }], tables] = await Promise.all([
     loadAndWatch((poll) => Promise.all([
-      callAPI('GET', '/history', { query: parameters, signal }), callAPI('GET', '/conflicts', { query: { ...parameters, poll }, signal }),
+      callAPI('GET', '/history', { query: parameters, signal }), callAPI('GET', '/conflicts', { query: { ...parameters, conflict: undefined, poll }, signal }),
     ]), signal),
     listTables(branch, signal),
   ]);

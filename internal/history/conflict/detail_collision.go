@@ -1,0 +1,117 @@
+package conflict
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
+)
+
+// This file describes the conflicts of concurrent inserts of one key, before and after their separation; see merge.Tag.
+
+const causeConcurrentInserts = "concurrent_inserts"
+
+// describeUpdate describes the update conflict of column.
+func (b *detailBuilder) describeUpdate(column *schema.Column) error {
+	competing := b.row.ListCompetingVersions(b.table, column)
+	b.Group = column.Group
+	b.addVersions(column, competing)
+	b.addGroupValues(column)
+	if b.addStrays(column); len(b.row.GetTags()) < 2 || !b.row.HasCollisionIn(column) {
+		return b.err
+	}
+	b.Cause, b.Reason = causeConcurrentInserts, "nodes inserted this key concurrently, and their rows can be different entities"
+	for index := range competing {
+		b.Versions[index].Inserts = b.listInserts(b.row, b.row.ListTagsOf(&competing[index]))
+	}
+	return cmp.Or(b.addInsertions(), b.err)
+}
+
+// addStrays adds the versions of column that belong to a separated insert.
+func (b *detailBuilder) addStrays(column *schema.Column) {
+	for _, stray := range b.row.ListStraysOf(b.table, column) {
+		b.addVersions(column, []merge.Version{stray})
+		added := &b.Versions[len(b.Versions)-1]
+		added.IsShown, added.MovedTo = false, b.nameSeparatedRow(b.table, b.row, b.row.ListTagsOf(&stray)[0])
+		b.Cause, b.Reason = causeConcurrentInserts, "an edit arrived for an insert that has become a row of its own"
+	}
+}
+
+func (b *detailBuilder) nameSeparatedRow(table *schema.Table, row *merge.Row, tag merge.Tag) json.RawMessage {
+	return b.nameKey(table, []byte(merge.GetSeparatedRowID(row.GetID(), tag).Key))
+}
+
+// listInserts returns the commits of the row's inserts with the given tags.
+func (b *detailBuilder) listInserts(row *merge.Row, tags merge.Tags) (commits []causal.Dot) {
+	for _, insert := range row.ListInserts() {
+		if slices.Contains(tags, insert.GetInsertTag()) {
+			commits = append(commits, b.describeOrigin(&insert).Commit)
+		}
+	}
+	return commits
+}
+
+// addInsertions lists each insert with the values and the children that a separation would give it.
+func (b *detailBuilder) addInsertions() error {
+	childCounts := map[merge.Tag]map[string]int{}
+	for _, insert := range b.row.ListInserts() {
+		described, own := b.describeOrigin(&insert), b.row.SelectTag(insert.GetInsertTag())
+		described.Values, described.ChildCounts = map[string]any{}, map[string]int{}
+		for _, column := range b.table.Columns {
+			if register := own.GetRegister(column.ID); len(register) > 0 {
+				described.Values[column.Name] = history.ConvertValue(column, register[0].Value)
+			}
+		}
+		b.Insertions, childCounts[insert.GetInsertTag()] = append(b.Insertions, described), described.ChildCounts
+	}
+	return visitChildren(b.rows, b.table, b.row, b.values, func(key *schema.ForeignKey, child *merge.Row) error {
+		for tag, counts := range childCounts {
+			if child.HasReferenceToTag(key, b.row, tag) {
+				counts[key.Child.Name]++
+			}
+		}
+		return nil
+	})
+}
+
+// visitChildren calls visit for each shown row that refers to parent, a row of table that shows values. parent must not be from rows.
+func visitChildren(
+	rows *store.RowReaders, table *schema.Table, parent *merge.Row, values []value.Value, visit func(*schema.ForeignKey, *merge.Row) error,
+) error {
+	for _, key := range table.ReferencedBy {
+		reference := []byte(cascade.EncodeReferenced(key, values))
+		if !key.RefersToUniqueKey() || len(reference) == 0 {
+			continue
+		}
+		err := rows.FindRowIDs(key.Child, key.ChildIndex, reference, func(id merge.RowID) error {
+			child, err := readRow(rows, key.Child, id)
+			if err != nil || !child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey).AcceptsParent(key, reference, []uint32{parent.GetIdentity(parent.BirthKey)}) {
+				return err
+			}
+			return visit(key, child)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addUncertainParent describes a child for which merge.Row.HasUncertainParent is true.
+func (b *detailBuilder) addUncertainParent(key *schema.ForeignKey, parent *merge.Row) {
+	b.Cause, b.Reason = causeConcurrentInserts, "nodes inserted the parent's key concurrently, and the author of this reference had not seen all of those inserts"
+	meant := merge.Tags(nil).Add(slices.Concat(b.row.ListParentTags(key, parent)...)...)
+	b.ParentInserts = b.listInserts(parent, meant)
+	for _, tag := range parent.GetSeparatedTags() {
+		if slices.Contains(meant, tag) {
+			b.Reason, b.ParentMovedTo = "the insert that the author of this reference saw was separated or discarded", b.nameSeparatedRow(key.Parent, parent, tag)
+		}
+	}
+}

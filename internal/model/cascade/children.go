@@ -1,0 +1,221 @@
+package cascade
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+)
+
+// This file finds the children that were removed with a parent.
+
+// removal is a commit that removed children, and what those know of their parent: its identity or else, without marks, its value.
+type removal struct {
+	cause     causal.Dot
+	identity  uint32
+	reference string
+}
+
+// removedChild is a deleted or detached row.
+type removedChild struct {
+	id merge.RowID
+	// origins lists those of the deletions that hide the row. It is nil for a detached row.
+	origins []causal.Dot
+}
+
+// childIndex is the result of a scan of a foreign key's child table.
+type childIndex struct {
+	byRemoval map[removal][]removedChild
+	// birthKeys holds, by cause, the records whose history the scan has used.
+	birthKeys map[causal.Dot][]string
+	// unknownCauses holds the commits that deleted or detached a row whose reference is collected. An entry is true if that row
+	// still has the commit's record.
+	unknownCauses map[causal.Dot]bool
+	// keyReuses holds the last pruned commit of each epoch that folded deletions, and whose record is collected. They are listed
+	// by the reference if that is part of the key, and so the same for all of its rows, or else under the empty one.
+	keyReuses map[string]map[causal.Epoch]merge.Stamp
+}
+
+func (c *childIndex) addChild(key *schema.ForeignKey, cause causal.Dot, reference string, marks merge.ReferenceMarks, child removedChild) {
+	c.birthKeys[cause] = append(c.birthKeys[cause], child.id.Key)
+	identities := marks.ListMeantIdentities(key, []byte(reference))
+	if identities == nil {
+		c.addRemoval(removal{cause: cause, reference: reference}, child)
+	}
+	for _, identity := range identities {
+		c.addRemoval(removal{cause: cause, identity: identity}, child)
+	}
+}
+
+func (c *childIndex) addRemoval(removed removal, child removedChild) {
+	c.byRemoval[removed] = append(c.byRemoval[removed], child)
+}
+
+func (c *childIndex) findChildren(key *schema.ForeignKey, cause causal.Dot, parent *removedParent) (children []removedChild) {
+	for _, identity := range parent.identities {
+		children = append(children, c.byRemoval[removal{cause: cause, identity: identity}]...)
+	}
+	for _, values := range parent.contents {
+		if reference := EncodeReferenced(key, values); reference != "" {
+			children = append(children, c.byRemoval[removal{cause: cause, reference: reference}]...)
+			children = append(children, c.byRemoval[removal{cause: cause, identity: merge.GetSubject(key, []byte(reference))}]...) // see addLegacyDetachment
+		}
+	}
+	return children
+}
+
+func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error) {
+	if found := r.children[key]; found != nil {
+		return found, nil
+	}
+	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[string]map[causal.Epoch]merge.Stamp{}}
+	r.children[key] = found
+	err := r.scanDeletedRows(key.Child,
+		func(last *merge.Row, tombstone *merge.Tombstone) error {
+			return found.addDeletedChild(key, last, tombstone)
+		},
+		func(timeline *merge.Timeline) error { return r.addKeyReuses(key, timeline, found) })
+	if err != nil || !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !key.Child.Columns[position].NotNull }) {
+		return found, err
+	}
+	return found, r.source.ScanRows(key.Child.ID, func(birthKey []byte, record *merge.Record) (err error) {
+		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+			for _, version := range record.GetRegister(key.Child.Columns[position].ID) {
+				if !version.Value.IsNull() {
+					continue
+				}
+				child := removedChild{id: merge.RowID{Key: string(birthKey), Generation: version.Generation}}
+				if identity, isDetached := version.GetDetachedParent(key); isDetached {
+					found.addRemoval(removal{cause: version.GetOrigin(), identity: identity}, child)
+				} else if !record.HasPresenceFrom(version.GetNullOrigin()) || version.HasDetachmentMark(key) {
+					err = cmp.Or(err, r.addLegacyDetachment(key, record, &version, child, found))
+				}
+			}
+		}
+		return err
+	})
+}
+
+func (c *childIndex) addDeletedChild(key *schema.ForeignKey, last *merge.Row, tombstone *merge.Tombstone) error {
+	child := removedChild{id: last.GetID()}
+	for _, deletion := range tombstone.Deletions {
+		if deletion.HasMovedRow(child.id.Generation) {
+			return nil
+		}
+		child.origins = append(child.origins, deletion.GetOrigin())
+	}
+	values, err := new(merge.Projection).GetHiddenValues(key.Child, last.BirthKey, last)
+	isUnknown := !tombstone.IsComplete && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		return !slices.Contains(key.Child.Primary.Positions, position) && len(tombstone.Last.GetRegister(key.Child.Columns[position].ID)) == 0
+	})
+	for _, cause := range tombstone.Causes {
+		if reference := EncodeReference(key, values); isUnknown {
+			c.unknownCauses[cause], c.birthKeys[cause] = c.unknownCauses[cause] || tombstone.HasIncompleteRecord, append(c.birthKeys[cause], child.id.Key)
+		} else if reference != "" {
+			c.addChild(key, cause, reference, last.GetReferenceMarks(key.Child, key.ChildIndex, last.BirthKey), child)
+		} else {
+			c.birthKeys[cause] = append(c.birthKeys[cause], child.id.Key)
+		}
+	}
+	return err
+}
+
+// addLegacyDetachment adds child under the reference that null, which names no parent, replaced. Formats 1 to 3 wrote each NULL like that.
+func (r *Restoration) addLegacyDetachment(key *schema.ForeignKey, record *merge.Record, null *merge.Version, child removedChild, found *childIndex) error {
+	history, err := r.source.GetHistory(key.Child.ID, record.BirthKey, record)
+	if err != nil {
+		return err
+	}
+	timeline, cause := merge.NewTimeline(record, history), null.GetNullOrigin()
+	if replaced := timeline.ReadReplacedRow(null); len(replaced.GetRegister(null.Column)) > 0 {
+		slices.Reverse(replaced.Versions)
+		prior := record.SelectRow(null.Generation).WithLastValues(replaced.Versions)
+		values, err := new(merge.Projection).GetHiddenValues(key.Child, record.BirthKey, prior)
+		found.addChild(key, cause, EncodeReference(key, values), prior.GetReferenceMarks(key.Child, key.ChildIndex, record.BirthKey), child)
+		return err
+	}
+	subjects := null.ListClearedSubjects(key)
+	for _, subject := range subjects {
+		found.addRemoval(removal{cause: cause, identity: subject}, child)
+	}
+	if subjects == nil && (timeline.HasRecord(cause) || r.source.IsPruned(cause)) {
+		found.unknownCauses[cause] = found.unknownCauses[cause] || timeline.HasRecord(cause)
+	}
+	return nil
+}
+
+func (r *Restoration) addKeyReuses(key *schema.ForeignKey, timeline *merge.Timeline, found *childIndex) error {
+	record := timeline.GetRow()
+	for _, reuse := range record.GetPresence() {
+		if !reuse.HasFlag(merge.FlagFolded) && (reuse.Generation == 0 || !reuse.Covers(0)) || timeline.HasRecord(reuse.Dot) || !r.source.IsPruned(reuse.Dot) {
+			continue
+		}
+		var reference string
+		if !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !slices.Contains(key.Child.Primary.Positions, position) }) {
+			values, err := new(merge.Projection).GetHiddenValues(key.Child, record.BirthKey, &merge.Row{Versions: []merge.Version{reuse}})
+			if err != nil {
+				return err
+			}
+			reference = EncodeReference(key, values)
+		}
+		if found.keyReuses[reference] == nil {
+			found.keyReuses[reference] = map[causal.Epoch]merge.Stamp{}
+		}
+		if reuse.Dot.Sequence > found.keyReuses[reference][reuse.Dot.Epoch].Dot.Sequence {
+			found.keyReuses[reference][reuse.Dot.Epoch] = reuse.Stamp
+		}
+	}
+	return nil
+}
+
+// checkChildrenKnown reports parent if garbage collection can have hidden one of its children from found.
+func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parent *removedParent, found *childIndex) error {
+	isUnknown := false
+	for _, cause := range parent.tombstone.Causes {
+		for _, birthKey := range found.birthKeys[cause] {
+			if !parent.tombstone.HasRetainedChildren || found.unknownCauses[cause] {
+				r.visitor.VisitCandidate(key.Child, []byte(birthKey))
+			}
+		}
+		delete(found.birthKeys, cause)
+		// While the parent keeps its record, gc removes only the records of other parents' children.
+		hasRecord, isCollected := found.unknownCauses[cause]
+		isUnknown = isUnknown || hasRecord || isCollected && !parent.tombstone.HasRetainedChildren
+	}
+	reuses := slices.Collect(maps.Values(found.keyReuses[""]))
+	reuses = slices.AppendSeq(reuses, maps.Values(found.keyReuses[EncodeReferenced(key, parent.Values)]))
+	for _, deletion := range parent.tombstone.Deletions {
+		for index := 0; index < len(reuses) && !isUnknown && !parent.tombstone.HasRetainedChildren && deletion.Clock <= merge.MaxMarkerChecksum; index++ {
+			isEarlier, err := r.isBeforeDeletion(reuses[index], deletion.Dot, parent)
+			if err != nil {
+				return err
+			}
+			isUnknown = !isEarlier
+		}
+	}
+	if isUnknown {
+		return r.visitor.ReportUnknownChildren(key, parent.Row.GetID())
+	}
+	return nil
+}
+
+// isBeforeDeletion reports whether reuse is known not to follow deletion, of parent. Otherwise it can have superseded the only trace of a child.
+func (r *Restoration) isBeforeDeletion(reuse merge.Stamp, deletion causal.Dot, parent *removedParent) (bool, error) {
+	// The deletion has a later clock than the values that it removed.
+	if r.source.IsOnPath(reuse.Dot, deletion) || reuse.Clock > merge.MaxMarkerChecksum &&
+		slices.ContainsFunc(parent.tombstone.Last.Versions, func(version merge.Version) bool { return reuse.Clock <= version.Clock }) {
+		return true, nil
+	}
+	isEarlier, err := r.visitor.HasArrivedBefore(reuse.Dot, deletion)
+	// A surviving edit is concurrent with the deletion, so a commit that it depends on does not follow that.
+	for _, edit := range parent.edits {
+		if err == nil && !isEarlier && edit.Kind == commit.KindWrite && edit.Priority != commit.Pending && edit.Column != commit.PresenceColumn {
+			isEarlier, err = r.visitor.IsKnownAncestor(reuse.Dot, edit.Dot)
+		}
+	}
+	return isEarlier, err
+}

@@ -1,0 +1,146 @@
+package marking
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+)
+
+// This file makes rows that a commit's author saw accept the parents that the commit gives them; see
+// merge.Draft.AcceptParents. Each row records that itself, so a child that arrives later is a conflict.
+
+// adoptSeenChildren handles the children that the author leaves on a value which passes to another row: by supplying a
+// missing parent, replacing one without foreign key checks, or deleting one of two rows that share a UNIQUE value.
+func (m *marker) adoptSeenChildren() error {
+	for _, reference := range m.changedReferences {
+		key, change := reference.key, m.parentChanges[reference]
+		mayPassValue := len(change.added) > 0 && isTransactionKind(m.kind) && (len(change.removed) > 0 || m.Snapshot.HasConflicts(key.Child.ID))
+		mayDeleteDuplicate := len(change.added) == 0 && key.RefersToUniqueIndex() && len(change.deleted) == len(change.removed) && choosesParents(m.kind) &&
+			m.Snapshot.HasConflicts(key.Parent.ID)
+		if !key.RefersToUniqueKey() || !mayPassValue && !mayDeleteDuplicate {
+			continue
+		}
+		err := m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
+			// A child that was written for yet another row stays in its conflict.
+			_, err := m.adoptChild(reference, child, func(marks merge.ReferenceMarks, parents []parent) bool {
+				wasOrphan := len(change.removed) == 0 && len(parents) == len(change.added)
+				return wasOrphan || reference.acceptsAny(marks, change.removed...)
+			})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptChild makes child accept the parents of reference, if the commit leaves it with that reference and without a mark for any of them,
+// and isSelected is true for its stored marks and those parents. It reports whether it did.
+func (m *marker) adoptChild(reference referencedValue, child merge.RowID, isSelected func(merge.ReferenceMarks, []parent) bool) (bool, error) {
+	parents, err := m.listParents(reference)
+	if len(parents) == 0 {
+		return false, err
+	}
+	key, birthKey := reference.key, []byte(child.Key)
+	return m.extendOperation(key.Child, birthKey, func(stored *merge.Record, draft *merge.Draft) bool {
+		draft.SelectRow(child.Generation)
+		values, _ := projectRow(key.Child, draft.GetRow()) // the fold reports a malformed key
+		if !isSelected(stored.SelectRow(child.Generation).GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents) ||
+			cascade.EncodeReference(key, values) != reference.encoded ||
+			reference.acceptsAny(draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents...) {
+			return false
+		}
+		draft.AcceptParents(append(reference.markIdentities(parents), markAllTags(key, parents)...)...)
+		return true
+	})
+}
+
+// adoptChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents.
+func (m *marker) adoptChildrenOfNewForeignKeys() (err error) {
+	for _, id := range slices.Sorted(maps.Keys(m.Catalog.Tables)) {
+		previous := m.Snapshot.GetCatalog().Tables[id]
+		for _, key := range m.Catalog.Tables[id].ForeignKeys {
+			isSame := func(other *schema.ForeignKey) bool { return other.ID == key.ID }
+			if err == nil && previous != nil && previous.Drop == nil && key.Parent != nil && !slices.ContainsFunc(previous.ForeignKeys, isSame) &&
+				(key.PreviousDropClock != 0 || m.hasMarkedParents(key)) {
+				err = m.adoptAllChildren(key)
+			}
+		}
+	}
+	return err
+}
+
+// adoptAllChildren leaves the children that broke key before it was dropped in their conflicts.
+func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
+	getChangedReferences := sync.OnceValues(func() (map[string]bool, error) { return m.findChangedReferences(key) })
+	adopt := func(child *merge.Row) error {
+		values, err := projectRow(key.Child, child)
+		reference := referencedValue{key, cascade.EncodeReference(key, values)}
+		if reference.encoded == "" {
+			return err
+		}
+		parents, err := m.listParents(reference)
+		if err != nil || reference.acceptsAny(child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey), parents...) {
+			return err
+		}
+		if cascade.GetReferenceVersion(key, child).Clock <= key.PreviousDropClock {
+			if isChanged, err := getChangedReferences(); err != nil || !isChanged[reference.encoded] {
+				m.Orphans = append(m.Orphans, Orphan{key, []byte(reference.encoded), bytes.Clone(child.GetKey(child.BirthKey))})
+				return err
+			}
+		}
+		isAdopted, err := m.adoptChild(reference, child.GetID(), func(merge.ReferenceMarks, []parent) bool { return true })
+		if isAdopted {
+			m.AdoptedCount++
+		}
+		return err
+	}
+	return m.Snapshot.ScanRows(key.Child.ID, func(_ []byte, record *merge.Record) (err error) {
+		for _, generation := range record.ListGenerations() {
+			err = cmp.Or(err, adopt(record.SelectRow(generation)))
+		}
+		return err
+	})
+}
+
+// findChangedReferences returns the values that a parent has lost or gained since key was dropped.
+func (m *marker) findChangedReferences(key *schema.ForeignKey) (map[string]bool, error) {
+	changed := map[string]bool{}
+	return changed, m.Snapshot.ScanRows(key.Parent.ID, func(_ []byte, record *merge.Record) error {
+		isLater := map[causal.Dot]bool{}
+		for _, version := range record.Versions {
+			if version.Clock > key.PreviousDropClock {
+				isLater[version.Dot] = true
+			}
+		}
+		if len(isLater) == 0 {
+			return nil
+		}
+		history, isKnown, err := m.Snapshot.GetKnownHistory(key.Parent.ID, record)
+		for _, supersession := range history {
+			isLater[supersession.By.Dot] = supersession.By.Clock > key.PreviousDropClock
+		}
+		var past merge.Record
+		// A change whose prior values this node lacks counts as older than the drop, which leaves the child in a conflict.
+		if !isKnown || new(merge.NewTimeline(record, history)).Rewind(&past, func(dot causal.Dot) bool { return isLater[dot] }) != nil {
+			return err
+		}
+		for _, generation := range append(past.ListGenerations(), record.ListGenerations()...) {
+			before, beforeErr := projectRow(key.Parent, past.SelectRow(generation))
+			after, afterErr := projectRow(key.Parent, record.SelectRow(generation))
+			if lost, gained := cascade.EncodeReferenced(key, before), cascade.EncodeReferenced(key, after); lost != gained {
+				changed[lost], changed[gained] = true, true
+			}
+			err = cmp.Or(err, beforeErr, afterErr)
+		}
+		return err
+	})
+}

@@ -1,0 +1,85 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/model/commit"
+)
+
+// This file adapts the commits and merges of a branch of formats 1 to 3. Those merges delivered net changes: they recorded no origins,
+// omitted the rows that the branch had inserted and deleted, and gave a new row the node's next generation.
+
+// findRenumberedRow finds the row that such a merge gave another generation than it has on the branch.
+func (c *BranchChange) findRenumberedRow() {
+	c.renumbered.onBranch, c.renumbered.onNode = 0, 0
+	for _, presence := range c.target.GetPresence() {
+		if c.State.MergeCommits[presence.GetOrigin()] && presence.Priority != commit.Pending && !presence.HasFlag(FlagRowless) && !c.State.Held.Covers(presence.GetOrigin()) {
+			c.renumbered.onBranch, c.renumbered.onNode = max(c.Before.getLegacyGeneration(), presence.Generation), presence.Generation
+		}
+	}
+}
+
+// renumberVersions gives versions, of the branch, the generations of the node.
+func (c *BranchChange) renumberVersions(versions []Version) []Version {
+	if c.renumbered.onBranch == c.renumbered.onNode {
+		return versions
+	}
+	versions = slices.DeleteFunc(versions, func(version Version) bool {
+		return version.Generation < c.renumbered.onBranch && (version.Generation >= c.renumbered.onNode || version.HasFlag(FlagFolded))
+	})
+	for index := range versions {
+		if versions[index].Generation == c.renumbered.onBranch {
+			versions[index].Generation = c.renumbered.onNode
+		}
+	}
+	sortVersions(versions)
+	return versions
+}
+
+// addLegacyDeletions adds to written the deletions of earlier rows for which its presence versions stand; see hidesEarlierRows.
+func (c *BranchChange) addLegacyDeletions(written, superseded *Record) {
+	end := written.getLegacyGeneration()
+	earlier := slices.IndexFunc(superseded.GetPresence(), func(version Version) bool { return version.Generation < end && version.Priority != commit.Pending })
+	if earlier < 0 {
+		return
+	}
+	deletion := superseded.Versions[earlier]
+	if !deletion.IsDeletion() {
+		index := slices.IndexFunc(c.Timeline.records, func(record Supersession) bool {
+			return c.State.IsUnmerged(record.By.Dot) && slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == deletion.GetReference() })
+		})
+		deletion.Stamp, deletion.Origin = c.Timeline.records[index].By, c.Timeline.records[index].By.Dot
+	}
+	written.AddVersion(deletion.WithRange(deletion.Generation, end))
+}
+
+// addMissingRow makes the change write the whole row of the given generation, which the node lacks because a merge omitted it.
+// It returns false if the branch does not show the row. If another copy of the branch can have deleted it, it gets a pending deletion.
+func (r *branchRow) addMissingRow(generation uint32, hasMarker bool) bool {
+	row := r.After.SelectRow(generation)
+	if !row.IsShown() {
+		return false
+	}
+	r.written = Row{Versions: slices.DeleteFunc(slices.Clone(row.Versions), func(version Version) bool {
+		return version.Generation != generation || !r.isDelivered(&version)
+	})}
+	if len(r.State.ForeignMerges) > 0 && !hasMarker {
+		deletion := Version{Priority: commit.Pending, Value: row.Versions[0].WithRange(generation, OpenRangeEnd).Value}
+		deletion.Generation = generation
+		r.written.AddVersion(deletion)
+	}
+	return true
+}
+
+// hasMergedValue reports whether the branch held, at its last merge, an own version for which version can stand.
+func (c *BranchChange) hasMergedValue(version *Version) bool {
+	return c.target.SelectRow(version.Generation).GetIdentity(c.target.BirthKey) == c.Before.SelectLastRow().GetIdentity(c.target.BirthKey) &&
+		slices.ContainsFunc(c.Before.GetRegister(version.Column), func(held Version) bool { return !c.State.Base.Covers(held.Dot) && version.hasContentOf(&held) })
+}
+
+// mayRepeatMerge reports whether a merge of another copy can have covered an unmerged version of register; see BranchState.LegacyMergeClock.
+func (c *BranchChange) mayRepeatMerge(register []Version) bool {
+	return c.State.LegacyMergeClock != 0 && slices.ContainsFunc(register, func(version Version) bool {
+		return c.State.IsUnmerged(version.Dot) && version.Clock < c.State.LegacyMergeClock
+	})
+}

@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge/legacymove"
+	"meshdb/internal/model/schema"
+)
+
+// This file resolves the conflicts of the key updates of formats 2 and 3; see package legacymove.
+
+// settleMoves ends a step that decides the presence of the selected row. It gives all presence versions one record of moves, which closes the
+// conflict between such key updates.
+func (d *Draft) settleMoves() {
+	if !slices.ContainsFunc(d.storedRecord.GetPresence(), func(version Version) bool { return legacymove.ReadRecord(version.Value) != nil }) {
+		return
+	}
+	move := d.storedRecord.ReadMoves().GetLatestRecord()
+	if d.row.IsShown() || d.stored.IsShown() {
+		move = move.MarkCopied(d.generation)
+	}
+	d.editRecord(func(record *Record) {
+		for _, version := range record.removeVersions(func(version *Version) bool {
+			return !isColumn(version.Column) && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
+		}) {
+			version.Value = replaceMoveRecord(version.Value, move)
+			d.addToRecord(record, version, version.Priority)
+		}
+	})
+}
+
+// IdentifyMovedRow returns the identities that the row whose Row.ListSources is sources had in the record, which it has left.
+func (t *Timeline) IdentifyMovedRow(sources []uint32) (identities []uint32) {
+	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		if slices.Contains(sources, GetDefaultIdentity(t.row.BirthKey, version.Generation)) {
+			identities = append(identities, (&Row{Versions: []Version{version}}).GetIdentity(t.row.BirthKey))
+		}
+	}
+	return identities
+}
+
+// KeepDeletionOf is KeepDeletion of key for the suppressed row with the given sources. It reports whether removals that suppress only
+// other rows remain.
+func (d *Draft) KeepDeletionOf(key []byte, sources []uint32) (hasOtherRemovals bool) {
+	isOwn := func(generation uint32) bool { return slices.Contains(sources, GetDefaultIdentity(key, generation)) }
+	suppressing := d.row.ListSuppressingVersions()
+	others := slices.DeleteFunc(slices.Clone(suppressing), func(removal Version) bool {
+		return slices.ContainsFunc(d.row.ReadMoves().ListRemovedGenerations(removal.readMove()), isOwn)
+	})
+	if d.KeepDeletion(); len(others) == len(suppressing) {
+		return false
+	}
+	for _, removal := range others {
+		d.row.AddVersion(removal)
+	}
+	return len(others) > 0
+}
+
+// HasMovedRow reports whether v, a presence version, records a key update of the row with the given generation.
+func (v *Version) HasMovedRow(generation uint32) bool {
+	return legacymove.ReadRecord(v.Value).GetDestination(generation) != nil
+}
+
+// ResumeReplacement adds a step that discards the suppressed row in favor of the row that had replaced it under this key, if there
+// is one whose values are not superseded.
+func (d *Draft) ResumeReplacement() (isResumed bool) {
+	suppressing := d.row.ListSuppressingVersions()
+	index := slices.IndexFunc(suppressing, func(version Version) bool {
+		return !version.IsDeletion() && version.Priority != commit.Pending && version.Generation < d.generation
+	})
+	if index < 0 || slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+		return column.IsStored && !column.IsAdded &&
+			!slices.ContainsFunc(d.row.GetRegister(column.ID), func(version Version) bool { return version.Generation == suppressing[index].Generation })
+	}) {
+		return false
+	}
+	d.beginStep()
+	presence, record := suppressing[index], d.row.ReadMoves().GetLatestRecord()
+	d.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) || version.Generation == d.generation && d.table.GetPosition(version.Column) >= 0
+	})
+	d.resumeGeneration(presence.Generation)
+	presence.Value = replaceMoveRecord(presence.Value, record)
+	d.rewrite(presence, commit.Direct)
+	return true
+}
+
+// resumeGeneration passes the key back to the row of the given generation, as a new row with the edits that survived its removal.
+func (d *Draft) resumeGeneration(generation uint32) {
+	d.generation++
+	for _, version := range d.row.removeVersions(func(version *Version) bool { return version.Generation == generation }) {
+		version.Generation = d.generation
+		d.rewrite(version, version.Priority)
+	}
+}

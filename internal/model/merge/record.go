@@ -1,0 +1,157 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/value"
+)
+
+// Record is everything that is stored under one key: the versions of all rows that were inserted there. The methods of this file
+// take a record. The other methods of Row take the result of SelectRow.
+type Record = Row
+
+// RowID identifies a row within its table. It never changes.
+type RowID struct {
+	// Key is the birth key: the primary key that the row was inserted with, and the key of its record.
+	Key        string
+	Generation uint32
+}
+
+// Append appends the birth key and, unless it is zero, the generation as one more key component.
+func (id RowID) Append(buffer []byte) []byte {
+	if buffer = append(buffer, id.Key...); id.Generation == 0 {
+		return buffer
+	}
+	return value.AppendReversibleKey(buffer, value.FromInteger(int64(id.Generation)))
+}
+
+// Compare orders IDs by birth key, and then by generation.
+func (id RowID) Compare(other RowID) int {
+	return cmp.Or(cmp.Compare(id.Key, other.Key), cmp.Compare(id.Generation, other.Generation))
+}
+
+// HasOneRow reports whether all versions have one generation, and none can be a stray. The record then equals that row.
+func (r *Record) HasOneRow() bool {
+	for index := 1; index < len(r.Versions); index++ {
+		if r.Versions[index].Generation != r.Versions[0].Generation {
+			return false
+		}
+	}
+	return !r.hasSeparationMarker()
+}
+
+// GetLastGeneration returns the generation of the last row that was inserted under the key. A record that has only
+// rowless deletions returns the generation of the last of those.
+func (r *Record) GetLastGeneration() uint32 {
+	presence := r.GetPresence()
+	for index := range presence {
+		if !presence[index].HasFlag(FlagRowless) {
+			return presence[index].Generation
+		}
+	}
+	return r.GetGeneration()
+}
+
+// GetNextGeneration returns the generation that an insert of the key takes.
+func (r *Record) GetNextGeneration() (next uint32) {
+	for index := range r.Versions {
+		version := &r.Versions[index]
+		if next = max(next, version.Generation+1); version.Column == commit.PresenceColumn && version.GetRangeEnd() != OpenRangeEnd {
+			next = max(next, version.GetRangeEnd())
+		}
+	}
+	return next
+}
+
+// ListGenerations returns the generations of the record's rows, live or not, in ascending order.
+func (r *Record) ListGenerations() (generations []uint32) {
+	legacy := r.getLegacyGeneration()
+	for index := range r.Versions {
+		if version := &r.Versions[index]; (version.Generation >= legacy || version.isOfReservedColumn()) && !version.HasFlag(FlagRowless) && !slices.Contains(generations, version.Generation) {
+			generations = append(generations, version.Generation)
+		}
+	}
+	slices.Sort(generations)
+	return generations
+}
+
+// ListDeletionsOf returns the presence versions that hide the row of the given generation.
+func (r *Record) ListDeletionsOf(generation uint32) (deletions []Version) {
+	for _, version := range r.GetPresence() {
+		if r.isHiddenBy(generation, &version) {
+			deletions = append(deletions, version)
+		}
+	}
+	return deletions
+}
+
+func (r *Record) isHiddenBy(generation uint32, presence *Version) bool {
+	return presence.Covers(generation) && !r.isExemptArrival(generation, presence)
+}
+
+// SelectRow returns the row of the given generation: its own versions, and a rowless copy of every other version that hides it.
+// The result can be the record itself, and aliases its values and history.
+func (r *Record) SelectRow(generation uint32) *Row {
+	if r.GetGeneration() == generation && r.HasOneRow() {
+		return r
+	}
+	row := &Row{BirthKey: r.BirthKey, History: r.History, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
+	row.Versions, row.Strays = r.splitRow(generation, nil, nil)
+	return row
+}
+
+// SelectLastRow is SelectRow for GetLastGeneration.
+func (r *Record) SelectLastRow() *Row { return r.SelectRow(r.GetLastGeneration()) }
+
+// splitRow appends the versions of SelectRow to selected. It appends the row's strays to others and, unless that is nil, the other rows.
+func (r *Record) splitRow(generation uint32, selected, others []Version) (_, _ []Version) {
+	isLegacy, hasCopies := generation == r.getLegacyGeneration(), false
+	for index := range r.Versions {
+		version := &r.Versions[index]
+		if version.Generation == generation || isLegacy && version.Generation < generation && !version.HasFlag(flagExact) && !version.isOfReservedColumn() {
+			selected = append(selected, *version)
+			continue
+		}
+		if others != nil {
+			others = append(others, *version)
+		}
+		if r.isHiddenBy(generation, version) {
+			deletion := version.WithRange(generation, generation+1)
+			deletion.Priority = max(deletion.Priority, commit.Derived)
+			selected, hasCopies = append(selected, deletion), true
+		}
+	}
+	if hasCopies {
+		sortVersions(selected)
+	}
+	selected, strays := splitStrays(selected)
+	if others = append(others, strays...); len(strays) > 0 {
+		sortVersions(others)
+	}
+	return selected, others
+}
+
+// FindLiveRow returns the last row of the record that is visible and has key, which is the record's birth key, or nil.
+func (r *Record) FindLiveRow(key []byte) *Row {
+	presence := r.GetPresence()
+	for index := range presence {
+		if !presence[index].isEffectiveDeletion() {
+			if row := r.SelectRow(presence[index].Generation); row.IsVisible() && (!row.HasKeyVersion() || bytes.Equal(row.GetKey(key), key)) {
+				return row
+			}
+		}
+	}
+	return nil
+}
+
+// GetID returns the ID of the row.
+func (r *Row) GetID() RowID { return RowID{string(r.BirthKey), r.GetGeneration()} }
+
+// Copy returns a copy of the record that aliases nothing.
+func (r *Record) Copy() (*Record, error) {
+	copied := &Record{BirthKey: bytes.Clone(r.BirthKey)}
+	return copied, copied.Decode(r.Append(nil))
+}

@@ -1,0 +1,119 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// A key update can give a row another parent, as when the allergy (2, 'latex') becomes (1, 'latex'). Deleting the row there says nothing
+// about its former parent: applications do so whenever they save a list. So the revert of that update returns the row.
+
+// findChangedParent returns the foreign key by which target gave the selected row another parent in its primary key, or nil.
+func (p *Planner) findChangedParent(target *rowEffect) *schema.ForeignKey {
+	written := target.Written.GetRegister(commit.KeyColumn)
+	if len(written) == 0 || !hasReferenceInKey(p.table) {
+		return nil
+	}
+	prior := p.listPriorValues(target, keyRegister)
+	for _, key := range p.table.ForeignKeys {
+		if len(prior) > 0 && p.findParentInKey(key, &written[0]) != p.findParentInKey(key, &prior[0]) {
+			return key
+		}
+	}
+	return nil
+}
+
+// isDeletedFromNewParent reports whether every deletion of the selected row removed it from the parent that target gave it.
+func (p *Planner) isDeletedFromNewParent(target *rowEffect) bool {
+	parent := p.findParentInKey(target.changedParent, &target.Written.GetRegister(commit.KeyColumn)[0])
+	return p.row.IsDeleted() && !slices.ContainsFunc(p.listOriginalDeletions(), func(deletion Version) bool {
+		return deletion.isDrafted() || !p.isOfSelectedRow(deletion) || p.findParentInKey(target.changedParent, &deletion) != parent
+	})
+}
+
+// followsNewParent reports whether version differs from the key that target wrote only because its parent has got another key.
+func (p *Planner) followsNewParent(version *Version, target *rowEffect) bool {
+	if version.Column != commit.KeyColumn || target.changedParent == nil {
+		return false
+	}
+	key, written := target.changedParent, &target.Written.GetRegister(commit.KeyColumn)[0]
+	values, writtenValues := p.decodeKeyOf(version), p.decodeKeyOf(written)
+	return !slices.Equal(version.Value, written.Value) && p.findParentInKey(key, version) == p.findParentInKey(key, written) &&
+		!slices.ContainsFunc(p.table.Primary.Positions, func(position int) bool {
+			return !slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position) && !slices.Equal(values[position], writtenValues[position])
+		})
+}
+
+// contestEditsUnderNewParent repeats the values that the row had before target. Whoever changes them after target can mean the new parent,
+// as an upsert does, so each such edit is a conflict, even if it arrives later.
+func (p *Planner) contestEditsUnderNewParent(target *rowEffect) {
+	for _, column := range p.table.Columns {
+		if target.changedParent != nil && p.row.IsShown() && column.IsStored && !column.MergesByMax && len(target.Written.GetRegister(column.ID)) == 0 {
+			p.proposeEarlierValue(column, target)
+		}
+	}
+}
+
+// decodeKeyOf returns a row with only the primary key in version, a key version or a deletion. A malformed key leaves values nil.
+func (p *Planner) decodeKeyOf(version *Version) []value.Value {
+	projection := Projection{values: make([]value.Value, len(p.table.Columns))}
+	primaryKey, spelling := (&Row{Versions: []Version{*version}}).getSpelledKey(p.birthKey)
+	_ = projection.decodeKey(p.table, primaryKey, spelling)
+	return projection.values
+}
+
+func (p *Planner) listOriginalDeletions() (deletions []Version) {
+	for _, deletion := range p.GetRecord().ListDeletionsOf(p.generation) {
+		deletions = append(deletions, p.unfoldDeletion(deletion)...)
+	}
+	return deletions
+}
+
+// findParentInKey returns the identity of the parent that version, a key version or a deletion, refers to by key. It returns
+// noIdentity unless the primary key has all columns of key.
+func (p *Planner) findParentInKey(key *schema.ForeignKey, version *Version) uint32 {
+	values := p.decodeKeyOf(version)
+	if key.Parent == nil {
+		return noIdentity
+	}
+	var reference []byte
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		if values[position] == nil {
+			return noIdentity
+		}
+		reference = p.table.Columns[position].Type.AppendKey(reference, values[position])
+	}
+	if meant := version.getMarks().SelectMeantParents(key, reference); len(meant) > 0 {
+		return meant[0].Identity
+	}
+	return GetDefaultIdentity(reference, 0)
+}
+
+// returnMovedRow shows the selected row with its last values, without the changes of target. Its deletions become pending.
+func (p *Planner) returnMovedRow(target *rowEffect) error {
+	removed, isComplete := p.readRemovedRow()
+	if !isComplete {
+		return ErrContentCollected
+	} else if deletions := p.listOriginalDeletions(); p.hasValues(&removed) && removed.findLiveVersion() != nil {
+		getRelation := p.getRelation
+		p.getRelation = func(*Version) relation { return relationKnown }
+		p.ReleaseRow(func(*Version) bool { return true })
+		for _, version := range removed.GetPresence() {
+			if !version.isEffectiveDeletion() {
+				p.writePresenceVersion(version)
+			}
+		}
+		p.visitCells(&removed, new(Row), func(column *schema.Column) { p.restoreCell(column, &removed, deletions[0].GetOrigin()) })
+		for _, deletion := range deletions {
+			p.withholdDeletion(deletion)
+		}
+		p.alignGroupWrites()
+		p.beginStep()
+		p.before.Versions, p.getRelation = append(p.before.Versions[:0], p.row.Versions...), getRelation
+	}
+	p.revertEdits(target)
+	return nil
+}

@@ -1,0 +1,168 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// A row's primary key is a cell, commit.KeyColumn. Its value is a binary string of the encoded key, with its length, and the key's
+// spelling. A row without such a version has its birth key, in the spelling of its presence. Versions that differ are an update
+// conflict of each primary key column in which they do.
+
+// NewKeyVersion returns an unstamped version that gives a row of table the primary key in values.
+func NewKeyVersion(table *schema.Table, values []value.Value) Version {
+	return Version{Column: commit.KeyColumn, Value: joinKeyValue(table.AppendKey(nil, table.Primary, values), encodeSpelling(table, values))}
+}
+
+// NewBirthKeyVersion returns the key version that insert, a live version of the record at birthKey, stands for.
+func NewBirthKeyVersion(birthKey []byte, insert *Version) Version {
+	version := *insert
+	version.Column, version.Value, version.IsComputed = commit.KeyColumn, joinKeyValue(birthKey, getSpelling(insert.Value)), false
+	version.Marks = commit.NewMarks(ReferenceMarks(nil).addAgreedMarks([]Version{*insert}))
+	return version
+}
+
+func joinKeyValue(key, spelling []byte) value.Value {
+	return value.FromBytes(append(wire.AppendBytes(nil, key), spelling...))
+}
+
+// SplitKeyValue returns the parts of a key version's value. They are empty if it is malformed.
+func SplitKeyValue(stored value.Value) (key, spelling []byte) {
+	if len(stored) == 0 || stored[0] != value.TagBytes {
+		return nil, nil
+	}
+	reader := wire.NewReader(stored.GetPayload())
+	return reader.ReadBytes(), reader.Remaining()
+}
+
+// HasKeyVersion reports whether the row, or any row of a record, has a version of commit.KeyColumn.
+func (r *Row) HasKeyVersion() bool {
+	return r.hasReservedColumns() && len(r.GetRegister(commit.KeyColumn)) > 0
+}
+
+// hasReservedColumns is a fast test that the row can have a version of commit.KeyColumn or commit.SeparationColumn.
+func (r *Row) hasReservedColumns() bool {
+	return len(r.Versions) > 0 && r.Versions[len(r.Versions)-1].Column >= commit.KeyColumn
+}
+
+// GetKey returns the primary key that the row has, or had when it was deleted.
+func (r *Row) GetKey(birthKey []byte) []byte {
+	key, _ := r.getSpelledKey(birthKey)
+	return key
+}
+
+func (r *Row) getSpelledKey(birthKey []byte) (key, spelling []byte) {
+	if r.HasKeyVersion() {
+		return SplitKeyValue(r.GetRegister(commit.KeyColumn)[0].Value)
+	}
+	presence := r.GetPresence()
+	if len(presence) == 0 || len(presence) == 1 && presence[0].Value[0] != value.TagBytes {
+		return birthKey, nil
+	}
+	presence = selectGeneration(presence, r.GetGeneration())
+	index := slices.IndexFunc(presence, func(version Version) bool { return version.isEffectiveDeletion() && version.HasFlag(flagHasKey) })
+	if index < 0 {
+		index = max(0, slices.IndexFunc(presence, func(version Version) bool { return version.isKeyWrite() }))
+	}
+	decoded := decodePresence(presence[index].Value)
+	if decoded.key == nil {
+		return birthKey, decoded.spelling
+	}
+	return decoded.key, decoded.spelling
+}
+
+// GetKeyRank returns the version by which the live row competes with the other rows that have its key.
+func (r *Row) GetKeyRank() (highest *Version) {
+	if r.HasKeyVersion() {
+		return &r.GetRegister(commit.KeyColumn)[0]
+	}
+	for index := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
+		if version := &r.Versions[index]; version.isKeyWrite() && (highest == nil || CompareKeyRanks(version, highest) < 0) {
+			highest = version
+		}
+	}
+	return cmp.Or(highest, &r.Versions[0])
+}
+
+// CompareKeyRanks orders results of GetKeyRank, highest first. If it returns zero, the row with the lower RowID is shown.
+func CompareKeyRanks(left, right *Version) int {
+	return cmp.Or(cmp.Compare(right.Priority, left.Priority), cmp.Compare(right.Clock, left.Clock), right.Dot.Compare(left.Dot))
+}
+
+// listKeyVersions returns the writes of the row's key, highest first. An insert counts as one if the row has no key version, or if the key
+// holds a reference and no author of a key version had seen that insert.
+func (r *Row) listKeyVersions(table *schema.Table, birthKey []byte) []Version {
+	register := r.GetRegister(commit.KeyColumn)
+	versions := slices.Clip(register)
+	for _, insert := range r.GetPresence() {
+		hasSeen := func(version Version) bool { return slices.Contains(r.ListTagsOf(&version), insert.GetInsertTag()) }
+		if r.holdsSpelling(&insert) && (len(register) == 0 || hasReferenceInKey(table) && !slices.ContainsFunc(register, hasSeen)) {
+			versions = append(versions, NewBirthKeyVersion(birthKey, &insert))
+		}
+	}
+	return versions
+}
+
+func hasReferenceInKey(table *schema.Table) bool {
+	return slices.ContainsFunc(table.ForeignKeys, IsInPrimaryKey)
+}
+
+// IsInPrimaryKey reports whether a column of key belongs to the child's primary key.
+func IsInPrimaryKey(key *schema.ForeignKey) bool {
+	return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		return slices.Contains(key.Child.Primary.Positions, position)
+	})
+}
+
+// listKeyColumnVersions returns a version of column, which has no register, for each result of listKeyVersions.
+func (r *Row) listKeyColumnVersions(table *schema.Table, column *schema.Column) (versions []Version) {
+	position := table.GetPosition(column.ID)
+	if !slices.Contains(table.Primary.Positions, position) {
+		return nil
+	}
+	keys := r.listRepeatedGeneratedKeys(table, column)
+	if keys == nil && !r.HasKeyVersion() {
+		return r.listSpellings(table, column)
+	} else if keys == nil {
+		keys = r.listKeyVersions(table, r.BirthKey)
+	}
+	for _, version := range keys {
+		projection := Projection{values: make([]value.Value, len(table.Columns))}
+		if key, spelling := SplitKeyValue(version.Value); projection.decodeKey(table, key, spelling) == nil {
+			version.Column, version.Value = column.ID, projection.values[position]
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
+
+// hasMovedDeletion reports whether a row of the record was deleted under another key than its birth key.
+func (r *Record) hasMovedDeletion() bool {
+	for index := range r.GetPresence() {
+		if r.Versions[index].HasFlag(flagHasKey) {
+			return true
+		}
+	}
+	return false
+}
+
+// listRepeatedGeneratedKeys returns the row's key for each insert, if column has generated it and no other conflict tells of the collision.
+// The versions are computed, so they compete although they are equal.
+func (r *Row) listRepeatedGeneratedKeys(table *schema.Table, column *schema.Column) (keys []Version) {
+	if !r.HasCollisionIn(column) || r.hasCollisionInRegister(table) {
+		return nil
+	}
+	for _, insert := range r.GetPresence() {
+		if r.holdsSpelling(&insert) {
+			key := NewBirthKeyVersion(r.BirthKey, &insert)
+			key.Value, key.IsComputed = joinKeyValue(r.getSpelledKey(r.BirthKey)), true
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

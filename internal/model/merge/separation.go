@@ -1,0 +1,113 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// A separation moves the versions of one insert to a row of their own, and leaves a marker with its tag. A version that arrives later,
+// and whose author saw only separated inserts, is a stray: it is never shown, and is an update conflict of its column.
+
+// GetSeparatedRowID returns the ID of the row that the insert with tag becomes when it leaves the row id. Its birth key starts with
+// NULL, as no primary key does.
+func GetSeparatedRowID(id RowID, tag Tag) RowID {
+	var key []byte
+	for _, component := range []value.Value{value.Null, value.FromInteger(int64(tag)), value.FromInteger(int64(id.Generation))} {
+		key = value.AppendReversibleKey(key, component)
+	}
+	return RowID{Key: string(key) + id.Key}
+}
+
+func (r *Row) hasSeparationMarker() bool {
+	return r.hasReservedColumns() && len(r.GetRegister(commit.SeparationColumn)) > 0
+}
+
+// splitStrays removes the strays from versions, which are those of one row.
+func splitStrays(versions []Version) (kept, strays []Version) {
+	row := Row{Versions: versions}
+	if !row.hasSeparationMarker() {
+		return versions, nil
+	}
+	whole, separated := row, row.GetSeparatedTags()
+	strays = row.removeVersions(func(version *Version) bool {
+		if !isColumn(version.Column) || version.Column == commit.SeparationColumn {
+			return false
+		}
+		tags := whole.ListTagsOf(version)
+		return len(tags) > 0 && separated.Includes(tags)
+	})
+	return row.Versions, strays
+}
+
+// WithStrays returns the row with its strays among its versions, as the conflicts of a drop need it.
+func (r *Row) WithStrays() *Row {
+	if len(r.Strays) == 0 {
+		return r
+	}
+	whole := &Row{Versions: slices.Concat(r.Versions, r.Strays), BirthKey: r.BirthKey, IsSuppressed: r.IsSuppressed}
+	sortVersions(whole.Versions)
+	return whole
+}
+
+// ListStraysOf returns the strays of column. For a primary key column, they are the values of the stray key versions.
+func (r *Row) ListStraysOf(table *schema.Table, column *schema.Column) []Version {
+	strays := Row{Versions: r.Strays, BirthKey: r.BirthKey}
+	if column.IsStored || !strays.HasKeyVersion() {
+		return strays.GetRegister(column.ID)
+	}
+	return strays.listKeyColumnVersions(table, column)
+}
+
+// appendStrayConflicts appends the update conflicts of the strays, unless conflicts has them.
+func (r *Row) appendStrayConflicts(conflicts []Conflict, table *schema.Table) []Conflict {
+	for index := 0; index < len(table.Columns) && len(r.Strays) > 0; index++ {
+		conflict := Conflict{ConflictUpdate, uint64(table.Columns[index].ID)}
+		if len(r.ListStraysOf(table, table.Columns[index])) > 0 && !slices.Contains(conflicts, conflict) {
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
+}
+
+// ListInserts returns the highest live version of each of the row's tags.
+func (r *Row) ListInserts() (inserts []Version) {
+	remaining := r.GetTags()
+	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
+		if index := slices.Index(remaining, version.GetInsertTag()); index >= 0 && version.isKeyWrite() {
+			inserts, remaining = append(inserts, version), slices.Delete(remaining, index, index+1)
+		}
+	}
+	return inserts
+}
+
+// SelectTag returns the versions, strays included, whose authors saw only the insert with tag. A deletion is never among them.
+func (r *Row) SelectTag(tag Tag) *Row {
+	selected := &Row{BirthKey: r.BirthKey}
+	for _, version := range slices.Concat(r.Versions, r.Strays) {
+		isMovable := version.isKeyWrite() || isColumn(version.Column) && version.Column != commit.SeparationColumn
+		if isMovable && version.Generation == r.GetGeneration() && slices.Equal(r.ListTagsOf(&version), Tags{tag}) {
+			selected.AddVersion(version)
+		}
+	}
+	return selected
+}
+
+// HasReferenceToTag reports whether an author of the reference by key that the row shows saw only the insert of parent with tag.
+func (r *Row) HasReferenceToTag(key *schema.ForeignKey, parent *Row, tag Tag) bool {
+	return slices.ContainsFunc(r.ListParentTags(key, parent), func(seen Tags) bool { return slices.Equal(seen, Tags{tag}) })
+}
+
+// ListUndeletedTags returns the separated inserts that the author of a deletion of the row saw beside another. Their rows are not deleted.
+func (r *Row) ListUndeletedTags() (undeleted Tags) {
+	for _, tag := range r.GetSeparatedTags() {
+		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+			return version.isEffectiveDeletion() && slices.Contains(version.getMarks().toTags(tagSubject), tag)
+		}) {
+			undeleted = append(undeleted, tag)
+		}
+	}
+	return undeleted
+}

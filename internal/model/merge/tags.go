@@ -1,0 +1,257 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// Concurrent inserts of one key are one row. Each has a tag, and every other version records the tags of the inserts that its author saw,
+// of its own row and of each parent, so that a resolution can separate the inserts.
+//
+// A version stores no tags if they are the default: the tag of the insert from the version's own epoch, or else tag zero.
+
+// Tag identifies one of the concurrent inserts of a row. It is a hash of the epoch of the insert's origin, or zero without FlagTagged.
+type Tag = uint32
+
+// Tags is a sorted set.
+type Tags []Tag
+
+// GetEpochTag returns the tag of the inserts that an epoch makes with FlagTagged.
+func GetEpochTag(epoch causal.Epoch) Tag { return max(1, uint32(epoch>>32)^uint32(epoch)) }
+
+// GetInsertTag returns the tag of v, a live version.
+func (v *Version) GetInsertTag() Tag {
+	if !v.HasFlag(FlagTagged) {
+		return 0
+	}
+	return GetEpochTag(v.GetOrigin().Epoch)
+}
+
+// Add returns the union of t and tags.
+func (t Tags) Add(tags ...Tag) Tags {
+	for _, tag := range tags {
+		if index, isFound := slices.BinarySearch(t, tag); !isFound {
+			t = slices.Insert(slices.Clip(t), index, tag)
+		}
+	}
+	return t
+}
+
+// Intersects reports whether t and other have a common tag.
+func (t Tags) Intersects(other Tags) bool {
+	return slices.ContainsFunc(other, func(tag Tag) bool { return slices.Contains(t, tag) })
+}
+
+// Includes reports whether t has every tag of other.
+func (t Tags) Includes(other Tags) bool {
+	return !slices.ContainsFunc(other, func(tag Tag) bool { return !slices.Contains(t, tag) })
+}
+
+func (t Tags) toMarks(subject uint32) (marks ReferenceMarks) {
+	for _, tag := range t {
+		marks = append(marks, commit.Mark{Subject: subject, Identity: tag})
+	}
+	return marks
+}
+
+func (m ReferenceMarks) toTags(subject uint32) (tags Tags) {
+	for _, mark := range m {
+		if mark.Subject == subject {
+			tags = tags.Add(mark.Identity)
+		}
+	}
+	return tags
+}
+
+// HasTags reports whether the row, or any row of a record, has an insert with a tag other than zero, or has lost one by a separation.
+func (r *Row) HasTags() bool {
+	for index := 0; index < len(r.Versions) && r.Versions[index].Column == commit.PresenceColumn; index++ {
+		if r.Versions[index].HasFlag(FlagTagged) {
+			return true
+		}
+	}
+	return len(r.GetSeparatedTags()) > 0
+}
+
+// GetSeparatedTags returns the tags of the inserts that have become rows of their own.
+func (r *Row) GetSeparatedTags() (tags Tags) {
+	if r.hasReservedColumns() {
+		for _, marker := range r.GetRegister(commit.SeparationColumn) {
+			tags = tags.Add(Tag(marker.Value.GetInteger()))
+		}
+	}
+	return tags
+}
+
+// GetTags returns the tags of the row's inserts.
+func (r *Row) GetTags() (tags Tags) {
+	separated := r.GetSeparatedTags()
+	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
+		if version.isKeyWrite() && !slices.Contains(separated, version.GetInsertTag()) {
+			tags = tags.Add(version.GetInsertTag())
+		}
+	}
+	return tags
+}
+
+// getDefaultTags returns the inserts of the row that a version from epoch means if it stores no tags.
+func (r *Row) getDefaultTags(epoch causal.Epoch) Tags {
+	tags := r.GetTags()
+	known := tags.Add(r.GetSeparatedTags()...)
+	for _, tag := range [...]Tag{GetEpochTag(epoch), 0} {
+		if slices.Contains(known, tag) {
+			return Tags{tag}
+		}
+	}
+	return tags
+}
+
+// ListTagsOf returns the inserts of the row that the author of version saw.
+func (r *Row) ListTagsOf(version *Version) Tags {
+	if version.isKeyWrite() {
+		return Tags{version.GetInsertTag()}
+	} else if tags := version.getMarks().toTags(tagSubject); tags != nil {
+		return tags
+	}
+	return r.getDefaultTags(version.GetOrigin().Epoch)
+}
+
+// markSeenTags returns the marks by which a version from epoch, which can be zero if it is unknown, means all of the row's inserts.
+func (r *Row) markSeenTags(subject uint32, epoch causal.Epoch) ReferenceMarks {
+	if !r.HasTags() {
+		return nil
+	} else if tags := r.GetTags(); epoch == 0 || !slices.Equal(tags, Tags{GetEpochTag(epoch)}) {
+		return tags.toMarks(subject)
+	}
+	return nil
+}
+
+// WithTags returns v, which is no insert, with the given tags.
+func (v Version) WithTags(tags Tags) Version {
+	v.Marks = commit.NewMarks(v.getMarks().ReplaceSubject(tagSubject, tags.toMarks(tagSubject)...))
+	return v
+}
+
+// HasCollision reports whether a cell of the row is in an update conflict between versions without a common tag.
+func (r *Row) HasCollision(table *schema.Table) bool {
+	return len(r.GetPresence()) > 1 && len(r.GetTags()) > 1 && (r.hasRepeatedGeneratedKey() || r.hasCollisionInRegister(table))
+}
+
+func (r *Row) hasCollisionInRegister(table *schema.Table) bool {
+	return slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsStored && r.HasCollisionIn(column) })
+}
+
+// hasRepeatedGeneratedKey reports whether the row has an insert with FlagGeneratedKey beside another, and no outcome of a resolution has all tags.
+func (r *Row) hasRepeatedGeneratedKey() bool {
+	if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.HasFlag(FlagGeneratedKey) }) {
+		return false
+	}
+	tags := r.GetTags()
+	return len(tags) > 1 && !slices.ContainsFunc(r.Versions, func(version Version) bool {
+		return isColumn(version.Column) && !version.Origin.IsZero() && version.getMarks().toTags(tagSubject).Includes(tags)
+	})
+}
+
+// HasCollisionIn is HasCollision for one column.
+func (r *Row) HasCollisionIn(column *schema.Column) bool {
+	if !column.IsStored {
+		return column.AutoIncrement && r.hasRepeatedGeneratedKey()
+	}
+	register := r.getCurrentRegister(column)
+	for index := range register {
+		for other := range index {
+			if register[index].competesWith(column, &register[other]) && !r.ListTagsOf(&register[index]).Intersects(r.ListTagsOf(&register[other])) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// GetParentTagSubject returns the subject of the marks that hold the parent's tags for a reference by key. No reference starts with 0xff.
+func GetParentTagSubject(key *schema.ForeignKey) uint32 { return GetSubject(key, []byte{0xff}) }
+
+// ListParentTagSubjects returns GetParentTagSubject for each foreign key of table that has a parent.
+func ListParentTagSubjects(table *schema.Table) (subjects []uint32) {
+	for _, key := range table.ForeignKeys {
+		if key.Parent != nil {
+			subjects = append(subjects, GetParentTagSubject(key))
+		}
+	}
+	return subjects
+}
+
+// HasIdentityMarks is HasReferenceMarks without the marks that have one of tagSubjects. Those matter only while a parent has a collision.
+func (r *Row) HasIdentityMarks(tagSubjects []uint32) bool {
+	for index := range r.Versions {
+		for _, mark := range r.Versions[index].Marks.GetList() {
+			if isReferenceMark(mark) && !slices.Contains(tagSubjects, mark.Subject) {
+				return true
+			}
+		}
+	}
+	return r.GetGeneration() > 0 || r.HasKeyVersion()
+}
+
+// MarkParentTags returns the marks by which a reference by key means the parent's inserts with the given tags.
+func MarkParentTags(key *schema.ForeignKey, tags Tags) ReferenceMarks {
+	return tags.toMarks(GetParentTagSubject(key))
+}
+
+// MarkSeenByChild returns the marks by which a reference by key from epoch, which can be zero, means all inserts of the row.
+func (r *Row) MarkSeenByChild(key *schema.ForeignKey, epoch causal.Epoch) ReferenceMarks {
+	return r.markSeenTags(GetParentTagSubject(key), epoch)
+}
+
+// ListParentTags returns the inserts of parent that the author of v, which holds a reference by key, saw.
+func (v *Version) ListParentTags(key *schema.ForeignKey, parent *Row) Tags {
+	if tags := v.getMarks().toTags(GetParentTagSubject(key)); tags != nil {
+		return tags
+	}
+	return parent.getDefaultTags(v.GetOrigin().Epoch)
+}
+
+// ListReferenceVersions returns the versions that hold the reference by key which the row shows.
+func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		if shown := r.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
+			return listEqualReferences(r.GetRegister(shown.Column), shown)
+		}
+	}
+	if register := r.GetRegister(commit.KeyColumn); len(register) > 0 && IsInPrimaryKey(key) {
+		return listEqualReferences(register, &register[0])
+	}
+	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool { return !version.isKeyWrite() })
+}
+
+// ListParentTags returns Version.ListParentTags for each author of the reference by key that the row shows, or the tags that it has accepted.
+func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) (tagSets []Tags) {
+	if accepted := r.listAcceptedParents().toTags(GetParentTagSubject(key)); accepted.Intersects(parent.GetTags()) {
+		return []Tags{accepted}
+	}
+	for _, version := range r.ListReferenceVersions(key) {
+		tagSets = append(tagSets, version.ListParentTags(key, parent))
+	}
+	return tagSets
+}
+
+// MayHaveUncertainChildren is a test for HasUncertainChildren that needs no table, and also takes a record.
+func (r *Row) MayHaveUncertainChildren() bool {
+	return len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn && r.HasTags() || len(r.GetSeparatedTags()) > 0
+}
+
+// HasUncertainChildren reports whether HasUncertainParent can be true for a child of the row.
+func (r *Row) HasUncertainChildren(table *schema.Table) bool {
+	return len(r.GetSeparatedTags()) > 0 || r.HasCollision(table)
+}
+
+// HasUncertainParent reports whether the row, a child of parent by key, is in a foreign_key conflict because its author saw a
+// separated insert of parent, or not all inserts of a collision.
+func (r *Row) HasUncertainParent(key *schema.ForeignKey, parent *Row) bool {
+	return slices.ContainsFunc(r.ListParentTags(key, parent), func(seen Tags) bool {
+		return seen.Intersects(parent.GetSeparatedTags()) || !seen.Includes(parent.GetTags()) && parent.HasCollision(key.Parent)
+	})
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+)
+
+// addSchemaOperations adds the operations that the transaction's schema changes need; see merge.Draft.ConvertShownValue and
+// merge.Draft.ContestDrop. It reads a table only for the retype of a column that holds values of an earlier type, or for a drop beside hidden duplicates.
+func (t *Transaction) addSchemaOperations() error {
+	var draft merge.Draft
+	var operation commit.Operation
+	for _, before := range derive.ListTables(t.view.GetCatalog()) {
+		after := t.GetCatalog().Tables[before.ID]
+		retyped := slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool {
+			return !column.IsStored || !column.MayHoldOtherTypes || merge.FindColumn(after, column.ID).Type.Equals(column.Type)
+		})
+		duplicates, err := t.findDroppedDuplicates(before, after)
+		if err != nil {
+			return err
+		} else if len(retyped)+len(duplicates) == 0 {
+			continue
+		}
+		err = t.view.ScanRows(before.ID, func(key []byte, record *merge.Record) error {
+			draft.Reset(before, record, commit.KindSchema)
+			for _, generation := range record.ListGenerations() {
+				if draft.SelectRow(generation); duplicates[merge.RowID{Key: string(key), Generation: generation}] {
+					draft.ContestDrop(after)
+				}
+				for _, column := range retyped {
+					draft.ConvertShownValue(column, merge.FindColumn(after, column.ID).Type)
+				}
+			}
+			if operation.Table, operation.Key = before.ID, key; !draft.BuildOperation(&operation) {
+				return nil
+			}
+			return t.AddOperations(commit.AppendOperation(nil, &operation), 1)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDroppedDuplicates returns the hidden duplicates of a table, if its change from before to after drops it or a column.
+func (t *Transaction) findDroppedDuplicates(before, after *schema.Table) (map[merge.RowID]bool, error) {
+	if after.Drop == nil && len(after.DroppedColumns) == len(before.DroppedColumns) || t.view.GetTableCounts(before.ID).Forwarded == 0 {
+		return nil, nil
+	}
+	duplicates := map[merge.RowID]bool{}
+	return duplicates, t.view.ScanConflicts(before, func(conflict Conflict) error {
+		if conflict.IsHiddenDuplicate() {
+			duplicates[conflict.GetRowID()] = true
+		}
+		return nil
+	})
+}
