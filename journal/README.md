@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the choice. Figures date from
-their entry; [Performance](../docs/performance.md) has the current ones.
+their entry; [Performance](../docs/reference/performance.md) has the current ones.
 
 ## Replication
 

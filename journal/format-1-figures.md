@@ -2,7 +2,7 @@
 
 These runs set the targets of format 2. They are also the last measurements beside MariaDB, of scaling, and of visibility on 640 nodes.
 
-[Benchmarks](../docs/benchmarks.md) describes each `meshbench` command and how it checks its answer. Every `return`, `features` and
+[Benchmarks](../docs/internals/benchmarks.md) describes each `meshbench` command and how it checks its answer. Every `return`, `features` and
 `sql` run on this page passed its checks. **Missed targets are in bold.**
 
 Unless a section says otherwise, the figures are from commit `94a5a5e`, built with cgo by Go 1.26, on an otherwise idle

@@ -18,7 +18,7 @@ Only the last was built. The others were rejected by argument.
 
 ## Design
 
-The [forwarding](../docs/formats/storage.md#forwarding) is in the row space, so a cursor meets it in key order in either direction, and tests
+The [forwarding](../docs/internals/formats/storage.md#forwarding) is in the row space, so a cursor meets it in key order in either direction, and tests
 one flag. Secondary index entries end with the present key. The write set, covering reads, index order and `sql/backend` did not change.
 
 - The first fold reports each row's *claim* on another key. The second visits the claimed keys in order, ranks their holders, and derives

@@ -4,7 +4,7 @@
 
 Unless a line says otherwise: the workload on which other databases were measured (random UUID keys, 80 tables, 3,000,000
 rows), `meshbench return` on an 8-core virtual machine, 4 cores a node, one run per variant. Equal runs differed by 10 to 15%,
-so smaller gains below are taken from CPU profiles, not from the clock. docs/performance.md has the repeated, alternating runs.
+so smaller gains below are taken from CPU profiles, not from the clock. docs/reference/performance.md has the repeated, alternating runs.
 
 ## Roofline
 
@@ -72,7 +72,7 @@ allocated cold memory and evicted another block. With a small cache the allocato
 ## The alternating runs
 
 `13a1a37` against `baseline` and SQLite 3.40.1, in turn on a 32-core virtual machine that ran nothing else. Every meshdb run's rows
-and conflicts were correct. docs/performance.md has the method and the latencies.
+and conflicts were correct. docs/reference/performance.md has the method and the latencies.
 
 | System | Seconds | Laptop CPU s | Laptop peak MB |
 |---|---|---|---|

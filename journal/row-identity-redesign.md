@@ -85,7 +85,7 @@ go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed SEE
 go test ./internal/history/branch -run TestRandomHistories -histories 150
 ```
 
-[Comparing builds](../docs/testing.md#comparing-builds) has the commands for format 3 and the saved stores. Surveys of 4,000 histories gave 1 to 7 failures, which looked like the gate; use at least 10,000.
+[Comparing builds](../docs/internals/testing.md#comparing-builds) has the commands for format 3 and the saved stores. Surveys of 4,000 histories gave 1 to 7 failures, which looked like the gate; use at least 10,000.
 
 ### Failing histories of the survey
 

@@ -1,7 +1,7 @@
 # The baseline of `meshbench target`
 
 `meshbench return` measured a young cluster in which any laptop writes any patient. It could not show the cost of age, of other clinics' traffic, of MySQL's
-collation, or of a fault at the peak. [`meshbench target`](../docs/benchmarks.md#a-large-deployment-after-five-years) adds those. Laptops are full, and photos are plain BLOBs.
+collation, or of a fault at the peak. [`meshbench target`](../docs/internals/benchmarks.md#a-large-deployment-after-five-years) adds those. Laptops are full, and photos are plain BLOBs.
 
 ## Decisions
 

@@ -13,7 +13,7 @@ other rows after `gc` than before.
 
 **Test.** `test/knownbugs/testdata/deletion_of_other_insert_hides_moved_row.py`, expected to fail.
 
-**Cost.** docs/conflicts.md states the behavior.
+**Cost.** docs/concepts/conflicts.md states the behavior.
 
 A second look found no other rule. The mover can name its insert, but a pruned deletion cannot be shown not to depend on it. A flag for "deleted on the node that inserted it" would show a
 deleted row wherever two nodes had inserted the same one.

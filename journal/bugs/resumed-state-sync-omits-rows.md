@@ -8,4 +8,4 @@ A request now describes each part by the end that it has in the offered chain. S
 
 `TestPartThatGrewAfterItsContinuationOmitsNoRow` and `TestRandomlyInterruptedTransfersBringEveryRow` fail without the fix, and `TestJoinRefusesPartsThatDoNotCoverAllRows` tests the check. The tester's random transfers gave equal digests for seeds 1 to 5 and 33.
 
-A node that was hit stays wrong. The steps in docs/retention.md were run on a laptop that the old binary had damaged: its table digest differed, and its three unsent edits survived, two of them as conflicts. The fix costs about 30 bytes in a continuation's manifest.
+A node that was hit stays wrong. The steps in docs/concepts/retention.md were run on a laptop that the old binary had damaged: its table digest differed, and its three unsent edits survived, two of them as conflicts. The fix costs about 30 bytes in a continuation's manifest.

@@ -9,7 +9,7 @@ import (
 	"meshdb/internal/app/api"
 )
 
-// This follows the steps in docs/deployment.md.
+// This follows the steps in docs/operations/deployment.md.
 func TestLostLaptopStepsUndoItsBackdatedCommits(t *testing.T) {
 	group := startDisconnectedNodes(t, "CREATE TABLE doses (id INT PRIMARY KEY, dose INT); CREATE VIEW total AS SELECT SUM(dose) FROM doses", "clinic", "laptop")
 	clinic, laptop := group[0], group[1]

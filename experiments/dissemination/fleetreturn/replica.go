@@ -15,7 +15,7 @@ import (
 	"meshdb/internal/sync/replication/replicationtest"
 )
 
-// The costs of the real store, from docs/performance.md.
+// The costs of the real store, from docs/reference/performance.md.
 const (
 	bodyBytesPerOperation = 26
 	// A merge of n operations takes n × mergeCostPerOperation, and a pass over the blocks that they touch. That is

@@ -22,7 +22,7 @@ import (
 	"meshdb/internal/storage/store/storetest"
 )
 
-// TestScenarios runs the scripts in testdata; docs/testing.md lists their commands. After each command, every
+// TestScenarios runs the scripts in testdata; docs/internals/testing.md lists their commands. After each command, every
 // node is also checked against the reference. Scripts run one at a time, because creating an engine writes
 // global variables of go-mysql-server.
 func TestScenarios(t *testing.T) {
