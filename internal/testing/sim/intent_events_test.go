@@ -102,7 +102,7 @@ func (h *intentHistory) recordRequest(next *event, step intent.Step) (losses []i
 	case eventSeparation:
 		collision := step.Before.Conflicts[next.Resolved[0]]
 		losses = step.CheckSeparation(collision, newValue(collision.Table, "tag", next.SeparatedTag), next.SeparatedKey)
-		step.RecordSeparation()
+		step.RecordSeparation(collision, next.SeparatedTag, h.listKeyParentTables(collision.Table))
 	case eventRevert:
 		targets := h.listRequests(next.Targets)
 		if next.IsUndo {

@@ -70,6 +70,16 @@ func listKeyColumns(table string) []string {
 	return []string{"id"}
 }
 
+// listKeyParentTables returns the tables to which the primary key of table refers.
+func (h *intentHistory) listKeyParentTables(table string) (parentTables []string) {
+	for _, declared := range h.workload.listForeignKeys() {
+		if declared.childTable == table && slices.Contains(listKeyColumns(table), declared.childColumns[0]) {
+			parentTables = append(parentTables, declared.parentTable)
+		}
+	}
+	return parentTables
+}
+
 func queryTable(t testing.TB, reader *engine.Session, query string) (result listedTable) {
 	_, err := reader.Execute(context.Background(), query, engine.RowHandler{
 		HandleColumns: func(columns []engine.Column) error {

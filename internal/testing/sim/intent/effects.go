@@ -134,11 +134,17 @@ func (s Step) findUnrevertedRows(targets []*Request) (losses []Loss) {
 	}
 	actual := s.After.describeRows()
 	for _, key := range sortKeys(changes) {
-		if expected := changes[key].before; actual[key] != expected {
+		if expected := changes[key].before; actual[key] != expected && (expected != "" || !s.After.isWithheldForChild(key)) {
 			losses = append(losses, newLoss(IncompleteRevert, "%s key %d shows %q; expected %q", key.table, key.key, actual[key], expected))
 		}
 	}
 	return losses
+}
+
+// isWithheldForChild reports whether the row under key is in a delete conflict, and has a shown child.
+func (o *Observation) isWithheldForChild(key rowKey) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return open.Kind == "delete" && open.getKey() == key }) &&
+		slices.ContainsFunc(o.References, func(reference Reference) bool { return reference.ParentTag == o.getTag(key) })
 }
 
 // findMissingMovedChildren returns each row that the transaction target gave to another parent by a key update, and that its own parent lacks

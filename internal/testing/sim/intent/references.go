@@ -40,6 +40,8 @@ type referenceFact struct {
 	// isWritten is false if the request only gave the child's reference to another parent.
 	isWritten  bool
 	replacedBy []*Request
+	// chosenBy lists the requests that gave the child this parent, if author only changed the parent's key.
+	chosenBy []*Request
 	// acceptances lists the requests that saw the reference in a conflict, each with the parent that it left the child.
 	acceptances []referenceFact
 }
@@ -54,7 +56,37 @@ func (s Step) recordReferences(isWrite bool) {
 	}
 	for _, after := range s.After.References {
 		if isWrite && after.ParentTag != 0 && !s.hasParent(s.Before, after) {
-			s.references = append(s.references, &referenceFact{Reference: after, author: s.Request, isWritten: !s.hasParentKey(s.Before, after)})
+			s.references = append(s.references, &referenceFact{
+				Reference: after, author: s.Request, isWritten: !s.hasParentKey(s.Before, after), chosenBy: s.listParentChoices(after),
+			})
+		}
+	}
+}
+
+// listParentChoices returns the authors of the references that the request replaced by written, and that had the same parent.
+func (s Step) listParentChoices(written Reference) (authors []*Request) {
+	for _, known := range s.references {
+		if known.ParentTag == written.ParentTag && s.isSameForeignKey(known.Reference, written) && slices.Equal(s.filterKnown(known.replacedBy), []*Request{s.Request}) {
+			authors = append(append(authors, known.author), known.chosenBy...)
+		}
+	}
+	return authors
+}
+
+// filterKnown returns those of requests that the node holds.
+func (s Step) filterKnown(requests []*Request) []*Request {
+	return slices.DeleteFunc(slices.Clone(requests), func(request *Request) bool { return !s.Knows(request) })
+}
+
+// revertReferences ends the references that target wrote. A cascade that only followed such a reference's parent to another key ends
+// too, if the child has got back the reference that it had before target.
+func (s Step) revertReferences(target *Request) {
+	for _, known := range s.references {
+		if known.author == target || slices.Contains(known.chosenBy, target) && s.Knows(known.author) &&
+			slices.ContainsFunc(target.step.Before.References, func(prior Reference) bool {
+				return s.isSameForeignKey(prior, known.Reference) && s.hasParentKey(s.After, prior)
+			}) {
+			known.replacedBy = append(known.replacedBy, s.Request)
 		}
 	}
 }

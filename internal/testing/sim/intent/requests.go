@@ -225,11 +225,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 	for _, target := range targets {
 		maps.Copy(s.Request.changedKeys, target.changedKeys)
 		s.recordRevertedRows(target)
-		for _, reference := range s.references {
-			if reference.author == target {
-				reference.replacedBy = append(reference.replacedBy, s.Request)
-			}
-		}
+		s.revertReferences(target)
 		s.replaceFacts(func(known *fact) bool {
 			return known.author == target || slices.Contains(target.values, known.Value) && !slices.Contains(target.heldFacts, known) ||
 				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||

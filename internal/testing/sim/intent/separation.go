@@ -27,8 +27,15 @@ func (s Step) CheckSeparation(collision Conflict, tag Value, key int) (losses []
 	return losses
 }
 
-// RecordSeparation records a separation. It decides the keys of the rows that it moves, and discards no value.
-func (s Step) RecordSeparation() {
+// RecordSeparation records the separation of the row with tag. It decides the keys of the rows that it moves, and discards no value.
+// Its author names the whole key, including the references to keyParentTables, and so decides a conflict of collision's key.
+func (s Step) RecordSeparation(collision Conflict, tag int, keyParentTables []string) {
+	hasKeyConflict := slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool { return open.IsAboutKey && open.getKey() == collision.getKey() })
+	for _, known := range s.references {
+		if hasKeyConflict && known.Child.Tag == tag && slices.Contains(keyParentTables, known.ParentTable) && s.Knows(known.author) {
+			known.replacedBy = append(known.replacedBy, s.Request)
+		}
+	}
 	s.replaceFacts(func(known *fact) bool { return known.kind == factLocation && s.isRelocated(known) })
 	s.recordCascades()
 	s.addWrittenReferences()
