@@ -69,29 +69,29 @@ type interruptedAbbreviation struct {
 
 // measureRate returns the bytes a second of the period that has just ended, or 0. The link is the bottleneck once slow
 // start has ended, unless the buffer is filling.
-func (l *Link) measureRate(state *requestAbbreviation) (rate float64) {
-	if !l.hasEndedSlowStart || state.measuredSince != 0 && l.machine.now < state.measuredSince+abbreviationPeriod {
+func (r *receiver) measureRate(state *requestAbbreviation) (rate float64) {
+	if !r.link.window.hasEndedSlowStart || state.measuredSince != 0 && r.link.machine.now < state.measuredSince+abbreviationPeriod {
 		return 0
 	}
-	if state.measuredSince != 0 && l.bufferedBytes < maxBufferedBytes/2 {
-		rate = float64(l.receivedBytes-state.measuredSinceByte) / (l.machine.now - state.measuredSince).Seconds()
+	if state.measuredSince != 0 && r.bufferedBytes < maxBufferedBytes/2 {
+		rate = float64(r.receivedBytes-state.measuredSinceByte) / (r.link.machine.now - state.measuredSince).Seconds()
 	}
-	state.measuredSince, state.measuredSinceByte = l.machine.now, l.receivedBytes
+	state.measuredSince, state.measuredSinceByte = r.link.machine.now, r.receivedBytes
 	return rate
 }
 
 // considerAbbreviation is called for each Data of answered, with its length.
-func (l *Link) considerAbbreviation(answered *request, byteCount int) {
-	m, state := l.machine, &answered.abbreviation
+func (r *receiver) considerAbbreviation(answered *request, byteCount int) {
+	m, state := r.link.machine, &answered.abbreviation
 	state.byteCount += byteCount
-	rate, averageRate := l.measureRate(state), float64(state.byteCount)/max(m.now-answered.sentAt, abbreviationPeriod).Seconds()
+	rate, averageRate := r.measureRate(state), float64(state.byteCount)/max(m.now-answered.sentAt, abbreviationPeriod).Seconds()
 	// A fast link also delivers little in a period in which either node is busy, so one fast period decides.
-	l.hasBeenFast = l.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate
-	isLinkBound := !l.hasBeenFast && answered.measureUnexpandedBytes() < maxAbbreviatedBytes
-	state.defersMerge = state.defersMerge && !l.hasBeenFast
+	r.hasBeenFast = r.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate
+	isLinkBound := !r.hasBeenFast && answered.measureUnexpandedBytes() < maxAbbreviatedBytes
+	state.defersMerge = state.defersMerge && !r.hasBeenFast
 	if !isLinkBound && state.isRequested && !state.isWithdrawn {
 		state.isWithdrawn = true
-		l.send(&AbbreviationRequest{ID: answered.id, IsWithdrawn: true})
+		r.link.send(&AbbreviationRequest{ID: answered.id, IsWithdrawn: true})
 	}
 	if _, canStage := m.replica.(SegmentStager); !canStage || rate == 0 || !isLinkBound || answered.isBulk {
 		return
@@ -103,7 +103,7 @@ func (l *Link) considerAbbreviation(answered *request, byteCount int) {
 		return
 	}
 	missing := slices.Collect(maps.Values(answered.missing))
-	isAwaited := slices.ContainsFunc(m.links, func(other *Link) bool { return !other.options.IsOneShot && other.lacksAll(missing) })
+	isAwaited := slices.ContainsFunc(m.links, func(other *Link) bool { return !other.options.IsOneShot && other.peerSet.lacksAll(missing) })
 	if !state.isRequested && (!isAwaited || isLongerThan(minUnrelayedDuration)) {
 		answered.requestAbbreviation()
 	}

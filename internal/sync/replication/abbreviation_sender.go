@@ -50,10 +50,10 @@ type responseAbbreviation struct {
 	storedBytes, abbreviatedBytes int64
 }
 
-func (l *Link) receiveAbbreviationRequest(received *AbbreviationRequest) {
-	l.lastAbbreviationRequest = received
-	_, hasRows := l.machine.replica.(Abbreviator)
-	for _, queued := range l.responses {
+func (r *responder) receiveAbbreviationRequest(received *AbbreviationRequest) {
+	r.lastAbbreviationRequest = received
+	_, hasRows := r.link.machine.replica.(Abbreviator)
+	for _, queued := range r.responses {
 		switch source, isLog := queued.source.(*logSource); {
 		case !hasRows || !isLog || queued.id != received.ID:
 		case received.IsWithdrawn:
@@ -78,7 +78,7 @@ func (m *Machine) abbreviateResponses() {
 	var next *response
 	nextIndex := 0
 	for _, link := range m.links {
-		for _, queued := range link.responses {
+		for _, queued := range link.responder.responses {
 			if queued.abbreviation == nil {
 				continue
 			}

@@ -69,12 +69,12 @@ func (m *Machine) refresh() {
 	}
 	m.hasUnannounced, m.mayAcceptOffer = true, true
 	for _, link := range m.links {
-		if link.hasHello {
+		if link.comparison.hasHello {
 			maps.Copy(link.unannounced, tips)
 			link.unannouncedExpired = append(link.unannouncedExpired, expired...)
 		}
-		if link.common != nil {
-			link.moveToCommon(added, len(expired) == 0)
+		if link.peerSet.common != nil {
+			link.peerSet.moveToCommon(added, len(expired) == 0)
 		}
 	}
 	if len(expired) > 0 {
@@ -105,7 +105,7 @@ func (m *Machine) announce() {
 	}
 	includesWideArea := m.isWideAreaAnnouncementDue()
 	for _, link := range m.links {
-		if includesWideArea || !link.isBetweenServers && link.roundTrip < minWideAreaRoundTrip || !link.hasCompleted {
+		if includesWideArea || !link.isBetweenServers && link.comparison.roundTrip < minWideAreaRoundTrip || !link.checkpoint.hasCompleted {
 			link.flushAnnouncement()
 		}
 	}
@@ -133,9 +133,9 @@ func (m *Machine) isWideAreaAnnouncementDue() bool {
 func (l *Link) flushAnnouncement() {
 	// An unresponsive peer gets one announcement when it answers, instead of a queue of them.
 	if len(l.unannounced) > 0 && l.IsCompared() && l.IsResponsive() {
-		l.flushAvailability() // or the peer would conclude that it needs the log
+		l.blockExchange.flushAvailability() // or the peer would conclude that it needs the log
 		l.sendExpiredCommits(l.unannouncedExpired)
-		l.send(l.abbreviateTips(sortTips(l.unannounced)))
+		l.send(l.tipDictionary.abbreviateTips(sortTips(l.unannounced)))
 		l.unannounced, l.unannouncedExpired = map[causal.Epoch]Tip{}, nil
 	}
 }
@@ -154,14 +154,14 @@ func (d *tipDictionary) abbreviateTips(tips []Tip) *Announcement {
 }
 
 // expandTips returns the tips of an announcement. Those of its advances have one byte of fingerprint.
-func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
+func (d *tipDictionary) expandTips(announcement *Announcement) ([]Tip, error) {
 	tips := slices.Clone(announcement.Tips)
-	l.receivedDots = append(l.receivedDots, getVector(tips[:min(len(tips), maxDictionaryEpochCount-len(l.receivedDots))])...)
+	d.receivedDots = append(d.receivedDots, getVector(tips[:min(len(tips), maxDictionaryEpochCount-len(d.receivedDots))])...)
 	for _, advance := range announcement.Advances {
-		if advance.Index >= uint64(len(l.receivedDots)) || l.receivedDots[advance.Index].Sequence+advance.CommitCount > causal.MaxSequence {
+		if advance.Index >= uint64(len(d.receivedDots)) || d.receivedDots[advance.Index].Sequence+advance.CommitCount > causal.MaxSequence {
 			return nil, fmt.Errorf("%w: an advance of %d commits at index %d continues no announced epoch", ErrProtocol, advance.CommitCount, advance.Index)
 		}
-		dot := &l.receivedDots[advance.Index]
+		dot := &d.receivedDots[advance.Index]
 		dot.Sequence += advance.CommitCount
 		tips = append(tips, Tip{*dot, uint64(advance.Fingerprint[0]) << firstByteShift})
 	}
@@ -170,21 +170,21 @@ func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
 
 func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 	m := l.machine
-	tips, err := l.expandTips(announcement)
+	tips, err := l.tipDictionary.expandTips(announcement)
 	if err := cmp.Or(err, m.checkFingerprints(l, announcement.Tips, math.MaxUint64), m.checkFingerprints(l, tips, math.MaxUint8<<firstByteShift)); err != nil {
 		return err
 	}
 	confirmed := causal.Coverage{}
 	for _, tip := range tips {
-		l.addHeld(tip.Dot)
+		l.peerSet.addHeld(tip.Dot)
 		if m.graph.Covers(causal.Dot{Epoch: tip.Epoch, Sequence: 1}) {
 			confirmed.Add(tip.Dot)
 		}
 	}
-	if l.mayOffer = true; len(confirmed) > 0 {
+	if l.requester.mayOffer = true; len(confirmed) > 0 {
 		l.queueConfirmation(confirmed)
 	}
-	return checkEpochCount(len(l.ahead))
+	return checkEpochCount(len(l.peerSet.ahead))
 }
 
 // checkFingerprints compares the bits in mask of the chain hashes of equal tips. Where one side is ahead, applying its next
@@ -213,12 +213,12 @@ type confirmer struct {
 
 // queueConfirmation confirms l.common and announced, which Machine.local can lack as yet, except where the peer lacks their history.
 func (l *Link) queueConfirmation(announced causal.Coverage) {
-	if l.common == nil || l.isPeerProvisional {
+	if l.peerSet.common == nil || l.isPeerProvisional {
 		return
 	}
-	m, confirmed := l.machine, l.common.Clone()
+	m, confirmed := l.machine, l.peerSet.common.Clone()
 	confirmed.Unite(announced)
-	for _, ranges := range l.peerGaps {
+	for _, ranges := range l.peerHistory.peerGaps {
 		confirmed.Truncate(ranges)
 	}
 	if !confirmed.IsEmpty() {

@@ -110,7 +110,7 @@ func (m *Machine) scheduleDecoding() {
 			if segment.state != stateBuffered {
 				continue
 			}
-			if m.isBufferFull() && (segmentIndex > 0 || len(segment.item) > smallSegmentBytes && pending != pending.link.findOldestRequest()) {
+			if m.isBufferFull() && (segmentIndex > 0 || len(segment.item) > smallSegmentBytes && pending != pending.link.requester.findOldestRequest()) {
 				break
 			}
 			m.decode(segment)
@@ -121,7 +121,7 @@ func (m *Machine) scheduleDecoding() {
 // decode finds the dependencies of segment in its headers. Apply decodes and verifies the rest.
 func (m *Machine) decode(segment *pendingSegment) {
 	segment.state = stateDecoding
-	segment.request.link.addBufferedBytes(-len(segment.item))
+	segment.request.link.receiver.addBufferedBytes(-len(segment.item))
 	m.waiting.Add(segment.size, len(segment.item))
 	m.decodingCount++
 	var err error
@@ -186,7 +186,7 @@ func (m *Machine) dropSegments(pending *request, firstIndex int, abandon func(ca
 		case stateApplying:
 			return false
 		case stateBuffered:
-			pending.link.addBufferedBytes(-len(segment.item))
+			pending.link.receiver.addBufferedBytes(-len(segment.item))
 		default:
 			m.waiting.addSigned(segment.size, len(segment.item), -1)
 		}

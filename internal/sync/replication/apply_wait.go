@@ -50,8 +50,8 @@ func (r *request) isArriving() bool {
 // together share it.
 func (m *Machine) getUploadDeadline() (deadline time.Duration) {
 	for _, link := range m.links {
-		if end := link.openedAt + maxUploadWait; end > max(m.now, deadline) && !link.hasCaughtUp {
-			if oldest := link.findOldestRequest(); !link.IsCompared() || oldest != nil && oldest.isArriving() {
+		if end := link.openedAt + maxUploadWait; end > max(m.now, deadline) && !link.checkpoint.hasCaughtUp {
+			if oldest := link.requester.findOldestRequest(); !link.IsCompared() || oldest != nil && oldest.isArriving() {
 				deadline = end
 			}
 		}

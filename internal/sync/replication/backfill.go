@@ -53,14 +53,14 @@ func (b *backfill) isReceivingFrom(link *Link) bool {
 func (b *backfill) getWaitStart() time.Duration { return b.sentAt }
 
 func (b *backfill) canMoveTo(other *Link) bool {
-	ranges := other.listHistory()
-	_, prunedCount := other.findPrunedHistory(ranges)
-	return other.hasCaughtUp && len(ranges) > 0 && prunedCount == 0
+	ranges := other.peerHistory.listHistory()
+	_, prunedCount := other.peerHistory.findPrunedHistory(ranges)
+	return other.checkpoint.hasCaughtUp && len(ranges) > 0 && prunedCount == 0
 }
 
 func (b *backfill) stopReceiving() {
 	if b != nil && b.requestID != 0 {
-		b.link.keepPartialItem(&b.assembly)
+		b.link.receiver.keepPartialItem(&b.assembly)
 		b.link.send(&Cancel{ID: b.requestID})
 		b.requestID, b.link.machine.historyStoppedAt = 0, b.link.machine.now
 	}
@@ -68,16 +68,16 @@ func (b *backfill) stopReceiving() {
 
 // listHistory returns the commits of the first gap that the peer has announced, unless it can supply none. They are causally
 // closed within the gap. The peer sends those that precede its own pending history, and refuses the rest.
-func (l *Link) listHistory() (ranges []causal.Range) {
-	m := l.machine
-	if len(m.gaps) == 0 || !l.IsCompared() || !l.IsResponsive() || l.isFinishSent || l.hasRefusedHistory || l.receiveErr != nil {
+func (h *peerHistory) listHistory() (ranges []causal.Range) {
+	m := h.link.machine
+	if len(m.gaps) == 0 || !h.link.IsCompared() || !h.link.IsResponsive() || h.link.isFinishSent || h.hasRefusedHistory || h.link.drain.receiveErr != nil {
 		return nil
 	}
 	hasAvailable := false
 	for _, pending := range m.gaps[0].ListRanges() {
-		if pending.Last = min(pending.Last, l.getHeld(pending.Epoch)); pending.First <= pending.Last {
+		if pending.Last = min(pending.Last, h.link.peerSet.getHeld(pending.Epoch)); pending.First <= pending.Last {
 			ranges = append(ranges, pending)
-			hasAvailable = hasAvailable || !l.isPendingAtPeer(causal.Dot{Epoch: pending.Epoch, Sequence: pending.First})
+			hasAvailable = hasAvailable || !h.isPendingAtPeer(causal.Dot{Epoch: pending.Epoch, Sequence: pending.First})
 		}
 	}
 	if !hasAvailable {
@@ -87,10 +87,10 @@ func (l *Link) listHistory() (ranges []causal.Range) {
 }
 
 // findPrunedHistory returns the last commit of each of ranges that the peer has pruned, and the number of such commits.
-func (l *Link) findPrunedHistory(ranges []causal.Range) (pruned causal.Coverage, commitCount uint64) {
+func (h *peerHistory) findPrunedHistory(ranges []causal.Range) (pruned causal.Coverage, commitCount uint64) {
 	pruned = causal.Coverage{}
 	for _, pending := range ranges {
-		if last := min(pending.Last, l.peerPruned[pending.Epoch]); last >= pending.First {
+		if last := min(pending.Last, h.peerPruned[pending.Epoch]); last >= pending.First {
 			pruned[pending.Epoch], commitCount = last, commitCount+last-pending.First+1
 		}
 	}
@@ -98,14 +98,14 @@ func (l *Link) findPrunedHistory(ranges []causal.Range) (pruned causal.Coverage,
 }
 
 // isNeededForHistory reports whether a one-shot link must stay open for this node's history.
-func (l *Link) isNeededForHistory() bool {
-	current := l.machine.backfill
-	return current != nil && current.link == l || (current == nil || l.options.IsOneShot) && len(l.listHistory()) > 0
+func (h *peerHistory) isNeededForHistory() bool {
+	current := h.link.machine.backfill
+	return current != nil && current.link == h.link || (current == nil || h.link.options.IsOneShot) && len(h.listHistory()) > 0
 }
 
 func (m *Machine) scheduleBackfill() {
 	current := m.backfill
-	if current != nil && current.link.isUnresponsive && len(m.links) > 1 {
+	if current != nil && current.link.liveness.isUnresponsive && len(m.links) > 1 {
 		current.stopReceiving()
 	}
 	switch {
@@ -138,30 +138,31 @@ func (m *Machine) startBackfill() {
 	var best *Link
 	leastPrunedCount := uint64(math.MaxUint64)
 	for _, link := range m.links {
-		if ranges := link.listHistory(); len(ranges) > 0 {
-			_, prunedCount := link.findPrunedHistory(ranges)
-			if prunedCount < leastPrunedCount || prunedCount == leastPrunedCount && link.hasCaughtUp && (!best.hasCaughtUp || link.penaltyEndsAt < best.penaltyEndsAt) {
+		if ranges := link.peerHistory.listHistory(); len(ranges) > 0 {
+			_, prunedCount := link.peerHistory.findPrunedHistory(ranges)
+			if prunedCount < leastPrunedCount || prunedCount == leastPrunedCount && link.HasCaughtUp() &&
+				(!best.HasCaughtUp() || link.requester.penaltyEndsAt < best.requester.penaltyEndsAt) {
 				best, leastPrunedCount = link, prunedCount
 			}
 		}
 	}
 	switch {
-	case best == nil || !best.hasCaughtUp:
+	case best == nil || !best.checkpoint.hasCaughtUp:
 	case leastPrunedCount == 0:
-		ranges := best.listHistory()
+		ranges := best.peerHistory.listHistory()
 		m.lastRequestID++
-		best.startTransfer()
+		best.requester.startTransfer()
 		m.backfill = &backfill{link: best, requestID: m.lastRequestID, sentAt: m.now, missingCommitCount: causal.CountCommits(ranges)}
-		best.send(&LogRequest{ID: m.lastRequestID, Order: backfillOrder, Ranges: ranges, Resume: best.getResumePoint(&m.backfill.assembly)})
-	case best.options.IsOneShot || best.isFinishRequested || m.isDue(max(best.prunedAt, m.historyStoppedAt)+abandonmentDelay):
-		pruned, _ := best.findPrunedHistory(best.listHistory())
+		best.send(&LogRequest{ID: m.lastRequestID, Order: backfillOrder, Ranges: ranges, Resume: best.receiver.getResumePoint(&m.backfill.assembly)})
+	case best.options.IsOneShot || best.isFinishRequested || m.isDue(max(best.peerHistory.prunedAt, m.historyStoppedAt)+abandonmentDelay):
+		pruned, _ := best.peerHistory.findPrunedHistory(best.peerHistory.listHistory())
 		m.backfill = &backfill{link: best}
 		m.backfill.startTask(func(ctx context.Context) error { return m.replica.AbandonHistory(ctx, pruned) })
 	}
 }
 
 func (b *backfill) takeSegments() (segments []*commit.Segment) {
-	b.link.addBufferedBytes(-max(0, b.byteCount-backfillBatchBytes))
+	b.link.receiver.addBufferedBytes(-max(0, b.byteCount-backfillBatchBytes))
 	segments, b.segments, b.byteCount, b.stagedCount = b.segments, nil, 0, 0
 	return segments
 }
@@ -178,7 +179,7 @@ func (b *backfill) startTask(run func(context.Context) error) {
 }
 
 func (b *backfill) receiveData(data *Data) error {
-	item, err := b.link.assembleItem(&b.assembly, data)
+	item, err := b.link.receiver.assembleItem(&b.assembly, data)
 	if item == nil {
 		return err
 	}
@@ -191,7 +192,7 @@ func (b *backfill) receiveData(data *Data) error {
 		b.firstArrivedAt, b.stagedAt = b.link.machine.now, b.link.machine.now
 	}
 	b.segments, b.byteCount = append(b.segments, segment), b.byteCount+len(item)
-	b.link.addBufferedBytes(min(len(item), max(0, b.byteCount-backfillBatchBytes)))
+	b.link.receiver.addBufferedBytes(min(len(item), max(0, b.byteCount-backfillBatchBytes)))
 	if b.missingCommitCount -= causal.CountCommits(ranges); b.missingCommitCount <= 0 {
 		b.requestID = 0
 	}
@@ -200,13 +201,13 @@ func (b *backfill) receiveData(data *Data) error {
 
 func (b *backfill) receivePruned(pruned *Pruned) {
 	link := b.link
-	b.requestID, link.hasRefusedHistory = 0, !b.havePeerGapsChanged
-	if link.peerPruned == nil {
-		link.peerPruned, link.prunedAt = causal.Coverage{}, link.machine.now
+	b.requestID, link.peerHistory.hasRefusedHistory = 0, !b.havePeerGapsChanged
+	if link.peerHistory.peerPruned == nil {
+		link.peerHistory.peerPruned, link.peerHistory.prunedAt = causal.Coverage{}, link.machine.now
 	}
 	for _, dot := range pruned.Dots {
-		link.hasRefusedHistory = link.hasRefusedHistory && link.peerPruned.Covers(dot)
-		link.peerPruned.Add(dot)
+		link.peerHistory.hasRefusedHistory = link.peerHistory.hasRefusedHistory && link.peerHistory.peerPruned.Covers(dot)
+		link.peerHistory.peerPruned.Add(dot)
 	}
 }
 

@@ -16,6 +16,8 @@ func (m *PendingHistory) code(c *coder) { codeEpochList(c, &m.Ranges, c.codeRang
 
 // peerHistory is what a link knows of the peer's log.
 type peerHistory struct {
+	link *Link
+
 	peerGaps map[causal.Epoch][]causal.Range
 	// peerPruned has the commits that the peer has refused as pruned, first at prunedAt.
 	peerPruned causal.Coverage
@@ -35,37 +37,37 @@ func (m *Machine) refreshGaps() {
 	m.gaps, m.output.HasLinkChanged = gaps, true
 	message := &PendingHistory{gaps.ListRanges()}
 	for _, link := range m.links {
-		if link.hasHello {
+		if link.comparison.hasHello {
 			link.send(message)
 		}
 	}
 }
 
-func (l *Link) receivePendingHistory(received *PendingHistory) {
-	if history := l.machine.backfill; history.isReceivingFrom(l) {
+func (h *peerHistory) receivePendingHistory(received *PendingHistory) {
+	if history := h.link.machine.backfill; history.isReceivingFrom(h.link) {
 		history.havePeerGapsChanged = true
 	}
 	confirmed := causal.Coverage{}
-	for epoch := range l.peerGaps {
-		if l.common != nil {
-			confirmed[epoch] = l.getHeld(epoch)
+	for epoch := range h.peerGaps {
+		if h.link.peerSet.common != nil {
+			confirmed[epoch] = h.link.peerSet.getHeld(epoch)
 		}
 	}
-	l.peerGaps, l.hasRefusedHistory, l.machine.output.HasLinkChanged = map[causal.Epoch][]causal.Range{}, false, true
+	h.peerGaps, h.hasRefusedHistory, h.link.machine.output.HasLinkChanged = map[causal.Epoch][]causal.Range{}, false, true
 	for _, pending := range received.Ranges {
-		l.peerGaps[pending.Epoch] = append(l.peerGaps[pending.Epoch], pending)
+		h.peerGaps[pending.Epoch] = append(h.peerGaps[pending.Epoch], pending)
 	}
 	if len(confirmed) > 0 {
-		l.queueConfirmation(confirmed)
+		h.link.queueConfirmation(confirmed)
 	}
 }
 
 // isPendingAtPeer reports whether the peer holds only the rows of dot.
-func (l *Link) isPendingAtPeer(dot causal.Dot) bool {
-	return slices.ContainsFunc(l.peerGaps[dot.Epoch], func(pending causal.Range) bool { return pending.Contains(dot) })
+func (h *peerHistory) isPendingAtPeer(dot causal.Dot) bool {
+	return slices.ContainsFunc(h.peerGaps[dot.Epoch], func(pending causal.Range) bool { return pending.Contains(dot) })
 }
 
 // IsAwaitingOnlyHistory reports whether each side shows all that the other held at the start, and one lacks history.
 func (l *Link) IsAwaitingOnlyHistory() bool {
-	return l.hasCompleted && l.machine.isConfirmed(l) && l.machine.snapshotImport == nil && len(l.machine.gaps)+len(l.peerGaps) > 0
+	return l.checkpoint.hasCompleted && l.machine.isConfirmed(l) && l.machine.snapshotImport == nil && len(l.machine.gaps)+len(l.peerHistory.peerGaps) > 0
 }

@@ -16,7 +16,7 @@ func (m *Machine) hasOnePeer() bool {
 
 // isCatchingUp reports whether this node has one peer, and lacks commits that the peer held when a link opened.
 func (m *Machine) isCatchingUp() bool {
-	return m.hasOnePeer() && slices.ContainsFunc(m.links, func(link *Link) bool { return !link.hasCaughtUp })
+	return m.hasOnePeer() && slices.ContainsFunc(m.links, func(link *Link) bool { return !link.checkpoint.hasCaughtUp })
 }
 
 func (m *Machine) isMergingBacklog() bool {
@@ -25,12 +25,12 @@ func (m *Machine) isMergingBacklog() bool {
 
 // isAfterBacklog reports whether offered commits should be claimed only after the backlog.
 func (m *Machine) isAfterBacklog(ranges []causal.Range) bool {
-	isAnnounced := func(link *Link) bool { return link.common != nil && !link.lacksAll(ranges) }
+	isAnnounced := func(link *Link) bool { return link.peerSet.common != nil && !link.peerSet.lacksAll(ranges) }
 	return m.isMergingBacklog() || m.isCatchingUp() && !slices.ContainsFunc(m.links, isAnnounced)
 }
 
 // isWaitingForBacklog reports whether the link's next request would have only commits that follow the backlog's merge.
 func (l *Link) isWaitingForBacklog() bool {
 	m := l.machine
-	return m.isMergingBacklog() && len(dropSatisfied(l.awaitedHere, m.isClaimed)) == 0
+	return m.isMergingBacklog() && len(dropSatisfied(l.checkpoint.awaitedHere, m.isClaimed)) == 0
 }

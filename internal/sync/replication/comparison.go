@@ -17,6 +17,8 @@ var ErrVersionMismatch = errors.New("sync protocol version mismatch")
 // comparison is the state of the exchange that opens a link. Each side sends Hello, Summary, an
 // AncestryQuery if it needs one, and Comparison.
 type comparison struct {
+	link *Link
+
 	hasHello, hasSummary, isQueryAnswered, isComparedByPeer bool
 	// roundTrip is the time from Hello to Summary.
 	roundTrip time.Duration
@@ -40,59 +42,59 @@ func getVector(tips []Tip) causal.Vector {
 	return vector
 }
 
-func (l *Link) sendHello() {
+func (c *comparison) sendHello() {
 	hello := &Hello{Version: ProtocolVersion}
-	for _, baseline := range l.options.Baselines {
+	for _, baseline := range c.link.options.Baselines {
 		hello.Baselines = append(hello.Baselines, baseline.getDigest())
 	}
-	l.send(hello)
+	c.link.send(hello)
 }
 
-func (l *Link) receiveHello(hello *Hello) error {
+func (c *comparison) receiveHello(hello *Hello) error {
 	if hello.Version != ProtocolVersion {
 		return fmt.Errorf("%w: %s speaks version %d and its peer version %d; upgrade the node with the lower one",
-			ErrVersionMismatch, l.options.Member, hello.Version, ProtocolVersion)
+			ErrVersionMismatch, c.link.options.Member, hello.Version, ProtocolVersion)
 	}
-	m := l.machine
+	m := c.link.machine
 	m.refresh()
 	tips := listTips(m.localPaths)
-	l.hasHello, l.awaitedThere = true, getVector(tips)
+	c.hasHello, c.link.checkpoint.awaitedThere = true, getVector(tips)
 	summary := &Summary{Tips: tips}
-	for _, baseline := range l.options.Baselines {
+	for _, baseline := range c.link.options.Baselines {
 		if index := slices.Index(hello.Baselines, baseline.getDigest()); index >= 0 {
 			summary = baseline.encodeSummary(uint64(index)+1, tips)
 			break
 		}
 	}
-	l.acceptorTips = tips
+	c.acceptorTips = tips
 	if len(m.gaps) > 0 {
-		l.send(&PendingHistory{m.gaps.ListRanges()})
+		c.link.send(&PendingHistory{m.gaps.ListRanges()})
 	}
-	l.send(summary)
+	c.link.send(summary)
 	return nil
 }
 
-func (l *Link) receiveSummary(summary *Summary) error {
-	m := l.machine
-	tips, err := summary.decodeTips(l.options.Baselines)
+func (c *comparison) receiveSummary(summary *Summary) error {
+	m := c.link.machine
+	tips, err := summary.decodeTips(c.link.options.Baselines)
 	if err != nil {
 		return err
 	}
-	l.hasSummary, l.roundTrip, l.receivedTips, l.awaitedHere, l.options.Baselines = true, m.now-l.openedAt, tips, getVector(tips), nil
-	if l.options.IsOutbound {
-		l.acceptorTips = tips
+	c.hasSummary, c.roundTrip, c.receivedTips, c.link.checkpoint.awaitedHere, c.link.options.Baselines = true, m.now-c.link.openedAt, tips, getVector(tips), nil
+	if c.link.options.IsOutbound {
+		c.acceptorTips = tips
 	}
 
 	var unknown []causal.Epoch
-	for _, tip := range l.receivedTips {
+	for _, tip := range c.receivedTips {
 		if _, isKnown := m.graph.GetRecord(tip.Epoch); !isKnown {
 			unknown = append(unknown, tip.Epoch)
 		}
 	}
 	if len(unknown) == 0 {
-		return l.compare(nil)
+		return c.compare(nil)
 	}
-	l.send(&AncestryQuery{Epochs: unknown})
+	c.link.send(&AncestryQuery{Epochs: unknown})
 	return nil
 }
 
@@ -103,60 +105,60 @@ func checkEpochCount(count int) error {
 	return nil
 }
 
-func (l *Link) receiveAncestryQuery(query *AncestryQuery) {
-	m := l.machine
-	l.isQueryAnswered = true
-	known, predecessors := m.graph.Expand(getVector(l.receivedTips)), m.graph.NewSet(nil)
+func (c *comparison) receiveAncestryQuery(query *AncestryQuery) {
+	m := c.link.machine
+	c.isQueryAnswered = true
+	known, predecessors := m.graph.Expand(getVector(c.receivedTips)), m.graph.NewSet(nil)
 	for _, epoch := range query.Epochs {
 		record, _ := m.graph.GetRecord(epoch)
 		predecessors.AddWithPredecessors(record.Continues)
 	}
 	// If the peer's disk was restored, this node may not know where their shares of the peer's own epochs part.
-	ancestry, expired := predecessors.SummarizeMissing(known, l.options.Member)
+	ancestry, expired := predecessors.SummarizeMissing(known, c.link.options.Member)
 	for _, dot := range predecessors.ListCommonTips(known) {
 		ancestry.Add(dot)
 	}
-	l.sendExpiredCommits(expired)
-	l.send(&Ancestry{listDots(ancestry)})
+	c.link.sendExpiredCommits(expired)
+	c.link.send(&Ancestry{listDots(ancestry)})
 }
 
 // compare computes the peer's commit set from its summary and the ancestry of the epochs unknown here.
-func (l *Link) compare(ancestry []causal.Dot) error {
-	m := l.machine
-	if err := m.checkFingerprints(l, l.receivedTips, math.MaxUint64); err != nil {
+func (c *comparison) compare(ancestry []causal.Dot) error {
+	m := c.link.machine
+	if err := m.checkFingerprints(c.link, c.receivedTips, math.MaxUint64); err != nil {
 		return err
 	}
 	m.refreshAndScheduleAnnouncement() // for the epochs that receiveSummary has found in the graph
-	l.common, l.ahead = m.graph.NewSet(nil), causal.Coverage{}
-	for _, tip := range l.receivedTips {
-		l.addHeld(tip.Dot)
+	c.link.peerSet.common, c.link.peerSet.ahead = m.graph.NewSet(nil), causal.Coverage{}
+	for _, tip := range c.receivedTips {
+		c.link.peerSet.addHeld(tip.Dot)
 	}
 	for _, dot := range ancestry {
-		l.addHeld(dot)
+		c.link.peerSet.addHeld(dot)
 	}
 	lost := causal.Coverage{}
-	for _, dot := range l.options.Confirmed {
-		if !l.common.Covers(dot) && m.local.Covers(dot) {
+	for _, dot := range c.link.options.Confirmed {
+		if !c.link.peerSet.common.Covers(dot) && m.local.Covers(dot) {
 			lost.Add(dot)
 		}
 	}
-	for _, own := range m.local.SelectNodes(func(node string) bool { return node == l.options.Member }).ListMissing(l.common) {
+	for _, own := range m.local.SelectNodes(func(node string) bool { return node == c.link.options.Member }).ListMissing(c.link.peerSet.common) {
 		lost.Add(causal.Dot{Epoch: own.Epoch, Sequence: own.Last})
 	}
-	l.mayOffer, m.output.HasLinkChanged = true, true
-	l.queueConfirmation(nil)
-	l.lostByPeer = listDots(lost)
-	l.offerAllSegments() // before the peer can request their commits from the log
-	l.send(&Comparison{Lost: l.lostByPeer, SentAtMillis: m.getTimestamp()})
+	c.link.requester.mayOffer, m.output.HasLinkChanged = true, true
+	c.link.queueConfirmation(nil)
+	c.lostByPeer = listDots(lost)
+	c.link.blockExchange.offerAllSegments() // before the peer can request their commits from the log
+	c.link.send(&Comparison{Lost: c.lostByPeer, SentAtMillis: m.getTimestamp()})
 	return nil
 }
 
-func (l *Link) receiveComparison(received *Comparison) {
+func (c *comparison) receiveComparison(received *Comparison) {
 	// A commit that this node wrote after its Summary can have reached the peer by another link.
-	l.isComparedByPeer, l.lost = true, slices.DeleteFunc(slices.Clone(received.Lost), l.machine.graph.Covers)
-	l.baseDelay, l.baseDelayAt = l.machine.getDelay(received.SentAtMillis), l.machine.now
-	l.machine.output.HasLinkChanged = true
-	if l.options.IsSiteFallback {
-		l.penaltyEndsAt = l.machine.now + penaltyDelay
+	c.isComparedByPeer, c.lost = true, slices.DeleteFunc(slices.Clone(received.Lost), c.link.machine.graph.Covers)
+	c.link.window.baseDelay, c.link.window.baseDelayAt = c.link.machine.getDelay(received.SentAtMillis), c.link.machine.now
+	c.link.machine.output.HasLinkChanged = true
+	if c.link.options.IsSiteFallback {
+		c.link.requester.penaltyEndsAt = c.link.machine.now + penaltyDelay
 	}
 }

@@ -11,6 +11,8 @@ import (
 // drain is the state of a link that cannot receive because this node's disk is full. It still sends, since this node can have
 // the only copy of its commits.
 type drain struct {
+	link *Link
+
 	// receiveErr ends the link once the peer holds drainTarget, the commit set of failedAt. It is cleared after receiveRetryDelay.
 	receiveErr                error
 	drainTarget               *causal.CommitSet
@@ -22,30 +24,30 @@ func (m *Machine) failReceiving(link *Link, cause error) {
 	switch {
 	case !errors.Is(cause, disk.ErrFull):
 		m.Abort(link, cause)
-	case link.receiveErr == nil:
-		link.drain = drain{receiveErr: cause, drainTarget: m.local, failedAt: m.now, lastRespondedAt: m.now}
+	case link.drain.receiveErr == nil:
+		link.drain = drain{link: link, receiveErr: cause, drainTarget: m.local, failedAt: m.now, lastRespondedAt: m.now}
 		m.stopTransfers(link)
 	}
 }
 
 // finishDraining ends a link with a receiveErr once the peer has confirmed drainTarget, or has stopped requesting commits. During
 // a longer upload, the link tries to receive again.
-func (l *Link) finishDraining() {
-	m := l.machine
-	if l.receiveErr == nil || l.isClosed {
+func (d *drain) finishDraining() {
+	m := d.link.machine
+	if d.receiveErr == nil || d.link.isClosed {
 		return
 	}
-	if len(l.responses) > 0 {
-		l.lastRespondedAt = m.now
+	if len(d.link.responder.responses) > 0 {
+		d.lastRespondedAt = m.now
 	}
 	switch {
-	case len(l.responses) == 0 && (l.hasConfirmedDrainTarget() || m.isDue(l.lastRespondedAt+drainTimeout)):
-		m.Abort(l, l.receiveErr)
-	case m.isDue(l.failedAt + receiveRetryDelay):
-		l.drain, l.mayOffer = drain{}, true
+	case len(d.link.responder.responses) == 0 && (d.hasConfirmedDrainTarget() || m.isDue(d.lastRespondedAt+drainTimeout)):
+		m.Abort(d.link, d.receiveErr)
+	case m.isDue(d.failedAt + receiveRetryDelay):
+		*d, d.link.requester.mayOffer = drain{link: d.link}, true
 	}
 }
 
-func (l *Link) hasConfirmedDrainTarget() bool {
-	return l.drainTarget.CountMissing(l.common) == 0 && l.machine.isConfirmed(l)
+func (d *drain) hasConfirmedDrainTarget() bool {
+	return d.drainTarget.CountMissing(d.link.peerSet.common) == 0 && d.link.machine.isConfirmed(d.link)
 }

@@ -41,27 +41,48 @@ type Link struct {
 	finalProgress Progress
 	finalPaths    *causal.Paths
 
-	comparison
-	peerSet
+	comparison  comparison
+	peerSet     peerSet
 	unannounced map[causal.Epoch]Tip
 	// unannouncedExpired is the ExpiredCommits that precede unannounced.
 	unannouncedExpired []causal.Dot
 	// confirmationNumber names the last task that carries what the peer has confirmed.
 	confirmationNumber uint64
 
-	tipDictionary
-	checkpoint
-	liveness
-	requester
-	receiver
-	window
-	responder
-	blockExchange
-	holderTracker
-	peerHistory
-	drain
+	tipDictionary                                     tipDictionary
+	checkpoint                                        checkpoint
+	liveness                                          liveness
+	requester                                         requester
+	receiver                                          receiver
+	window                                            window
+	responder                                         responder
+	blockExchange                                     blockExchange
+	holderTracker                                     holderTracker
+	peerHistory                                       peerHistory
+	drain                                             drain
 	isBetweenServers, isFinishSent, isFinishRequested bool
 	peerWaitsForHistory, isPeerProvisional            bool
+}
+
+func newLink(m *Machine, options LinkOptions) *Link {
+	l := new(Link)
+	*l = Link{
+		machine: m, options: options, openedAt: m.now, unannounced: map[causal.Epoch]Tip{},
+		comparison:    comparison{link: l},
+		peerSet:       peerSet{link: l},
+		tipDictionary: tipDictionary{sentIndexes: map[causal.Epoch]int{}},
+		checkpoint:    checkpoint{link: l, checkpointAt: m.now},
+		liveness:      liveness{link: l, lastReceivedAt: m.now, pingInterval: minPingInterval},
+		requester:     requester{link: l},
+		receiver:      receiver{link: l, grantedLimit: initialWindowBytes},
+		window:        window{link: l, windowBytes: initialWindowBytes},
+		responder:     responder{link: l, sendLimit: initialWindowBytes, pacer: pacer{peerWindowBytes: initialWindowBytes}},
+		blockExchange: blockExchange{link: l},
+		holderTracker: holderTracker{link: l, queriedEpochs: map[causal.Epoch]bool{}, reportedHolders: map[causal.Epoch][]Holder{}},
+		peerHistory:   peerHistory{link: l},
+		drain:         drain{link: l},
+	}
+	return l
 }
 
 // SetPeerProvisional records, before the comparison, that what the peer holds confirms nothing: it is a copy of this node, or
@@ -79,20 +100,20 @@ func (l *Link) GetError() error { return l.err }
 func (l *Link) GetCounts() Counts { return l.counts }
 
 // IsCompared reports whether both sides know each other's commit set.
-func (l *Link) IsCompared() bool { return l.common != nil && l.isComparedByPeer }
+func (l *Link) IsCompared() bool { return l.peerSet.common != nil && l.comparison.isComparedByPeer }
 
 // IsResponsive reports whether the link is open and has answered recently.
-func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
+func (l *Link) IsResponsive() bool { return !l.isClosed && !l.liveness.isUnresponsive }
 
 // ListLost returns commits that this node once had according to the peer, and lacked at the comparison.
-func (l *Link) ListLost() []causal.Dot { return l.lost }
+func (l *Link) ListLost() []causal.Dot { return l.comparison.lost }
 
 // ListLostByPeer returns the commits that the peer has lost, unless it is known to have learned of that.
-func (l *Link) ListLostByPeer() []causal.Dot { return l.lostByPeer }
+func (l *Link) ListLostByPeer() []causal.Dot { return l.comparison.lostByPeer }
 
 func (l *Link) send(message Message) {
 	if !l.isClosed {
-		l.observeSent(message)
+		l.liveness.observeSent(message)
 		l.machine.output.Messages = append(l.machine.output.Messages, Envelope{l, message})
 	}
 }
@@ -111,19 +132,19 @@ func (l *Link) isExpected(message Message) bool {
 	case *Close, *Ping, *Pong, *Credit:
 		return true
 	case *Hello:
-		return !l.hasHello
+		return !l.comparison.hasHello
 	case *PendingHistory:
-		return l.hasHello
+		return l.comparison.hasHello
 	case *Summary:
-		return l.hasHello && !l.hasSummary
+		return l.comparison.hasHello && !l.comparison.hasSummary
 	case *AncestryQuery:
-		return l.hasSummary && !l.isQueryAnswered
+		return l.comparison.hasSummary && !l.comparison.isQueryAnswered
 	case *Ancestry:
-		return l.hasSummary && l.common == nil
+		return l.comparison.hasSummary && l.peerSet.common == nil
 	case *Comparison:
-		return l.hasSummary && !l.isComparedByPeer
+		return l.comparison.hasSummary && !l.comparison.isComparedByPeer
 	case *Offer, *ExpiredCommits:
-		return l.hasSummary
+		return l.comparison.hasSummary
 	default:
 		return l.IsCompared()
 	}
@@ -132,17 +153,17 @@ func (l *Link) isExpected(message Message) bool {
 // finish ends a one-shot sync after its first checkpoint.
 func (l *Link) finish() {
 	m := l.machine
-	if !l.IsCompared() || l.isClosed || l.receiveErr != nil {
+	if !l.IsCompared() || l.isClosed || l.drain.receiveErr != nil {
 		return
 	}
-	l.advanceCheckpoint()
+	l.checkpoint.advanceCheckpoint()
 	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
-	if l.options.IsOneShot && !l.isFinishSent && l.hasCompleted && m.isConfirmed(l) && !isJoining && !l.isNeededForHistory() {
+	if l.options.IsOneShot && !l.isFinishSent && l.checkpoint.hasCompleted && m.isConfirmed(l) && !isJoining && !l.peerHistory.isNeededForHistory() {
 		l.flushAnnouncement()
 		l.send(&Finish{})
 		l.isFinishSent = true
 	}
-	if l.isFinishRequested && m.isConfirmed(l) && !l.isNeededForHistory() {
+	if l.isFinishRequested && m.isConfirmed(l) && !l.peerHistory.isNeededForHistory() {
 		l.send(&Close{})
 		m.Disconnect(l, nil)
 	}

@@ -12,6 +12,8 @@ var ErrTimeout = errors.New("the peer does not answer")
 // liveness detects a dead or paused peer: within seconds while the link is or was recently in use, and at
 // almost no cost while it is idle.
 type liveness struct {
+	link *Link
+
 	lastReceivedAt, lastSentAt time.Duration
 	lastUsedAt                 time.Duration // for any message but a keep-alive
 	pingInterval               time.Duration
@@ -27,7 +29,7 @@ type liveness struct {
 // ObserveTraffic tells the machine that a part of a long message has arrived.
 func (m *Machine) ObserveTraffic(now time.Duration, link *Link) {
 	m.now = now
-	link.observeMessage(&Data{})
+	link.liveness.observeMessage(&Data{})
 }
 
 func isKeepalive(message Message) bool {
@@ -39,70 +41,70 @@ func isKeepalive(message Message) bool {
 	}
 }
 
-func (l *Link) observeMessage(message Message) {
+func (l *liveness) observeMessage(message Message) {
 	if l.isUnresponsive {
-		l.machine.output.HasLinkChanged = true
+		l.link.machine.output.HasLinkChanged = true
 	}
-	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive, l.hasSlept = l.machine.now, false, false, false
+	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive, l.hasSlept = l.link.machine.now, false, false, false
 	if _, isData := message.(*Data); isData {
 		l.isHeartbeatPending = true
 	}
 	if !isKeepalive(message) {
-		l.pingInterval, l.lastUsedAt = minPingInterval, l.machine.now
+		l.pingInterval, l.lastUsedAt = minPingInterval, l.link.machine.now
 	}
 }
 
-func (l *Link) observeSent(message Message) {
-	l.lastSentAt, l.isHeartbeatPending = l.machine.now, false
+func (l *liveness) observeSent(message Message) {
+	l.lastSentAt, l.isHeartbeatPending = l.link.machine.now, false
 	if !isKeepalive(message) {
-		l.pingInterval, l.lastUsedAt = minPingInterval, l.machine.now
+		l.pingInterval, l.lastUsedAt = minPingInterval, l.link.machine.now
 	}
 }
 
-func (l *Link) sendKeepalive() {
-	m := l.machine
+func (l *liveness) sendKeepalive() {
+	m := l.link.machine
 	if l.isHeartbeatPending && m.isDue(l.lastSentAt+heartbeatInterval) {
-		l.send(&Pong{})
+		l.link.send(&Pong{})
 	}
 	if !l.isPingOutstanding && (l.hasSlept || m.isDue(l.lastReceivedAt+min(l.pingInterval, l.getMaxPingInterval()))) {
-		l.send(&Ping{})
+		l.link.send(&Ping{})
 		l.pingSentAt, l.isPingOutstanding = m.now, true
-		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {
+		if l.link.IsCompared() && !l.link.options.IsOneShot && !l.link.requester.isAwaitingData() {
 			l.pingInterval = maxPingInterval
 		}
 		m.isDue(m.now + l.getPingTimeout())
 	}
 	// The second round of the loop only sets the deadline.
-	for !l.options.IsOutbound && !l.isClosed && m.isDue(l.lastSentAt+l.getKeepaliveInterval(l.lastSentAt)) {
-		l.send(&Pong{})
+	for !l.link.options.IsOutbound && !l.link.isClosed && m.isDue(l.lastSentAt+l.getKeepaliveInterval(l.lastSentAt)) {
+		l.link.send(&Pong{})
 	}
 }
 
 // getKeepaliveInterval returns the longest silence of the accepting side after a message at sentAt.
-func (l *Link) getKeepaliveInterval(sentAt time.Duration) time.Duration {
+func (l *liveness) getKeepaliveInterval(sentAt time.Duration) time.Duration {
 	if sentAt < l.lastUsedAt+shortKeepaliveDuration {
 		return shortKeepaliveInterval
 	}
 	return longKeepaliveInterval
 }
 
-func (l *Link) getMaxPingInterval() time.Duration {
-	if l.options.IsOutbound {
+func (l *liveness) getMaxPingInterval() time.Duration {
+	if l.link.options.IsOutbound {
 		// The peer's clock for the end of the short intervals can be a little ahead.
 		return l.getKeepaliveInterval(l.lastReceivedAt+shortKeepaliveInterval) + keepaliveMargin
 	}
 	return maxPingInterval
 }
 
-func (l *Link) getPingTimeout() time.Duration {
+func (l *liveness) getPingTimeout() time.Duration {
 	if l.hasSlept {
-		return unresponsiveTimeoutAfterSleep + 2*l.roundTrip
+		return unresponsiveTimeoutAfterSleep + 2*l.link.comparison.roundTrip
 	}
-	return unresponsiveTimeout + 2*l.roundTrip
+	return unresponsiveTimeout + 2*l.link.comparison.roundTrip
 }
 
-func (l *Link) detectFailure() {
-	m := l.machine
+func (l *liveness) detectFailure() {
+	m := l.link.machine
 	if !l.isPingOutstanding {
 		return
 	}
@@ -110,13 +112,13 @@ func (l *Link) detectFailure() {
 		l.isUnresponsive, m.output.HasLinkChanged = true, true
 	}
 	if m.isDue(l.pingSentAt + deadTimeout) {
-		m.Abort(l, fmt.Errorf("%w: no reply to a ping for %s", ErrTimeout, deadTimeout))
+		m.Abort(l.link, fmt.Errorf("%w: no reply to a ping for %s", ErrTimeout, deadTimeout))
 	}
 }
 
 // ProbeLinks makes every link ping at once. The driver calls it when the computer has slept.
 func (m *Machine) ProbeLinks() {
 	for _, link := range m.links {
-		link.pingInterval, link.hasSlept = minPingInterval, true
+		link.liveness.pingInterval, link.liveness.hasSlept = minPingInterval, true
 	}
 }

@@ -117,14 +117,11 @@ func (m *Machine) GetTotals() Counts { return m.totals }
 // Connect adds a link to an authenticated member. Times are on any monotonic scale that starts at or above zero.
 func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	m.now = now
-	link := &Link{machine: m, options: options, openedAt: now, unannounced: map[causal.Epoch]Tip{}}
-	link.lastReceivedAt, link.checkpointAt, link.pingInterval = now, now, minPingInterval
-	link.grantedLimit, link.sendLimit, link.windowBytes, link.peerWindowBytes = initialWindowBytes, initialWindowBytes, initialWindowBytes, initialWindowBytes
+	link := newLink(m, options)
 	// Nodes must choose different blocks, and equal inputs give equal outputs, so the inputs are the seed.
 	m.random = rand.New(rand.NewPCG(m.random.Uint64()+uint64(now), xxhash.Sum64String(options.Member)))
-	link.sentIndexes, link.queriedEpochs, link.reportedHolders = map[causal.Epoch]int{}, map[causal.Epoch]bool{}, map[causal.Epoch][]Holder{}
 	m.links = append(m.links, link)
-	link.sendHello()
+	link.comparison.sendHello()
 	return link
 }
 
@@ -141,8 +138,8 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	if m.stopTransfers(link); cause == nil && len(m.requests) == 0 {
 		m.dropPartialItem(link.options.Member) // a completed sync has left nothing to resume
 	}
-	link.releaseOverdueBlocks()
-	link.dropResponses()
+	link.blockExchange.releaseOverdueBlocks()
+	link.responder.dropResponses()
 }
 
 // Abort is Disconnect, and tells the peer the cause first.
@@ -179,7 +176,7 @@ func (m *Machine) Receive(now time.Duration, link *Link, message Message) {
 	if link.isClosed {
 		return
 	}
-	link.observeMessage(message)
+	link.liveness.observeMessage(message)
 	if err := m.dispatch(link, message); err != nil {
 		m.Abort(link, err)
 	}
@@ -191,49 +188,49 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 	}
 	switch message := message.(type) {
 	case *Hello:
-		return link.receiveHello(message)
+		return link.comparison.receiveHello(message)
 	case *Summary:
-		return link.receiveSummary(message)
+		return link.comparison.receiveSummary(message)
 	case *AncestryQuery:
-		link.receiveAncestryQuery(message)
+		link.comparison.receiveAncestryQuery(message)
 	case *Ancestry:
-		return link.compare(message.Dots)
+		return link.comparison.compare(message.Dots)
 	case *ExpiredCommits:
-		return link.receiveExpiredCommits(message)
+		return link.peerSet.receiveExpiredCommits(message)
 	case *Comparison:
-		link.receiveComparison(message)
+		link.comparison.receiveComparison(message)
 	case *Announcement:
 		return link.receiveAnnouncement(message)
 	case *LogRequest:
-		return link.receiveLogRequest(message)
+		return link.responder.receiveLogRequest(message)
 	case *SnapshotRequest:
-		return link.receiveSnapshotRequest(message)
+		return link.responder.receiveSnapshotRequest(message)
 	case *AbbreviationRequest:
-		link.receiveAbbreviationRequest(message)
+		link.responder.receiveAbbreviationRequest(message)
 	case *Cancel:
-		link.receiveCancel(message)
+		link.responder.receiveCancel(message)
 	case *Data:
-		return link.receiveData(message)
+		return link.receiver.receiveData(message)
 	case *Pruned:
-		link.receivePruned(message)
+		link.requester.receivePruned(message)
 	case *PendingHistory:
-		link.receivePendingHistory(message)
+		link.peerHistory.receivePendingHistory(message)
 	case *Credit:
-		link.receiveCredit(message)
+		link.responder.receiveCredit(message)
 	case *Offer:
-		link.receiveOffer(message)
+		link.blockExchange.receiveOffer(message)
 	case *RebuildRequest:
-		return link.receiveRebuildRequest(message)
+		return link.blockExchange.receiveRebuildRequest(message)
 	case *Availability:
-		link.receiveAvailability(message)
+		link.blockExchange.receiveAvailability(message)
 	case *BlockRequest:
-		link.receiveBlockRequest(message)
+		link.blockExchange.receiveBlockRequest(message)
 	case *Block:
-		return link.receiveBlock(message)
+		return link.blockExchange.receiveBlock(message)
 	case *HolderQuery:
-		return link.receiveHolderQuery(message)
+		return link.holderTracker.receiveHolderQuery(message)
 	case *Holders:
-		link.receiveHolders(message)
+		link.holderTracker.receiveHolders(message)
 	case *Ping:
 		link.send(&Pong{})
 	case *Finish:
@@ -249,13 +246,13 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.now = now
 	m.scheduleBackfill() // its end can let a link finish
 	for _, link := range m.links {
-		link.detectFailure()
+		link.liveness.detectFailure()
 		link.finish()
-		link.finishDraining()
+		link.drain.finishDraining()
 	}
 	for _, link := range m.links {
 		m.moveSlowTransfers(link)
-		link.releaseOverdueBlocks()
+		link.blockExchange.releaseOverdueBlocks()
 	}
 	m.reassignRequests()
 	m.releaseStagedSegments()
@@ -273,13 +270,13 @@ func (m *Machine) Advance(now time.Duration) Output {
 	}
 	m.acceptOffers()
 	for _, link := range m.links {
-		link.requestBlocks()
-		link.sendAvailability()
-		link.exchangeHolders()
-		link.grantCredit()
-		link.respond()
-		link.keepActiveWhileRelaying()
-		link.sendKeepalive()
+		link.blockExchange.requestBlocks()
+		link.blockExchange.sendAvailability()
+		link.holderTracker.exchangeHolders()
+		link.window.grantCredit()
+		link.responder.respond()
+		link.blockExchange.keepActiveWhileRelaying()
+		link.liveness.sendKeepalive()
 	}
 	m.abortAfterFailedRead()
 	m.limitApplyWait()
@@ -297,7 +294,7 @@ func (m *Machine) abortAfterFailedRead() {
 	if err := m.checkReads(); err != nil {
 		m.output.Messages, m.checkReads = nil, m.graph.WatchReads()
 		for _, link := range m.links {
-			link.lost, link.lostByPeer = nil, nil
+			link.comparison.lost, link.comparison.lostByPeer = nil, nil
 			m.Abort(link, err)
 		}
 	}

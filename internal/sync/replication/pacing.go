@@ -31,7 +31,7 @@ func (m *Machine) paceApplies(startedAt time.Duration) {
 
 // isPaced reports whether segments wait for nextLiveApplyAt. A link's first exchange never does.
 func (m *Machine) isPaced(segments []*pendingSegment) bool {
-	return !slices.ContainsFunc(segments, func(segment *pendingSegment) bool { return !segment.request.link.hasCompleted }) &&
+	return !slices.ContainsFunc(segments, func(segment *pendingSegment) bool { return !segment.request.link.checkpoint.hasCompleted }) &&
 		!m.isDue(m.nextLiveApplyAt)
 }
 

@@ -15,6 +15,8 @@ func (m *ExpiredCommits) code(c *coder) { codeEpochList(c, &m.Dots, c.codeDot) }
 
 // peerSet is the peer's commit set, as far as it has listed that.
 type peerSet struct {
+	link *Link
+
 	// common is the part in Machine.local. It is nil until the vectors are compared.
 	common *causal.CommitSet
 	// ahead has the epochs in which the peer has more.
@@ -24,28 +26,28 @@ type peerSet struct {
 }
 
 // addHeld records that the peer holds dot.
-func (l *Link) addHeld(dot causal.Dot) {
-	if localLast := l.machine.local.GetLast(dot.Epoch); localLast < dot.Sequence {
-		l.ahead.Add(dot)
+func (p *peerSet) addHeld(dot causal.Dot) {
+	if localLast := p.link.machine.local.GetLast(dot.Epoch); localLast < dot.Sequence {
+		p.ahead.Add(dot)
 		dot.Sequence = localLast
 	}
-	l.common.AddWithPredecessors(dot)
+	p.common.AddWithPredecessors(dot)
 }
 
 // moveToCommon updates the peer's set after Machine.local has gained added. Unless isComplete, that omits epochs.
-func (l *Link) moveToCommon(added causal.Coverage, isComplete bool) {
-	if !isComplete || len(l.ahead) < len(added) {
-		added = maps.Clone(l.ahead)
+func (p *peerSet) moveToCommon(added causal.Coverage, isComplete bool) {
+	if !isComplete || len(p.ahead) < len(added) {
+		added = maps.Clone(p.ahead)
 	}
 	for epoch := range added {
-		if last, isAhead := l.ahead[epoch]; isAhead {
-			delete(l.ahead, epoch)
-			l.addHeld(causal.Dot{Epoch: epoch, Sequence: last})
+		if last, isAhead := p.ahead[epoch]; isAhead {
+			delete(p.ahead, epoch)
+			p.addHeld(causal.Dot{Epoch: epoch, Sequence: last})
 		}
 	}
-	previousCount := len(l.expired)
-	if l.expired = slices.DeleteFunc(l.expired, l.machine.local.Covers); len(l.expired) < previousCount {
-		l.queueConfirmation(nil)
+	previousCount := len(p.expired)
+	if p.expired = slices.DeleteFunc(p.expired, p.link.machine.local.Covers); len(p.expired) < previousCount {
+		p.link.queueConfirmation(nil)
 	}
 }
 
@@ -55,68 +57,68 @@ func (l *Link) sendExpiredCommits(dots []causal.Dot) {
 	}
 }
 
-func (l *Link) receiveExpiredCommits(received *ExpiredCommits) error {
-	l.expired = append(l.expired, slices.DeleteFunc(slices.Clone(received.Dots), l.machine.local.Covers)...)
-	return checkEpochCount(len(l.expired))
+func (p *peerSet) receiveExpiredCommits(received *ExpiredCommits) error {
+	p.expired = append(p.expired, slices.DeleteFunc(slices.Clone(received.Dots), p.link.machine.local.Covers)...)
+	return checkEpochCount(len(p.expired))
 }
 
 // hasUnlistedCommits reports whether the peer's listed commits can depend on others that are neither held nor requested.
-func (l *Link) hasUnlistedCommits() bool {
-	return slices.ContainsFunc(l.expired, func(dot causal.Dot) bool { return !l.machine.isClaimed(dot) })
+func (p *peerSet) hasUnlistedCommits() bool {
+	return slices.ContainsFunc(p.expired, func(dot causal.Dot) bool { return !p.link.machine.isClaimed(dot) })
 }
 
 // holds reports whether the peer has confirmed dot, which this node holds.
-func (l *Link) holds(dot causal.Dot) bool {
-	return l.common != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
+func (p *peerSet) holds(dot causal.Dot) bool {
+	return p.common != nil && !p.link.isClosed && dot.Sequence <= p.getHeld(dot.Epoch)
 }
 
 // HoldsAll reports whether the peer has confirmed every one of commits, all of which this node holds.
 func (l *Link) HoldsAll(commits *causal.CommitSet) bool {
-	for epoch, gaps := range l.peerGaps {
+	for epoch, gaps := range l.peerHistory.peerGaps {
 		if slices.ContainsFunc(gaps, causal.Range{Epoch: epoch, First: 1, Last: commits.GetLast(epoch)}.Overlaps) {
 			return false
 		}
 	}
-	return !l.isClosed && commits.CountMissing(l.common) == 0
+	return !l.isClosed && commits.CountMissing(l.peerSet.common) == 0
 }
 
-func (l *Link) getHeld(epoch causal.Epoch) uint64 {
-	if last, isAhead := l.ahead[epoch]; isAhead {
+func (p *peerSet) getHeld(epoch causal.Epoch) uint64 {
+	if last, isAhead := p.ahead[epoch]; isAhead {
 		return last
 	}
-	return l.common.GetLast(epoch)
+	return p.common.GetLast(epoch)
 }
 
 // getPeerSet returns a copy of the commit set that the peer has announced.
-func (l *Link) getPeerSet() *causal.CommitSet {
-	peer := l.common.Clone()
-	peer.Unite(l.ahead)
+func (p *peerSet) getPeerSet() *causal.CommitSet {
+	peer := p.common.Clone()
+	peer.Unite(p.ahead)
 	return peer
 }
 
 // GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
 func (l *Link) GetConfirmed() causal.Vector {
-	if l.common == nil {
+	if l.peerSet.common == nil {
 		return nil
 	}
-	return l.common.ListCommonTips(l.common)
+	return l.peerSet.common.ListCommonTips(l.peerSet.common)
 }
 
 // CountConfirmed returns the number of commits in GetConfirmed. isKnown is false before the comparison.
 func (l *Link) CountConfirmed() (commitCount int64, isKnown bool) {
-	if l.common == nil {
+	if l.peerSet.common == nil {
 		return 0, false
 	}
-	return l.common.CountCommits(), true
+	return l.peerSet.common.CountCommits(), true
 }
 
 // CountDifference returns the numbers of commits that only this node and only the peer hold. The latter omits unlisted epochs.
 func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
-	if l.common == nil {
+	if l.peerSet.common == nil {
 		return 0, 0
 	}
-	for epoch, last := range l.ahead {
+	for epoch, last := range l.peerSet.ahead {
 		onlyThere += int64(last - min(last, l.machine.local.GetLast(epoch)))
 	}
-	return l.machine.local.CountCommits() - l.common.CountCommits(), onlyThere
+	return l.machine.local.CountCommits() - l.peerSet.common.CountCommits(), onlyThere
 }

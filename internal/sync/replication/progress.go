@@ -11,6 +11,8 @@ import (
 // checkpoint tracks the exchange of what the two sides held at one time. The first is the pair of summaries. When one
 // is complete the next is taken, so a link under continuous writes is complete as of a recent time.
 type checkpoint struct {
+	link *Link
+
 	checkpointAt time.Duration
 	// awaitedHere and awaitedThere are the parts of the checkpoint that this node and the peer may still lack.
 	awaitedHere, awaitedThere []causal.Dot
@@ -40,33 +42,33 @@ type Progress struct {
 }
 
 // HasCaughtUp reports whether this node shows all that the peer did when the link opened.
-func (l *Link) HasCaughtUp() bool { return l.hasCaughtUp }
+func (l *Link) HasCaughtUp() bool { return l.checkpoint.hasCaughtUp }
 
 // ListAwaited returns the peer's last commit of each epoch of the current checkpoint, if this node may lack it.
-func (l *Link) ListAwaited() []causal.Dot { return slices.Clone(l.awaitedHere) }
+func (l *Link) ListAwaited() []causal.Dot { return slices.Clone(l.checkpoint.awaitedHere) }
 
-func (l *Link) advanceCheckpoint() {
-	m := l.machine
-	l.awaitedHere, l.awaitedThere = dropSatisfied(l.awaitedHere, m.local.Covers), dropSatisfied(l.awaitedThere, l.holds)
-	if !l.hasCaughtUp && len(l.awaitedHere) == 0 {
-		l.hasCaughtUp, m.output.HasLinkChanged = true, true
+func (c *checkpoint) advanceCheckpoint() {
+	m := c.link.machine
+	c.awaitedHere, c.awaitedThere = dropSatisfied(c.awaitedHere, m.local.Covers), dropSatisfied(c.awaitedThere, c.link.peerSet.holds)
+	if !c.hasCaughtUp && len(c.awaitedHere) == 0 {
+		c.hasCaughtUp, m.output.HasLinkChanged = true, true
 	}
-	if len(l.awaitedHere)+len(l.awaitedThere) > 0 {
+	if len(c.awaitedHere)+len(c.awaitedThere) > 0 {
 		return
 	}
-	m.output.HasLinkChanged = m.output.HasLinkChanged || !l.hasCompleted
-	l.hasCompleted, l.completeAsOf = true, max(l.completeAsOf, min(l.checkpointAt, l.lastReceivedAt))
-	l.sentBacklogBytes, l.receivedBacklogBytes = 0, 0
-	if len(l.ahead) == 0 && l.common.CountCommits() == m.local.CountCommits() {
-		l.completeAsOf = l.lastReceivedAt
-	} else if m.isDue(l.checkpointAt + checkpointInterval) {
-		l.takeCheckpoint()
+	m.output.HasLinkChanged = m.output.HasLinkChanged || !c.hasCompleted
+	c.hasCompleted, c.completeAsOf = true, max(c.completeAsOf, min(c.checkpointAt, c.link.liveness.lastReceivedAt))
+	c.link.responder.sentBacklogBytes, c.link.receiver.receivedBacklogBytes = 0, 0
+	if len(c.link.peerSet.ahead) == 0 && c.link.peerSet.common.CountCommits() == m.local.CountCommits() {
+		c.completeAsOf = c.link.liveness.lastReceivedAt
+	} else if m.isDue(c.checkpointAt + checkpointInterval) {
+		c.takeCheckpoint()
 	}
 }
 
-func (l *Link) takeCheckpoint() {
-	l.checkpointAt = l.machine.now
-	l.awaitedHere, l.awaitedThere = listDots(l.ahead), l.machine.local.ListMissingTips(l.common)
+func (c *checkpoint) takeCheckpoint() {
+	c.checkpointAt = c.link.machine.now
+	c.awaitedHere, c.awaitedThere = listDots(c.link.peerSet.ahead), c.link.machine.local.ListMissingTips(c.link.peerSet.common)
 }
 
 // dropSatisfied removes satisfied dots from the end of dots, so that repeated calls take linear time in total.
@@ -85,7 +87,7 @@ const maxUnreceivedEpochCount = 256
 // ListUnreceived returns the peer's last commit of each epoch of which this node lacks some, also after the link has ended.
 func (l *Link) ListUnreceived() []causal.Dot {
 	unreceived := causal.Coverage{}
-	for epoch, last := range l.ahead {
+	for epoch, last := range l.peerSet.ahead {
 		if last > l.machine.local.GetLast(epoch) {
 			if unreceived[epoch] = last; len(unreceived) == maxUnreceivedEpochCount {
 				break
@@ -100,40 +102,41 @@ func (l *Link) GetProgress() Progress {
 	if l.isClosed {
 		return l.finalProgress
 	}
-	progress := Progress{CompleteAsOf: l.completeAsOf}
-	progress.IsComplete = l.hasCompleted && (len(l.awaitedHere)+len(l.awaitedThere) == 0 || l.machine.now < l.checkpointAt+maxCompleteLag)
+	progress := Progress{CompleteAsOf: l.checkpoint.completeAsOf}
+	progress.IsComplete = l.checkpoint.hasCompleted &&
+		(len(l.checkpoint.awaitedHere)+len(l.checkpoint.awaitedThere) == 0 || l.machine.now < l.checkpoint.checkpointAt+maxCompleteLag)
 	if progress.IsComplete {
 		return progress
 	}
 	onlyHere, onlyThere := l.CountDifference()
-	if len(l.awaitedThere) > 0 {
-		progress.Sending = Backlog{CommitCount: onlyHere, DoneBytes: l.sentBacklogBytes}
-		for _, queued := range l.responses {
+	if len(l.checkpoint.awaitedThere) > 0 {
+		progress.Sending = Backlog{CommitCount: onlyHere, DoneBytes: l.responder.sentBacklogBytes}
+		for _, queued := range l.responder.responses {
 			followingBytes, isKnown := queued.source.estimateUnreadBytes()
 			progress.Sending.RemainingBytes += int64(queued.queuedBytes-queued.offset) + followingBytes
 			progress.Sending.IsSizeUnknown = progress.Sending.IsSizeUnknown || !isKnown
 		}
 	}
-	if len(l.awaitedHere) > 0 {
-		progress.Receiving = Backlog{CommitCount: onlyThere, DoneBytes: l.receivedBacklogBytes}
-		for _, pending := range l.unanswered {
+	if len(l.checkpoint.awaitedHere) > 0 {
+		progress.Receiving = Backlog{CommitCount: onlyThere, DoneBytes: l.receiver.receivedBacklogBytes}
+		for _, pending := range l.requester.unanswered {
 			progress.Receiving.RemainingBytes += pending.remainingBytes
 		}
-		progress.Receiving.RemainingBytes += l.countRelayedBytes()
+		progress.Receiving.RemainingBytes += l.blockExchange.countRelayedBytes()
 		progress.Receiving.IsSizeUnknown = l.machine.snapshotImport.isReceivingFrom(l)
 	}
 	return progress
 }
 
 // countRelayedBytes returns the link's share of the missing blocks of the segments that its peer has announced.
-func (l *Link) countRelayedBytes() (byteCount int64) {
-	for _, peer := range l.fetchable {
+func (b *blockExchange) countRelayedBytes() (byteCount int64) {
+	for _, peer := range b.fetchable {
 		segment, holderCount := peer.segment, 0
-		if !segment.isFetching() || l.lacksAll(segment.Ranges) {
+		if !segment.isFetching() || b.link.peerSet.lacksAll(segment.Ranges) {
 			continue
 		}
 		for _, other := range segment.peers {
-			if !other.link.isClosed && !other.link.lacksAll(segment.Ranges) {
+			if !other.link.isClosed && !other.link.peerSet.lacksAll(segment.Ranges) {
 				holderCount++
 			}
 		}

@@ -19,26 +19,26 @@ type transfer interface {
 	stopReceiving()
 }
 
-func (l *Link) listTransfers() (transfers []transfer) {
-	for _, pending := range l.unanswered {
+func (r *requester) listTransfers() (transfers []transfer) {
+	for _, pending := range r.unanswered {
 		transfers = append(transfers, pending)
 	}
-	if l.machine.backfill.isReceivingFrom(l) {
-		transfers = append(transfers, l.machine.backfill)
+	if r.link.machine.backfill.isReceivingFrom(r.link) {
+		transfers = append(transfers, r.link.machine.backfill)
 	}
-	if l.machine.snapshotImport.isReceivingFrom(l) {
-		transfers = append(transfers, l.machine.snapshotImport)
+	if r.link.machine.snapshotImport.isReceivingFrom(r.link) {
+		transfers = append(transfers, r.link.machine.snapshotImport)
 	}
 	return transfers
 }
 
-func (l *Link) hasTransfer() bool {
-	return len(l.unanswered) > 0 || l.machine.backfill.isReceivingFrom(l) || l.machine.snapshotImport.isReceivingFrom(l)
+func (r *requester) hasTransfer() bool {
+	return len(r.unanswered) > 0 || r.link.machine.backfill.isReceivingFrom(r.link) || r.link.machine.snapshotImport.isReceivingFrom(r.link)
 }
 
-func (r *request) getWaitStart() time.Duration { return r.link.unanswered[0].sentAt }
+func (r *request) getWaitStart() time.Duration { return r.link.requester.unanswered[0].sentAt }
 func (r *request) canMoveTo(other *Link) bool {
-	return other.machine.canRequest(other) && other.holdsMissing(r)
+	return other.machine.canRequest(other) && other.peerSet.holdsMissing(r)
 }
 func (r *request) stopReceiving() { r.unassign() }
 
@@ -70,69 +70,69 @@ type reassigner struct {
 }
 
 // mayBeFaster reports whether the link is not known to deliver less than twice rate.
-func (l *Link) mayBeFaster(rate uint64) bool {
-	return rate < fastRate && (!l.isSlow || l.slowRate > 2*rate)
+func (r *requester) mayBeFaster(rate uint64) bool {
+	return rate < fastRate && (!r.isSlow || r.slowRate > 2*rate)
 }
 
-func (l *Link) expireSlowRate() {
-	if l.isSlow && l.machine.now >= l.slowRateExpiresAt {
-		l.isSlow, l.slowRateLifetime = false, slowRateBackoffFactor*l.slowRateLifetime
+func (r *requester) expireSlowRate() {
+	if r.isSlow && r.link.machine.now >= r.slowRateExpiresAt {
+		r.isSlow, r.slowRateLifetime = false, slowRateBackoffFactor*r.slowRateLifetime
 	}
 }
 
-func (l *Link) isOverdue(waitStart time.Duration) bool {
-	return l.machine.now >= waitStart+ratePeriod+2*l.roundTrip
+func (r *requester) isOverdue(waitStart time.Duration) bool {
+	return r.link.machine.now >= waitStart+ratePeriod+2*r.link.comparison.roundTrip
 }
 
 // startTransfer precedes the start of a transfer on the link.
-func (l *Link) startTransfer() {
-	if !l.hasTransfer() {
-		l.startRatePeriod()
+func (r *requester) startTransfer() {
+	if !r.hasTransfer() {
+		r.startRatePeriod()
 	}
 }
 
 func (m *Machine) scheduleReassignment() { m.mayHaveUnassigned, m.nextReassignmentAt = true, 0 }
 
-func (l *Link) startRatePeriod() {
-	l.periodStartedAt, l.periodStartByte = l.machine.now, l.receivedBytes
-	l.machine.isDue(l.machine.now + ratePeriod)
+func (r *requester) startRatePeriod() {
+	r.periodStartedAt, r.periodStartByte = r.link.machine.now, r.link.receiver.receivedBytes
+	r.link.machine.isDue(r.link.machine.now + ratePeriod)
 }
 
 // stopTransfers ends what is arriving from link.
 func (m *Machine) stopTransfers(link *Link) {
-	for _, stopped := range slices.Backward(link.listTransfers()) {
+	for _, stopped := range slices.Backward(link.requester.listTransfers()) {
 		stopped.stopReceiving()
 	}
 }
 
 // moveSlowTransfers stops the transfers of a stalled or slow link that another link may serve faster.
 func (m *Machine) moveSlowTransfers(link *Link) {
-	if len(link.unanswered) == 0 && link.isUnresponsive && len(m.links) > 1 {
+	if len(link.requester.unanswered) == 0 && link.liveness.isUnresponsive && len(m.links) > 1 {
 		m.stopTransfers(link)
 	}
-	if !link.hasTransfer() {
+	if !link.requester.hasTransfer() {
 		return
 	}
-	if link.bufferedBytes > maxBufferedBytes/2 {
-		link.startRatePeriod()
+	if link.receiver.bufferedBytes > maxBufferedBytes/2 {
+		link.requester.startRatePeriod()
 	}
-	if !m.isDue(link.periodStartedAt + ratePeriod) {
+	if !m.isDue(link.requester.periodStartedAt + ratePeriod) {
 		return
 	}
-	rate := link.receivedBytes - link.periodStartByte
-	link.startRatePeriod()
-	overdue := slices.DeleteFunc(link.listTransfers(), func(running transfer) bool { return !link.isOverdue(running.getWaitStart()) })
+	rate := link.receiver.receivedBytes - link.requester.periodStartByte
+	link.requester.startRatePeriod()
+	overdue := slices.DeleteFunc(link.requester.listTransfers(), func(running transfer) bool { return !link.requester.isOverdue(running.getWaitStart()) })
 	for _, other := range m.links {
-		if other != link && len(link.unanswered) == 0 {
-			other.expireSlowRate()
+		if other != link && len(link.requester.unanswered) == 0 {
+			other.requester.expireSlowRate()
 		}
-		if other == link || !link.isUnresponsive && (!other.mayBeFaster(rate) || other.options.Member == link.options.Member) {
+		if other == link || !link.liveness.isUnresponsive && (!other.requester.mayBeFaster(rate) || other.options.Member == link.options.Member) {
 			continue
 		}
 		if moved := slices.DeleteFunc(slices.Clone(overdue), func(running transfer) bool { return !running.canMoveTo(other) }); len(moved) > 0 {
-			link.isSlow, link.slowRate, link.penaltyEndsAt, other.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
-			link.slowRateLifetime = max(link.slowRateLifetime, other.slowRateLifetime, penaltyDuration)
-			link.slowRateExpiresAt = m.now + link.slowRateLifetime
+			link.requester.isSlow, link.requester.slowRate, link.requester.penaltyEndsAt, other.requester.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
+			link.requester.slowRateLifetime = max(link.requester.slowRateLifetime, other.requester.slowRateLifetime, penaltyDuration)
+			link.requester.slowRateExpiresAt = m.now + link.requester.slowRateLifetime
 			for _, stopped := range moved {
 				stopped.stopReceiving()
 			}
@@ -147,19 +147,19 @@ func (m *Machine) startRelayPeriod(rate uint64) {
 
 // canTakeOver reports whether link may be asked for the missing commits of pending, if it holds them. The blocks of all relayed
 // segments count as one link.
-func (l *Link) canTakeOver(pending *request) bool {
+func (r *requester) canTakeOver(pending *request) bool {
 	segment := pending.relayed
-	return segment == nil || !segment.isAdvancing || l.isOverdue(pending.sentAt) && l.mayBeFaster(l.machine.relayRate) &&
+	return segment == nil || !segment.isAdvancing || r.isOverdue(pending.sentAt) && r.mayBeFaster(r.link.machine.relayRate) &&
 		!slices.ContainsFunc(segment.peers, func(peer *segmentPeer) bool {
-			return peer.link.options.Member == l.options.Member && peer.canSupplyBlock()
+			return peer.link.options.Member == r.link.options.Member && peer.canSupplyBlock()
 		})
 }
 
 // holdsMissing reports whether the peer has announced a commit of pending that has not arrived.
-func (l *Link) holdsMissing(pending *request) bool {
+func (p *peerSet) holdsMissing(pending *request) bool {
 	for epoch, missing := range pending.missing {
-		if l.ahead[epoch] >= missing.First {
-			return len(l.expired) == 0 // or else its listed commits are not causally closed
+		if p.ahead[epoch] >= missing.First {
+			return len(p.expired) == 0 // or else its listed commits are not causally closed
 		}
 	}
 	return false
@@ -234,7 +234,7 @@ func (m *Machine) reassignRequest(pending *request) bool {
 	m.withdrawRelayed(pending.relayed)
 	part := &request{order: pending.order, isBulk: pending.isBulk, missing: map[causal.Epoch]causal.Range{}}
 	for epoch, missing := range pending.missing {
-		if missing.Last = min(missing.Last, best.ahead[epoch]); missing.First <= missing.Last {
+		if missing.Last = min(missing.Last, best.peerSet.ahead[epoch]); missing.First <= missing.Last {
 			part.missing[epoch] = missing
 			pending.removeMissing(epoch, missing.Last)
 		}
@@ -250,45 +250,45 @@ func (m *Machine) reassignRequest(pending *request) bool {
 // selectLink returns the link to ask for pending, which is nil if all that hold a part of it are busy.
 func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
 	getCost := func(link *Link) int {
-		if m.now < link.penaltyEndsAt {
-			return maxRequestCount + len(link.unanswered)
+		if m.now < link.requester.penaltyEndsAt {
+			return maxRequestCount + len(link.requester.unanswered)
 		}
-		return len(link.unanswered)
+		return len(link.requester.unanswered)
 	}
 	for _, link := range m.links {
-		if !link.holdsMissing(pending) || link.needsSnapshot || !link.canTakeOver(pending) {
+		if !link.peerSet.holdsMissing(pending) || link.requester.needsSnapshot || !link.requester.canTakeOver(pending) {
 			continue
 		}
 		hasHolder = true
-		if link.hasFreeSlot(pending) && link.isUsable() && (best == nil || getCost(link) < getCost(best)) {
+		if link.requester.hasFreeSlot(pending) && link.requester.isUsable() && (best == nil || getCost(link) < getCost(best)) {
 			best = link
 		}
 	}
 	return best, hasHolder
 }
 
-func (l *Link) hasFreeSlot(pending *request) bool {
-	m := l.machine
-	if len(l.unanswered) >= maxRequestCount || m.isBufferFull() {
+func (r *requester) hasFreeSlot(pending *request) bool {
+	m := r.link.machine
+	if len(r.unanswered) >= maxRequestCount || m.isBufferFull() {
 		// The oldest request that the peer can answer has a reserved slot, since all the others can be waiting for it.
 		return pending == m.requests[0] ||
-			len(l.unanswered) <= maxRequestCount && m.applying == nil && pending == l.findOldestHeld()
+			len(r.unanswered) <= maxRequestCount && m.applying == nil && pending == r.findOldestHeld()
 	}
 	bulkCount := 0
-	for _, other := range l.unanswered {
+	for _, other := range r.unanswered {
 		if other.isBulk {
 			bulkCount++
 		}
 	}
 	// Few at a time spread the segments over the neighbours' logs.
-	return !pending.isBulk || bulkCount <= l.windowBytes/minBulkApplyBytes
+	return !pending.isBulk || bulkCount <= r.link.window.windowBytes/minBulkApplyBytes
 }
 
 // findOldestHeld returns the first request of which the peer holds a missing commit. There is one.
-func (l *Link) findOldestHeld() *request {
-	m := l.machine
-	if m.oldestHeld[l] == nil {
-		m.oldestHeld[l] = m.requests[slices.IndexFunc(m.requests, l.holdsMissing)]
+func (r *requester) findOldestHeld() *request {
+	m := r.link.machine
+	if m.oldestHeld[r.link] == nil {
+		m.oldestHeld[r.link] = m.requests[slices.IndexFunc(m.requests, r.link.peerSet.holdsMissing)]
 	}
-	return m.oldestHeld[l]
+	return m.oldestHeld[r.link]
 }

@@ -13,6 +13,8 @@ import (
 
 // receiver is the part of a link's state that assembles items.
 type receiver struct {
+	link *Link
+
 	receivedBytes, grantedLimit uint64
 	lastDataMillis              uint64
 	receivedBacklogBytes        int64 // since the last complete checkpoint
@@ -38,38 +40,38 @@ type partialItem struct {
 	expiresAt time.Duration
 }
 
-func (l *Link) receiveData(data *Data) error {
-	if l.receivedBytes += uint64(len(data.Bytes)); l.receivedBytes > l.grantedLimit {
-		return fmt.Errorf("%w: %d bytes of data exceed the credit of %d", ErrProtocol, l.receivedBytes, l.grantedLimit)
+func (r *receiver) receiveData(data *Data) error {
+	if r.receivedBytes += uint64(len(data.Bytes)); r.receivedBytes > r.grantedLimit {
+		return fmt.Errorf("%w: %d bytes of data exceed the credit of %d", ErrProtocol, r.receivedBytes, r.grantedLimit)
 	}
-	l.receivedBacklogBytes += int64(len(data.Bytes))
-	l.lastDataMillis = data.SentAtMillis
-	l.adjustWindow(data.SentAtMillis, len(data.Bytes), minQueueDelayTarget, data.Length > maxSmallResponseBytes)
-	if answered := l.findUnanswered(data.ID); answered != nil {
-		item, err := l.assembleItem(&answered.assembly, data)
+	r.receivedBacklogBytes += int64(len(data.Bytes))
+	r.lastDataMillis = data.SentAtMillis
+	r.link.window.adjustWindow(data.SentAtMillis, len(data.Bytes), minQueueDelayTarget, data.Length > maxSmallResponseBytes)
+	if answered := r.link.requester.findUnanswered(data.ID); answered != nil {
+		item, err := r.assembleItem(&answered.assembly, data)
 		answered.remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
-		if l.considerAbbreviation(answered, len(data.Bytes)); item == nil {
+		if r.considerAbbreviation(answered, len(data.Bytes)); item == nil {
 			return err
 		}
-		return l.receiveSegment(answered, item, data.Digest)
+		return r.receiveSegment(answered, item, data.Digest)
 	}
-	if history := l.machine.backfill; history.isReceivingFrom(l) && history.requestID == data.ID {
+	if history := r.link.machine.backfill; history.isReceivingFrom(r.link) && history.requestID == data.ID {
 		return history.receiveData(data)
 	}
-	current := l.machine.snapshotImport
-	if !current.isReceivingFrom(l) || current.requestID != data.ID {
+	current := r.link.machine.snapshotImport
+	if !current.isReceivingFrom(r.link) || current.requestID != data.ID {
 		return nil // sent before the peer received Cancel
 	}
 	return current.receiveData(data)
 }
 
-func (l *Link) addBufferedBytes(byteCount int) {
-	l.bufferedBytes += byteCount
-	l.machine.bufferedBytes += byteCount
+func (r *receiver) addBufferedBytes(byteCount int) {
+	r.bufferedBytes += byteCount
+	r.link.machine.bufferedBytes += byteCount
 }
 
 // assembleItem adds data to the current item, and returns the item once it is whole.
-func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
+func (r *receiver) assembleItem(a *assembly, data *Data) ([]byte, error) {
 	if data.Length > MaxItemBytes {
 		return nil, fmt.Errorf("%w: an item of %d bytes is above the limit of %d", ErrProtocol, data.Length, MaxItemBytes)
 	}
@@ -92,7 +94,7 @@ func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
 		return nil, nil
 	}
 	a.item = nil
-	l.machine.partialItems = slices.DeleteFunc(l.machine.partialItems, func(kept *partialItem) bool { return kept.digest == item.digest })
+	r.link.machine.partialItems = slices.DeleteFunc(r.link.machine.partialItems, func(kept *partialItem) bool { return kept.digest == item.digest })
 	if xxhash.Sum64(item.bytes) != item.digest {
 		return nil, fmt.Errorf("%w: an item of %d bytes does not match its digest", ErrProtocol, item.length)
 	}
@@ -100,12 +102,12 @@ func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
 }
 
 // keepPartialItem saves the current item for a later request to the same member.
-func (l *Link) keepPartialItem(a *assembly) {
-	m, item := l.machine, a.item
+func (r *receiver) keepPartialItem(a *assembly) {
+	m, item := r.link.machine, a.item
 	if item == nil || item.length <= maxSmallResponseBytes {
 		return
 	}
-	a.item, item.member, item.expiresAt = nil, l.options.Member, m.now+resumeTimeout
+	a.item, item.member, item.expiresAt = nil, r.link.options.Member, m.now+resumeTimeout
 	m.addPartialItem(item)
 }
 
@@ -148,9 +150,9 @@ func (m *Machine) RestorePartialItem(now time.Duration, restored PartialItem) {
 }
 
 // getResumePoint returns the resume point for a request that is about to be sent.
-func (l *Link) getResumePoint(a *assembly) ResumePoint {
-	for _, kept := range l.machine.partialItems {
-		if kept.member == l.options.Member {
+func (r *receiver) getResumePoint(a *assembly) ResumePoint {
+	for _, kept := range r.link.machine.partialItems {
+		if kept.member == r.link.options.Member {
 			a.resumable = kept
 			return ResumePoint{Digest: kept.digest, Offset: uint64(len(kept.bytes))}
 		}
@@ -158,18 +160,18 @@ func (l *Link) getResumePoint(a *assembly) ResumePoint {
 	return ResumePoint{}
 }
 
-func (l *Link) receiveSegment(answered *request, item []byte, digest uint64) error {
+func (r *receiver) receiveSegment(answered *request, item []byte, digest uint64) error {
 	if isDictionary, err := answered.receiveDictionary(item, digest); isDictionary {
 		return err
 	}
 	if _, err := answered.addSegment(item, digest); err != nil {
 		return err
 	}
-	l.addBufferedBytes(len(item))
-	if l.machine.mayDecode = true; len(answered.missing) == 0 {
+	r.addBufferedBytes(len(item))
+	if r.link.machine.mayDecode = true; len(answered.missing) == 0 {
 		answered.unassign()
-		l.isSlow = l.isSlow && l.machine.now > answered.sentAt+ratePeriod
-		l.unmerged = append(l.unmerged, answered)
+		r.link.requester.isSlow = r.link.requester.isSlow && r.link.machine.now > answered.sentAt+ratePeriod
+		r.link.requester.unmerged = append(r.link.requester.unmerged, answered)
 	}
 	return nil
 }

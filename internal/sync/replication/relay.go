@@ -81,8 +81,8 @@ func compareRanks(left, right *relayedSegment) int {
 }
 
 // lacksAll reports whether the peer has announced no commit in ranges.
-func (l *Link) lacksAll(ranges []causal.Range) bool {
-	return l.common != nil && !l.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return l.getHeld(held.Epoch) >= held.First })
+func (p *peerSet) lacksAll(ranges []causal.Range) bool {
+	return p.common != nil && !p.link.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return p.getHeld(held.Epoch) >= held.First })
 }
 
 // relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response.
@@ -91,7 +91,7 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes || len(arrived.request.missing)+len(arrived.request.segments) > 1
 	arrived.request.hasLargeSegment = isLarge
 	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) ||
-		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
+		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.peerSet.lacksAll(offer.Ranges) }) {
 		return
 	}
 	m.withdrawRelayed(m.relayed[offer.Digest])
@@ -102,45 +102,45 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 		segment.unsentBlocks, m.unsent = segment.heldBlocks, append(m.unsent, segment)
 	}
 	for _, link := range m.links {
-		link.offerSegment(segment)
+		link.blockExchange.offerSegment(segment)
 	}
 }
 
-func (l *Link) offerSegment(segment *relayedSegment) {
-	if segment != nil && !segment.isWithdrawn && !l.options.IsOneShot && l.lacksAll(segment.Ranges) && segment.findPeer(l) == nil {
-		l.send(&segment.Offer)
-		segment.addPeer(l)
+func (b *blockExchange) offerSegment(segment *relayedSegment) {
+	if segment != nil && !segment.isWithdrawn && !b.link.options.IsOneShot && b.link.peerSet.lacksAll(segment.Ranges) && segment.findPeer(b.link) == nil {
+		b.link.send(&segment.Offer)
+		segment.addPeer(b.link)
 	}
 }
 
 // offerAllSegments makes the offers that a new link has missed, dependencies first.
-func (l *Link) offerAllSegments() {
-	for _, segment := range l.machine.cached {
-		l.offerSegment(segment)
+func (b *blockExchange) offerAllSegments() {
+	for _, segment := range b.link.machine.cached {
+		b.offerSegment(segment)
 	}
-	for _, pending := range l.machine.requests {
+	for _, pending := range b.link.machine.requests {
 		for _, arrived := range pending.segments {
-			l.offerSegment(arrived.relayed)
+			b.offerSegment(arrived.relayed)
 		}
-		l.offerSegment(pending.relayed)
+		b.offerSegment(pending.relayed)
 	}
 }
 
-func (l *Link) receiveOffer(offer *Offer) {
-	m := l.machine
+func (b *blockExchange) receiveOffer(offer *Offer) {
+	m := b.link.machine
 	segment := m.relayed[offer.Digest]
 	if segment == nil {
-		if l.options.IsOneShot || len(m.relayed) >= maxRelayedCount || len(m.unaccepted) >= maxUnacceptedOfferCount {
+		if b.link.options.IsOneShot || len(m.relayed) >= maxRelayedCount || len(m.unaccepted) >= maxUnacceptedOfferCount {
 			return // the commits are requested from the log when they are announced
 		}
-		segment = &relayedSegment{Offer: *offer, offeredBy: l, obtainableAt: m.now}
+		segment = &relayedSegment{Offer: *offer, offeredBy: b.link, obtainableAt: m.now}
 		m.relayed[offer.Digest], m.unaccepted, m.mayAcceptOffer = segment, append(m.unaccepted, segment), true
 	}
 	if segment.isFetching() {
 		segment.obtainableAt = m.now // an Availability follows if the peer has just read the segment from a log
 	}
-	if segment.findPeer(l) == nil {
-		segment.addPeer(l)
+	if segment.findPeer(b.link) == nil {
+		segment.addPeer(b.link)
 	}
 }
 
@@ -186,7 +186,7 @@ func (m *Machine) acceptOffer(segment *relayedSegment) {
 		peer.markFetchable()
 	}
 	for _, link := range m.links {
-		link.offerSegment(segment)
+		link.blockExchange.offerSegment(segment)
 	}
 }
 
@@ -194,7 +194,7 @@ func (m *Machine) acceptOffer(segment *relayedSegment) {
 func (m *Machine) isStalled(segment *relayedSegment) bool {
 	for _, peer := range segment.peers {
 		if peer.canSupplyBlock() {
-			segment.obtainableAt = max(segment.obtainableAt, peer.link.lastReceivedAt)
+			segment.obtainableAt = max(segment.obtainableAt, peer.link.liveness.lastReceivedAt)
 			return false
 		}
 	}

@@ -14,6 +14,8 @@ import (
 
 // blockExchange is the part of a link's state that trades blocks of relayed segments.
 type blockExchange struct {
+	link *Link
+
 	// unreported has the segments whose blocks have changed since the last Availability.
 	unreported         []*segmentPeer
 	nextAvailabilityAt time.Duration
@@ -47,40 +49,40 @@ func (s *relayedSegment) getBlockBounds(index int) (start, end int) {
 
 // needsBlocks reports whether this node has a block that the peer may ask for.
 func (p *segmentPeer) needsBlocks() bool {
-	return p.segment.heldBlocks&^p.blocks != 0 && p.link.lacksAll(p.segment.Ranges)
+	return p.segment.heldBlocks&^p.blocks != 0 && p.link.peerSet.lacksAll(p.segment.Ranges)
 }
 
 func (p *segmentPeer) reportBlocks() {
 	if !p.isUnreported && p.needsBlocks() {
-		p.isUnreported, p.link.unreported = true, append(p.link.unreported, p)
+		p.isUnreported, p.link.blockExchange.unreported = true, append(p.link.blockExchange.unreported, p)
 	}
 }
 
-func (l *Link) sendAvailability() {
-	if len(l.unreported) > 0 && l.isUsable() && l.machine.isDue(l.nextAvailabilityAt) {
-		l.flushAvailability()
+func (b *blockExchange) sendAvailability() {
+	if len(b.unreported) > 0 && b.link.requester.isUsable() && b.link.machine.isDue(b.nextAvailabilityAt) {
+		b.flushAvailability()
 	}
 }
 
-func (l *Link) flushAvailability() {
-	if len(l.unreported) == 0 {
+func (b *blockExchange) flushAvailability() {
+	if len(b.unreported) == 0 {
 		return
 	}
 	message := new(Availability)
-	for _, peer := range l.unreported {
+	for _, peer := range b.unreported {
 		peer.isUnreported, message.Segments = false, append(message.Segments, SegmentBlocks{peer.segment.Digest, peer.segment.heldBlocks})
 	}
-	l.unreported, l.nextAvailabilityAt = nil, l.machine.now+availabilityInterval
-	l.send(message)
+	b.unreported, b.nextAvailabilityAt = nil, b.link.machine.now+availabilityInterval
+	b.link.send(message)
 }
 
-func (l *Link) receiveAvailability(message *Availability) {
+func (b *blockExchange) receiveAvailability(message *Availability) {
 	for _, available := range message.Segments {
-		if segment := l.machine.relayed[available.Digest]; segment != nil {
-			if peer := segment.findPeer(l); peer != nil {
+		if segment := b.link.machine.relayed[available.Digest]; segment != nil {
+			if peer := segment.findPeer(b.link); peer != nil {
 				peer.blocks = available.Blocks & segment.getAllBlocks()
 				peer.markFetchable()
-				l.awaitedRebuilds = slices.DeleteFunc(l.awaitedRebuilds, func(awaited *segmentPeer) bool { return awaited == peer })
+				b.awaitedRebuilds = slices.DeleteFunc(b.awaitedRebuilds, func(awaited *segmentPeer) bool { return awaited == peer })
 			}
 		}
 	}
@@ -90,25 +92,27 @@ func (p *segmentPeer) hasMissingBlock() bool {
 	return p.segment.isFetching() && p.blocks&^p.segment.heldBlocks != 0
 }
 
-func (p *segmentPeer) canSupplyBlock() bool { return p.hasMissingBlock() && p.link.isUsable() }
+func (p *segmentPeer) canSupplyBlock() bool {
+	return p.hasMissingBlock() && p.link.requester.isUsable()
+}
 
 func (p *segmentPeer) markFetchable() {
 	if p.isFetchable || !p.hasMissingBlock() {
 		return
 	}
-	index, _ := slices.BinarySearchFunc(p.link.fetchable, p, func(left, right *segmentPeer) int { return compareRanks(left.segment, right.segment) })
-	p.isFetchable, p.link.fetchable = true, slices.Insert(p.link.fetchable, index, p)
+	index, _ := slices.BinarySearchFunc(p.link.blockExchange.fetchable, p, func(left, right *segmentPeer) int { return compareRanks(left.segment, right.segment) })
+	p.isFetchable, p.link.blockExchange.fetchable = true, slices.Insert(p.link.blockExchange.fetchable, index, p)
 }
 
-func (l *Link) isBlockWindowFull() bool {
-	return len(l.blockRequests) >= minBlockRequestCount && l.requestedBlockBytes+blockBytes/2 > l.windowBytes || len(l.blockRequests) >= maxBlockRequestCount
+func (b *blockExchange) isBlockWindowFull() bool {
+	return len(b.blockRequests) >= minBlockRequestCount && b.requestedBlockBytes+blockBytes/2 > b.link.window.windowBytes || len(b.blockRequests) >= maxBlockRequestCount
 }
 
 // releaseOverdueBlocks lets other links be asked for the blocks that this one is slow to deliver.
-func (l *Link) releaseOverdueBlocks() {
-	for ; l.overdueCount < len(l.blockRequests); l.overdueCount++ {
-		oldest := l.blockRequests[l.overdueCount]
-		if !l.isClosed && !l.machine.isDue(oldest.sentAt+blockTimeout+2*l.roundTrip) {
+func (b *blockExchange) releaseOverdueBlocks() {
+	for ; b.overdueCount < len(b.blockRequests); b.overdueCount++ {
+		oldest := b.blockRequests[b.overdueCount]
+		if !b.link.isClosed && !b.link.machine.isDue(oldest.sentAt+blockTimeout+2*b.link.comparison.roundTrip) {
 			return
 		}
 		oldest.peer.segment.requestedBlocks &^= 1 << oldest.index
@@ -116,10 +120,10 @@ func (l *Link) releaseOverdueBlocks() {
 }
 
 // requestBlocks fills the link's window.
-func (l *Link) requestBlocks() {
-	m := l.machine
-	for len(l.fetchable) > 0 && !l.isBlockWindowFull() && l.isUsable() {
-		peer, index := l.selectBlock()
+func (b *blockExchange) requestBlocks() {
+	m := b.link.machine
+	for len(b.fetchable) > 0 && !b.isBlockWindowFull() && b.link.requester.isUsable() {
+		peer, index := b.selectBlock()
 		if peer == nil {
 			return
 		}
@@ -128,25 +132,25 @@ func (l *Link) requestBlocks() {
 		segment.requestedBlocks |= 1 << index
 		peer.requestedBlocks |= 1 << index
 		start, end := segment.getBlockBounds(index)
-		l.blockRequests, l.requestedBlockBytes = append(l.blockRequests, blockRequest{peer, index, m.now}), l.requestedBlockBytes+end-start
+		b.blockRequests, b.requestedBlockBytes = append(b.blockRequests, blockRequest{peer, index, m.now}), b.requestedBlockBytes+end-start
 		// A node with one link passes nothing on, so it leaves the unsent blocks to others.
-		acceptsOther := !m.hasOnePeer() && !l.hasSentUnusableBlock && m.canAllocate()
-		l.send(&BlockRequest{BlockID{segment.Digest, uint64(index)}, acceptsOther})
+		acceptsOther := !m.hasOnePeer() && !b.hasSentUnusableBlock && m.canAllocate()
+		b.link.send(&BlockRequest{BlockID{segment.Digest, uint64(index)}, acceptsOther})
 	}
 }
 
 // selectBlock returns a random block of the peer's first few useful segments that no other neighbour has, or else one of the
 // first, or nil. Neighbours of a source thus take different blocks and then exchange them, and segments complete in the order of
 // their ranks, which leaves little for the last merge.
-func (l *Link) selectBlock() (selected *segmentPeer, index int) {
-	m := l.machine
+func (b *blockExchange) selectBlock() (selected *segmentPeer, index int) {
+	m := b.link.machine
 	var candidates BlockSet
 	hasReservation := m.applying == nil
 	rareCount, usefulCount := 0, 0
-	for position := 0; position < len(l.fetchable) && usefulCount < selectionSegmentCount; position++ {
-		peer := l.fetchable[position]
+	for position := 0; position < len(b.fetchable) && usefulCount < selectionSegmentCount; position++ {
+		peer := b.fetchable[position]
 		if !peer.hasMissingBlock() {
-			peer.isFetchable, l.fetchable = false, slices.Delete(l.fetchable, position, position+1)
+			peer.isFetchable, b.fetchable = false, slices.Delete(b.fetchable, position, position+1)
 			position--
 			continue
 		}
@@ -197,54 +201,54 @@ func (p *segmentPeer) findUsefulBlocks() (blocks BlockSet, isRare bool) {
 	return cmp.Or(rare, useful), rare != 0
 }
 
-func (l *Link) receiveBlockRequest(received *BlockRequest) {
-	block := &Block{BlockID: received.BlockID, SentAtMillis: l.machine.getTimestamp()}
-	defer l.send(block)
-	segment := l.machine.relayed[received.Digest]
+func (b *blockExchange) receiveBlockRequest(received *BlockRequest) {
+	block := &Block{BlockID: received.BlockID, SentAtMillis: b.link.machine.getTimestamp()}
+	defer b.link.send(block)
+	segment := b.link.machine.relayed[received.Digest]
 	if segment == nil || segment.heldBlocks&(1<<received.Index) == 0 {
 		return
 	}
-	if peer := l.findUnsentSegment(segment.Rank + selectionSegmentCount); peer != nil && received.AcceptsOther {
+	if peer := b.findUnsentSegment(segment.Rank + selectionSegmentCount); peer != nil && received.AcceptsOther {
 		segment = peer.segment
 		block.BlockID = BlockID{segment.Digest, uint64(bits.TrailingZeros64(segment.unsentBlocks))}
 		segment.unsentBlocks &^= 1 << block.Index
 		peer.substitutedBlocks |= 1 << block.Index
-	} else if peer := segment.findPeer(l); peer != nil && peer.substitutedBlocks&(1<<block.Index) != 0 {
+	} else if peer := segment.findPeer(b.link); peer != nil && peer.substitutedBlocks&(1<<block.Index) != 0 {
 		peer.substitutedBlocks &^= 1 << block.Index
 		return // the request has crossed that block
 	}
 	start, end := segment.getBlockBounds(int(block.Index))
 	block.Bytes = segment.item[start:end]
-	l.sentBacklogBytes += int64(end - start)
-	l.addCounts(Counts{Sent: segment.countCommits(1 << block.Index)})
+	b.link.responder.sentBacklogBytes += int64(end - start)
+	b.link.addCounts(Counts{Sent: segment.countCommits(1 << block.Index)})
 }
 
 // findUnsentSegment returns the first segment up to maxRank of which this node is the source, that the peer lacks, and that
 // has a block that no relaying neighbour was sent. A source thus uploads every block once before it repeats one.
-func (l *Link) findUnsentSegment(maxRank uint64) *segmentPeer {
-	m := l.machine
+func (b *blockExchange) findUnsentSegment(maxRank uint64) *segmentPeer {
+	m := b.link.machine
 	m.unsent = slices.DeleteFunc(m.unsent, func(segment *relayedSegment) bool { return segment.unsentBlocks == 0 })
 	for _, segment := range m.unsent {
-		if peer := segment.findPeer(l); segment.Rank <= maxRank && peer != nil && peer.blocks&segment.unsentBlocks == 0 && peer.needsBlocks() {
+		if peer := segment.findPeer(b.link); segment.Rank <= maxRank && peer != nil && peer.blocks&segment.unsentBlocks == 0 && peer.needsBlocks() {
 			return peer
 		}
 	}
 	return nil
 }
 
-func (l *Link) receiveBlock(block *Block) error {
-	if len(l.blockRequests) == 0 {
+func (b *blockExchange) receiveBlock(block *Block) error {
+	if len(b.blockRequests) == 0 {
 		return fmt.Errorf("%w: a block was not requested", ErrProtocol)
 	}
-	m, answered := l.machine, l.blockRequests[0]
+	m, answered := b.link.machine, b.blockRequests[0]
 	segment, bit := answered.peer.segment, BlockSet(1)<<answered.index
 	start, end := segment.getBlockBounds(answered.index)
-	l.adjustWindow(block.SentAtMillis, len(block.Bytes), minBlockQueueDelayTarget, l.isBlockWindowFull())
-	l.receivedBacklogBytes += int64(len(block.Bytes))
-	if answered.peer.requestedBlocks &^= bit; l.overdueCount == 0 {
+	b.link.window.adjustWindow(block.SentAtMillis, len(block.Bytes), minBlockQueueDelayTarget, b.isBlockWindowFull())
+	b.link.receiver.receivedBacklogBytes += int64(len(block.Bytes))
+	if answered.peer.requestedBlocks &^= bit; b.overdueCount == 0 {
 		segment.requestedBlocks &^= bit
 	}
-	l.blockRequests, l.overdueCount, l.requestedBlockBytes = l.blockRequests[1:], max(0, l.overdueCount-1), l.requestedBlockBytes-(end-start)
+	b.blockRequests, b.overdueCount, b.requestedBlockBytes = b.blockRequests[1:], max(0, b.overdueCount-1), b.requestedBlockBytes-(end-start)
 	if len(block.Bytes) == 0 {
 		answered.peer.blocks &^= bit &^ segment.heldBlocks
 		return nil
@@ -254,18 +258,18 @@ func (l *Link) receiveBlock(block *Block) error {
 	}
 	isNeeded := segment != nil && segment.isFetching() && segment.heldBlocks&(1<<block.Index) == 0
 	if isNeeded {
-		return l.storeBlock(segment, block)
+		return b.storeBlock(segment, block)
 	}
-	l.hasSentUnusableBlock = l.hasSentUnusableBlock || segment != answered.peer.segment || int(block.Index) != answered.index
+	b.hasSentUnusableBlock = b.hasSentUnusableBlock || segment != answered.peer.segment || int(block.Index) != answered.index
 	if segment != nil {
 		commitCount := segment.countCommits(1 << block.Index)
-		l.addCounts(Counts{Received: commitCount, Duplicates: commitCount})
+		b.link.addCounts(Counts{Received: commitCount, Duplicates: commitCount})
 	}
 	return nil
 }
 
-func (l *Link) storeBlock(segment *relayedSegment, block *Block) error {
-	m := l.machine
+func (b *blockExchange) storeBlock(segment *relayedSegment, block *Block) error {
+	m := b.link.machine
 	start, end := segment.getBlockBounds(int(block.Index))
 	if end > int(segment.Length) || len(block.Bytes) != end-start {
 		return fmt.Errorf("%w: block %d of %d bytes does not fit a segment of %d", ErrProtocol, block.Index, len(block.Bytes), segment.Length)
@@ -274,13 +278,13 @@ func (l *Link) storeBlock(segment *relayedSegment, block *Block) error {
 	m.relayPeriodBytes += uint64(copy(segment.item[start:], block.Bytes))
 	segment.heldBlocks, segment.obtainableAt, m.lastRelayProgressAt = segment.heldBlocks|1<<block.Index, m.now, m.now
 	for _, peer := range segment.peers {
-		if peer.link == l {
+		if peer.link == b.link {
 			peer.blocks |= 1 << block.Index
 		}
 		peer.reportBlocks()
 	}
 	if !segment.isFetching() {
-		l.completeSegment(segment)
+		b.completeSegment(segment)
 	}
 	return nil
 }
@@ -298,10 +302,10 @@ func (s *relayedSegment) countCommits(blocks BlockSet) (count int64) {
 
 // completeSegment queues a segment whose last block has arrived for the merge. If it is not what was offered, no one link
 // is to blame, and its commits are requested from a log instead.
-func (l *Link) completeSegment(segment *relayedSegment) {
-	m := l.machine
+func (b *blockExchange) completeSegment(segment *relayedSegment) {
+	m := b.link.machine
 	m.fetchingBytes, m.allocatedBytes = m.fetchingBytes-len(segment.item), m.allocatedBytes-len(segment.item)
-	m.lastRank, segment.request.link = max(m.lastRank, segment.Rank), l
+	m.lastRank, segment.request.link = max(m.lastRank, segment.Rank), b.link
 	if xxhash.Sum64(segment.item) == segment.Digest {
 		if arrived, err := segment.request.addSegment(segment.item, segment.Digest); err == nil {
 			arrived.state, arrived.dependencies, arrived.relayed, m.mayApply = stateDecoded, segment.Dependencies, segment, true

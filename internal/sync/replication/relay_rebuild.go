@@ -18,26 +18,26 @@ func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 	var best *Link
 	for _, link := range m.links {
 		// If no block has arrived, a server's log costs no more. A laptop's uplink is shared by its siblings, which have the same commits.
-		if !link.canRebuild(segment) || !link.canTakeOver(segment.request) || segment.heldBlocks == 0 && (link.isBetweenServers || m.hasOnePeer()) {
+		if !link.blockExchange.canRebuild(segment) || !link.requester.canTakeOver(segment.request) || segment.heldBlocks == 0 && (link.isBetweenServers || m.hasOnePeer()) {
 			continue
 		}
 		peer := segment.findPeer(link)
-		if slices.Contains(link.awaitedRebuilds, peer) && m.now < peer.rebuildRequestedAt+deadTimeout {
+		if slices.Contains(link.blockExchange.awaitedRebuilds, peer) && m.now < peer.rebuildRequestedAt+deadTimeout {
 			return true
 		}
 		if peer != nil && peer.rebuildRequestedAt != 0 {
 			return false // it encoded other bytes, or has evicted them
 		}
-		if best == nil || link.countRebuilds() < best.countRebuilds() {
+		if best == nil || link.blockExchange.countRebuilds() < best.blockExchange.countRebuilds() {
 			best = link
 		}
 	}
-	if best != nil && best.countRebuilds() < maxRebuildCount {
+	if best != nil && best.blockExchange.countRebuilds() < maxRebuildCount {
 		if segment.findPeer(best) == nil {
 			segment.addPeer(best)
 		}
 		peer := segment.findPeer(best)
-		peer.rebuildRequestedAt, best.awaitedRebuilds = m.now, append(best.awaitedRebuilds, peer)
+		peer.rebuildRequestedAt, best.blockExchange.awaitedRebuilds = m.now, append(best.blockExchange.awaitedRebuilds, peer)
 		best.send(&RebuildRequest{segment.Offer})
 		return true
 	}
@@ -45,18 +45,18 @@ func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 	return best != nil && (m.canAllocate() || m.applying != nil)
 }
 
-func (l *Link) canRebuild(segment *relayedSegment) bool {
-	return l.isUsable() && !l.needsSnapshot && !l.hasUnlistedCommits() && !l.options.IsOneShot &&
-		!slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return l.ahead[held.Epoch] < held.Last })
+func (b *blockExchange) canRebuild(segment *relayedSegment) bool {
+	return b.link.requester.isUsable() && !b.link.requester.needsSnapshot && !b.link.peerSet.hasUnlistedCommits() && !b.link.options.IsOneShot &&
+		!slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return b.link.peerSet.ahead[held.Epoch] < held.Last })
 }
 
 // countRebuilds returns the number of incomplete segments that the peer is rebuilding or has rebuilt.
-func (l *Link) countRebuilds() int {
-	l.awaitedRebuilds = slices.DeleteFunc(l.awaitedRebuilds, func(peer *segmentPeer) bool {
+func (b *blockExchange) countRebuilds() int {
+	b.awaitedRebuilds = slices.DeleteFunc(b.awaitedRebuilds, func(peer *segmentPeer) bool {
 		return !peer.segment.isFetching()
 	})
-	count := len(l.awaitedRebuilds)
-	for _, peer := range l.fetchable {
+	count := len(b.awaitedRebuilds)
+	for _, peer := range b.fetchable {
 		if peer.rebuildRequestedAt != 0 && peer.hasMissingBlock() {
 			count++
 		}
@@ -64,48 +64,48 @@ func (l *Link) countRebuilds() int {
 	return count
 }
 
-func (l *Link) receiveRebuildRequest(received *RebuildRequest) error {
-	m := l.machine
+func (b *blockExchange) receiveRebuildRequest(received *RebuildRequest) error {
+	m := b.link.machine
 	source := &logSource{replica: m.replica, ranges: slices.Clone(received.Ranges), needsWholeItems: true}
 	causal.SortRanges(source.ranges)
 	if err := m.checkRequestedRanges(source.ranges); err != nil {
 		return err
 	}
-	if m.relayed[received.Digest] != nil || l.rebuildTaskCount >= 2*maxRebuildCount {
-		l.answerRebuildRequest(received.Digest)
+	if m.relayed[received.Digest] != nil || b.rebuildTaskCount >= 2*maxRebuildCount {
+		b.answerRebuildRequest(received.Digest)
 		return nil
 	}
 	var rebuilt item
-	l.rebuildTaskCount++
+	b.rebuildTaskCount++
 	// After an error the peer requests the log, whose response reports it.
 	m.startTask(func(ctx context.Context) { rebuilt, _, _ = source.readItem(ctx) }, func() {
-		l.rebuildTaskCount--
+		b.rebuildTaskCount--
 		source.release(m)
 		if rebuilt.digest == received.Digest && uint64(len(rebuilt.bytes)) == received.Length && m.relayed[received.Digest] == nil {
 			segment := &relayedSegment{Offer: received.Offer, item: rebuilt.bytes}
 			segment.heldBlocks, m.relayed[segment.Digest] = segment.getAllBlocks(), segment
 			m.cacheRelayed(segment)
 		}
-		l.answerRebuildRequest(received.Digest)
+		b.answerRebuildRequest(received.Digest)
 	})
 	return nil
 }
 
-func (l *Link) answerRebuildRequest(digest uint64) {
+func (b *blockExchange) answerRebuildRequest(digest uint64) {
 	answer := SegmentBlocks{Digest: digest}
-	if segment := l.machine.relayed[digest]; segment != nil && !l.isClosed {
-		if answer.Blocks = segment.heldBlocks; segment.findPeer(l) == nil {
-			segment.addPeer(l)
+	if segment := b.link.machine.relayed[digest]; segment != nil && !b.link.isClosed {
+		if answer.Blocks = segment.heldBlocks; segment.findPeer(b.link) == nil {
+			segment.addPeer(b.link)
 		}
 	}
-	l.send(&Availability{[]SegmentBlocks{answer}})
+	b.link.send(&Availability{[]SegmentBlocks{answer}})
 }
 
 // keepActiveWhileRelaying keeps a laptop's link from becoming idle, so that the laptop notices within seconds if this node dies
 // before it has passed on the laptop's commits.
-func (l *Link) keepActiveWhileRelaying() {
-	if m := l.machine; len(m.relayed) > len(m.unaccepted) && !l.options.IsOutbound && !l.isBetweenServers {
-		l.isHeartbeatPending = true
+func (b *blockExchange) keepActiveWhileRelaying() {
+	if m := b.link.machine; len(m.relayed) > len(m.unaccepted) && !b.link.options.IsOutbound && !b.link.isBetweenServers {
+		b.link.liveness.isHeartbeatPending = true
 		m.isDue(m.now + heartbeatInterval)
 	}
 }

@@ -32,6 +32,8 @@ type request struct {
 
 // requester is the part of a link's state that decides what to request from it.
 type requester struct {
+	link *Link
+
 	// unanswered holds the requests with missing commits, oldest first.
 	unanswered []*request
 	// unmerged holds the answered requests, oldest first, from the first that is not wholly applied.
@@ -45,14 +47,14 @@ type requester struct {
 	rateMonitor
 }
 
-func (l *Link) isAwaitingData() bool {
-	return len(l.blockRequests) > 0 || l.hasTransfer()
+func (r *requester) isAwaitingData() bool {
+	return len(r.link.blockExchange.blockRequests) > 0 || r.hasTransfer()
 }
 
 // listOffered returns the peer's commits that are neither held nor requested.
-func (l *Link) listOffered() (ranges []causal.Range) {
-	for epoch, last := range l.ahead {
-		if first := max(l.machine.local.GetLast(epoch), l.machine.requested[epoch]) + 1; first <= last {
+func (r *requester) listOffered() (ranges []causal.Range) {
+	for epoch, last := range r.link.peerSet.ahead {
+		if first := max(r.link.machine.local.GetLast(epoch), r.link.machine.requested[epoch]) + 1; first <= last {
 			ranges = append(ranges, causal.Range{Epoch: epoch, First: first, Last: last})
 		}
 	}
@@ -62,46 +64,46 @@ func (l *Link) listOffered() (ranges []causal.Range) {
 
 func (m *Machine) canRequest(link *Link) bool {
 	// A first copy makes every other transfer redundant, and a second snapshot waits for the first.
-	if m.isRecovering || m.snapshotImport != nil && (m.local.IsEmpty() || link.needsSnapshot || link.hasUnlistedCommits()) {
+	if m.isRecovering || m.snapshotImport != nil && (m.local.IsEmpty() || link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits()) {
 		return false
 	}
-	return link.isUsable() && len(link.unanswered) < maxRequestCount
+	return link.requester.isUsable() && len(link.requester.unanswered) < maxRequestCount
 }
 
-func (l *Link) isUsable() bool {
-	return l.IsCompared() && l.IsResponsive() && !l.isFinishSent && !l.isFinishRequested && l.receiveErr == nil
+func (r *requester) isUsable() bool {
+	return r.link.IsCompared() && r.link.IsResponsive() && !r.link.isFinishSent && !r.link.isFinishRequested && r.link.drain.receiveErr == nil
 }
 
 // requestOffered requests all that link offers, if it offers anything.
 func (m *Machine) requestOffered(link *Link) {
-	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes+m.waiting.itemBytes >= maxTotalBufferedBytes ||
-		link.isWaitingForBacklog() || !link.isRequestDue() {
+	if !link.requester.mayOffer || !m.canRequest(link) || m.bufferedBytes+m.waiting.itemBytes >= maxTotalBufferedBytes ||
+		link.isWaitingForBacklog() || !link.requester.isRequestDue() {
 		return
 	}
-	ranges := link.listOffered()
+	ranges := link.requester.listOffered()
 	// A bundle or a snapshot can have brought commits since the last refresh.
 	if slices.ContainsFunc(ranges, func(offered causal.Range) bool {
 		return m.graph.Covers(causal.Dot{Epoch: offered.Epoch, Sequence: offered.First})
 	}) {
 		m.refreshAndScheduleAnnouncement()
-		ranges = link.listOffered()
+		ranges = link.requester.listOffered()
 	}
-	if len(ranges) > 0 && m.now < link.penaltyEndsAt {
-		if link.delayEndsAt == 0 {
-			link.delayEndsAt = m.now + penaltyDelay
+	if len(ranges) > 0 && m.now < link.requester.penaltyEndsAt {
+		if link.requester.delayEndsAt == 0 {
+			link.requester.delayEndsAt = m.now + penaltyDelay
 		}
-		if !m.isDue(link.delayEndsAt) {
+		if !m.isDue(link.requester.delayEndsAt) {
 			return
 		}
 	}
-	link.mayOffer, link.delayEndsAt = false, 0
+	link.requester.mayOffer, link.requester.delayEndsAt = false, 0
 	switch {
 	case len(ranges) == 0:
-		link.needsSnapshot = false
-	case link.needsSnapshot || link.hasUnlistedCommits() || m.local.IsEmpty():
+		link.requester.needsSnapshot = false
+	case link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits() || m.local.IsEmpty():
 		m.startImport(link)
 	default:
-		link.lastRequestAt = m.now
+		link.requester.lastRequestAt = m.now
 		m.addRequest(link, ranges).assign(link)
 	}
 }
@@ -109,24 +111,24 @@ func (m *Machine) requestOffered(link *Link) {
 // isRequestDue spaces the requests on a link whose earlier responses wait for their ancestors. Its later commits would wait
 // too, and take fewer bytes in one response. A laptop on a fast link instead answers each announcement as its siblings do, so
 // that their server encodes one response for all.
-func (l *Link) isRequestDue() bool {
-	for len(l.unmerged) > 0 && len(l.unmerged[0].segments) == 0 {
-		l.unmerged = l.unmerged[1:]
+func (r *requester) isRequestDue() bool {
+	for len(r.unmerged) > 0 && len(r.unmerged[0].segments) == 0 {
+		r.unmerged = r.unmerged[1:]
 	}
-	return len(l.unmerged) == 0 || l.hasBeenFast && !l.isBetweenServers ||
-		l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay)) || l.offersUrgentCommits()
+	return len(r.unmerged) == 0 || r.link.receiver.hasBeenFast && !r.link.isBetweenServers ||
+		r.link.machine.isDue(r.lastRequestAt+min((r.lastRequestAt-r.unmerged[0].sentAt)/2, maxBatchDelay)) || r.offersUrgentCommits()
 }
 
 // offersUrgentCommits reports whether the peer has announced commits of an epoch that has none waiting, or so many that a
 // later response would be too large to pass bulk data.
-func (l *Link) offersUrgentCommits() bool {
-	m := l.machine
-	if !m.isDue(l.nextUrgencyCheckAt) {
+func (r *requester) offersUrgentCommits() bool {
+	m := r.link.machine
+	if !m.isDue(r.nextUrgencyCheckAt) {
 		return false
 	}
-	l.nextUrgencyCheckAt = m.now + announcementInterval
-	ranges, sample := l.listOffered(), l.unmerged[0].segments[0]
-	if last := l.unmerged[len(l.unmerged)-1].segments; len(last) > 0 {
+	r.nextUrgencyCheckAt = m.now + announcementInterval
+	ranges, sample := r.listOffered(), r.unmerged[0].segments[0]
+	if last := r.unmerged[len(r.unmerged)-1].segments; len(last) > 0 {
 		sample = last[0]
 	}
 	return slices.ContainsFunc(ranges, func(offered causal.Range) bool { return m.requested[offered.Epoch] == 0 }) ||
@@ -147,13 +149,13 @@ func (m *Machine) addRequest(link *Link, ranges []causal.Range) *request {
 // assign asks link for the missing commits.
 func (r *request) assign(link *Link) {
 	m := link.machine
-	link.startTransfer()
+	link.requester.startTransfer()
 	m.lastRequestID++
-	r.id, r.link, r.sentAt, link.unanswered = m.lastRequestID, link, m.now, append(link.unanswered, r)
+	r.id, r.link, r.sentAt, link.requester.unanswered = m.lastRequestID, link, m.now, append(link.requester.unanswered, r)
 	ranges := slices.Collect(maps.Values(r.missing))
 	causal.SortRanges(ranges)
 	r.resumeAbbreviation()
-	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.getResumePoint(&r.assembly)})
+	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.receiver.getResumePoint(&r.assembly)})
 }
 
 // unassign ends the LogRequest, if there is one. The missing commits stay claimed.
@@ -162,7 +164,7 @@ func (r *request) unassign() {
 		return
 	}
 	if len(r.missing) > 0 {
-		r.link.keepPartialItem(&r.assembly)
+		r.link.receiver.keepPartialItem(&r.assembly)
 		r.keepDictionary()
 		r.link.send(&Cancel{ID: r.id})
 	}
@@ -170,7 +172,7 @@ func (r *request) unassign() {
 		r.link.machine.scheduleReassignment()
 	}
 	r.id, r.assembly = 0, assembly{}
-	r.link.unanswered = slices.DeleteFunc(r.link.unanswered, func(other *request) bool { return other == r })
+	r.link.requester.unanswered = slices.DeleteFunc(r.link.requester.unanswered, func(other *request) bool { return other == r })
 }
 
 // removeMissing removes the commits of epoch through last.
@@ -183,35 +185,35 @@ func (r *request) removeMissing(epoch causal.Epoch, last uint64) {
 	}
 }
 
-func (l *Link) findUnanswered(id uint64) *request {
-	if index := slices.IndexFunc(l.unanswered, func(pending *request) bool { return pending.id == id }); index >= 0 {
-		return l.unanswered[index]
+func (r *requester) findUnanswered(id uint64) *request {
+	if index := slices.IndexFunc(r.unanswered, func(pending *request) bool { return pending.id == id }); index >= 0 {
+		return r.unanswered[index]
 	}
 	return nil
 }
 
 // findOldestRequest returns the link's first log request, or nil. It depends on no other request of the link, and so has
 // reserved capacity. A reservation for the oldest of all requests could be held by a stalled peer.
-func (l *Link) findOldestRequest() *request {
-	for _, pending := range l.machine.requests {
-		if pending.link == l && pending.relayed == nil {
+func (r *requester) findOldestRequest() *request {
+	for _, pending := range r.link.machine.requests {
+		if pending.link == r.link && pending.relayed == nil {
 			return pending
 		}
 	}
 	return nil
 }
 
-func (l *Link) receivePruned(pruned *Pruned) {
-	if history := l.machine.backfill; history.isReceivingFrom(l) && history.requestID == pruned.ID {
+func (r *requester) receivePruned(pruned *Pruned) {
+	if history := r.link.machine.backfill; history.isReceivingFrom(r.link) && history.requestID == pruned.ID {
 		history.receivePruned(pruned)
-	} else if l.findUnanswered(pruned.ID) != nil {
-		l.needsSnapshot = true
-		l.machine.abandonUnanswered(l)
+	} else if r.findUnanswered(pruned.ID) != nil {
+		r.needsSnapshot = true
+		r.link.machine.abandonUnanswered(r.link)
 	}
 }
 
 func (m *Machine) abandonUnanswered(link *Link) {
-	if len(link.unanswered) > 0 {
+	if len(link.requester.unanswered) > 0 {
 		m.abandonRequests(func(pending *request) bool { return pending.link == link && pending.id != 0 }, false)
 	}
 }
@@ -245,7 +247,7 @@ func (m *Machine) abandonRequests(isSelected func(*request) bool, shouldDropSegm
 	maps.DeleteFunc(m.requested, func(epoch causal.Epoch, last uint64) bool { return last <= m.local.GetLast(epoch) })
 	m.removeFinishedRequests()
 	for _, link := range m.links {
-		link.mayOffer = true
+		link.requester.mayOffer = true
 	}
 }
 
@@ -257,7 +259,7 @@ func (r *request) mayDependOn(firsts map[causal.Epoch]uint64) bool {
 		})
 	}
 	for epoch, first := range firsts {
-		if r.link.ahead[epoch] >= first {
+		if r.link.peerSet.ahead[epoch] >= first {
 			return true
 		}
 	}

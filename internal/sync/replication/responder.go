@@ -15,6 +15,8 @@ import (
 
 // responder is the part of a link's state that answers the peer's requests.
 type responder struct {
+	link *Link
+
 	responses            []*response // by order
 	sentBytes, sendLimit uint64
 	pacer
@@ -65,13 +67,13 @@ type response struct {
 
 func (r *response) isSmall() bool { return r.isExhausted && r.queuedBytes <= maxSmallResponseBytes }
 
-func (l *Link) addResponse(id, order uint64, resume ResumePoint, source itemSource) error {
-	if len(l.responses) >= maxResponseCount {
+func (r *responder) addResponse(id, order uint64, resume ResumePoint, source itemSource) error {
+	if len(r.responses) >= maxResponseCount {
 		return fmt.Errorf("%w: more than %d unanswered requests", ErrProtocol, maxResponseCount)
 	}
-	l.lostByPeer = nil
-	l.responses = append(l.responses, &response{id: id, order: order, resume: resume, source: source})
-	slices.SortStableFunc(l.responses, func(left, right *response) int { return cmp.Compare(left.order, right.order) })
+	r.link.comparison.lostByPeer = nil
+	r.responses = append(r.responses, &response{id: id, order: order, resume: resume, source: source})
+	slices.SortStableFunc(r.responses, func(left, right *response) int { return cmp.Compare(left.order, right.order) })
 	return nil
 }
 
@@ -88,88 +90,88 @@ func (m *Machine) checkRequestedRanges(ranges []causal.Range) error {
 	return nil
 }
 
-func (l *Link) receiveLogRequest(received *LogRequest) error {
-	if err := l.machine.checkRequestedRanges(received.Ranges); err != nil {
+func (r *responder) receiveLogRequest(received *LogRequest) error {
+	if err := r.link.machine.checkRequestedRanges(received.Ranges); err != nil {
 		return err
 	}
-	if early := l.lastAbbreviationRequest; early != nil && early.ID == received.ID {
-		defer l.receiveAbbreviationRequest(early)
+	if early := r.lastAbbreviationRequest; early != nil && early.ID == received.ID {
+		defer r.receiveAbbreviationRequest(early)
 	}
-	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
-		replica: l.machine.replica, ranges: received.Ranges, isHistory: received.Order == backfillOrder,
-		isBacklog: !l.hasCompleted && !l.options.IsOutbound && !l.peerWaitsForHistory && received.Order != backfillOrder,
+	return r.addResponse(received.ID, received.Order, received.Resume, &logSource{
+		replica: r.link.machine.replica, ranges: received.Ranges, isHistory: received.Order == backfillOrder,
+		isBacklog: !r.link.checkpoint.hasCompleted && !r.link.options.IsOutbound && !r.link.peerWaitsForHistory && received.Order != backfillOrder,
 	})
 }
 
-func (l *Link) receiveCancel(cancel *Cancel) {
-	if index := slices.IndexFunc(l.responses, func(queued *response) bool { return queued.id == cancel.ID }); index >= 0 {
-		l.dropResponse(index)
+func (r *responder) receiveCancel(cancel *Cancel) {
+	if index := slices.IndexFunc(r.responses, func(queued *response) bool { return queued.id == cancel.ID }); index >= 0 {
+		r.dropResponse(index)
 	}
-	for _, open := range l.machine.exports {
-		if open.link == l && open.requestID == cancel.ID {
+	for _, open := range r.link.machine.exports {
+		if open.link == r.link && open.requestID == cancel.ID {
 			open.isReleased = true
 		}
 	}
 }
 
-func (l *Link) dropResponses() {
-	for len(l.responses) > 0 {
-		l.dropResponse(0)
+func (r *responder) dropResponses() {
+	for len(r.responses) > 0 {
+		r.dropResponse(0)
 	}
 }
 
-func (l *Link) dropResponse(index int) {
-	dropped := l.responses[index]
-	l.responses = slices.Delete(l.responses, index, index+1)
+func (r *responder) dropResponse(index int) {
+	dropped := r.responses[index]
+	r.responses = slices.Delete(r.responses, index, index+1)
 	if dropped.isDropped = true; !dropped.isReading {
-		dropped.source.release(l.machine)
+		dropped.source.release(r.link.machine)
 	}
 }
 
 // respond sends as much data as the credit allows: small responses, and then the first of the others. It keeps
 // readAheadBytes of that one ready, and one item of each other.
-func (l *Link) respond() {
-	for index := 0; index < len(l.responses); index++ {
-		if l.responses[index].isSmall() && l.sendResponse(index) {
+func (r *responder) respond() {
+	for index := 0; index < len(r.responses); index++ {
+		if r.responses[index].isSmall() && r.sendResponse(index) {
 			index--
 		}
 	}
-	for len(l.responses) > 0 {
-		if !l.sendResponse(0) {
+	for len(r.responses) > 0 {
+		if !r.sendResponse(0) {
 			break
 		}
 	}
-	for index, queued := range l.responses {
+	for index, queued := range r.responses {
 		if queued.isExhausted {
 			continue
 		}
 		if source, isLog := queued.source.(*logSource); isLog {
-			source.measureIfSlow(l.machine)
+			source.measureIfSlow(r.link.machine)
 		}
-		if !queued.isReading && (len(queued.items) == 0 || index == 0 && queued.queuedBytes < readAheadBytes) && queued.source.prepare(l) {
-			l.readNextItem(queued)
+		if !queued.isReading && (len(queued.items) == 0 || index == 0 && queued.queuedBytes < readAheadBytes) && queued.source.prepare(r.link) {
+			r.readNextItem(queued)
 		}
 	}
 }
 
 // sendResponse sends what the credit allows of a response, and reports whether that has ended it.
-func (l *Link) sendResponse(index int) bool {
-	current := l.responses[index]
-	for len(current.items) > 0 && l.sentBytes < l.sendLimit && (current.isSmall() || l.machine.isDue(l.nextDataAt)) {
-		l.sendData(current)
+func (r *responder) sendResponse(index int) bool {
+	current := r.responses[index]
+	for len(current.items) > 0 && r.sentBytes < r.sendLimit && (current.isSmall() || r.link.machine.isDue(r.nextDataAt)) {
+		r.sendData(current)
 	}
 	if !current.isExhausted || len(current.items) > 0 {
 		return false
 	}
-	if l.dropResponse(index); errors.Is(current.readErr, commitlog.ErrPruned) {
-		l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source, current.readErr)})
+	if r.dropResponse(index); errors.Is(current.readErr, commitlog.ErrPruned) {
+		r.link.send(&Pruned{ID: current.id, Dots: r.link.machine.listPruned(current.source, current.readErr)})
 	} else if current.readErr != nil {
-		l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, current.readErr))
+		r.link.machine.Abort(r.link, fmt.Errorf("reading data for %s: %w", r.link.options.Member, current.readErr))
 	}
 	return true
 }
 
-func (l *Link) sendData(current *response) {
+func (r *responder) sendData(current *response) {
 	sent := current.items[0]
 	partEnd := sent.precedingBytes + len(sent.bytes)
 	itemLength := uint64(partEnd + sent.followingBytes)
@@ -181,25 +183,25 @@ func (l *Link) sendData(current *response) {
 		current.offset, current.resume = int(resume.Offset)-sent.precedingBytes, ResumePoint{}
 	}
 	// Several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
-	maxLength := min(max(l.peerWindowBytes/16, minDataBytes), dataBytes)
+	maxLength := min(max(r.peerWindowBytes/16, minDataBytes), dataBytes)
 	if current.isSmall() {
 		maxLength = dataBytes
 	}
-	length := int(min(uint64(len(sent.bytes)-current.offset), maxLength, l.sendLimit-l.sentBytes))
+	length := int(min(uint64(len(sent.bytes)-current.offset), maxLength, r.sendLimit-r.sentBytes))
 	unreadBytes, _ := current.source.estimateUnreadBytes()
 	followingBytes := int64(current.abbreviation.estimateSentBytes(unreadBytes)) + int64(current.queuedBytes-len(sent.bytes)-sent.followingBytes)
-	l.send(&Data{
+	r.link.send(&Data{
 		ID: current.id, Digest: sent.digest, Length: itemLength, Offset: uint64(sent.precedingBytes + current.offset),
-		SentAtMillis:   l.machine.getTimestamp(),
+		SentAtMillis:   r.link.machine.getTimestamp(),
 		FollowingBytes: uint64(max(0, followingBytes)),
 		Bytes:          sent.bytes[current.offset : current.offset+length],
 	})
-	l.sentBytes += uint64(length)
-	l.paceData(length)
-	l.sentBacklogBytes += int64(length)
+	r.sentBytes += uint64(length)
+	r.paceData(length)
+	r.sentBacklogBytes += int64(length)
 	if current.offset += length; current.offset == len(sent.bytes) {
 		if current.removeFirstItem(); sent.followingBytes == 0 {
-			l.addCounts(Counts{Sent: sent.commitCount})
+			r.link.addCounts(Counts{Sent: sent.commitCount})
 		}
 	}
 }
@@ -210,17 +212,17 @@ func (r *response) removeFirstItem() {
 }
 
 // readNextItem reads one item. The next is read while it is sent.
-func (l *Link) readNextItem(current *response) {
+func (r *responder) readNextItem(current *response) {
 	var next item
 	var isLast bool
 	var err error
 	current.isReading = true
-	l.machine.startTask(func(ctx context.Context) { next, isLast, err = current.source.readItem(ctx) }, func() {
+	r.link.machine.startTask(func(ctx context.Context) { next, isLast, err = current.source.readItem(ctx) }, func() {
 		current.isReading = false
 		current.source.finishReading()
 		switch {
 		case current.isDropped:
-			current.source.release(l.machine)
+			current.source.release(r.link.machine)
 		case err != nil:
 			current.readErr, current.isExhausted = err, true
 		default:

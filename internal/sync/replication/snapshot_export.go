@@ -36,9 +36,9 @@ type snapshotSource struct {
 	peerWaitsForHistory bool
 }
 
-func (l *Link) receiveSnapshotRequest(received *SnapshotRequest) error {
-	return l.addResponse(received.ID, math.MaxUint64, received.Resume, &snapshotSource{
-		replica: l.machine.replica, request: received, peerWaitsForHistory: l.peerWaitsForHistory,
+func (r *responder) receiveSnapshotRequest(received *SnapshotRequest) error {
+	return r.addResponse(received.ID, math.MaxUint64, received.Resume, &snapshotSource{
+		replica: r.link.machine.replica, request: received, peerWaitsForHistory: r.link.peerWaitsForHistory,
 	})
 }
 
@@ -86,7 +86,7 @@ func (s *snapshotSource) openExport(link *Link) bool {
 	if activeCount >= maxActiveExportCount || len(m.exports) >= maxExportCount {
 		return false
 	}
-	s.export = &export{peer: link.getPeerSet(), link: link, requestID: s.request.ID, lastReadAt: m.now}
+	s.export = &export{peer: link.peerSet.getPeerSet(), link: link, requestID: s.request.ID, lastReadAt: m.now}
 	m.exports = append(m.exports, s.export)
 	return true
 }

@@ -33,18 +33,19 @@ func (i *snapshotImport) getWaitStart() time.Duration {
 }
 
 func (i *snapshotImport) canMoveTo(other *Link) bool {
-	return other.isUsable() && (other.needsSnapshot || other.hasUnlistedCommits() || other.machine.local.IsEmpty()) && len(other.listOffered()) > 0
+	return other.requester.isUsable() && (other.requester.needsSnapshot || other.peerSet.hasUnlistedCommits() || other.machine.local.IsEmpty()) &&
+		len(other.requester.listOffered()) > 0
 }
 
 func (i *snapshotImport) receiveData(data *Data) error {
 	isFirstData := i.item == nil
-	chunk, err := i.link.assembleItem(&i.assembly, data)
+	chunk, err := i.link.receiver.assembleItem(&i.assembly, data)
 	if isFirstData || chunk != nil {
 		i.changedAt = i.link.machine.now
 	}
 	if chunk != nil {
 		i.chunks = append(i.chunks, chunk)
-		i.link.addBufferedBytes(len(chunk))
+		i.link.receiver.addBufferedBytes(len(chunk))
 	}
 	return err
 }
@@ -58,7 +59,7 @@ func (i *snapshotImport) stopReceiving() {
 		return
 	}
 	if i.isStopped = true; i.requestID != 0 {
-		i.link.keepPartialItem(&i.assembly)
+		i.link.receiver.keepPartialItem(&i.assembly)
 		i.link.send(&Cancel{ID: i.requestID})
 	}
 }
@@ -67,12 +68,12 @@ func (i *snapshotImport) stopReceiving() {
 func (m *Machine) startImport(link *Link) {
 	m.abandonUnanswered(link)
 	m.backfill.stopReceiving()
-	link.startTransfer()
+	link.requester.startTransfer()
 	started := &snapshotImport{link: link, isBusy: true, changedAt: m.now}
-	m.snapshotImport, link.needsSnapshot = started, true
+	m.snapshotImport, link.requester.needsSnapshot = started, true
 	var staged []snapshot.Progress
 	var parts []snapshot.Part
-	sender := snapshot.Sender{Coverage: link.getPeerSet(), HasPendingHistory: len(link.peerGaps) > 0}
+	sender := snapshot.Sender{Coverage: link.peerSet.getPeerSet(), HasPendingHistory: len(link.peerHistory.peerGaps) > 0}
 	m.startTask(func(context.Context) {
 		staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts(sender)
 	}, func() {
@@ -84,7 +85,7 @@ func (m *Machine) startImport(link *Link) {
 			started.requestID = m.lastRequestID
 			link.flushAnnouncement() // the peer exports for what it knows this node to hold
 			link.send(&SnapshotRequest{
-				ID: started.requestID, Staged: staged, Parts: parts, NeedsFullKeys: m.replica.NeedsFullKeys(), Resume: link.getResumePoint(&started.assembly),
+				ID: started.requestID, Staged: staged, Parts: parts, NeedsFullKeys: m.replica.NeedsFullKeys(), Resume: link.receiver.getResumePoint(&started.assembly),
 			})
 		}
 	})
@@ -103,7 +104,7 @@ func (m *Machine) scheduleStaging() {
 	}
 	chunk := current.chunks[0]
 	current.chunks, current.isBusy = slices.Delete(current.chunks, 0, 1), true
-	current.link.addBufferedBytes(-len(chunk))
+	current.link.receiver.addBufferedBytes(-len(chunk))
 	var progress snapshot.Progress
 	var err error
 	m.startTask(func(context.Context) { progress, err = m.replica.StageSnapshotChunk(chunk) }, func() {
@@ -132,7 +133,7 @@ func (m *Machine) joinSnapshot(id snapshot.ID) {
 	}, func() {
 		current.link.addCounts(Counts{Received: int64(result.CommitCount)})
 		for _, link := range m.links {
-			link.needsSnapshot = false
+			link.requester.needsSnapshot = false
 		}
 		m.refresh()
 		m.endImport(err)
@@ -142,13 +143,13 @@ func (m *Machine) joinSnapshot(id snapshot.ID) {
 func (m *Machine) endImport(cause error) {
 	ended := m.snapshotImport
 	for _, chunk := range ended.chunks {
-		ended.link.addBufferedBytes(-len(chunk))
+		ended.link.receiver.addBufferedBytes(-len(chunk))
 	}
 	if cause != nil {
 		m.failReceiving(ended.link, fmt.Errorf("importing a snapshot from %s: %w", ended.link.options.Member, cause))
 	}
 	m.snapshotImport = nil
 	for _, link := range m.links {
-		link.mayOffer = true
+		link.requester.mayOffer = true
 	}
 }

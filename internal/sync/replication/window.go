@@ -9,6 +9,8 @@ import (
 // one-way queueing delay of the data. The queue on a full link thus stays short for other messages and other
 // connections, and a queue in the opposite direction does not slow this one.
 type window struct {
+	link *Link
+
 	windowBytes       int
 	hasEndedSlowStart bool
 	// baseDelay is the least difference between a message's arrival and its timestamp, as of baseDelayAt.
@@ -25,36 +27,36 @@ func (m *Machine) getDelay(sentAtMillis uint64) time.Duration {
 }
 
 // adjustWindow takes the arrival of byteCount bytes. The window grows only if it is what limits the link.
-func (l *Link) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time.Duration, isWindowLimited bool) {
-	m := l.machine
+func (w *window) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time.Duration, isWindowLimited bool) {
+	m := w.link.machine
 	delay := m.getDelay(sentAtMillis)
-	l.baseDelay, l.baseDelayAt = min(delay, l.baseDelay+(m.now-l.baseDelayAt)/clockDriftDivisor), m.now
-	l.recentDelays[l.delayCount%len(l.recentDelays)] = delay - l.baseDelay
-	l.delayCount++
-	queueDelay, target := slices.Min(l.recentDelays[:]), minTarget+min(l.roundTrip/2, maxRoundTripQueueDelay)
+	w.baseDelay, w.baseDelayAt = min(delay, w.baseDelay+(m.now-w.baseDelayAt)/clockDriftDivisor), m.now
+	w.recentDelays[w.delayCount%len(w.recentDelays)] = delay - w.baseDelay
+	w.delayCount++
+	queueDelay, target := slices.Min(w.recentDelays[:]), minTarget+min(w.link.comparison.roundTrip/2, maxRoundTripQueueDelay)
 	gain := 0.5
-	if delay-l.baseDelay < target/2 {
+	if delay-w.baseDelay < target/2 {
 		gain = 1 // the window doubles in a round trip
 	}
-	if l.hasEndedSlowStart = l.hasEndedSlowStart || queueDelay > target/2; l.hasEndedSlowStart {
-		gain = max(-0.5, float64(target-queueDelay)/float64(l.roundTrip+max(target, queueDelay))/4)
+	if w.hasEndedSlowStart = w.hasEndedSlowStart || queueDelay > target/2; w.hasEndedSlowStart {
+		gain = max(-0.5, float64(target-queueDelay)/float64(w.link.comparison.roundTrip+max(target, queueDelay))/4)
 	}
 	if gain < 0 || isWindowLimited {
-		l.windowBytes = min(max(l.windowBytes+int(gain*float64(byteCount)), minWindowBytes), maxBufferedBytes)
+		w.windowBytes = min(max(w.windowBytes+int(gain*float64(byteCount)), minWindowBytes), maxBufferedBytes)
 	}
 }
 
-func (l *Link) grantCredit() {
-	freeBytes := maxBufferedBytes - l.bufferedBytes
-	if freeBytes < l.windowBytes {
+func (w *window) grantCredit() {
+	freeBytes := maxBufferedBytes - w.link.receiver.bufferedBytes
+	if freeBytes < w.windowBytes {
 		// What fills the buffer can be waiting for the oldest request.
-		if oldest := l.findOldestRequest(); oldest != nil && len(oldest.segments) == 0 && oldest.id != 0 {
+		if oldest := w.link.requester.findOldestRequest(); oldest != nil && len(oldest.segments) == 0 && oldest.id != 0 {
 			freeBytes = maxBufferedBytes
 		}
 	}
-	if limit := l.receivedBytes + uint64(max(0, min(l.windowBytes, freeBytes))); limit >= l.grantedLimit+uint64(max(l.windowBytes/8, minDataBytes)) {
-		l.grantedLimit = limit
-		l.send(&Credit{Limit: limit, WindowBytes: uint64(l.windowBytes), EchoedMillis: l.lastDataMillis})
+	if limit := w.link.receiver.receivedBytes + uint64(max(0, min(w.windowBytes, freeBytes))); limit >= w.link.receiver.grantedLimit+uint64(max(w.windowBytes/8, minDataBytes)) {
+		w.link.receiver.grantedLimit = limit
+		w.link.send(&Credit{Limit: limit, WindowBytes: uint64(w.windowBytes), EchoedMillis: w.link.receiver.lastDataMillis})
 	}
 }
 
@@ -65,17 +67,17 @@ type pacer struct {
 	creditRoundTrip, nextDataAt time.Duration
 }
 
-func (l *Link) receiveCredit(credit *Credit) {
-	l.sendLimit, l.peerWindowBytes = max(l.sendLimit, credit.Limit), min(max(credit.WindowBytes, minWindowBytes), maxBufferedBytes)
+func (r *responder) receiveCredit(credit *Credit) {
+	r.sendLimit, r.peerWindowBytes = max(r.sendLimit, credit.Limit), min(max(credit.WindowBytes, minWindowBytes), maxBufferedBytes)
 	// The bound excludes time in which the peer's buffer was full.
-	sample := min(max(0, l.machine.getDelay(credit.EchoedMillis)), 3*l.roundTrip+2*minQueueDelayTarget)
-	l.creditRoundTrip += (sample - l.creditRoundTrip) / 8
+	sample := min(max(0, r.link.machine.getDelay(credit.EchoedMillis)), 3*r.link.comparison.roundTrip+2*minQueueDelayTarget)
+	r.creditRoundTrip += (sample - r.creditRoundTrip) / 8
 }
 
-func (l *Link) paceData(byteCount int) {
-	if l.roundTrip >= minWideAreaRoundTrip {
+func (r *responder) paceData(byteCount int) {
+	if r.link.comparison.roundTrip >= minWideAreaRoundTrip {
 		const burstDuration = 10 * time.Millisecond
 		// The pace is a quarter above the window's, so that the window stays the limit.
-		l.nextDataAt = max(l.nextDataAt, l.machine.now-burstDuration) + l.creditRoundTrip*time.Duration(byteCount)/time.Duration(l.peerWindowBytes*5/4)
+		r.nextDataAt = max(r.nextDataAt, r.link.machine.now-burstDuration) + r.creditRoundTrip*time.Duration(byteCount)/time.Duration(r.peerWindowBytes*5/4)
 	}
 }
