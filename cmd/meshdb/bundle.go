@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshdb/internal/base/terminal"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/bundle"
 )
 
 func newBundleCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func newBundleCommand() *cobra.Command {
 }
 
 func writeBundle(i *invocation) error {
-	var report peer.BundleReport
+	var report bundle.Report
 	err := downloadFile(i.arguments[1], func(output io.Writer) error {
 		return i.client.Download(i.ctx, "/members/"+url.PathEscape(i.arguments[0])+"/bundle", nil, output, &report)
 	})
@@ -52,7 +52,7 @@ func writeBundle(i *invocation) error {
 }
 
 func applyBundle(i *invocation) error {
-	var report peer.BundleReport
+	var report bundle.Report
 	err := uploadFile(i, i.arguments[0], func(input io.Reader) error { return i.client.Upload(i.ctx, "/bundles", input, &report) })
 	if err != nil {
 		return err

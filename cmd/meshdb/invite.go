@@ -7,7 +7,7 @@ import (
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/node"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 func newInviteCommand() *cobra.Command {
@@ -19,7 +19,7 @@ An invitation is a secret: whoever holds it can copy all the data.`,
 		Example: `  meshdb invite --data north --name laptop-7
   meshdb invite --data north --name clinic-south --admin --expires 1d`,
 	}
-	request := api.InvitationRequest{Lifetime: new(node.Duration(peer.DefaultInvitationLifetime))}
+	request := api.InvitationRequest{Lifetime: new(node.Duration(membership.DefaultInvitationLifetime))}
 	command.Flags().StringVar(&request.Name, "name", "", "the new node's `NAME`")
 	command.Flags().BoolVar(&request.IsAdministrator, "admin", false, "let the new node invite, revoke and change accounts")
 	command.Flags().Var(durationFlag{request.Lifetime}, "expires", "how long the invitation is valid")

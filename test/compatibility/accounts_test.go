@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 func TestUnsignedAccountsCountOnlyUntilTheUpgrade(t *testing.T) {
@@ -68,7 +68,7 @@ func TestPromotedMemberDoesNotSignItsAccountsOfFormat1(t *testing.T) {
 	require.NoError(t, errors.Join(err, unopened.Close()))
 
 	clinic := openCopy(t, firstFixtures, "clinic")
-	invitation, err := clinic.Network.Invite(peer.InviteOptions{Name: "laptop", IsAdministrator: true})
+	invitation, err := clinic.Network.GetMembers().Invite(membership.InviteOptions{Name: "laptop", IsAdministrator: true})
 	require.NoError(t, err)
 	laptop := startNode(t, directory, func(options node.Options) (*node.Node, error) {
 		return node.Join(t.Context(), options, invitation, clinic.address)
@@ -96,12 +96,12 @@ func TestAccountsOfALaptopEndIfTheAdministratorInheritedNone(t *testing.T) {
 	_, err = unopened.Begin().Commit(t.Context(), store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{grant}})
 	require.NoError(t, errors.Join(err, unopened.Close()))
 	laptop := startNode(t, directory, node.Open)
-	settings, err := laptop.Network.ListAccountSettings()
+	settings, err := laptop.Network.GetAccounts().ListAccountSettings()
 	require.NoError(t, err)
 	require.Contains(t, settings, grant.Key)
 
 	laptop.syncWith(clinic)
-	settings, err = laptop.Network.ListAccountSettings()
+	settings, err = laptop.Network.GetAccounts().ListAccountSettings()
 	require.NoError(t, err)
 	require.Empty(t, settings)
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/app/node"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 var outputDirectory = flag.String("generate", "", "write fixtures in this build's formats to this new `directory`")
@@ -175,7 +175,7 @@ func generateDirectories(t *testing.T, fixtures string) {
 
 func joinMember(clinic *testNode, fixtures, name string) *testNode {
 	t := clinic.t
-	invitation, err := clinic.Network.Invite(peer.InviteOptions{Name: name})
+	invitation, err := clinic.Network.GetMembers().Invite(membership.InviteOptions{Name: name})
 	require.NoError(t, err)
 	member := startNode(t, filepath.Join(fixtures, name), func(options node.Options) (*node.Node, error) {
 		return node.Join(t.Context(), options, invitation, clinic.address)

@@ -17,7 +17,8 @@ import (
 
 	"meshdb/internal/app/node"
 	"meshdb/internal/base/wire"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
 )
 
@@ -99,20 +100,20 @@ func TestNewerMessagesAreRefused(t *testing.T) {
 func TestNewerBundleIsRefused(t *testing.T) {
 	t.Parallel()
 	var identity struct{ Seed []byte }
-	require.NoError(t, json.Unmarshal([]byte(readFile(t, firstFixtures, "laptop", peer.IdentityFileName)), &identity))
+	require.NoError(t, json.Unmarshal([]byte(readFile(t, firstFixtures, "laptop", membership.IdentityFileName)), &identity))
 	key, err := agessh.NewEd25519Identity(ed25519.NewKeyFromSeed(identity.Seed))
 	require.NoError(t, err)
 	laptop := openCopy(t, firstFixtures, "laptop")
 	for _, header := range []string{`{"version": 99}`, `{"version": 2, "semantics": 99}`} {
-		var bundle bytes.Buffer
-		encryptor, err := age.Encrypt(&bundle, key.Recipient())
+		var file bytes.Buffer
+		encryptor, err := age.Encrypt(&file, key.Recipient())
 		require.NoError(t, err)
 		_, err = encryptor.Write(wire.AppendBytes(nil, header))
 		require.NoError(t, err)
 		require.NoError(t, encryptor.Close())
 
-		_, err = laptop.Network.ApplyBundle(t.Context(), &bundle)
-		require.ErrorIs(t, err, peer.ErrInvalidBundle)
+		_, err = laptop.Network.ApplyBundle(t.Context(), &file)
+		require.ErrorIs(t, err, bundle.ErrInvalid)
 		require.Regexp(t, newerVersionPattern, err.Error())
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
 	"meshdb/internal/storage/store"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/bundle"
 )
 
 // runOnlineAndOffline runs a scenario twice: with the laptop serving its directory, and with it stopped. The
@@ -155,9 +155,9 @@ func TestBundleCommands(t *testing.T) {
 		laptop.runSQL("INSERT INTO prescriptions VALUES (2, 2, 'salbutamol')")
 		down, up := filepath.Join(t.TempDir(), "down"), filepath.Join(t.TempDir(), "up")
 		clinic.runCommand("bundle", "write", "laptop", down)
-		require.Positive(t, runJSON[peer.BundleReport](laptop, "bundle", "apply", down).CommitCount)
-		require.Zero(t, runJSON[peer.BundleReport](laptop, "bundle", "apply", down).CommitCount)
-		require.Equal(t, "clinic", runJSON[peer.BundleReport](laptop, "bundle", "write", "clinic", up).Recipient)
+		require.Positive(t, runJSON[bundle.Report](laptop, "bundle", "apply", down).CommitCount)
+		require.Zero(t, runJSON[bundle.Report](laptop, "bundle", "apply", down).CommitCount)
+		require.Equal(t, "clinic", runJSON[bundle.Report](laptop, "bundle", "write", "clinic", up).Recipient)
 		clinic.runCommand("bundle", "apply", up)
 		require.Equal(t, clinic.getStatus().CommitSet, laptop.getStatus().CommitSet)
 

@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -46,7 +47,7 @@ func TestOnlyTheOwnerCanReadSecrets(t *testing.T) {
 	backup := nodes.addNode("backup")
 	clinic.runCommand("backup", backup.Directory)
 	for _, member := range []testNode{clinic, nodes.joinNode("laptop", clinic), backup} {
-		for name, expected := range map[string]fs.FileMode{".": 0o700, "token": 0o600, peer.IdentityFileName: 0o600} {
+		for name, expected := range map[string]fs.FileMode{".": 0o700, "token": 0o600, membership.IdentityFileName: 0o600} {
 			info, err := os.Stat(filepath.Join(member.Directory, name))
 			require.NoError(t, err)
 			require.Equal(t, expected, info.Mode().Perm(), "%s of %s", name, member.Name)
@@ -193,7 +194,7 @@ func TestOutputFileNeverReplacesAFileOfANode(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(clinic.Directory, "store"), link))
 	for _, command := range [][]string{{"bundle", "write", "laptop"}, {"export", "--query", "SELECT 1"}} {
 		for _, path := range []string{
-			filepath.Join(clinic.Directory, peer.IdentityFileName), filepath.Join(clinic.Directory, "runtime.json"),
+			filepath.Join(clinic.Directory, membership.IdentityFileName), filepath.Join(clinic.Directory, "runtime.json"),
 			filepath.Join(laptop.Directory, "token"), filepath.Join(laptop.Directory, "backup"), filepath.Join(link, "watermark"),
 		} {
 			clinic.requireFailure("is reserved for the files of a node", append(command, path)...)

@@ -15,7 +15,7 @@ import (
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/app/node"
 	"meshdb/internal/storage/damage/damagetest"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 // removeManifests makes the stores that match pattern, a path inside the data directory, unreadable.
@@ -112,7 +112,7 @@ func TestDamagedIdentityOfAServedNodeIsWrittenAgain(t *testing.T) {
 	for _, arguments := range [][]string{{"verify"}, {"backup", backup.Directory}} {
 		damagetest.DamageAt(t, vfs.Default, filepath.Join(laptop.Directory, "identity"), damagetest.ZeroSector, 0)
 		laptop.runCommand(arguments...)
-		_, err := peer.LoadIdentity(laptop.Directory)
+		_, err := membership.LoadIdentity(laptop.Directory)
 		require.NoError(t, err)
 	}
 	require.Equal(t, "50", backup.runSQL("SELECT COUNT(*) FROM notes"))

@@ -17,6 +17,8 @@ import (
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -70,11 +72,11 @@ var sentinelClasses = []struct {
 	{classDamaged, []error{damage.ErrDamaged}},
 	{classDiskFull, []error{disk.ErrFull}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
-	{classInvalidInput, []error{history.ErrInvalidInput, peer.ErrInvalidName, peer.ErrInvalidBundle, tabular.ErrNotExportable}},
+	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, bundle.ErrInvalid, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{engine.ErrAccessDenied}},
-	{classForbidden, []error{peer.ErrNotAdministrator}},
-	{classNotFound, []error{history.ErrNotFound, peer.ErrUnknownMember}},
-	{classRefused, []error{history.ErrRefused, commitlog.ErrHistoryPending, peer.ErrBundleOutOfOrder, store.ErrSerialization}},
+	{classForbidden, []error{membership.ErrNotAdministrator}},
+	{classNotFound, []error{history.ErrNotFound, membership.ErrUnknownMember}},
+	{classRefused, []error{history.ErrRefused, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
 	{classUnavailable, []error{node.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"meshdb/internal/app/node"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -63,14 +65,14 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 }
 
 func (s *Server) createInvitation(_ *call, request InvitationRequest) (Invitation, error) {
-	lifetime := peer.DefaultInvitationLifetime
+	lifetime := membership.DefaultInvitationLifetime
 	if request.Lifetime != nil {
 		lifetime = time.Duration(*request.Lifetime)
 	}
 	if lifetime <= 0 {
 		return Invitation{}, classInvalidInput.newError("lifetime %s is not positive", lifetime)
 	}
-	text, err := s.node.Network.Invite(peer.InviteOptions{
+	text, err := s.node.Network.GetMembers().Invite(membership.InviteOptions{
 		Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime,
 	})
 	return Invitation{Name: request.Name, Text: text}, err
@@ -96,7 +98,7 @@ func (s *Server) writeBundle(c *call) error {
 	return err
 }
 
-func (s *Server) applyBundle(c *call) (peer.BundleReport, error) {
+func (s *Server) applyBundle(c *call) (bundle.Report, error) {
 	return s.node.Network.ApplyBundle(c.getContext(), c)
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/history"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
@@ -46,7 +46,7 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 
 // removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
 func removeIncompleteBackup(destination string) (err error) {
-	for _, name := range []string{peer.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
+	for _, name := range []string{membership.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
 		err = errors.Join(err, atomicfile.OperatingSystem.RemoveAll(filepath.Join(destination, name)))
 	}
 	return err

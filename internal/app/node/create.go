@@ -7,13 +7,14 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
 // Init creates a cluster, its first administrator and an empty default database in a new or empty directory,
 // and returns the open node.
 func Init(ctx context.Context, options Options, name string) (*Node, error) {
-	if err := peer.ValidateNewName(name); err != nil {
+	if err := membership.ValidateNewName(name); err != nil {
 		return nil, err
 	}
 	if _, err := createEmptyDirectory(options.Directory); err != nil {
@@ -28,7 +29,7 @@ func Init(ctx context.Context, options Options, name string) (*Node, error) {
 		if err := createDefaultDatabase(ctx, options, name); err != nil {
 			return err
 		}
-		_, err := peer.CreateCluster(options.Directory, name)
+		_, err := membership.CreateCluster(options.Directory, name)
 		return err
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -17,7 +18,7 @@ func TestJoinResumesAfterCrashWhileWritingIdentity(t *testing.T) {
 	clinic, err := Init(t.Context(), Options{Directory: t.TempDir(), SyncListener: listener}, "clinic")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, clinic.Close()) }()
-	invitation, err := clinic.Network.Invite(peer.InviteOptions{Name: "laptop"})
+	invitation, err := clinic.Network.GetMembers().Invite(membership.InviteOptions{Name: "laptop"})
 	require.NoError(t, err)
 
 	// The first attempt ends just before the identity's temporary file is renamed.
@@ -25,7 +26,7 @@ func TestJoinResumesAfterCrashWhileWritingIdentity(t *testing.T) {
 	_, err = peer.Enrol(t.Context(), directory, invitation, listener.Addr().String())
 	require.NoError(t, err)
 	temporaryPath := filepath.Join(directory, ".identity.1345836627")
-	require.NoError(t, os.Rename(filepath.Join(directory, peer.IdentityFileName), temporaryPath))
+	require.NoError(t, os.Rename(filepath.Join(directory, membership.IdentityFileName), temporaryPath))
 
 	laptop, err := Join(t.Context(), Options{Directory: directory}, invitation, listener.Addr().String())
 	require.NoError(t, err)

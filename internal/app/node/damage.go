@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -70,7 +71,7 @@ func (n *Node) CheckFiles(ctx context.Context) error {
 
 // checkIdentity writes the identity again if its file is no longer what the node has loaded.
 func (n *Node) checkIdentity() error {
-	stored, err := peer.LoadIdentity(n.options.Directory)
+	stored, err := membership.LoadIdentity(n.options.Directory)
 	if kv.IsResourceError(err) {
 		return err
 	} else if err == nil && reflect.DeepEqual(stored, n.Identity) {
@@ -79,7 +80,7 @@ func (n *Node) checkIdentity() error {
 	if err := n.Identity.Save(n.options.Directory); err != nil {
 		return err
 	}
-	return n.Store.GetDamage().Resolve("../"+peer.IdentityFileName, "wrote it again from memory")
+	return n.Store.GetDamage().Resolve("../"+membership.IdentityFileName, "wrote it again from memory")
 }
 
 // countRolledBackCommits returns how many of this node's commits only its damaged files hold, at least.

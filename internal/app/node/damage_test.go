@@ -22,7 +22,7 @@ func TestNodeOpensWhicheverPartOfItsAccountsTableIsDamaged(t *testing.T) {
 	require.NoError(t, err)
 	for index := range 100 {
 		setting := commit.Setting{Key: fmt.Sprint("test/", index), Value: []byte{1}}
-		_, err := created.Network.CommitAccountChange(t.Context(), created.Store.Begin(), store.CommitOptions{Settings: []commit.Setting{setting}})
+		_, err := created.Network.GetAccounts().CommitAccountChange(t.Context(), created.Store.Begin(), store.CommitOptions{Settings: []commit.Setting{setting}})
 		require.NoError(t, err)
 	}
 	require.NoError(t, created.Close())

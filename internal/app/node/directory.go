@@ -15,10 +15,10 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/storage/damage"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
-// The entries of a data directory, besides peer.IdentityFileName, which is written last and so marks it as complete.
+// The entries of a data directory, besides membership.IdentityFileName, which is written last and so marks it as complete.
 const (
 	tokenFileName         = "token"
 	lockFileName          = "lock"
@@ -31,7 +31,7 @@ var ErrLocked = errors.New("another meshdb process has the data directory open")
 
 // CheckDirectory returns an error that names the next step unless directory holds a node. It creates nothing.
 func CheckDirectory(directory string) error {
-	_, err := os.Stat(filepath.Join(directory, peer.IdentityFileName))
+	_, err := os.Stat(filepath.Join(directory, membership.IdentityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is not a meshdb data directory; check --data, or create a node with `meshdb init` or `meshdb join`", directory)
 	}
@@ -96,7 +96,7 @@ func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
 		return nil, err
 	}
 	return func() {
-		_, seedErr := os.Stat(filepath.Join(directory, peer.JoinSeedFileName))
+		_, seedErr := os.Stat(filepath.Join(directory, membership.JoinSeedFileName))
 		if isNew && checkEmpty(directory) == nil && errors.Is(seedErr, fs.ErrNotExist) {
 			_ = atomicfile.OperatingSystem.RemoveAll(directory)
 		}
@@ -112,7 +112,7 @@ func checkEmpty(directory string) error {
 		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
 	}
 	for _, entry := range entries {
-		if !slices.Contains([]string{lockFileName, peer.JoinSeedFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
+		if !slices.Contains([]string{lockFileName, membership.JoinSeedFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
 		}
 	}
@@ -121,7 +121,7 @@ func checkEmpty(directory string) error {
 
 // isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed, the token or the instance file.
 func isTemporaryFile(entry fs.DirEntry) bool {
-	return slices.ContainsFunc([]string{peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, instanceFileName}, func(name string) bool {
+	return slices.ContainsFunc([]string{membership.IdentityFileName, membership.JoinSeedFileName, tokenFileName, instanceFileName}, func(name string) bool {
 		return atomicfile.IsTemporaryName(entry.Name(), name)
 	})
 }
@@ -141,7 +141,7 @@ func removeTemporaryFiles(directory string) error {
 // additionalNames are the entries of other packages.
 func IsReservedPath(path string, additionalNames ...string) bool {
 	reservedNames := append([]string{
-		peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName, instanceFileName, lockFileName, backupFileName, repairReportFileName,
+		membership.IdentityFileName, membership.JoinSeedFileName, tokenFileName, instanceFileName, lockFileName, backupFileName, repairReportFileName,
 		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
 	}, additionalNames...)
 	parent, name := filepath.Split(path)
@@ -157,7 +157,7 @@ func IsReservedPath(path string, additionalNames ...string) bool {
 	}
 	for parent = resolved; ; {
 		isReservedName := slices.ContainsFunc(reservedNames, func(reserved string) bool { return strings.EqualFold(reserved, name) })
-		if isReservedName && isPresent(parent, peer.IdentityFileName) && isPresent(parent, storeDirectoryName) {
+		if isReservedName && isPresent(parent, membership.IdentityFileName) && isPresent(parent, storeDirectoryName) {
 			return true
 		} else if parent == filepath.Dir(parent) {
 			return false

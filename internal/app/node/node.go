@@ -25,6 +25,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -47,7 +48,7 @@ type Options struct {
 
 // Node is an open data directory. Its parts are safe for concurrent use until Close.
 type Node struct {
-	Identity *peer.Identity
+	Identity *membership.Identity
 	// Token is the API token and the password of the SQL account root.
 	Token    string
 	Store    *store.Store
@@ -82,7 +83,7 @@ func openAfter(options Options, prepare func() error) (*Node, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	node := &Node{options: options, closers: []func() error{lock.Unlock}, repairFindings: listRepairFindings(options.Directory)}
-	node.isNewMember = !isPresent(options.Directory, peer.IdentityFileName)
+	node.isNewMember = !isPresent(options.Directory, membership.IdentityFileName)
 	if err = prepare(); err == nil {
 		err = node.openParts()
 	}
@@ -94,7 +95,7 @@ func openAfter(options Options, prepare func() error) (*Node, error) {
 
 func (n *Node) openParts() (err error) {
 	directory := n.options.Directory
-	if n.Identity, err = peer.LoadIdentity(directory); err != nil {
+	if n.Identity, err = membership.LoadIdentity(directory); err != nil {
 		return err
 	}
 	if n.Token, err = readOrCreateToken(directory); err != nil {
@@ -149,7 +150,7 @@ func (n *Node) startServices() (err error) {
 	n.closers = append(n.closers, n.Network.Close)
 	n.Engine, err = engine.New(engine.Options{
 		Store:           n.Store,
-		Accounts:        n.Network,
+		Accounts:        n.Network.GetAccounts(),
 		RootPassword:    n.Token,
 		Branches:        n.Branches,
 		Keys:            keys,

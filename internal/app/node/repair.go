@@ -14,6 +14,8 @@ import (
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/accounts"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -33,7 +35,7 @@ type nodeRepair struct {
 	RepairOptions
 	ctx          context.Context
 	directory    string
-	identity     *peer.Identity
+	identity     *membership.Identity
 	storeOptions store.Options
 	branches     branch.RepairOptions
 	report       RepairReport
@@ -53,7 +55,7 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	}
 	defer func() { err = errors.Join(err, lock.Unlock()) }()
 	r := &nodeRepair{RepairOptions: repairOptions, ctx: ctx, directory: options.Directory}
-	if r.identity, err = peer.LoadIdentity(options.Directory); err != nil {
+	if r.identity, err = membership.LoadIdentity(options.Directory); err != nil {
 		return err
 	}
 	if err := markFormat1Backup(options.Directory); err != nil {
@@ -122,7 +124,7 @@ func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 	r.branches.IsNodeIncomplete = report.IsIncomplete()
 	err := r.useBranches(target, func(manager *branch.Manager) error { return manager.CheckRepairable(r.ctx, r.branches) })
 	if err == nil && replacement.HasNewBase && replacement.InitialFormatVersion == 1 {
-		err = peer.RecordFormat1Commits(target, replacement.Original)
+		err = accounts.RecordFormat1Commits(target, replacement.Original)
 	}
 	switch {
 	case err != nil:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
 
@@ -49,7 +50,7 @@ func (n *Node) checkRestore() error {
 		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(loaded) })
 		return nil
 	}
-	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
+	hasOtherMembers, err := membership.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
 		err = peer.RecordRestore(n.Store, backupReason)

@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync/atomic"
 )
 
@@ -144,4 +145,9 @@ func (g *Graph) scanPath(id PathID, low, high uint64, visit func(PathRange)) {
 func (g *Graph) findCommit(id PathID, position uint64) (dot Dot) {
 	g.scanPath(id, position-1, position, func(found PathRange) { dot = Dot{found.Epoch, found.Last} })
 	return dot
+}
+
+// CoversAll reports whether the graph has each of dots.
+func (g *Graph) CoversAll(dots []Dot) bool {
+	return !slices.ContainsFunc(dots, func(dot Dot) bool { return !g.Covers(dot) })
 }

@@ -22,7 +22,7 @@ import (
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/membership"
 )
 
 const errorDuringCommit = 1180
@@ -50,7 +50,7 @@ var sentinelCodes = map[error]errorCode{
 	typing.ErrDocumentTooDeep:         {3157, "22032"},
 	typing.ErrValueTooLong:            {1301, "HY000"},
 	store.ErrTransactionTooLarge:      {1197, "HY000"},
-	peer.ErrNotAdministrator:          {1227, "42000"},
+	membership.ErrNotAdministrator:    {1227, "42000"},
 	ErrClosed:                         {1053, "08S01"},
 	context.Canceled:                  {1317, "70100"},
 	context.DeadlineExceeded:          {3024, "HY000"},

@@ -11,10 +11,11 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 )
 
 func (n *testNode) changeAccount(key, value string) error {
-	_, err := n.network.CommitAccountChange(n.t.Context(), n.Begin(), store.CommitOptions{Settings: []commit.Setting{{Key: key, Value: []byte(value)}}})
+	_, err := n.network.accounts.CommitAccountChange(n.t.Context(), n.Begin(), store.CommitOptions{Settings: []commit.Setting{{Key: key, Value: []byte(value)}}})
 	return err
 }
 
@@ -26,7 +27,7 @@ func (n *testNode) commitUnchecked(settings ...commit.Setting) {
 
 func (n *testNode) requireAccounts(expected map[string]string) {
 	n.t.Helper()
-	settings, err := n.network.ListAccountSettings()
+	settings, err := n.network.accounts.ListAccountSettings()
 	require.NoError(n.t, err)
 	actual := map[string]string{}
 	for key, value := range settings {
@@ -46,13 +47,13 @@ func TestAccountChangesNeedAnAdministratorsSignature(t *testing.T) {
 	_, err := founder.network.Revoke(t.Context(), "retired", "root")
 	require.NoError(t, err)
 	laptop.syncWith(founder)
-	require.ErrorIs(t, laptop.changeAccount("account/eve", "hash"), ErrNotAdministrator)
+	require.ErrorIs(t, laptop.changeAccount("account/eve", "hash"), membership.ErrNotAdministrator)
 
 	change := accountChange{Order: 1 << 60, Writes: []accountWrite{{Key: "account/eve", Value: []byte("hash")}}}
 	laptop.commitUnchecked(
 		commit.Setting{Key: "account/eve", Value: []byte("hash")},
-		signRecord(laptop.network.identity, categoryAccount, change),
-		signRecord(&Identity{key: laptop.network.identity.key, chain: founder.network.identity.chain}, categoryAccount, change))
+		membership.SignRecord(laptop.network.identity, membership.CategoryAccount, change),
+		replaceSigner(t, membership.SignRecord(laptop.network.identity, membership.CategoryAccount, change), founder.network.identity))
 	view := founder.AcquireView()
 	records, err := view.ListSettings("immutable/")
 	view.Release()
@@ -66,7 +67,7 @@ func TestAccountChangesNeedAnAdministratorsSignature(t *testing.T) {
 		var signed struct{ Content accountChange }
 		require.NoError(t, json.Unmarshal(value, &signed))
 		if writes := signed.Content.Writes; len(writes) > 0 && len(writes[0].Value) > 0 {
-			laptop.commitUnchecked(commit.NewImmutableSetting(categoryAccount, append(value, ' '))) // replays it
+			laptop.commitUnchecked(commit.NewImmutableSetting(membership.CategoryAccount, append(value, ' '))) // replays it
 		}
 	}
 	laptop.syncWith(founder)
@@ -104,7 +105,7 @@ func TestInheritedAccountsOfTwoAdministratorsMerge(t *testing.T) {
 	server.commitUnchecked(commit.Setting{Key: "grant/ada"}, commit.Setting{Key: "account/bob", Value: []byte("old")})
 	laptop.commitUnchecked(commit.Setting{Key: "account/eve", Value: []byte("old")})
 	for _, node := range []*testNode{founder, server, laptop} {
-		require.NoError(t, node.network.inheritAccounts(node.GetGraph().GetVector()))
+		require.NoError(t, node.network.accounts.InheritAccounts(node.GetGraph().GetVector()))
 	}
 	laptop.requireAccounts(map[string]string{"account/ada": "old", "grant/ada": "all", "account/eve": "old"})
 
@@ -125,7 +126,7 @@ func TestVoidedPasswordClosesNoConflict(t *testing.T) {
 		for _, account := range accounts {
 			transaction := node.Begin()
 			require.NoError(t, transaction.ChangeSchema(schema.SetCredentials(account)))
-			_, err := node.network.CommitAccountChange(t.Context(), transaction, store.CommitOptions{})
+			_, err := node.network.accounts.CommitAccountChange(t.Context(), transaction, store.CommitOptions{})
 			require.NoError(t, err)
 		}
 	}

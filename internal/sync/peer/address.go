@@ -2,20 +2,20 @@ package peer
 
 import (
 	"meshdb/internal/base/concurrent"
-	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/membership"
 )
 
 // publishAddress commits the advertised address, or its removal, if the cluster has another one that is not in replaced. It adds
 // that one to replaced, which can be nil, and returns the membership by which it judged.
-func (n *Network) publishAddress(replaced map[string]bool) (*membership, error) {
-	members, err := n.getMembership()
+func (n *Network) publishAddress(replaced map[string]bool) (*membership.Roster, error) {
+	members, err := n.members.GetRoster()
 	name := n.identity.GetName()
-	if err != nil || members.addresses[name] == n.advertisedAddress || replaced[members.addresses[name]] {
+	if err != nil || members.Addresses[name] == n.advertisedAddress || replaced[members.Addresses[name]] {
 		return members, err
 	}
-	_, err = n.commitSettings(n.lifetime, name, "Set the address of "+name, commit.Setting{Key: addressPrefix + name, Value: []byte(n.advertisedAddress)})
+	_, err = n.members.CommitSettings(n.lifetime, name, "Set the address of "+name, membership.DescribeAddress(name, n.advertisedAddress))
 	if err == nil && replaced != nil {
-		replaced[members.addresses[name]] = true
+		replaced[members.Addresses[name]] = true
 	}
 	return members, err
 }
@@ -32,7 +32,7 @@ func (n *Network) maintainAddress() {
 			continue
 		}
 		isRunning = n.waitUntil(n.lifetime, func() bool {
-			return n.enforced.settingsGeneration > members.settingsGeneration && n.loss.Load() == nil
+			return n.enforced.SettingsGeneration > members.SettingsGeneration && n.loss.Load() == nil
 		}) == nil
 	}
 }

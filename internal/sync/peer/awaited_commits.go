@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/localstate"
 )
 
 // awaitedKey is the local key of syncTracker.awaited.
@@ -25,7 +26,7 @@ func (n *Network) updateAwaitedLocked() (commitCount int64) {
 		}
 	}
 	maps.DeleteFunc(n.awaited, func(member string, dots []causal.Dot) bool {
-		return n.holdsAll(dots) || n.enforced != nil && n.enforced.isRevoked(member)
+		return n.holdsAll(dots) || n.enforced != nil && n.enforced.IsRevoked(member)
 	})
 	for _, dot := range slices.Concat(slices.Collect(maps.Values(n.awaited))...) {
 		missing.Add(dot)
@@ -48,5 +49,5 @@ func (n *Network) saveAwaited() error {
 		return nil
 	}
 	n.savedAwaited = awaited
-	return saveLocal(n.store.Store, awaitedKey, awaited)
+	return localstate.Save(n.store.Store, awaitedKey, awaited)
 }

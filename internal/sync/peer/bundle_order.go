@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/localstate"
 )
 
 // This file tells whether a bundle states what its writer holds now. A bundle can be repeated or overtaken, and its writer's
@@ -44,7 +46,7 @@ type refusedBundle struct {
 // recordRefusal reports whether a bundle for this node, which lacks its Base, shows a loss that no operator has accepted. This node
 // can have lost the ancestry of the accepted commits too, so it also counts as accepted the Base of a bundle that precedes an accepted
 // one, by the writer's clock and by its own.
-func (n *Network) recordRefusal(writer string, header bundleHeader) (isNewLoss bool, _ error) {
+func (n *Network) recordRefusal(writer string, header bundle.Header) (isNewLoss bool, _ error) {
 	record, err := n.loadBundleWriter(writer)
 	if err != nil {
 		return true, err
@@ -52,7 +54,7 @@ func (n *Network) recordRefusal(writer string, header bundleHeader) (isNewLoss b
 	isAccepted, err := n.isLossAccepted(header.Base)
 	if latest := record.Refused; header.UnixMicros >= latest.UnixMicros || header.AnsweredMicros > latest.AnsweredMicros {
 		record.Refused = refusedBundle{header.Base, header.UnixMicros, header.AnsweredMicros}
-		err = cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
+		err = cmp.Or(err, localstate.Save(n.store.Store, bundleWriterKeyPrefix+writer, record))
 	} else if !isAccepted && err == nil && !n.holdsAll(latest.Base) {
 		isAccepted, err = n.isLossAccepted(latest.Base)
 	}
@@ -60,30 +62,30 @@ func (n *Network) recordRefusal(writer string, header bundleHeader) (isNewLoss b
 }
 
 func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {
-	err := loadLocal(n.store.Store, bundleWriterKeyPrefix+member, &record)
+	err := localstate.Load(n.store.Store, bundleWriterKeyPrefix+member, &record)
 	return record, err
 }
 
 // needsBundleHistory reports whether member has named pending history in a bundle, and has had no link to this node since.
 func (n *Network) needsBundleHistory(member string, record bundleWriterRecord) bool {
-	return len(record.PendingHistory) > 0 && !n.precedesLastLink(member, bundleHeader{
+	return len(record.PendingHistory) > 0 && !n.precedesLastLink(member, bundle.Header{
 		Recipient: n.identity.GetName(), UnixMicros: record.PendingHistoryMicros, AnsweredMicros: record.PendingHistoryAnsweredMicros,
 	})
 }
 
 // isAnswerSince reports whether the writer of header had read a bundle that this node wrote at instant or later. That needs
 // only this node's clock.
-func (n *Network) isAnswerSince(header bundleHeader, instant time.Time) bool {
+func (n *Network) isAnswerSince(header bundle.Header, instant time.Time) bool {
 	return header.Recipient == n.identity.GetName() && header.AnsweredMicros != 0 &&
 		instant.UnixMicro() <= header.AnsweredMicros && header.AnsweredMicros <= n.getWallTime().UnixMicro()
 }
 
 // recordBundle reports whether a bundle was written after every one that this node has applied from writer. Bundles
 // of earlier releases have no time, so they are not the latest, and are superseded only by one that has a time.
-func (n *Network) recordBundle(writer string, header bundleHeader, isApplied bool) (isLatest, isSuperseded bool, _ error) {
+func (n *Network) recordBundle(writer string, header bundle.Header, isApplied bool) (isLatest, isSuperseded bool, _ error) {
 	var latestMicros int64
 	record, err := n.loadBundleWriter(writer)
-	if err = cmp.Or(err, loadLocal(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros)); err != nil {
+	if err = cmp.Or(err, localstate.Load(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros)); err != nil {
 		return false, true, err
 	}
 	// A writer whose clock was once ahead must not make its later bundles look old.
@@ -92,11 +94,11 @@ func (n *Network) recordBundle(writer string, header bundleHeader, isApplied boo
 		!record.LatestAppliedAt.IsZero() && n.isAnswerSince(header, record.LatestAppliedAt)
 	if record.Chain, record.LastReadMicros = header.Chain, header.UnixMicros; isLatest && isApplied {
 		record.LatestAppliedAt = n.getWallTime().Round(0)
-		err = saveLocal(n.store.Store, bundleTimeKeyPrefix+writer, header.UnixMicros)
+		err = localstate.Save(n.store.Store, bundleTimeKeyPrefix+writer, header.UnixMicros)
 	}
 	if isSuperseded = !isLatest && latestMicros != 0; !isSuperseded {
 		record.PendingHistory = header.PendingHistory
 		record.PendingHistoryMicros, record.PendingHistoryAnsweredMicros = header.UnixMicros, header.AnsweredMicros
 	}
-	return isLatest, isSuperseded, cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
+	return isLatest, isSuperseded, cmp.Or(err, localstate.Save(n.store.Store, bundleWriterKeyPrefix+writer, record))
 }

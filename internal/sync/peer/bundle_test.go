@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
 )
 
-func (n *testNode) writeBundle(recipient string) ([]byte, BundleReport) {
+func (n *testNode) writeBundle(recipient string) ([]byte, bundle.Report) {
 	n.t.Helper()
 	var file bytes.Buffer
 	report, err := n.network.WriteBundle(n.t.Context(), &file, recipient)
@@ -26,7 +29,7 @@ func (n *testNode) tryApplyBundle(file []byte) error {
 	return err
 }
 
-func (n *testNode) applyBundle(file []byte) BundleReport {
+func (n *testNode) applyBundle(file []byte) bundle.Report {
 	n.t.Helper()
 	report, err := n.network.ApplyBundle(n.t.Context(), bytes.NewReader(file))
 	require.NoError(n.t, err)
@@ -42,7 +45,7 @@ func TestBundlesInAnyOrderConvergeAndConfirm(t *testing.T) {
 	require.NotContains(t, string(first), "diagnosis")
 	server.writeNotes(2)
 	second, written := server.writeBundle("site")
-	require.Equal(t, BundleReport{Writer: "server", Recipient: "site", CommitCount: 3, ByteCount: written.ByteCount}, written)
+	require.Equal(t, bundle.Report{Writer: "server", Recipient: "site", CommitCount: 3, ByteCount: written.ByteCount}, written)
 
 	require.Equal(t, written, site.applyBundle(second))
 	require.Equal(t, int64(1), site.applyBundle(first).DuplicateCount)
@@ -91,7 +94,7 @@ func TestBundleForARestoredNodeSaysWhatToDo(t *testing.T) {
 	site.start(Options{})
 	server.writeNotes(1)
 	file, _ := server.writeBundle("site")
-	require.ErrorIs(t, site.tryApplyBundle(file), ErrBundleOutOfOrder)
+	require.ErrorIs(t, site.tryApplyBundle(file), bundle.ErrOutOfOrder)
 
 	reply, _ := site.writeBundle("server")
 	server.applyBundle(reply)
@@ -106,30 +109,31 @@ func TestUnusableBundleChangesNothing(t *testing.T) {
 	site := server.addMember("site")
 	site.writeNote(200_000)
 	file, _ := site.writeBundle("server")
-	require.ErrorIs(t, createFounder(t, "foreign").tryApplyBundle(file), ErrInvalidBundle)
+	require.ErrorIs(t, createFounder(t, "foreign").tryApplyBundle(file), bundle.ErrInvalid)
 
 	before := server.GetDigest()
 	for _, position := range []int{0, 40, 300, len(file) / 2, len(file) - 1} {
-		require.ErrorIs(t, server.tryApplyBundle(file[:position]), ErrInvalidBundle)
+		require.ErrorIs(t, server.tryApplyBundle(file[:position]), bundle.ErrInvalid)
 		damaged := bytes.Clone(file)
 		damaged[position] ^= 1
-		require.ErrorIs(t, server.tryApplyBundle(damaged), ErrInvalidBundle)
+		require.ErrorIs(t, server.tryApplyBundle(damaged), bundle.ErrInvalid)
 	}
-	key := site.network.identity.key
-	site.network.identity.key = generateKey()
+	key := slices.Clone(site.network.identity.GetPrivateKey())
+	_, otherKey := generateKey(t)
+	copy(site.network.identity.GetPrivateKey(), otherKey)
 	unsigned, _ := site.writeBundle("server")
-	site.network.identity.key = key
+	copy(site.network.identity.GetPrivateKey(), key)
 	require.ErrorContains(t, server.tryApplyBundle(unsigned), "not signed by site")
 	require.Equal(t, before, server.GetDigest())
 
 	server.revoke("site")
-	require.ErrorIs(t, server.tryApplyBundle(file), ErrRefused)
+	require.ErrorIs(t, server.tryApplyBundle(file), membership.ErrRefused)
 	later, _ := server.writeBundle("server")
 	require.ErrorContains(t, site.tryApplyBundle(later), "did not know this node as a member")
 	_, err := server.network.WriteBundle(t.Context(), new(bytes.Buffer), "site")
-	require.ErrorIs(t, err, ErrRefused)
+	require.ErrorIs(t, err, membership.ErrRefused)
 	_, err = server.network.WriteBundle(t.Context(), new(bytes.Buffer), "nobody")
-	require.ErrorIs(t, err, ErrUnknownMember)
+	require.ErrorIs(t, err, membership.ErrUnknownMember)
 }
 
 func TestBundleAppliedOnItsWriterConfirmsNothing(t *testing.T) {
@@ -200,13 +204,13 @@ func TestNodeAnswersABundleWriterWhoseEnrolmentItLacks(t *testing.T) {
 	site := founder.addMember("site")
 	hub := founder.addMember("hub")
 	_, err := site.network.WriteBundle(t.Context(), io.Discard, "hub")
-	require.ErrorIs(t, err, ErrUnknownMember)
+	require.ErrorIs(t, err, membership.ErrUnknownMember)
 	hub.writeNotes(1)
 	hub.network.step(func(now time.Duration) {
 		hub.network.recordConfirmedLocked("site", now, &contactVectors{confirmed: founder.GetGraph().GetVector()}, 0, true)
 	})
 	refused, _ := hub.writeBundle("site")
-	require.ErrorIs(t, site.tryApplyBundle(refused), ErrBundleOutOfOrder)
+	require.ErrorIs(t, site.tryApplyBundle(refused), bundle.ErrOutOfOrder)
 	site.sendBundle(hub)
 	hub.sendBundle(site)
 	requireConverged(hub, site)
@@ -227,17 +231,17 @@ func TestRepeatedBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
 	site.stop()
 	site.Restore(backup)
 	site.start(Options{})
-	require.ErrorIs(t, site.tryApplyBundle(files[1]), ErrBundleOutOfOrder)
+	require.ErrorIs(t, site.tryApplyBundle(files[1]), bundle.ErrOutOfOrder)
 	accepted, err := site.network.AcceptLoss()
 	require.NoError(t, err)
 	require.NotNil(t, accepted)
 	for _, file := range files[:2] {
-		require.ErrorIs(t, site.tryApplyBundle(file), ErrBundleOutOfOrder)
+		require.ErrorIs(t, site.tryApplyBundle(file), bundle.ErrOutOfOrder)
 		require.Nil(t, site.network.GetLoss())
 		site.stop()
 		site.start(Options{})
 	}
-	require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
+	require.ErrorIs(t, site.tryApplyBundle(files[2]), bundle.ErrOutOfOrder)
 	require.NotNil(t, site.network.GetLoss())
 }
 
@@ -267,13 +271,13 @@ func TestOlderBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
 			site.stop()
 			site.Restore(backup)
 			site.start(Options{})
-			require.ErrorIs(t, site.tryApplyBundle(files[1]), ErrBundleOutOfOrder)
+			require.ErrorIs(t, site.tryApplyBundle(files[1]), bundle.ErrOutOfOrder)
 			accepted, err := site.network.AcceptLoss()
 			require.NoError(t, err)
 			require.NotNil(t, accepted)
-			require.ErrorIs(t, site.tryApplyBundle(files[0]), ErrBundleOutOfOrder)
+			require.ErrorIs(t, site.tryApplyBundle(files[0]), bundle.ErrOutOfOrder)
 			require.Nil(t, site.network.GetLoss())
-			require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
+			require.ErrorIs(t, site.tryApplyBundle(files[2]), bundle.ErrOutOfOrder)
 			require.NotNil(t, site.network.GetLoss())
 		})
 	}

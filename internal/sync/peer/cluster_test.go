@@ -21,6 +21,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/membership"
 )
 
 const (
@@ -87,7 +88,7 @@ func newTestNode(t testing.TB, name string, configure ...func(*store.Options)) *
 // createFounder returns the running first node of a new cluster with a table of notes.
 func createFounder(t testing.TB, name string, configure ...func(*store.Options)) *testNode {
 	node := newTestNode(t, name, configure...)
-	_, err := CreateCluster(node.directory, name)
+	_, err := membership.CreateCluster(node.directory, name)
 	require.NoError(t, err)
 	node.ChangeSchema("CREATE TABLE notes (id VARCHAR(80) PRIMARY KEY, body LONGTEXT)")
 	node.start(Options{})
@@ -107,7 +108,7 @@ func (n *testNode) start(options Options) {
 	if options.AdvertisedAddress == "self" {
 		options.AdvertisedAddress = n.address
 	}
-	options.Identity, err = LoadIdentity(n.directory)
+	options.Identity, err = membership.LoadIdentity(n.directory)
 	require.NoError(n.t, err)
 	n.network, err = Start(options)
 	require.NoError(n.t, err)
@@ -119,9 +120,9 @@ func (n *testNode) stop() {
 	}
 }
 
-func (n *testNode) invite(options InviteOptions) string {
+func (n *testNode) invite(options membership.InviteOptions) string {
 	n.t.Helper()
-	invitation, err := n.network.Invite(options)
+	invitation, err := n.network.members.Invite(options)
 	require.NoError(n.t, err)
 	return invitation
 }
@@ -139,7 +140,7 @@ func (n *testNode) join(invitation, address string) error {
 func (n *testNode) addMember(name string) *testNode {
 	n.t.Helper()
 	added := newTestNode(n.t, name)
-	require.NoError(n.t, added.join(n.invite(InviteOptions{Name: name}), n.address))
+	require.NoError(n.t, added.join(n.invite(membership.InviteOptions{Name: name}), n.address))
 	return added
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"meshdb/internal/sync/transport"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -31,7 +33,7 @@ func (s *delayedSocket) SetDeadline(deadline time.Time) error {
 
 func (s *delayedSocket) Write(data []byte) (int, error) {
 	if s.isEstablished.Load() {
-		time.Sleep(lingerTimeout * 6 / 5)
+		time.Sleep(transport.LingerTimeout * 6 / 5)
 	}
 	return s.Conn.Write(data)
 }

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/localstate"
+	"meshdb/internal/sync/membership"
 )
 
 // withdrawConfirmations marks the commits of this node and of revoked members as unconfirmed unless the last contact with some member that is not
 // revoked shows them. It is called when a member has lost commits or is revoked, and after commits have come from a copy of this
 // node. A failure is logged.
 func (n *Network) withdrawConfirmations() {
-	members, err := n.getMembership()
+	members, err := n.members.GetRoster()
 	var onlyHere []causal.Range
 	if err == nil {
 		onlyHere, err = n.listOnlyHere(members)
@@ -26,9 +29,9 @@ func (n *Network) withdrawConfirmations() {
 }
 
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
-func (n *Network) listOnlyHere(members *membership) ([]causal.Range, error) {
+func (n *Network) listOnlyHere(members *membership.Roster) ([]causal.Range, error) {
 	graph, self := n.store.GetGraph(), n.identity.GetName()
-	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || members.isRevoked(node) })
+	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || members.IsRevoked(node) })
 	confirmed := own.Clone()
 	confirmed.Truncate(n.store.ListUnconfirmed())
 	n.mutex.Lock()
@@ -39,7 +42,7 @@ func (n *Network) listOnlyHere(members *membership) ([]causal.Range, error) {
 	n.mutex.Unlock()
 	held := graph.NewSet(nil)
 	for _, member := range contacts {
-		if member == self || members.isRevoked(member) {
+		if member == self || members.IsRevoked(member) {
 			continue
 		} else if confirmed.CountMissing(held) == 0 {
 			break
@@ -57,14 +60,6 @@ func (n *Network) listOnlyHere(members *membership) ([]causal.Range, error) {
 	return onlyHere, nil
 }
 
-// countRevocations returns a number that grows with each revocation.
-func (m *membership) countRevocations() (count int) {
-	for _, revocations := range m.revocations {
-		count += len(revocations)
-	}
-	return count
-}
-
 // linkTimeKeyPrefix, with a member's name, is the local key of contact.linkedAt, in Unix microseconds.
 const linkTimeKeyPrefix = "peer/link-time/"
 
@@ -76,10 +71,10 @@ func (n *Network) saveLinkTime(member string, linkedAt time.Time) error {
 }
 
 // precedesLastLink reports whether member is known to have written header before the last message of a link to it.
-func (n *Network) precedesLastLink(member string, header bundleHeader) bool {
+func (n *Network) precedesLastLink(member string, header bundle.Header) bool {
 	known := n.getContact(member)
 	linkedMicros := known.linkedAt.UnixMicro()
-	if known.linkedAt.IsZero() && loadLocal(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
+	if known.linkedAt.IsZero() && localstate.Load(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
 		return false
 	}
 	return linkedMicros <= n.getWallTime().UnixMicro() && header.UnixMicros < linkedMicros+known.clockSkew.Microseconds() &&

@@ -14,13 +14,15 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/oserror"
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/transport"
 )
 
 // connection carries one link of the machine.
 type connection struct {
 	vectors *contactVectors // of link
-	*channel
+	*transport.Channel
 	member     string
 	address    string
 	isOutbound bool
@@ -86,33 +88,33 @@ func (n *Network) accept(socket net.Conn) error {
 		n.step(func(time.Duration) { n.startupHandshakeCount++ })
 		defer n.step(func(time.Duration) { n.startupHandshakeCount-- })
 	}
-	opened, err := openChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
+	opened, err := transport.OpenChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
 	if err != nil {
 		return err
 	}
-	if opened.peer.getStage() == stageAccepted {
+	if opened.Peer.GetStage() == membership.StageAccepted {
 		return n.enrol(opened)
 	}
-	_, err = n.startConnection(&connection{channel: opened, address: socket.RemoteAddr().String(), isAwaitedAtStartup: isAwaitedAtStartup})
+	_, err = n.startConnection(&connection{Channel: opened, address: socket.RemoteAddr().String(), isAwaitedAtStartup: isAwaitedAtStartup})
 	return err
 }
 
 func (n *Network) dialOneShot(ctx context.Context, address string, waitsForHistory bool) (*connection, error) {
-	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
+	opened, err := transport.DialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
 	if err != nil {
 		return nil, err
 	}
-	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: true, waitsForHistory: waitsForHistory})
+	return n.startConnection(&connection{Channel: opened, address: address, isOutbound: true, isOneShot: true, waitsForHistory: waitsForHistory})
 }
 
 // startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
 func (n *Network) startConnection(c *connection) (*connection, error) {
-	c.member, c.closed, c.wakeup = c.peer.getLeaf().name, make(chan struct{}), make(chan struct{}, 1)
+	c.member, c.closed, c.wakeup = c.Peer.GetLeaf().Name, make(chan struct{}), make(chan struct{}, 1)
 	var err error
-	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
-		return nil, c.refuse(err)
+	if c.authorizedGeneration, err = n.members.Authorize(c.Peer); err != nil {
+		return nil, c.Refuse(err)
 	}
-	c.buffered.isAuthorized = true
+	c.MarkAuthorized()
 	n.logPartialItemFailure(n.restorePartialItem(c.member))
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
@@ -122,12 +124,12 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
 	options, err := n.loadLinkOptions(c.member)
-	err = errors.Join(err, c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
+	err = errors.Join(err, c.BufferGreeting(sent), c.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c, options) })
 	}
 	if err != nil {
-		c.socket.Close()
+		c.Close()
 		return nil, err
 	}
 	return c, nil
@@ -142,7 +144,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 	}
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
 	options.Confirmed = append(options.Confirmed, n.getContactLocked(c.member).lost...)
-	options.IsSiteFallback = n.isFallback(c) && n.enforced.addresses[c.member] != ""
+	options.IsSiteFallback = n.isFallback(c) && n.enforced.Addresses[c.member] != ""
 	c.link = n.machine.Connect(now, options)
 	c.vectors = &contactVectors{link: c.link}
 	n.lastConnectionID++
@@ -158,9 +160,9 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 			}
 		})
 		n.disconnect(c, n.readMessages(c))
-		c.drain()
+		c.Drain()
 		halves.Wait()
-		if c.socket.Close(); c.member == n.identity.GetName() && !n.isTemporary {
+		if c.Close(); c.member == n.identity.GetName() && !n.isTemporary {
 			n.withdrawConfirmations() // a copy of this node can have brought commits that no member holds
 		}
 	})
@@ -178,8 +180,8 @@ func (n *Network) disconnect(c *connection, cause error) {
 }
 
 func (n *Network) readMessages(c *connection) error {
-	received, err := c.readGreeting()
-	if err != nil {
+	var received greeting
+	if err := c.ReadGreeting(&received); err != nil {
 		return err
 	}
 	n.step(func(time.Duration) {
@@ -200,7 +202,7 @@ func (n *Network) readMessages(c *connection) error {
 	}
 	reportChunk := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
 	for {
-		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportChunk)
+		encoded, err := transport.ReadFrame(c.Reader, replication.MaxMessageBytes, reportChunk)
 		if err != nil {
 			return err
 		}
@@ -246,7 +248,7 @@ func (c *connection) enqueue(message replication.Message) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if len(c.queue) >= maxQueuedMessageCount {
-		c.socket.Close()
+		c.Close()
 		return
 	}
 	c.queue = append(c.queue, message)
@@ -270,11 +272,11 @@ func (c *connection) writeMessages() error {
 				return err
 			}
 		}
-		if err := c.writer.Flush(); err != nil {
+		if err := c.Writer.Flush(); err != nil {
 			return err
 		}
 	}
-	return c.stream.CloseWrite()
+	return c.CloseWrite()
 }
 
 func (c *connection) writeGroup(messages []replication.Message) error {
@@ -283,10 +285,10 @@ func (c *connection) writeGroup(messages []replication.Message) error {
 	}
 	for _, message := range messages {
 		c.encoded = replication.AppendMessage(c.encoded[:0], message)
-		err := writeFrame(c.writer, c.encoded)
+		err := transport.WriteFrame(c.Writer, c.encoded)
 		// The peer can read nothing of a TLS record until all of it has crossed the link.
-		if err == nil && c.writer.Buffered() >= minFlushedBytes {
-			err = c.writer.Flush()
+		if err == nil && c.Writer.Buffered() >= minFlushedBytes {
+			err = c.Writer.Flush()
 		}
 		if err != nil {
 			return err
@@ -303,11 +305,11 @@ func (n *Network) removeConnectionLocked(c *connection) {
 	}
 	concurrent.Signal(n.stateChanged)
 	delete(n.connections, c.link)
-	timeout := lingerTimeout
+	timeout := transport.LingerTimeout
 	if c.link.GetError() == nil {
 		timeout = completionTimeout
 	}
-	_ = c.socket.SetDeadline(time.Now().Add(timeout)) // fails only on a closed socket
+	_ = c.SetDeadline(time.Now().Add(timeout)) // fails only on a closed socket
 	close(c.closed)
 	// Whoever dialled reports an outbound connection's end.
 	if err := c.link.GetError(); err != nil && !c.isOutbound && !n.isClosed {

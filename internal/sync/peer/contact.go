@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 )
 
 // contactKeyPrefix, with a member's name, is the local key of its contact.
@@ -118,7 +119,7 @@ func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration
 func (n *Network) recordGreetingLocked(member string, received greeting) {
 	recorded := n.contacts[member]
 	recorded.contactedAt, recorded.clockSkew = n.getWallTime().Round(0), time.UnixMilli(received.UnixMillis).Sub(n.getWallTime())
-	recorded.version, recorded.isUnsaved = fmt.Sprintf("%.*s", maxNameBytes, received.Version), true
+	recorded.version, recorded.isUnsaved = fmt.Sprintf("%.*s", membership.MaxNameBytes, received.Version), true
 	n.contacts[member] = recorded
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/replication"
 )
 
@@ -69,7 +70,7 @@ func (n *Network) exchangeReportsLocked() {
 	n.updateOwnReportsLocked()
 	n.updateReachabilityLocked()
 	for link, c := range n.connections {
-		isLaptop := !c.isOutbound && n.enforced.addresses[c.member] == "" && !n.isSmallClusterLocked()
+		isLaptop := !c.isOutbound && n.enforced.Addresses[c.member] == "" && !n.isSmallClusterLocked()
 		if c.sentReportNumber == n.reports.lastNumber || c.isOneShot || isLaptop || !link.IsCompared() || !link.IsResponsive() {
 			continue
 		}
@@ -90,7 +91,7 @@ func (n *Network) exchangeReportsLocked() {
 	}
 }
 
-func (n *Network) isSmallClusterLocked() bool { return len(n.enforced.newest) <= maxSmallClusterSize }
+func (n *Network) isSmallClusterLocked() bool { return len(n.enforced.Newest) <= maxSmallClusterSize }
 
 // findWorkingLinksLocked returns a compared and responsive link to each member that has one.
 func (n *Network) findWorkingLinksLocked(includesOneShot bool) map[string]*replication.Link {
@@ -123,7 +124,7 @@ func (n *Network) updateOwnReportsLocked() {
 	for member, known := range n.contacts {
 		// In a large cluster, a server reports its links with laptops, and is itself reported by other servers.
 		previous := n.reports.newest[reportKey{self, member}]
-		if n.advertisedAddress != "" || n.enforced.addresses[member] == "" || n.isSmallClusterLocked() || previous != nil && previous.IsConnected {
+		if n.advertisedAddress != "" || n.enforced.Addresses[member] == "" || n.isSmallClusterLocked() || previous != nil && previous.IsConnected {
 			n.updateOwnReportLocked(member, known, links[member])
 		}
 	}
@@ -166,10 +167,10 @@ func (n *Network) saveReports() error {
 	n.mutex.Unlock()
 	var err error
 	if hasReachabilityChanged {
-		err = saveLocal(n.store.Store, reachabilityKey, reached)
+		err = localstate.Save(n.store.Store, reachabilityKey, reached)
 	}
 	if lastNumber != n.savedReportNumber {
-		n.savedReportNumber, err = lastNumber, errors.Join(err, saveLocal(n.store.Store, reportsKey, reports))
+		n.savedReportNumber, err = lastNumber, errors.Join(err, localstate.Save(n.store.Store, reportsKey, reports))
 	}
 	return err
 }

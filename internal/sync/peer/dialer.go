@@ -3,16 +3,13 @@ package peer
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/sync/transport"
 )
 
 // dialer keeps one outbound connection open. Its fields are guarded by Network.mutex.
@@ -100,7 +97,7 @@ func (n *Network) runConnection(ctx context.Context, d *dialer, address string) 
 	wasConnected, isPreferred := false, false
 	n.step(func(time.Duration) { isPreferred = d.isPreferred })
 	defer func() { n.updateDialer(func() { d.recordFailure(wasConnected, err) }) }()
-	opened, err := n.openHedgedChannel(ctx, address, isPreferred, func() {
+	opened, err := n.dialChannel(ctx, address, isPreferred, func() {
 		n.updateDialer(func() { wasConnected, d.isAwaitedAtStartup = true, d.isAwaitedAtStartup || n.isWithinStartup() })
 	})
 	if err != nil {
@@ -108,7 +105,7 @@ func (n *Network) runConnection(ctx context.Context, d *dialer, address string) 
 	}
 	var c *connection
 	for opened != nil {
-		if c, err = n.startConnection(&connection{channel: opened, address: address, isOutbound: true}); err != nil {
+		if c, err = n.startConnection(&connection{Channel: opened, address: address, isOutbound: true}); err != nil {
 			return "", false, err
 		}
 		n.updateDialer(func() { d.connection = c })
@@ -121,14 +118,14 @@ func (n *Network) runConnection(ctx context.Context, d *dialer, address string) 
 
 // waitForReplacement returns nil when c ends or ctx does. While c is unresponsive it dials the address again, and returns
 // the channel that opens: after an outage, TCP can take many seconds to retransmit on the old connection.
-func (n *Network) waitForReplacement(ctx context.Context, c *connection, d *dialer) *channel {
+func (n *Network) waitForReplacement(ctx context.Context, c *connection, d *dialer) *transport.Channel {
 	for n.waitUntil(ctx, func() bool { return !c.link.IsResponsive() && (d.isPreferred || c.isEnded()) }) == nil && !c.isEnded() {
 		attempt, cancel := context.WithCancel(ctx)
 		n.workers.Go(func() {
 			defer cancel()
 			_ = n.waitUntil(attempt, func() bool { return c.link.IsResponsive() || c.isEnded() })
 		})
-		opened, err := n.openHedgedChannel(attempt, c.address, true, func() {})
+		opened, err := n.dialChannel(attempt, c.address, true, func() {})
 		if err != nil {
 			_ = concurrent.Sleep(attempt, shortRedialDelay)
 		}
@@ -139,48 +136,10 @@ func (n *Network) waitForReplacement(ctx context.Context, c *connection, d *dial
 	return nil
 }
 
-// openHedgedChannel dials address, and calls reportConnected between the TCP and TLS handshakes. If isHedged is set, it
-// adds an attempt every shortRedialDelay until a byte arrives, since the retransmissions of one attempt back off.
-func (n *Network) openHedgedChannel(ctx context.Context, address string, isHedged bool, reportConnected func()) (opened *channel, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var attempts sync.WaitGroup
-	var hasAnswer, hasResult atomic.Bool
-	runAttempt := func() {
-		var attempted *channel
-		socket, attemptErr := dialSocket(ctx, address)
-		if attemptErr == nil {
-			reportConnected()
-			wrap := func(counted net.Conn, config *tls.Config) *tls.Conn {
-				return tls.Client(observedSocket{counted, &hasAnswer}, config)
-			}
-			attempted, attemptErr = openChannel(ctx, n.tlsConfig, socket, wrap, &n.byteTotals)
-		}
-		if !hasResult.Swap(true) {
-			opened, err = attempted, attemptErr
-			cancel()
-		} else if attemptErr == nil {
-			attempted.socket.Close()
-		}
+func (n *Network) dialChannel(ctx context.Context, address string, isHedged bool, reportConnected func()) (*transport.Channel, error) {
+	var hedgeInterval time.Duration
+	if isHedged {
+		hedgeInterval = shortRedialDelay
 	}
-	attempts.Go(runAttempt)
-	for isHedged && concurrent.Sleep(ctx, shortRedialDelay) == nil && !hasAnswer.Load() {
-		attempts.Go(runAttempt)
-	}
-	attempts.Wait()
-	return opened, err
-}
-
-// observedSocket sets hasRead when a byte arrives.
-type observedSocket struct {
-	net.Conn
-	hasRead *atomic.Bool
-}
-
-func (s observedSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	if byteCount > 0 {
-		s.hasRead.Store(true)
-	}
-	return byteCount, err
+	return transport.DialHedged(ctx, n.tlsConfig, address, &n.byteTotals, hedgeInterval, reportConnected)
 }

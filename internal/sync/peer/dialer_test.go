@@ -8,13 +8,14 @@ import (
 
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/membership"
 )
 
 func TestLaptopWithAFullDiskDialsNoSubstitute(t *testing.T) {
 	t.Parallel()
 	var fileSystem storetest.FillableDisk
 	server, laptop := createFounder(t, "server"), newTestNode(t, "laptop", fileSystem.Configure)
-	require.NoError(t, laptop.join(server.invite(InviteOptions{Name: "laptop"}), server.address))
+	require.NoError(t, laptop.join(server.invite(membership.InviteOptions{Name: "laptop"}), server.address))
 	laptop.start(Options{Peers: []string{server.address}})
 	waitUntil(t, "ready", laptop.isReady)
 	fileSystem.IsFull.Store(true)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -14,6 +13,8 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/autoincrement"
+	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/transport"
 )
 
 // enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it. The value
@@ -23,155 +24,94 @@ const enrolledKeyPrefix = "peer/enrolled/"
 // errNotRecorded reports a valid enrolment that this node could not store.
 var errNotRecorded = errors.New("recording the enrolment")
 
-// admission is what an enrolling node receives.
-type admission struct {
-	Endorsement     []byte       `json:"endorsement"`
-	EndorsementSeed []byte       `json:"endorsement_seed"`
-	Heads           []causal.Dot `json:"heads"`
+// Enrol redeems an invitation through the member at address, and writes the identity to an existing directory.
+func Enrol(ctx context.Context, directory, invitationText, address string) (*membership.Identity, error) {
+	return membership.RedeemInvitation(directory, invitationText, address, func(key ed25519.PrivateKey, accepted *membership.Chain) (*membership.Admission, bool, error) {
+		return requestAdmission(ctx, key, accepted, address)
+	})
 }
 
-// Enrol redeems an invitation through the member at address, and writes the identity to an existing
-// directory. The directory can hold an earlier identity of the same cluster and name.
-func Enrol(ctx context.Context, directory, invitationText, address string) (*Identity, error) {
-	invitationKey, accepted, err := parseInvitation(invitationText)
-	if err != nil {
-		return nil, err
-	}
-	existing, err := loadEarlierIdentity(directory, accepted)
-	if err != nil {
-		return nil, err
-	}
-	identity, leaf := &Identity{chain: accepted}, accepted.getLeaf()
-	var seed joinSeed
-	if existing != nil {
-		identity.earlierFirstCopies = append(existing.earlierFirstCopies, existing.firstCopy)
-		identity.wasOrdinaryMember = existing.wasOrdinaryMember || !existing.IsAdministrator()
-	}
-	if existing != nil && bytes.Equal(existing.chain.getLeaf().invitationKey, leaf.invitationKey) {
-		identity.key = existing.key
-	} else if seed, err = loadOrCreateJoinSeed(directory); err != nil {
-		return nil, err
-	} else {
-		identity.key = seed.deriveNodeKey(leaf)
-	}
-	leaf.nodeKey = getPublicKey(identity.key)
-	leaf.acceptanceSignature = ed25519.Sign(invitationKey, accepted.getSignedText(leaf, stageAccepted))
-
-	admitted, mayBeEnrolled, err := requestAdmission(ctx, identity.key, accepted, address)
-	if err == nil {
-		leaf.endorsementSignature, identity.endorsementSeed, identity.firstCopy = admitted.Endorsement, admitted.EndorsementSeed, admitted.Heads
-		err = identity.validate()
-	} else if seed.isNew && !mayBeEnrolled {
-		err = errors.Join(err, removeJoinSeed(directory))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
-	}
-	if err := identity.Save(directory); err != nil {
-		return nil, err
-	}
-	return identity, removeJoinSeed(directory)
-}
-
-// loadEarlierIdentity returns the identity in directory, or nil. It fails if that is of another member than granted.
-func loadEarlierIdentity(directory string, granted *chain) (*Identity, error) {
-	existing, err := LoadIdentity(directory)
-	switch {
-	case errors.Is(err, ErrNotEnrolled):
-		return nil, nil
-	case err == nil && (existing.GetClusterID() != granted.getClusterID() || existing.GetName() != granted.getLeaf().name):
-		return nil, fmt.Errorf("%w: it is for %s of cluster %s, but %s holds the data of %s of cluster %s", ErrInvalidInvitation,
-			granted.getLeaf().name, granted.getClusterID(), directory, existing.GetName(), existing.GetClusterID())
-	default:
-		return existing, err
-	}
-}
-
-// requestAdmission sets mayBeEnrolled unless the member has certainly not enrolled key on this connection.
-func requestAdmission(ctx context.Context, key ed25519.PrivateKey, accepted *chain, address string) (_ *admission, mayBeEnrolled bool, _ error) {
-	config, err := newTLSConfig(key, accepted)
+func requestAdmission(ctx context.Context, key ed25519.PrivateKey, accepted *membership.Chain, address string) (_ *membership.Admission, mayBeEnrolled bool, _ error) {
+	config, err := transport.NewTLSConfig(key, accepted)
 	if err != nil {
 		return nil, false, err
 	}
-	socket, err := dialSocket(ctx, address)
+	socket, err := transport.DialSocket(ctx, address)
 	if err != nil {
 		return nil, false, err
 	}
-	opened, err := openChannel(ctx, config, socket, tls.Client, new(byteCounts))
+	opened, err := transport.OpenChannel(ctx, config, socket, tls.Client, new(transport.ByteCounts))
 	if err != nil {
 		return nil, isCut(err) || ctx.Err() != nil, err
 	}
-	defer opened.socket.Close()
-	defer context.AfterFunc(ctx, func() { opened.socket.Close() })()
-	if err := accepted.verifyPeer(opened.peer, stageEndorsed); err != nil {
-		return nil, false, opened.refuse(err)
+	defer opened.Close()
+	defer context.AfterFunc(ctx, func() { opened.Close() })()
+	if err := accepted.VerifyPeer(opened.Peer, membership.StageEndorsed); err != nil {
+		return nil, false, opened.Refuse(err)
 	}
-	reply, err := opened.readGreeting()
+	var reply greeting
+	err = opened.ReadGreeting(&reply)
 	if err == nil && reply.Admission == nil {
 		err = errors.New("the member's reply holds no admission")
 	}
-	return reply.Admission, !errors.Is(err, ErrRefused), err
+	return reply.Admission, !errors.Is(err, membership.ErrRefused), err
 }
 
 // enrol answers a node whose chain is accepted and not yet endorsed.
-func (n *Network) enrol(opened *channel) error {
-	n.enrolmentMutex.Lock()
-	err := n.recordEnrolment(opened.peer)
-	n.enrolmentMutex.Unlock()
+func (n *Network) enrol(opened *transport.Channel) error {
+	unlock := n.members.LockEnrolments()
+	err := n.recordEnrolment(opened.Peer)
+	unlock()
 	if errors.Is(err, errNotRecorded) {
-		return errors.Join(err, opened.sendLastGreeting(greeting{Failure: err.Error()}))
+		return errors.Join(err, opened.ReportFailure(err))
 	} else if err != nil {
-		return opened.refuse(err)
+		return opened.Refuse(err)
 	}
 	view := n.store.AcquireView()
 	heads := view.GetHeads()
 	view.Release()
-	text := opened.peer.getSignedText(opened.peer.getLeaf(), stageEndorsed)
-	endorsement := ed25519.Sign(ed25519.NewKeyFromSeed(n.identity.endorsementSeed), text)
-	n.logger.Info("enrolled a member", "member", opened.peer.getLeaf().name, "address", opened.socket.RemoteAddr().String())
-	return opened.sendLastGreeting(greeting{Admission: &admission{endorsement, n.identity.endorsementSeed, heads}})
+	n.logger.Info("enrolled a member", "member", opened.Peer.GetLeaf().Name, "address", opened.GetRemoteAddress().String())
+	return opened.SendLastGreeting(greeting{Admission: n.identity.Admit(opened.Peer, heads)})
 }
 
-func (n *Network) recordEnrolment(accepted *chain) error {
-	members, err := n.getMembership()
+func (n *Network) recordEnrolment(accepted *membership.Chain) error {
+	members, err := n.members.GetRoster()
 	if err != nil {
 		return err
 	}
-	if err := n.identity.chain.verifyPeer(accepted, stageAccepted); err != nil {
+	if err := n.identity.GetChain().VerifyPeer(accepted, membership.StageAccepted); err != nil {
 		return err
 	}
-	if err := members.checkRevocations(accepted); err != nil {
+	if err := members.CheckRevocations(accepted); err != nil {
 		return err
 	}
 	// A new member would serve this node's incomplete data as its first copy.
 	if n.loss.Load() != nil || !n.hasFirstCopy() || len(n.store.GetGraph().GetVector()) == 0 {
 		return fmt.Errorf("%w: the first copy of %s is incomplete, or it has lost commits", errNotRecorded, n.identity.GetName())
 	}
-	leaf := accepted.getLeaf()
-	enrolment := commit.Setting{Key: getEnrolmentKey(leaf), Value: accepted.encode()}
-	_, isUsed := members.enrolments[enrolment.Key]
+	leaf := accepted.GetLeaf()
 	switch {
-	case members.isEnrolled(leaf) && n.isEnrolledHere(leaf):
+	case members.IsEnrolled(leaf) && n.isEnrolledHere(leaf):
 		return nil // a repeated join
-	case members.isEnrolled(leaf):
+	case members.IsEnrolled(leaf):
 		// Writing the setting again tells the first member that the join continues here, and must not start over there.
-	case isUsed && !n.isFirstCopyPending(leaf):
-		return newInvitationUsedError(leaf)
+	case members.IsInvitationUsed(leaf) && !n.isFirstCopyPending(leaf):
+		return membership.NewInvitationUsedError(leaf)
 	default:
 		if err := n.checkExpiry(accepted); err != nil {
 			return err
 		}
 		// The mark goes first: after a crash, an enrolment without it could never be repeated.
-		ownCount, totalCount := n.countCommitsOf(leaf.name)
-		err = n.store.SetLocal(enrolledKeyPrefix+enrolment.Key, binary.AppendUvarint(binary.AppendUvarint([]byte{1}, ownCount), totalCount), true)
+		ownCount, totalCount := n.countCommitsOf(leaf.Name)
+		err = n.store.SetLocal(enrolledKeyPrefix+membership.GetEnrolmentKey(leaf), binary.AppendUvarint(binary.AppendUvarint([]byte{1}, ownCount), totalCount), true)
 	}
 	var claims []commit.Setting
 	if err == nil {
-		claims, err = autoincrement.ClaimForEnrolment(n.store.Store, leaf.name, leaf.invitationKey, leaf.nodeKey)
+		claims, err = autoincrement.ClaimForEnrolment(n.store.Store, leaf.Name, leaf.InvitationKey, leaf.NodeKey)
 	}
 	if err == nil {
-		settings := append([]commit.Setting{commit.NewImmutableSetting(categoryEnrolment, enrolment.Value), enrolment}, claims...)
-		_, err = n.commitSettings(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, settings...)
+		settings := append(membership.DescribeEnrolment(accepted), claims...)
+		_, err = n.members.CommitSettings(n.lifetime, accepted.GetIssuer().Name, "Enrol "+leaf.Name, settings...)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotRecorded, err)
@@ -190,24 +130,24 @@ func (n *Network) countCommitsOf(member string) (ownCount, totalCount uint64) {
 }
 
 // findEnrolmentCommit returns the last commit of leaf's enrolment, and whether this node wrote it.
-func (n *Network) findEnrolmentCommit(leaf *certificate) (dot causal.Dot, isOwn bool) {
-	view, key := n.store.AcquireView(), getEnrolmentKey(leaf)
+func (n *Network) findEnrolmentCommit(leaf *membership.Certificate) (dot causal.Dot, isOwn bool) {
+	view, key := n.store.AcquireView(), membership.GetEnrolmentKey(leaf)
 	defer view.Release()
 	commits, err := view.ListSettingCommits(key)
 	return commits[key], err == nil && view.GetNodeName(commits[key]) == n.identity.GetName()
 }
 
-func (n *Network) isEnrolledHere(leaf *certificate) bool {
+func (n *Network) isEnrolledHere(leaf *membership.Certificate) bool {
 	_, isOwn := n.findEnrolmentCommit(leaf)
 	return isOwn
 }
 
 // isFirstCopyPending reports whether this node enrolled a node with leaf's invitation, and has no sign that it has finished
 // its first copy through any member. Such a join can start over in an empty directory.
-func (n *Network) isFirstCopyPending(leaf *certificate) bool {
-	mark, err := n.store.GetLocal(enrolledKeyPrefix + getEnrolmentKey(leaf))
+func (n *Network) isFirstCopyPending(leaf *membership.Certificate) bool {
+	mark, err := n.store.GetLocal(enrolledKeyPrefix + membership.GetEnrolmentKey(leaf))
 	dot, isOwn := n.findEnrolmentCommit(leaf)
-	confirmed, confirmedErr := n.loadConfirmed(leaf.name)
+	confirmed, confirmedErr := n.loadConfirmed(leaf.Name)
 	if errors.Join(err, confirmedErr) != nil || len(mark) == 0 || !isOwn || n.store.GetGraph().Expand(confirmed).Covers(dot) {
 		return false
 	}
@@ -216,24 +156,24 @@ func (n *Network) isFirstCopyPending(leaf *certificate) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for key, report := range n.reports.newest {
-		if key.member == leaf.name && report.CommitCount > markedTotalCount {
+		if key.member == leaf.Name && report.CommitCount > markedTotalCount {
 			return false
 		}
 	}
-	ownCount, _ := n.countCommitsOf(leaf.name)
+	ownCount, _ := n.countCommitsOf(leaf.Name)
 	return ownCount <= markedOwnCount
 }
 
 // checkExpiry judges an invitation by its issuer's clock, as far as this node knows it, so that a wrong
 // clock on either node neither expires a fresh invitation nor prolongs an old one.
-func (n *Network) checkExpiry(accepted *chain) error {
-	issuer, now := accepted.getIssuer().name, n.getWallTime()
+func (n *Network) checkExpiry(accepted *membership.Chain) error {
+	issuer, now := accepted.GetIssuer().Name, n.getWallTime()
 	if issuer != n.identity.GetName() {
 		now = now.Add(n.getContact(issuer).clockSkew)
 	}
-	if expiry := time.Unix(accepted.getLeaf().expiryUnix, 0); now.After(expiry) {
+	if expiry := time.Unix(accepted.GetLeaf().ExpiryUnix, 0); now.After(expiry) {
 		return fmt.Errorf("the invitation for %s expired at %s, and the time on %s is %s; invite it again",
-			accepted.getLeaf().name, expiry.UTC().Format(time.RFC3339), n.identity.GetName(), now.UTC().Format(time.RFC3339))
+			accepted.GetLeaf().Name, expiry.UTC().Format(time.RFC3339), n.identity.GetName(), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -11,16 +11,18 @@ import (
 	"meshdb/internal/history/historytest"
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/localstate"
+	"meshdb/internal/sync/membership"
 )
 
 func TestEnrolmentThroughFullDiskNamesCause(t *testing.T) {
 	var fileSystem storetest.FillableDisk
 	server, laptop := createFounder(t, "server", fileSystem.Configure), newTestNode(t, "laptop")
-	invitation := server.invite(InviteOptions{Name: "laptop"})
+	invitation := server.invite(membership.InviteOptions{Name: "laptop"})
 	fileSystem.IsFull.Store(true)
 	err := laptop.join(invitation, server.address)
 	require.ErrorContains(t, err, disk.ErrFull.Error())
-	require.NotErrorIs(t, err, ErrRefused)
+	require.NotErrorIs(t, err, membership.ErrRefused)
 	fileSystem.IsFull.Store(false)
 	require.NoError(t, laptop.join(invitation, server.address))
 }
@@ -28,7 +30,7 @@ func TestEnrolmentThroughFullDiskNamesCause(t *testing.T) {
 func TestJoinCanBeRepeatedAfterACrashAtEachWriteOfItsEnrolment(t *testing.T) {
 	var recorder historytest.CrashRecorder
 	server := createFounder(t, "server", recorder.Configure)
-	invitation := server.invite(InviteOptions{Name: "laptop"})
+	invitation := server.invite(membership.InviteOptions{Name: "laptop"})
 	enrol := func() {
 		_, err := Enrol(t.Context(), t.TempDir(), invitation, server.address)
 		require.NoError(t, err)
@@ -44,10 +46,10 @@ func TestJoinCanBeRepeatedAfterACrashAtEachWriteOfItsEnrolment(t *testing.T) {
 func TestMemberWithIncompleteDataEnrolsNobody(t *testing.T) {
 	t.Parallel()
 	founder, clinic, laptop := createFounder(t, "founder"), newTestNode(t, "clinic"), newTestNode(t, "laptop")
-	_, err := Enrol(t.Context(), clinic.directory, founder.invite(InviteOptions{Name: "clinic"}), founder.address)
+	_, err := Enrol(t.Context(), clinic.directory, founder.invite(membership.InviteOptions{Name: "clinic"}), founder.address)
 	require.NoError(t, err)
 	clinic.start(Options{})
-	invitation := founder.invite(InviteOptions{Name: "laptop"})
+	invitation := founder.invite(membership.InviteOptions{Name: "laptop"})
 	require.ErrorContains(t, laptop.join(invitation, clinic.address), "the first copy of clinic is incomplete")
 	require.Empty(t, clinic.GetCoverage())
 
@@ -63,7 +65,7 @@ func TestMemberWithIncompleteDataEnrolsNobody(t *testing.T) {
 
 // loseAdmission enrols node through member, as a join does whose reply is lost.
 func loseAdmission(node, member *testNode, invitation string) {
-	_, err := loadOrCreateJoinSeed(node.directory)
+	err := os.WriteFile(filepath.Join(node.directory, membership.JoinSeedFileName), []byte("the secret of "+node.name), 0o600)
 	require.NoError(node.t, err)
 	copied := node.t.TempDir()
 	require.NoError(node.t, os.CopyFS(copied, os.DirFS(node.directory)))
@@ -75,16 +77,16 @@ func TestCutJoinKeepsItsKeyForAnyMember(t *testing.T) {
 	t.Parallel()
 	for _, hasHeardOfEnrolment := range []bool{false, true} {
 		north, laptop := createFounder(t, "north"), newTestNode(t, "laptop")
-		south, proxy, invitation := north.addMember("south"), startProxy(t, north.address), north.invite(InviteOptions{Name: "laptop"})
+		south, proxy, invitation := north.addMember("south"), startProxy(t, north.address), north.invite(membership.InviteOptions{Name: "laptop"})
 		north.clockOffset.Store(int64(time.Hour))
 		proxy.cutAfterBytes.Store(1)
 		require.Error(t, laptop.join(invitation, proxy.address))
-		require.FileExists(t, filepath.Join(laptop.directory, JoinSeedFileName))
+		require.FileExists(t, filepath.Join(laptop.directory, membership.JoinSeedFileName))
 		if loseAdmission(laptop, north, invitation); hasHeardOfEnrolment {
 			south.syncWith(north)
 		}
 		require.NoError(t, laptop.join(invitation, south.address))
-		require.NoFileExists(t, filepath.Join(laptop.directory, JoinSeedFileName))
+		require.NoFileExists(t, filepath.Join(laptop.directory, membership.JoinSeedFileName))
 		south.syncWith(north)
 		laptop.syncWith(north)
 		laptop.syncWith(south)
@@ -120,7 +122,7 @@ func TestJoinThatFinishedThroughAnotherMemberCannotStartOver(t *testing.T) {
 		},
 	} {
 		north, laptop := createFounder(t, "north"), newTestNode(t, "laptop")
-		south, invitation := north.addMember("south"), north.invite(InviteOptions{Name: "laptop"})
+		south, invitation := north.addMember("south"), north.invite(membership.InviteOptions{Name: "laptop"})
 		_, err := Enrol(t.Context(), laptop.directory, invitation, north.address)
 		require.NoError(t, err)
 		south.syncWith(north)
@@ -136,7 +138,7 @@ func TestCutReadmissionLeavesANodeReady(t *testing.T) {
 	founder := createFounder(t, "founder")
 	laptop := founder.addMember("laptop")
 	founder.writeNote(8)
-	_, err := Enrol(t.Context(), laptop.directory, founder.invite(InviteOptions{Name: "laptop"}), founder.address)
+	_, err := Enrol(t.Context(), laptop.directory, founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address)
 	require.NoError(t, err)
 	laptop.start(Options{})
 	waitUntil(t, "the laptop is ready", laptop.isReady)
@@ -157,7 +159,7 @@ func TestRestartReportsAConfirmationThatWasStoredWithoutItsReport(t *testing.T) 
 	server.stop()
 	reports := server.network.reports.listAfter(0)
 	reports[0].CommitCount = 0
-	require.NoError(t, saveLocal(server.Store, reportsKey, reports))
+	require.NoError(t, localstate.Save(server.Store, reportsKey, reports))
 	server.start(Options{})
 	waitUntil(t, "the restarted server reports the first copy", isReported)
 }

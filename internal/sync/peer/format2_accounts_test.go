@@ -2,6 +2,8 @@ package peer
 
 import (
 	"testing"
+
+	"meshdb/internal/sync/membership"
 )
 
 func TestFormat2AccountChangesImplyVersionsAndGenerations(t *testing.T) {
@@ -9,7 +11,7 @@ func TestFormat2AccountChangesImplyVersionsAndGenerations(t *testing.T) {
 	founder := createFounder(t, "founder")
 	commitChange := func(order int64, isFormat3 bool, key, value string) {
 		change := accountChange{Order: order, KeepsRemovals: isFormat3, Writes: []accountWrite{{Key: key, Value: []byte(value)}}}
-		founder.commitUnchecked(signRecord(founder.network.identity, categoryAccount, change))
+		founder.commitUnchecked(membership.SignRecord(founder.network.identity, membership.CategoryAccount, change))
 	}
 	commitChange(2, true, "generation/ada", "random")
 	commitChange(1, false, "dropped/ada", "")
@@ -24,6 +26,6 @@ func TestFormat2AccountChangesImplyVersionsAndGenerations(t *testing.T) {
 	founder.requireAccounts(map[string]string{"grant/{}": "1"})
 
 	drop := accountChange{Order: 7, Writes: []accountWrite{{Key: "dropped/ada", Value: []byte("1")}, {Key: "grant/{}"}}}
-	founder.commitUnchecked(signRecord(founder.network.identity, categoryAccount, drop))
+	founder.commitUnchecked(membership.SignRecord(founder.network.identity, membership.CategoryAccount, drop))
 	founder.requireAccounts(map[string]string{"dropped/ada": "1"})
 }

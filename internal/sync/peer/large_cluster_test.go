@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 )
 
 // addEpochs applies epochCount epochs of one empty commit, which continue and replace the elements of tips in turn.
@@ -76,21 +77,21 @@ func TestStoredVerificationAdmitsNoForgedEnrolment(t *testing.T) {
 	forgeEnrolment := func(name string) {
 		enrolment := server.network.identity.DescribeAbsentMember(name, false)[1]
 		enrolment.Value[len(enrolment.Value)-10] ^= 1 // in the acceptance signature
-		commitSettings(enrolment, commit.NewImmutableSetting(categoryEnrolment, enrolment.Value))
+		commitSettings(enrolment, commit.NewImmutableSetting("enrolment", enrolment.Value))
 	}
 	requireGenuineMembers := func() {
 		members, err := server.network.ListMembers()
 		require.NoError(t, err)
-		require.Len(t, members, 1+minCachedSettingCount)
+		require.Len(t, members, 1+membership.MinCachedSettingCount)
 	}
-	for index := range minCachedSettingCount {
+	for index := range membership.MinCachedSettingCount {
 		commitSettings(server.network.identity.DescribeAbsentMember(fmt.Sprint("member", index), index%2 == 0)...)
 	}
 	for _, name := range []string{"first-forged", "second-forged"} {
 		forgeEnrolment(name)
 		requireGenuineMembers()
 	}
-	stored, err := server.GetLocal(verifiedMembershipKey)
+	stored, err := server.GetLocal("peer/verified-membership")
 	require.NoError(t, err)
 	require.NotNil(t, stored)
 	server.start(Options{})

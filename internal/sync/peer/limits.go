@@ -4,12 +4,6 @@ import "time"
 
 // Sizes.
 const (
-	maxNameBytes = 64
-	// maxChainLength bounds the signatures that an unauthenticated client can make a node verify. It is the number of
-	// administrators, each invited by the one before, between the founder and a member.
-	maxChainLength = 32
-	// maxGreetingBytes leaves room for the heads of a fleet of thousands in an enrolment's reply.
-	maxGreetingBytes = 1 << 20
 	// maxHandshakeCount bounds the unauthenticated connections. Further ones wait in the listener's backlog.
 	maxHandshakeCount = 256
 	// maxConnectionCount lets a fleet of 2,000 fall back to its last server.
@@ -17,8 +11,6 @@ const (
 	// maxQueuedMessageCount is eight times the messages in the largest window. Only a peer that grants
 	// credit or sends pings without reading can reach it.
 	maxQueuedMessageCount = 4096
-	// frameChunkBytes is how much of a frame is allocated before it has arrived.
-	frameChunkBytes = 32 << 10
 
 	// From minBulkMessageCount, messages are written as bulk work, in groups of up to maxGroupedMessageCount. A group that takes
 	// bulkWriteTimeout is waiting for its socket, and uses no core.
@@ -44,10 +36,6 @@ const (
 
 // Timeouts.
 const (
-	// handshakeTimeout applies to each of the TCP handshake, the TLS handshake and the greetings, with retransmissions on a bad link.
-	handshakeTimeout = 10 * time.Second
-	// lingerTimeout is how long a closing connection waits for its last messages to be read.
-	lingerTimeout = time.Second
 	// completionTimeout replaces lingerTimeout for a completed sync, which the dialler reports as failed unless the last message arrives.
 	completionTimeout = 10 * time.Second
 	// dialGracePeriod is how long a connection attempt may take before a substitute is dialled too.

@@ -1,40 +1,13 @@
 package peer
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"time"
 
 	"meshdb/internal/base/concurrent"
-	"meshdb/internal/storage/kv"
-	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/localstate"
 )
-
-// loadLocal decodes the JSON under a local key into target, which an absent key leaves unchanged.
-func loadLocal(source *store.Store, key string, target any) error {
-	encoded, err := source.GetLocal(key)
-	if err != nil || encoded == nil {
-		return err
-	}
-	if err := json.Unmarshal(encoded, target); err != nil {
-		return fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
-	}
-	return nil
-}
-
-// saveLocal durably stores value as JSON under a local key.
-func saveLocal(target *store.Store, key string, value any) error {
-	encoded, err := json.Marshal(value)
-	if err == nil {
-		err = target.SetLocal(key, encoded, true)
-	}
-	if err != nil {
-		return fmt.Errorf("saving %s: %w", key, err)
-	}
-	return nil
-}
 
 // loadState reads what saveState wrote.
 func (n *Network) loadState() (err error) {
@@ -43,8 +16,8 @@ func (n *Network) loadState() (err error) {
 	source := n.store.Store
 	n.contacts, err = loadContacts(source)
 	err = errors.Join(err, n.recordPastDisconnects())
-	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
-	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited), n.loadUnreceived())
+	err = errors.Join(err, localstate.Load(source, lossKey, &loss), localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
+	err = errors.Join(err, localstate.Load(source, reachabilityKey, &n.reachability), localstate.Load(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus

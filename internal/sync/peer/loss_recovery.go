@@ -61,24 +61,24 @@ func addMember(members []string, member string) []string {
 // isWitnessLocked reports whether a member can tell this node what it did before a loss of unknown extent: it holds commits from
 // after the backup, it is a server that has lost none itself, or askedMembers are all members. Any other can have been offline meanwhile.
 func (n *Network) isWitnessLocked(source catchUpSource, askedMembers []string) bool {
-	members, err := n.getMembership()
+	members, err := n.members.GetRoster()
 	if err != nil {
 		return false
 	}
 	self, loss := n.identity.GetName(), cmp.Or(n.loss.Load(), &Loss{})
 	hasAskedAll, hasOtherServer := true, false
-	for name := range members.newest {
-		if name != self && !members.isRevoked(name) {
+	for name := range members.Newest {
+		if name != self && !members.IsRevoked(name) {
 			hasAskedAll = hasAskedAll && slices.Contains(askedMembers, name)
-			hasOtherServer = hasOtherServer || members.addresses[name] != ""
+			hasOtherServer = hasOtherServer || members.Addresses[name] != ""
 		}
 	}
 	switch {
-	case hasAskedAll || source.member != self && members.addresses[source.member] != "" && !source.hasLostCommits:
+	case hasAskedAll || source.member != self && members.Addresses[source.member] != "" && !source.hasLostCommits:
 		return true
 	case loss.WasEmpty:
 		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
-		return members.addresses[self] == "" || !hasOtherServer
+		return members.Addresses[self] == "" || !hasOtherServer
 	default:
 		return source.hasReturnedCommits || len(loss.Commits) > 0
 	}
@@ -123,7 +123,7 @@ func (n *Network) hasAskedServersLocked() bool {
 		return true // a command dials only the peer that it was given
 	}
 	// The commits that came back can name more servers. watchCommits enforces their membership next.
-	if members, err := n.getMembership(); err != nil || n.isClosed || n.enforced.settingsGeneration < members.settingsGeneration {
+	if members, err := n.members.GetRoster(); err != nil || n.isClosed || n.enforced.SettingsGeneration < members.SettingsGeneration {
 		return false
 	}
 	n.updateDialersLocked()

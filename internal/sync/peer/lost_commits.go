@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/localstate"
 )
 
 // lossKey is the local key of a Loss.
@@ -48,18 +49,18 @@ func RecordRestore(target *store.Store, reason string) error {
 
 func recordLoss(target *store.Store, added Loss) error {
 	var loss Loss
-	if err := loadLocal(target, lossKey, &loss); err != nil {
+	if err := localstate.Load(target, lossKey, &loss); err != nil {
 		return err
 	}
 	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, added.Reason), true, target.GetOptions().Now().Round(0)
 	loss.Commits, loss.NeedsWitness, loss.AskedMembers = append(loss.Commits, added.Commits...), loss.NeedsWitness || added.NeedsWitness, nil
-	return saveLocal(target, lossKey, loss)
+	return localstate.Save(target, lossKey, loss)
 }
 
 // WithdrawLostCommits undoes RecordLostCommits with reason, unless the Loss has another cause too.
 func WithdrawLostCommits(target *store.Store, reason string) error {
 	var loss Loss
-	if err := loadLocal(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 {
+	if err := localstate.Load(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 {
 		return err
 	}
 	return target.SetLocal(lossKey, nil, true)
@@ -78,9 +79,9 @@ func (n *Network) AcceptLoss() (*Loss, error) {
 	}
 	n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
 	var commits []causal.Dot
-	err := loadLocal(n.store.Store, acceptedLossKey, &commits)
+	err := localstate.Load(n.store.Store, acceptedLossKey, &commits)
 	if err == nil {
-		err = saveLocal(n.store.Store, acceptedLossKey, append(commits, accepted.Commits...))
+		err = localstate.Save(n.store.Store, acceptedLossKey, append(commits, accepted.Commits...))
 	}
 	return accepted, errors.Join(err, n.saveLoss())
 }
@@ -88,7 +89,7 @@ func (n *Network) AcceptLoss() (*Loss, error) {
 // isLossAccepted reports whether an operator has accepted the loss of each of commits that this node lacks.
 func (n *Network) isLossAccepted(commits []causal.Dot) (bool, error) {
 	var acceptedTips []causal.Dot
-	err := loadLocal(n.store.Store, acceptedLossKey, &acceptedTips)
+	err := localstate.Load(n.store.Store, acceptedLossKey, &acceptedTips)
 	graph := n.store.GetGraph()
 	accepted := graph.Expand(acceptedTips)
 	return !slices.ContainsFunc(commits, func(dot causal.Dot) bool { return !graph.Covers(dot) && !accepted.Covers(dot) }), err
@@ -126,17 +127,9 @@ func (n *Network) saveLoss() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	loss := n.loss.Load()
-	if err := saveLocal(n.store.Store, lossKey, loss); err != nil {
+	if err := localstate.Save(n.store.Store, lossKey, loss); err != nil {
 		return err
 	}
 	n.savedLoss.Store(loss)
 	return nil
-}
-
-// HasOtherMembers reports whether a store knows of an enrolment, so that a peer can hold what it has lost.
-func HasOtherMembers(source *store.Store) (bool, error) {
-	view := source.AcquireView()
-	defer view.Release()
-	enrolments, err := view.ListSettings(enrolmentPrefix)
-	return len(enrolments) > 0, err
 }

@@ -29,7 +29,7 @@ type Member struct {
 
 // ListMembers returns the members, ordered by name.
 func (n *Network) ListMembers() ([]Member, error) {
-	members, err := n.getMembership()
+	members, err := n.members.GetRoster()
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +44,12 @@ func (n *Network) ListMembers() ([]Member, error) {
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
 	commitCount := int64(graph.GetPaths().CountCommits())
-	listed, byName := make([]Member, len(members.newest)), map[string]*Member{}
-	for index, name := range members.listNames() {
+	listed, byName := make([]Member, len(members.Newest)), map[string]*Member{}
+	for index, name := range members.ListNames() {
 		member := &listed[index]
 		*member = Member{
-			Name: name, IsAdministrator: members.newest[name].getLeaf().isAdministrator, IsRevoked: members.isRevoked(name),
-			IsSelf: name == self, IsConnected: links[name] != nil, Address: members.addresses[name], Version: n.version,
+			Name: name, IsAdministrator: members.Newest[name].GetLeaf().IsAdministrator, IsRevoked: members.IsRevoked(name),
+			IsSelf: name == self, IsConnected: links[name] != nil, Address: members.Addresses[name], Version: n.version,
 		}
 		if member.IsSelf {
 			continue

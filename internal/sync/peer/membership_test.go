@@ -1,16 +1,16 @@
 package peer
 
 import (
-	"crypto/ed25519"
-	"os"
-	"path/filepath"
-	"runtime"
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/transport"
 )
 
 const year = 365 * 24 * time.Hour
@@ -24,7 +24,7 @@ func (n *testNode) revoke(name string) {
 func (n *testNode) addAdministrator(name string) *testNode {
 	n.t.Helper()
 	added := newTestNode(n.t, name)
-	require.NoError(n.t, added.join(n.invite(InviteOptions{Name: name, IsAdministrator: true}), n.address))
+	require.NoError(n.t, added.join(n.invite(membership.InviteOptions{Name: name, IsAdministrator: true}), n.address))
 	return added
 }
 
@@ -46,34 +46,10 @@ func requireRefusal(refused, refusing *testNode, reason string) {
 	refused.t.Helper()
 	for _, pair := range [][2]*testNode{{refused, refusing}, {refusing, refused}} {
 		err := pair[0].trySync(pair[1].address)
-		require.ErrorIs(refused.t, err, ErrRefused)
+		require.ErrorIs(refused.t, err, membership.ErrRefused)
 		require.ErrorContains(refused.t, err, reason)
 		pair[1].waitForLog(reason)
 	}
-}
-
-func TestIdentityFile(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	_, err := LoadIdentity(directory)
-	require.ErrorIs(t, err, ErrNotEnrolled)
-	_, err = CreateCluster(directory, "a/b")
-	require.ErrorIs(t, err, ErrInvalidName)
-	created, err := CreateCluster(directory, "clínica-1")
-	require.NoError(t, err)
-	_, err = CreateCluster(directory, "second")
-	require.ErrorContains(t, err, "already belongs")
-	loaded, err := LoadIdentity(directory)
-	require.NoError(t, err)
-	require.Equal(t, created, loaded)
-
-	path := filepath.Join(directory, IdentityFileName)
-	info, err := os.Stat(path)
-	require.NoError(t, err)
-	require.True(t, runtime.GOOS == "windows" || info.Mode().Perm() == 0o600)
-	require.NoError(t, os.Truncate(path, info.Size()/2))
-	_, err = LoadIdentity(directory)
-	require.ErrorContains(t, err, path)
 }
 
 func TestMembersAcceptNodesThatTheyHaveNotHeardOf(t *testing.T) {
@@ -86,7 +62,7 @@ func TestMembersAcceptNodesThatTheyHaveNotHeardOf(t *testing.T) {
 	enrolledElsewhere := second.addMember("enrolled-elsewhere")
 	enrolledElsewhere.syncWith(stale)
 	invitedElsewhere := newTestNode(t, "invited-elsewhere")
-	require.NoError(t, invitedElsewhere.join(second.invite(InviteOptions{Name: "invited-elsewhere"}), stale.address))
+	require.NoError(t, invitedElsewhere.join(second.invite(membership.InviteOptions{Name: "invited-elsewhere"}), stale.address))
 	requireConverged(stale, invitedElsewhere)
 	require.True(t, stale.getMember("second").IsAdministrator)
 }
@@ -95,30 +71,25 @@ func TestOnlyAdministratorsInviteAndRevoke(t *testing.T) {
 	t.Parallel()
 	founder := createFounder(t, "founder")
 	laptop := founder.addMember("laptop")
-	_, err := laptop.network.Invite(InviteOptions{Name: "other"})
-	require.ErrorIs(t, err, ErrNotAdministrator)
+	_, err := laptop.network.members.Invite(membership.InviteOptions{Name: "other"})
+	require.ErrorIs(t, err, membership.ErrNotAdministrator)
 	_, err = laptop.network.Revoke(t.Context(), "founder", "root")
-	require.ErrorIs(t, err, ErrNotAdministrator)
+	require.ErrorIs(t, err, membership.ErrNotAdministrator)
 	_, err = founder.network.Revoke(t.Context(), "founder", "root")
 	require.ErrorContains(t, err, "cannot revoke itself")
 	_, err = founder.network.Revoke(t.Context(), "nobody", "root")
-	require.ErrorIs(t, err, ErrUnknownMember)
-
-	identity := laptop.network.identity
-	granted := identity.chain.extend(certificate{name: "other", invitationKey: getPublicKey(generateKey())})
-	granted.getLeaf().grantSignature = ed25519.Sign(identity.key, granted.getSignedText(granted.getLeaf(), stageGranted))
-	require.ErrorContains(t, granted.verify(stageGranted), "not an administrator")
+	require.ErrorIs(t, err, membership.ErrUnknownMember)
 }
 
 func TestEveryByteOfAChainIsAuthenticated(t *testing.T) {
 	t.Parallel()
 	founder := createFounder(t, "founder")
-	encoded := founder.addMember("laptop").network.identity.chain.encode()
+	encoded := founder.addMember("laptop").network.identity.GetChain().Encode()
 	for index := range encoded {
 		encoded[index] ^= 1
-		decoded, err := decodeChain(encoded)
+		decoded, err := membership.DecodeChain(encoded)
 		if err == nil {
-			_, err = founder.network.authorize(decoded)
+			_, err = founder.network.members.Authorize(decoded)
 		}
 		require.Error(t, err, "byte %d", index)
 		encoded[index] ^= 1
@@ -129,7 +100,8 @@ func TestChainWithoutItsKeyIsRefused(t *testing.T) {
 	t.Parallel()
 	founder := createFounder(t, "founder")
 	laptop := founder.addMember("laptop")
-	config, err := newTLSConfig(generateKey(), laptop.network.identity.chain)
+	_, otherKey := generateKey(t)
+	config, err := transport.NewTLSConfig(otherKey, laptop.network.identity.GetChain())
 	require.NoError(t, err)
 	laptop.network.tlsConfig.Certificates = config.Certificates
 	require.Error(t, laptop.trySync(founder.address))
@@ -140,27 +112,15 @@ func TestForeignNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	founder, foreign := createFounder(t, "founder"), createFounder(t, "foreign")
 	requireRefusal(foreign, founder, "different cluster")
-	err := newTestNode(t, "laptop").join(foreign.invite(InviteOptions{Name: "laptop"}), founder.address)
+	err := newTestNode(t, "laptop").join(foreign.invite(membership.InviteOptions{Name: "laptop"}), founder.address)
 	require.ErrorContains(t, err, "different cluster")
-	require.ErrorIs(t, founder.join(foreign.invite(InviteOptions{Name: "founder"}), foreign.address), ErrInvalidInvitation)
-}
-
-func TestDamagedInvitationIsReported(t *testing.T) {
-	t.Parallel()
-	invitation := createFounder(t, "founder").invite(InviteOptions{Name: "laptop"})
-	require.Less(t, len(invitation), 350)
-	_, _, err := parseInvitation(" " + invitation[:70] + "\r\n" + invitation[70:] + "\n")
-	require.NoError(t, err)
-	for length := range len(invitation) {
-		_, _, err := parseInvitation(invitation[:length])
-		require.ErrorIs(t, err, ErrInvalidInvitation)
-	}
+	require.ErrorIs(t, founder.join(foreign.invite(membership.InviteOptions{Name: "founder"}), foreign.address), membership.ErrInvalidInvitation)
 }
 
 func TestInvitationIsUsedOnce(t *testing.T) {
 	t.Parallel()
 	founder := createFounder(t, "founder")
-	invitation := founder.invite(InviteOptions{Name: "laptop"})
+	invitation := founder.invite(membership.InviteOptions{Name: "laptop"})
 	abandoned, laptop := newTestNode(t, "laptop"), newTestNode(t, "laptop")
 	_, err := Enrol(t.Context(), abandoned.directory, invitation, founder.address)
 	require.NoError(t, err)
@@ -171,7 +131,7 @@ func TestInvitationIsUsedOnce(t *testing.T) {
 	requireRefusal(abandoned, founder, "already used")
 	require.False(t, abandoned.isReady())
 
-	require.NoError(t, newTestNode(t, "laptop").join(founder.invite(InviteOptions{Name: "laptop"}), founder.address), "a lost disk is replaced")
+	require.NoError(t, newTestNode(t, "laptop").join(founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address), "a lost disk is replaced")
 }
 
 func TestInvitationExpiresByItsIssuersClock(t *testing.T) {
@@ -180,18 +140,18 @@ func TestInvitationExpiresByItsIssuersClock(t *testing.T) {
 	ahead, behind := founder.addMember("ahead"), founder.addMember("behind")
 	ahead.clockOffset.Store(int64(30 * year))
 	behind.clockOffset.Store(int64(-30 * year))
-	old := founder.invite(InviteOptions{Name: "late"})
-	founder.clockOffset.Store(int64(DefaultInvitationLifetime + time.Hour))
+	old := founder.invite(membership.InviteOptions{Name: "late"})
+	founder.clockOffset.Store(int64(membership.DefaultInvitationLifetime + time.Hour))
 	ahead.syncWith(founder)
 	behind.syncWith(founder)
 	behind.syncWith(ahead)
 
 	for _, member := range []*testNode{founder, ahead, behind} {
 		err := newTestNode(t, "late").join(old, member.address)
-		require.ErrorIs(t, err, ErrRefused)
+		require.ErrorIs(t, err, membership.ErrRefused)
 		require.ErrorContains(t, err, "expired")
 		name := "through-" + member.name
-		require.NoError(t, newTestNode(t, name).join(founder.invite(InviteOptions{Name: name}), member.address))
+		require.NoError(t, newTestNode(t, name).join(founder.invite(membership.InviteOptions{Name: name}), member.address))
 	}
 }
 
@@ -201,7 +161,7 @@ func TestRevokedNodeIsRefusedAndCanBeInvitedAgain(t *testing.T) {
 	server, laptop := founder.addMember("server"), founder.addMember("laptop")
 	laptop.start(Options{Peers: []string{server.address}})
 	waitForConvergence(server, laptop)
-	unused := founder.invite(InviteOptions{Name: "laptop"})
+	unused := founder.invite(membership.InviteOptions{Name: "laptop"})
 	founder.revoke("laptop")
 	founder.syncWith(server)
 	laptop.waitForLog("were revoked")
@@ -213,7 +173,7 @@ func TestRevokedNodeIsRefusedAndCanBeInvitedAgain(t *testing.T) {
 	require.ErrorContains(t, newTestNode(t, "laptop").join(unused, server.address), "were revoked")
 	require.Empty(t, server.ListRows("notes"))
 
-	require.NoError(t, laptop.join(founder.invite(InviteOptions{Name: "laptop"}), founder.address))
+	require.NoError(t, laptop.join(founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address))
 	laptop.syncWith(server)
 	requireConverged(founder, server, laptop)
 	require.Len(t, server.ListRows("notes"), 3)
@@ -229,9 +189,9 @@ func TestRevokedFounderKeepsItsMembersAndAddsNone(t *testing.T) {
 	second.addMember("new").syncWith(laptop)
 	requireRefusal(founder, laptop, "were revoked")
 
-	require.ErrorContains(t, newTestNode(t, "late").join(founder.invite(InviteOptions{Name: "late"}), laptop.address), "which is revoked")
+	require.ErrorContains(t, newTestNode(t, "late").join(founder.invite(membership.InviteOptions{Name: "late"}), laptop.address), "which is revoked")
 	requireRefusal(founder.addMember("unheard"), laptop, "which is revoked")
-	require.NoError(t, founder.join(second.invite(InviteOptions{Name: "founder"}), second.address))
+	require.NoError(t, founder.join(second.invite(membership.InviteOptions{Name: "founder"}), second.address))
 	require.False(t, second.getMember("founder").IsAdministrator)
 }
 
@@ -252,20 +212,6 @@ func TestMemberListSurvivesARestart(t *testing.T) {
 	require.Equal(t, Member{Name: "founder", IsAdministrator: true, IsSelf: true, Address: founder.address}, founder.getMember("founder"))
 }
 
-func FuzzDecodeChain(f *testing.F) {
-	founder := createFounder(f, "founder")
-	f.Add(founder.addMember("laptop").network.identity.chain.encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		decoded, err := decodeChain(encoded)
-		if err != nil {
-			return
-		}
-		again, err := decodeChain(decoded.encode())
-		require.NoError(t, err)
-		require.Equal(t, decoded.verify(stageEndorsed), again.verify(stageEndorsed))
-	})
-}
-
 func TestRevokedAdministratorAddsNoMemberThroughAStaleNode(t *testing.T) {
 	t.Parallel()
 	founder := createFounder(t, "founder")
@@ -275,15 +221,15 @@ func TestRevokedAdministratorAddsNoMemberThroughAStaleNode(t *testing.T) {
 	founder.revoke("stolen")
 
 	later := newTestNode(t, "later")
-	require.NoError(t, later.join(stolen.invite(InviteOptions{Name: "later", IsAdministrator: true}), stale.address))
+	require.NoError(t, later.join(stolen.invite(membership.InviteOptions{Name: "later", IsAdministrator: true}), stale.address))
 	stale.syncWith(founder)
 	requireRefusal(later, founder, "which is revoked")
 	require.True(t, founder.getMember("later").IsRevoked)
 	file, _ := founder.writeBundle("stale")
-	require.ErrorIs(t, later.tryApplyBundle(file), ErrInvalidBundle, "the bundle is not encrypted to its key")
+	require.ErrorIs(t, later.tryApplyBundle(file), bundle.ErrInvalid, "the bundle is not encrypted to its key")
 	earlier.syncWith(founder)
 
-	require.NoError(t, later.join(founder.invite(InviteOptions{Name: "later"}), founder.address))
+	require.NoError(t, later.join(founder.invite(membership.InviteOptions{Name: "later"}), founder.address))
 	require.False(t, founder.getMember("later").IsRevoked)
 }
 
@@ -292,15 +238,20 @@ func TestMembershipSettingsNeedAnAdministratorsSignature(t *testing.T) {
 	founder := createFounder(t, "founder")
 	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
 	identity := laptop.network.identity
-	unsigned := *server.network.identity.chain.getLeaf()
-	unsigned.nodeKey, unsigned.endorsementSignature = getPublicKey(generateKey()), nil
-	forged := signRecord(identity, categoryRevocation, revocation{Name: "server", MinGeneration: 1})
+	leaf := server.network.identity.GetChain().GetLeaf()
+	view := laptop.AcquireView()
+	enrolments, err := view.ListSettings(membership.GetEnrolmentKey(leaf))
+	view.Release()
+	require.NoError(t, err)
+	require.Len(t, enrolments, 1)
+	otherKey, _ := generateKey(t)
+	forged := membership.SignRecord(identity, membership.CategoryRevocation, revocation{Name: "server", MinGeneration: 1})
 	for key, value := range map[string][]byte{
-		forged.Key:                    forged.Value,
-		revocationPrefix + "server/1": {1},
-		getEnrolmentKey(&unsigned):    founder.network.identity.chain.extend(unsigned).encode(),
+		forged.Key:                       forged.Value,
+		revocationPrefix + "server/1":    {1},
+		membership.GetEnrolmentKey(leaf): bytes.Replace(enrolments[membership.GetEnrolmentKey(leaf)], leaf.NodeKey, otherKey, 1),
 	} {
-		_, err := laptop.network.commitSettings(t.Context(), "root", "", commit.Setting{Key: key, Value: value})
+		_, err := laptop.network.members.CommitSettings(t.Context(), "root", "", commit.Setting{Key: key, Value: value})
 		require.NoError(t, err)
 	}
 	laptop.syncWith(founder)

@@ -1,7 +1,7 @@
-// Package peer connects a store to the other members of its cluster: identity and membership, TLS, the
-// choice of links, the goroutines that drive a replication.Machine, and sync by file.
+// Package peer connects a store to the other members of its cluster: the choice of links, the goroutines that drive a
+// replication.Machine, and what each contact with a member, by link or bundle, has shown.
 //
-// Creating a cluster is CreateCluster, store.Open and Start. Joining one is Enrol, store.Open, Start and
+// Creating a cluster is membership.CreateCluster, store.Open and Start. Joining one is Enrol, store.Open, Start and
 // Network.Sync with the same address; every step can be repeated after a failure.
 //
 // Invariants:
@@ -29,15 +29,18 @@ import (
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/accounts"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/snapshot"
 	"meshdb/internal/sync/statesync"
+	"meshdb/internal/sync/transport"
 )
 
 // Options configures a Network. The wall clock and the logger are those of the store.
 type Options struct {
 	Store    *store.Store
-	Identity *Identity
+	Identity *membership.Identity
 	// Listener accepts other members' connections, and is closed by Network.Close. Without one, the
 	// network dials only in Sync, and ignores Peers and AdvertisedAddress.
 	Listener net.Listener
@@ -58,7 +61,9 @@ type Options struct {
 // Network syncs one store with other members. It is safe for concurrent use.
 type Network struct {
 	store             *statesync.Replica
-	identity          *Identity
+	identity          *membership.Identity
+	members           *membership.Registry
+	accounts          *accounts.Registry
 	listener          net.Listener
 	advertisedAddress string
 	version           string
@@ -73,8 +78,7 @@ type Network struct {
 	stop         context.CancelFunc
 	workers      sync.WaitGroup
 	stateChanged chan struct{}
-	byteTotals   byteCounts
-	membership   atomic.Pointer[membership]
+	byteTotals   transport.ByteCounts
 	wasDialled   atomic.Bool // see dialledKey
 	hasStarted   atomic.Bool // see guardStartup
 	// loss changes under mutex. It is nil unless the node has lost commits.
@@ -86,9 +90,6 @@ type Network struct {
 	savedSyncStatus   SyncStatus
 	savedAwaited      map[string][]causal.Dot
 	savedReportNumber uint64
-	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
-	enrolmentMutex sync.Mutex
-	inheritance    inheritance
 
 	mutex       sync.Mutex
 	isClosed    bool
@@ -100,7 +101,7 @@ type Network struct {
 	waiters     []*waiter
 	wallClock   wallClockHistory
 	// enforced is the membership by which the connections and dialers were last checked.
-	enforced *membership
+	enforced *membership.Roster
 	topology
 	syncTracker
 	reports               reportTable
@@ -141,15 +142,17 @@ func Start(options Options) (*Network, error) {
 		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
+	n.members = membership.NewRegistry(options.Store, options.Identity)
+	n.accounts = accounts.NewRegistry(options.Store, n.members)
 	n.awaited = map[string][]causal.Dot{}
 	n.hasStartedEmpty = len(replica.GetGraph().GetVector()) == 0
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
-	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
+	n.tlsConfig, tlsErr = transport.NewTLSConfig(n.identity.GetPrivateKey(), n.identity.GetChain())
 	stateErr = errors.Join(n.loadState(), n.loadFirstCopy())
-	members, membershipErr := n.getMembership()
+	members, membershipErr := n.members.GetRoster()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
-	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {
+	if err := errors.Join(n.accounts.InheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {
 		return nil, err
 	}
 	n.wasDialled.Store(dialled != nil)
@@ -261,15 +264,15 @@ func (n *Network) waitUntil(ctx context.Context, isSatisfied func() bool) (err e
 }
 
 // watchCommits tells the machine of every new view, and enforces changes of the membership.
-func (n *Network) watchCommits(members *membership) {
+func (n *Network) watchCommits(members *membership.Roster) {
 	for {
 		view := n.store.AcquireView()
 		superseded := view.GetSuperseded()
 		view.Release()
-		if latest, err := n.getMembership(); err != nil {
+		if latest, err := n.members.GetRoster(); err != nil {
 			n.logger.Error("membership changes are not enforced", "error", err)
 		} else {
-			if latest != members && latest.countRevocations() != members.countRevocations() {
+			if latest != members && latest.CountRevocations() != members.CountRevocations() {
 				n.withdrawConfirmations()
 			}
 			members = latest
@@ -286,7 +289,7 @@ func (n *Network) watchCommits(members *membership) {
 	}
 }
 
-func (n *Network) setMembershipLocked(members *membership) {
+func (n *Network) setMembershipLocked(members *membership.Roster) {
 	if members == n.enforced {
 		return
 	}
@@ -299,20 +302,20 @@ func (n *Network) setMembershipLocked(members *membership) {
 }
 
 func (n *Network) enforceMembershipLocked(c *connection) {
-	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.addresses[c.member] != "")
+	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.Addresses[c.member] != "")
 	// The connection can have been authorized by a newer membership than the watcher has seen.
-	if n.enforced.settingsGeneration < c.authorizedGeneration {
+	if n.enforced.SettingsGeneration < c.authorizedGeneration {
 		return
 	}
-	if err := n.enforced.checkCredentials(c.peer); err != nil {
-		n.machine.Abort(c.link, fmt.Errorf("%w: %w", ErrRefused, err))
+	if err := n.enforced.CheckCredentials(c.Peer); err != nil {
+		n.machine.Abort(c.link, fmt.Errorf("%w: %w", membership.ErrRefused, err))
 	}
 }
 
 // getLogLevel rates the cause of a link's end: links come and go, but bad data needs a person.
 func getLogLevel(cause error) slog.Level {
 	level := slog.LevelInfo
-	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
+	for _, serious := range []error{membership.ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
 		if errors.Is(cause, serious) {
 			level = slog.LevelWarn
 		}

@@ -3,6 +3,8 @@ package peer
 import (
 	"testing"
 
+	"meshdb/internal/sync/membership"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,7 +32,7 @@ func TestCutSyncWithoutAListenerStoresWhatHasArrived(t *testing.T) {
 	first := server.writeNote(2_200_000)
 	server.writeNote(2_200_000)
 	laptop.stop()
-	identity, err := LoadIdentity(laptop.directory)
+	identity, err := membership.LoadIdentity(laptop.directory)
 	require.NoError(t, err)
 	laptop.network, err = Start(Options{Store: laptop.Store, Identity: identity})
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/membership"
 )
 
 func TestMemberCannotRemoveEnrolmentsOrRevocationsOfFormat1(t *testing.T) {
@@ -14,7 +15,7 @@ func TestMemberCannotRemoveEnrolmentsOrRevocationsOfFormat1(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			founder := createFounder(t, "founder")
 			server, laptop, retired := founder.addAdministrator("server"), founder.addMember("laptop"), founder.addMember("retired")
-			revoked := signRecord(founder.network.identity, categoryRevocation, revocation{Name: "retired", MinGeneration: 1})
+			revoked := membership.SignRecord(founder.network.identity, membership.CategoryRevocation, revocation{Name: "retired", MinGeneration: 1})
 			founder.commitUnchecked(commit.Setting{Key: revocationPrefix + "retired/1", Value: revoked.Value})
 			laptop.syncWith(founder)
 

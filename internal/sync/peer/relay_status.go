@@ -52,7 +52,7 @@ func (n *Network) sendRelayStatusLocked(diskFault string) {
 // findRelayProblemLocked returns the fault of a peer that this node has dialled, unless another link passes on commits.
 func (n *Network) findRelayProblemLocked() (problem *SyncProblem) {
 	for link, c := range n.connections {
-		if c.isRelaying() && (c.isOutbound || n.enforced.addresses[c.member] != "") {
+		if c.isRelaying() && (c.isOutbound || n.enforced.Addresses[c.member] != "") {
 			return nil
 		}
 		if fault := c.peerRelayStatus.Fault; fault != "" && c.isOutbound && link.IsResponsive() {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/membership"
 )
 
 // addServer joins and starts a node that advertises its address, which n then knows.
@@ -25,7 +26,7 @@ func TestLaptopFallsBackWhileItsServerPassesOnNothing(t *testing.T) {
 		var fileSystem storetest.FillableDisk
 		founder, clinic := createFounder(t, "founder"), newTestNode(t, "clinic", fileSystem.Configure)
 		district := founder.addServer("district")
-		require.NoError(t, clinic.join(founder.invite(InviteOptions{Name: "clinic"}), founder.address))
+		require.NoError(t, clinic.join(founder.invite(membership.InviteOptions{Name: "clinic"}), founder.address))
 		laptop := founder.addMember("laptop")
 		clinic.start(Options{Peers: []string{district.address}})
 		laptop.start(Options{Peers: []string{clinic.address}})

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
-	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 )
 
 func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
@@ -18,9 +18,9 @@ func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
 		stale := founder.addAdministrator("stale")
 		for range readmissionCount {
 			founder.revoke("laptop")
-			require.NoError(t, laptop.join(founder.invite(InviteOptions{Name: "laptop"}), founder.address))
+			require.NoError(t, laptop.join(founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address))
 		}
-		unused := founder.invite(InviteOptions{Name: "laptop"})
+		unused := founder.invite(membership.InviteOptions{Name: "laptop"})
 		stale.clockOffset.Store(int64(-time.Minute))
 		stale.revoke("laptop")
 		stale.syncWith(founder)
@@ -30,14 +30,14 @@ func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
 		}
 		require.ErrorContains(t, newTestNode(t, "laptop").join(unused, founder.address), "were revoked")
 
-		require.NoError(t, laptop.join(stale.invite(InviteOptions{Name: "laptop"}), stale.address))
+		require.NoError(t, laptop.join(stale.invite(membership.InviteOptions{Name: "laptop"}), stale.address))
 		view := laptop.AcquireView()
-		records, err := view.ListSettings(commit.GetImmutablePrefix(categoryRevocation))
+		records, err := view.ListSettings(commit.GetImmutablePrefix(membership.CategoryRevocation))
 		view.Release()
 		require.NoError(t, err)
 		require.NotEmpty(t, records)
 		for _, value := range records { // a repeated record does not count again
-			laptop.commitUnchecked(commit.NewImmutableSetting(categoryRevocation, append(value, ' ')))
+			laptop.commitUnchecked(commit.NewImmutableSetting(membership.CategoryRevocation, append(value, ' ')))
 		}
 		laptop.syncWith(founder)
 		require.False(t, founder.getMember("laptop").IsRevoked)
@@ -69,8 +69,7 @@ func TestRevocationKeepsARemovalOfFormat2(t *testing.T) {
 	founder := createFounder(t, "founder")
 	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
 	change := accountChange{Order: 1, Writes: []accountWrite{{Key: "dropped/bob", Value: []byte("1")}, {Key: "grant/eve", Value: []byte("1")}}}
-	_, err := server.network.commitAccountRecord(t.Context(), server.Begin(), store.CommitOptions{}, change)
-	require.NoError(t, err)
+	server.commitUnchecked(membership.SignRecord(server.network.identity, membership.CategoryAccount, change))
 	server.syncWith(laptop)
 	founder.revoke("server")
 	laptop.syncWith(founder)

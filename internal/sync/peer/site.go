@@ -54,7 +54,7 @@ func (n *Network) recordSiteLocked(c *connection, received greeting) {
 	if c.site = received.Site; !c.isOutbound {
 		c.site.FallbackMillis = cmp.Or(c.site.FallbackMillis, c.greetedAtMillis)
 	}
-	if n.isFallback(c) && n.enforced.addresses[c.member] != "" {
+	if n.isFallback(c) && n.enforced.Addresses[c.member] != "" {
 		n.fallbackMillis.CompareAndSwap(0, received.UnixMillis)
 	}
 }
@@ -70,7 +70,7 @@ func (n *Network) describeSite(c *connection) siteMember {
 	}
 	address := *n.listener.Addr().(*net.TCPAddr)
 	if address.IP.IsUnspecified() {
-		address.IP = c.socket.LocalAddr().(*net.TCPAddr).IP
+		address.IP = c.GetLocalAddress().(*net.TCPAddr).IP
 	}
 	return siteMember{n.site, address.String(), n.fallbackMillis.Load()}
 }

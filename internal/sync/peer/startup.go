@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/replication"
 )
 
@@ -113,19 +114,19 @@ const initialSyncHeadsKey = "peer/first-copy"
 // loadFirstCopy sets n.storedFirstCopy, which stays complete when the identity of a later join replaces a damaged one.
 func (n *Network) loadFirstCopy() error {
 	var stored *[]causal.Dot
-	if err := loadLocal(n.store.Store, initialSyncHeadsKey, &stored); err != nil {
+	if err := localstate.Load(n.store.Store, initialSyncHeadsKey, &stored); err != nil {
 		return err
 	} else if stored != nil {
 		n.storedFirstCopy = *stored
 		return nil
 	}
-	n.storedFirstCopy = append([]causal.Dot{}, n.identity.firstCopy...) // a founder's is empty, and not null
-	if err := saveLocal(n.store.Store, initialSyncHeadsKey, n.storedFirstCopy); err != nil {
+	n.storedFirstCopy = append([]causal.Dot{}, n.identity.GetFirstCopy()...) // a founder's is empty, and not null
+	if err := localstate.Save(n.store.Store, initialSyncHeadsKey, n.storedFirstCopy); err != nil {
 		n.logger.Warn("recording the heads of the first copy failed", "error", err)
 	}
 	return nil
 }
 
 func (n *Network) hasFirstCopy() bool {
-	return n.holdsAll(n.identity.firstCopy) || n.holdsAll(n.storedFirstCopy) || slices.ContainsFunc(n.identity.earlierFirstCopies, n.holdsAll)
+	return n.holdsAll(n.identity.GetFirstCopy()) || n.holdsAll(n.storedFirstCopy) || slices.ContainsFunc(n.identity.ListEarlierFirstCopies(), n.holdsAll)
 }

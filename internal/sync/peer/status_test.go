@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/transport"
 )
 
 func TestInterruptedSyncStaysMarkedWithItsProgress(t *testing.T) {
@@ -42,7 +44,7 @@ func TestRevokedNodeSaysWhyItCannotSync(t *testing.T) {
 	laptop := server.addMember("laptop")
 	_, err := server.network.Revoke(t.Context(), "laptop", "root")
 	require.NoError(t, err)
-	require.ErrorIs(t, laptop.trySync(server.address), ErrRefused)
+	require.ErrorIs(t, laptop.trySync(server.address), membership.ErrRefused)
 	laptop.start(Options{})
 	require.Equal(t, ProblemRevoked, laptop.network.GetSyncStatus().Problem.Code)
 	require.Nil(t, server.network.GetSyncStatus().Problem)
@@ -59,7 +61,7 @@ func TestBothNodesNameTheOneToUpgrade(t *testing.T) {
 	}{{commit.SemanticsVersion - 1, ProblemUpgradeThisNode, "laptop"}, {commit.SemanticsVersion + 1, ProblemUpgradePeer, "server"}} {
 		var err error
 		identity := laptop.network.identity
-		laptop.network.tlsConfig, err = newTLSConfigWithVersions(identity.key, identity.chain, versions{localVersions.protocol, test.semantics})
+		laptop.network.tlsConfig, err = transport.NewTLSConfigWithVersions(identity.GetPrivateKey(), identity.GetChain(), transport.Versions{Protocol: transport.LocalVersions.Protocol, Semantics: test.semantics})
 		require.NoError(t, err)
 		require.ErrorContains(t, laptop.trySync(server.address), "upgrade meshdb on "+test.olderName)
 		server.waitForLog("upgrade meshdb on " + test.olderName)

@@ -10,7 +10,9 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/transport"
 )
 
 // syncStatusKey is the local key of the last SyncStatus.
@@ -176,18 +178,18 @@ func (n *Network) summarizeLinksLocked(links []replication.Progress) {
 
 // isRevocation reports whether a peer has refused this node as revoked.
 func isRevocation(cause error) bool {
-	return errors.Is(cause, errRefusedByPeer) && strings.Contains(cause.Error(), "revoked;")
+	return errors.Is(cause, transport.ErrRefusedByPeer) && strings.Contains(cause.Error(), "revoked;")
 }
 
 // recordProblem takes the error that ended an outbound connection or its handshake.
 func (n *Network) recordProblem(member string, cause error) {
 	problem := &SyncProblem{Code: ProblemFailed, Member: member, Message: cause.Error()}
-	mismatch, isMismatch := errors.AsType[*versionError](cause)
+	mismatch, isMismatch := errors.AsType[*transport.VersionError](cause)
 	switch {
-	case isMismatch && mismatch.isLocalOlder():
-		problem.Code, problem.Member = ProblemUpgradeThisNode, mismatch.peerName
+	case isMismatch && mismatch.IsLocalOlder():
+		problem.Code, problem.Member = ProblemUpgradeThisNode, mismatch.PeerName
 	case isMismatch:
-		problem.Code, problem.Member = ProblemUpgradePeer, mismatch.peerName
+		problem.Code, problem.Member = ProblemUpgradePeer, mismatch.PeerName
 	case isRevocation(cause):
 		problem.Code = ProblemRevoked
 	case errors.Is(cause, replication.ErrClosedByPeer) && strings.Contains(problem.Message, disk.ErrFull.Error()):
@@ -210,5 +212,5 @@ func (n *Network) saveSyncStatus() error {
 		return nil
 	}
 	n.savedSyncStatus = status
-	return saveLocal(n.store.Store, syncStatusKey, status)
+	return localstate.Save(n.store.Store, syncStatusKey, status)
 }

@@ -14,6 +14,8 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/transport"
 )
 
 func TestSyncExchangesCommitsBothWays(t *testing.T) {
@@ -41,7 +43,7 @@ func TestSyncExchangesCommitsBothWays(t *testing.T) {
 func TestSyncReportsUnusableAddresses(t *testing.T) {
 	t.Parallel()
 	server := createFounder(t, "server")
-	require.ErrorIs(t, server.trySync(server.address), errSelfConnection)
+	require.ErrorIs(t, server.trySync(server.address), transport.ErrSelfConnection)
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -103,7 +105,7 @@ func TestCutFirstCopyResumes(t *testing.T) {
 	proxy := startProxy(t, server.address)
 	proxy.cutAfterBytes.Store(whole / 5)
 	laptop := newTestNode(t, "laptop")
-	require.NoError(t, laptop.join(server.invite(InviteOptions{Name: "laptop"}), proxy.address))
+	require.NoError(t, laptop.join(server.invite(membership.InviteOptions{Name: "laptop"}), proxy.address))
 	requireConverged(server, laptop)
 	require.Less(t, proxy.forwardedBytes.Load(), whole*13/10)
 	waitUntil(t, "ready", laptop.isReady)
@@ -136,15 +138,15 @@ func TestMalformedMessagesCloseTheConnection(t *testing.T) {
 		"unexpected Announcement":       {3, 6, 0, 0},
 		"speaks version 9 and its peer": {4, 0, 9, 1, 2},
 	} {
-		opened, err := dialChannel(t.Context(), laptop.network.tlsConfig, server.address, new(byteCounts))
+		opened, err := transport.DialChannel(t.Context(), laptop.network.tlsConfig, server.address, new(transport.ByteCounts))
 		require.NoError(t, err)
-		require.NoError(t, opened.bufferGreeting(greeting{}))
-		_, err = opened.writer.Write(sent)
+		require.NoError(t, opened.BufferGreeting(greeting{}))
+		_, err = opened.Writer.Write(sent)
 		require.NoError(t, err)
-		require.NoError(t, opened.writer.Flush())
-		require.NoError(t, opened.stream.CloseWrite())
-		opened.drain()
-		require.NoError(t, opened.socket.Close())
+		require.NoError(t, opened.Writer.Flush())
+		require.NoError(t, opened.CloseWrite())
+		opened.Drain()
+		opened.Close()
 		server.waitForLog(expectedLog)
 	}
 	require.Equal(t, before, server.GetDigest())
@@ -261,9 +263,9 @@ func TestClonedDisksConverge(t *testing.T) {
 	laptop, clone := server.addMember("laptop"), newTestNode(t, "laptop")
 	laptop.writeNotes(2)
 	clone.Restore(laptop.CopyDisk())
-	identity, err := os.ReadFile(filepath.Join(laptop.directory, IdentityFileName))
+	identity, err := os.ReadFile(filepath.Join(laptop.directory, membership.IdentityFileName))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(clone.directory, IdentityFileName), identity, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(clone.directory, membership.IdentityFileName), identity, 0o600))
 	for range 3 {
 		for _, node := range []*testNode{laptop, clone} {
 			node.stop()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"meshdb/internal/sync/membership"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -36,10 +38,10 @@ func RankServers(self string, servers []string) (ringOrder, randomOrder []string
 		sortBy(func(name string) uint64 { return xxhash.Sum64String(self + "/" + name) })
 }
 
-func (t *topology) rankServers(self string, members *membership) {
+func (t *topology) rankServers(self string, members *membership.Roster) {
 	var servers []string
-	for name := range members.addresses {
-		if name != self && !members.isRevoked(name) {
+	for name := range members.Addresses {
+		if name != self && !members.IsRevoked(name) {
 			servers = append(servers, name)
 		}
 	}
@@ -91,7 +93,7 @@ func (n *Network) linkServersLocked(servers []string, linkCount int, visited, ke
 			continue
 		}
 		visited[name] = true
-		address := n.enforced.addresses[name]
+		address := n.enforced.Addresses[name]
 		if n.hasOtherLinkLocked(name, n.dialers[address]) {
 			linkCount--
 			continue

@@ -1,12 +1,11 @@
 package peer
 
 import (
-	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/transport"
 )
 
 // Traffic counts what crossed one or all connections. Bytes are counted on the socket. CommitsReceived
@@ -19,8 +18,8 @@ type Traffic struct {
 	DuplicateCommitsReceived int64 `json:"duplicate_commits_received"`
 }
 
-func newTraffic(bytes *byteCounts, commits replication.Counts) Traffic {
-	return Traffic{bytes.sent.Load(), bytes.received.Load(), commits.Sent, commits.Received, commits.Duplicates}
+func newTraffic(bytes *transport.ByteCounts, commits replication.Counts) Traffic {
+	return Traffic{bytes.Sent.Load(), bytes.Received.Load(), commits.Sent, commits.Received, commits.Duplicates}
 }
 
 func (t Traffic) add(other Traffic) Traffic {
@@ -50,7 +49,7 @@ type Link struct {
 
 func (c *connection) describeLocked() Link {
 	toSend, toReceive := c.link.CountDifference()
-	return Link{c.member, c.address, c.isOutbound, newTraffic(&c.socket.own, c.link.GetCounts()), toSend, toReceive}
+	return Link{c.member, c.address, c.isOutbound, newTraffic(c.GetByteCounts(), c.link.GetCounts()), toSend, toReceive}
 }
 
 // ListLinks returns the open connections, ordered by member.
@@ -63,27 +62,4 @@ func (n *Network) ListLinks() []Link {
 	}
 	slices.SortFunc(links, func(left, right Link) int { return strings.Compare(left.Member, right.Member) })
 	return links
-}
-
-type byteCounts struct{ sent, received atomic.Int64 }
-
-// countingSocket counts the bytes under TLS, for itself and in the node's totals.
-type countingSocket struct {
-	net.Conn
-	own    byteCounts
-	totals *byteCounts
-}
-
-func (s *countingSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	s.own.received.Add(int64(byteCount))
-	s.totals.received.Add(int64(byteCount))
-	return byteCount, err
-}
-
-func (s *countingSocket) Write(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Write(buffer)
-	s.own.sent.Add(int64(byteCount))
-	s.totals.sent.Add(int64(byteCount))
-	return byteCount, err
 }

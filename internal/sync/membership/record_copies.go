@@ -1,7 +1,8 @@
-package peer
+package membership
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -16,11 +17,11 @@ const categoryEnrolment = "enrolment"
 
 var enrolmentCopyPrefix = commit.GetImmutablePrefix(categoryEnrolment)
 
-func (m *membership) listMissingCopies(settings map[string][]byte) (missing []commit.Setting) {
+func (m *Roster) listMissingCopies(settings map[string][]byte) (missing []commit.Setting) {
 	for text, record := range m.records {
 		category := categoryEnrolment
 		if record.revocation != nil {
-			category = categoryRevocation
+			category = CategoryRevocation
 		} else if record.enrolment == nil {
 			continue
 		}
@@ -32,25 +33,25 @@ func (m *membership) listMissingCopies(settings map[string][]byte) (missing []co
 	return missing
 }
 
-// commitMissingCopies copies the records of format 1. Only administrators do, or each upgraded laptop would copy them all.
-func (n *Network) commitMissingCopies() error {
-	n.inheritance.mutex.Lock()
-	defer n.inheritance.mutex.Unlock()
-	members, err := n.getMembershipAsAdministrator()
-	if err != nil || members == n.inheritance.copiedMembership {
+// CommitMissingCopies copies the records of format 1. Only administrators do, or each upgraded laptop would copy them all.
+func (r *Registry) CommitMissingCopies(ctx context.Context) error {
+	r.copyMutex.Lock()
+	defer r.copyMutex.Unlock()
+	members, err := r.GetRosterAsAdministrator()
+	if err != nil || members == r.copiedRoster {
 		return err
 	}
-	view := n.store.AcquireView()
+	view := r.store.AcquireView()
 	copies, enrolmentsErr := view.ListSettings(enrolmentCopyPrefix)
-	revocations, revocationsErr := view.ListSettings(commit.GetImmutablePrefix(categoryRevocation))
+	revocations, revocationsErr := view.ListSettings(commit.GetImmutablePrefix(CategoryRevocation))
 	view.Release()
 	maps.Copy(copies, revocations)
 	err = errors.Join(enrolmentsErr, revocationsErr)
 	if missing := members.listMissingCopies(copies); err == nil && len(missing) > 0 {
-		_, err = n.commitSettings(n.lifetime, n.identity.GetName(), "Copy the existing enrolments and revocations", missing...)
+		_, err = r.CommitSettings(ctx, r.identity.GetName(), "Copy the existing enrolments and revocations", missing...)
 	}
 	if err == nil {
-		n.inheritance.copiedMembership = members
+		r.copiedRoster = members
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"crypto/ed25519"
@@ -32,8 +32,8 @@ func loadOrCreateJoinSeed(directory string) (joinSeed, error) {
 }
 
 // deriveNodeKey returns another key for each invitation.
-func (s joinSeed) deriveNodeKey(granted *certificate) ed25519.PrivateKey {
-	digest := sha256.Sum256(slices.Concat(s.secret, granted.invitationKey))
+func (s joinSeed) deriveNodeKey(granted *Certificate) ed25519.PrivateKey {
+	digest := sha256.Sum256(slices.Concat(s.secret, granted.InvitationKey))
 	return ed25519.NewKeyFromSeed(digest[:])
 }
 

@@ -1,4 +1,4 @@
-package peer
+package bundle
 
 import (
 	"context"
@@ -12,11 +12,11 @@ import (
 
 // This file delivers pending history by bundle. A bundle for a member that has reported some starts at its first pending commits.
 
-// selectBundleHistory sets History, PrunedHistory and WithheldHistory in the header of a bundle for a member that reported pending.
-func (n *Network) selectBundleHistory(header *bundleHeader, pending []causal.Range) error {
-	view, graph := n.store.AcquireView(), n.store.GetGraph()
+// SelectHistory sets History, PrunedHistory and WithheldHistory in the header of a bundle for a member that reported pending.
+func (h *Header) SelectHistory(replica *statesync.Replica, pending []causal.Range) error {
+	view, graph := replica.AcquireView(), replica.GetGraph()
 	defer view.Release()
-	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
+	base, held := graph.Expand(h.Base), graph.Expand(h.Vector)
 	omitted, pruned := base.Clone(), causal.Coverage{}
 	omitted.Truncate(pending)
 	skipThrough := func(dot causal.Dot) {
@@ -49,15 +49,15 @@ func (n *Network) selectBundleHistory(header *bundleHeader, pending []causal.Ran
 			}
 		}
 		for _, abandoned := range pruned.ListMissing(nil) {
-			header.PrunedHistory = append(header.PrunedHistory, causal.Dot{Epoch: abandoned.Epoch, Sequence: abandoned.Last})
+			h.PrunedHistory = append(h.PrunedHistory, causal.Dot{Epoch: abandoned.Epoch, Sequence: abandoned.Last})
 		}
-		header.History, header.WithheldHistory = base.ListMissing(omitted), held.ListMissing(included)
+		h.History, h.WithheldHistory = base.ListMissing(omitted), held.ListMissing(included)
 		return nil
 	}
 }
 
-// listItemRanges returns the commits of a bundle that is no snapshot: those that can fill a gap, and then the withheld ones after Base.
-func (h *bundleHeader) listItemRanges(graph *causal.Graph) (leading, trailing []causal.Range) {
+// ListItemRanges returns the commits of a bundle that is no snapshot: those that can fill a gap, and then the withheld ones after Base.
+func (h *Header) ListItemRanges(graph *causal.Graph) (leading, trailing []causal.Range) {
 	included := graph.Expand(h.Vector)
 	included.Truncate(h.WithheldHistory)
 	leading = included.ListMissing(h.getOmittedCommits(graph))
@@ -66,7 +66,7 @@ func (h *bundleHeader) listItemRanges(graph *causal.Graph) (leading, trailing []
 }
 
 // getOmittedCommits returns the commits of Vector that precede the items.
-func (h *bundleHeader) getOmittedCommits(graph *causal.Graph) *causal.CommitSet {
+func (h *Header) getOmittedCommits(graph *causal.Graph) *causal.CommitSet {
 	omitted := graph.Expand(h.Base)
 	omitted.Truncate(h.History)
 	return omitted
@@ -82,19 +82,19 @@ type bundleBackfill struct {
 }
 
 // startBundleBackfill first abandons the pending history that the writer has pruned, as a one-shot sync does.
-func (n *Network) startBundleBackfill(ctx context.Context, header bundleHeader) (_ *bundleBackfill, err error) {
+func startBundleBackfill(ctx context.Context, replica *statesync.Replica, isRecipient bool, header Header) (_ *bundleBackfill, err error) {
 	abandoned := causal.Coverage{}
-	for _, pending := range n.store.GetGaps().ListRanges() {
+	for _, pending := range replica.GetGaps().ListRanges() {
 		for _, pruned := range header.PrunedHistory {
-			if header.Recipient == n.identity.GetName() && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
+			if isRecipient && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
 				abandoned.Add(causal.Dot{Epoch: pending.Epoch, Sequence: min(pending.Last, pruned.Sequence)})
 			}
 		}
 	}
 	if len(abandoned) > 0 {
-		err = n.store.AbandonHistory(ctx, abandoned)
+		err = replica.AbandonHistory(ctx, abandoned)
 	}
-	return &bundleBackfill{n.store, header.getOmittedCommits(n.store.GetGraph()), header.WithheldHistory}, err
+	return &bundleBackfill{replica, header.getOmittedCommits(replica.GetGraph()), header.WithheldHistory}, err
 }
 
 func (b *bundleBackfill) isWithheld(item causal.Range) bool {

@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"bytes"
@@ -23,14 +23,14 @@ type revocation struct {
 	// KeptKeys is the sorted node keys that Name had admitted as far as the revoker knew. They stay valid. Any
 	// other can have been admitted by whoever took Name's key, through a member that the revocation had not reached.
 	KeptKeys [][]byte `json:"kept_keys,omitempty"`
-	// KeptAccountChanges is the sorted IDs of the account changes that Name had signed as far as the revoker knew.
-	KeptAccountChanges []string `json:"kept_account_changes,omitempty"`
+	// KeptRecords is the sorted IDs of the records that Name had signed as far as the revoker knew.
+	KeptRecords []string `json:"kept_account_changes,omitempty"`
 }
 
 // verifyRevocation decodes a signed record. A revocation outlasts that of its signer.
 func verifyRevocation(verifier recordVerifier, value []byte) (*revocation, error) {
 	verified := new(revocation)
-	if _, _, err := verifier.verifyRecord(categoryRevocation, value, verified); err != nil {
+	if _, _, err := verifier.verifyRecord(CategoryRevocation, value, verified); err != nil {
 		return nil, err
 	}
 	return verified, nil
@@ -56,7 +56,7 @@ func raiseConcurrentRevocations(revocations []*revocation) (raised []*revocation
 }
 
 // getMinGeneration returns the lowest generation of name that is not revoked.
-func (m *membership) getMinGeneration(name string) (generation uint64) {
+func (m *Roster) getMinGeneration(name string) (generation uint64) {
 	for _, revoked := range m.revocations[name] {
 		generation = max(generation, revoked.MinGeneration)
 	}
@@ -64,31 +64,31 @@ func (m *membership) getMinGeneration(name string) (generation uint64) {
 }
 
 // listIssuedKeys returns the sorted node keys of the enrolments that issuerName granted.
-func (m *membership) listIssuedKeys(issuerName string) (keys [][]byte) {
+func (m *Roster) listIssuedKeys(issuerName string) (keys [][]byte) {
 	for _, enrolled := range m.enrolments {
-		if len(enrolled.certificates) > 0 && enrolled.getIssuer().name == issuerName {
-			keys = append(keys, enrolled.getLeaf().nodeKey)
+		if len(enrolled.certificates) > 0 && enrolled.GetIssuer().Name == issuerName {
+			keys = append(keys, enrolled.GetLeaf().NodeKey)
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	return keys
 }
 
-// checkRevocations refuses a chain whose leaf is revoked, or with a certificate that the revocation of its
+// CheckRevocations refuses a chain whose leaf is revoked, or with a certificate that the revocation of its
 // issuer did not keep.
-func (m *membership) checkRevocations(checked *chain) error {
-	if leaf := checked.getLeaf(); leaf.generation < m.getMinGeneration(leaf.name) {
-		return fmt.Errorf("the credentials of %s were revoked; an administrator can invite it again", leaf.name)
+func (m *Roster) CheckRevocations(checked *Chain) error {
+	if leaf := checked.GetLeaf(); leaf.generation < m.getMinGeneration(leaf.Name) {
+		return fmt.Errorf("the credentials of %s were revoked; an administrator can invite it again", leaf.Name)
 	}
 	return m.checkIssuers(checked)
 }
 
-func (m *membership) checkIssuers(checked *chain) error {
+func (m *Roster) checkIssuers(checked *Chain) error {
 	for index := range checked.certificates {
 		issuer, issued := checked.getCertificate(index-1), checked.getCertificate(index)
-		for _, revoked := range m.revocations[issuer.name] {
-			if _, isKept := slices.BinarySearchFunc(revoked.KeptKeys, issued.nodeKey, bytes.Compare); issuer.generation < revoked.MinGeneration && !isKept {
-				return fmt.Errorf("%s was invited by %s, which is revoked; another administrator can invite it again", issued.name, issuer.name)
+		for _, revoked := range m.revocations[issuer.Name] {
+			if _, isKept := slices.BinarySearchFunc(revoked.KeptKeys, issued.NodeKey, bytes.Compare); issuer.generation < revoked.MinGeneration && !isKept {
+				return fmt.Errorf("%s was invited by %s, which is revoked; another administrator can invite it again", issued.Name, issuer.Name)
 			}
 		}
 	}
@@ -96,30 +96,30 @@ func (m *membership) checkIssuers(checked *chain) error {
 }
 
 // Revoke commits the revocation of every credential and invitation issued so far for a member. author is
-// recorded in the commit.
-func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
-	members, err := n.getMembershipAsAdministrator()
+// recorded in the commit. listKeptRecords returns the sorted IDs of the member's signed records that stay in force.
+func (r *Registry) Revoke(ctx context.Context, name, author string, listKeptRecords func(*Roster) []string) (causal.Dot, error) {
+	members, err := r.GetRosterAsAdministrator()
 	if err != nil {
 		return causal.Dot{}, err
 	}
-	if name == n.identity.GetName() {
+	if name == r.identity.GetName() {
 		return causal.Dot{}, fmt.Errorf("%w: %s is this node, and cannot revoke itself; revoke it on another administrator", ErrInvalidName, name)
 	}
-	invited, err := n.store.GetLocal(invitedKeyPrefix + name)
+	invited, err := r.store.GetLocal(invitedKeyPrefix + name)
 	if err != nil {
 		return causal.Dot{}, err
 	}
-	if _, isMember := members.newest[name]; !isMember && invited == nil {
+	if _, isMember := members.Newest[name]; !isMember && invited == nil {
 		return causal.Dot{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
 	}
-	setting := signRecord(n.identity, categoryRevocation, revocation{
+	setting := SignRecord(r.identity, CategoryRevocation, revocation{
 		ID: rand.Text(), Name: name, MinGeneration: members.getGeneration(name) + 1,
-		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
+		KeptKeys: members.listIssuedKeys(name), KeptRecords: listKeptRecords(members),
 	})
-	if newest := members.newest[name]; newest != nil && !newest.getLeaf().isAdministrator {
-		return n.commitSettings(ctx, author, "Revoke "+name, setting)
+	if newest := members.Newest[name]; newest != nil && !newest.GetLeaf().IsAdministrator {
+		return r.CommitSettings(ctx, author, "Revoke "+name, setting)
 	}
-	transaction, err := n.store.BeginSerial(ctx)
+	transaction, err := r.store.BeginSerial(ctx)
 	if err != nil {
 		return causal.Dot{}, err
 	}
@@ -129,4 +129,12 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 	}
 	result, err := transaction.Commit(ctx, store.CommitOptions{Kind: commit.KindMembership, Author: author, Message: "Revoke " + name, Settings: []commit.Setting{setting}})
 	return result.Commit, err
+}
+
+// CountRevocations returns a number that grows with each revocation.
+func (m *Roster) CountRevocations() (count int) {
+	for _, revocations := range m.revocations {
+		count += len(revocations)
+	}
+	return count
 }

@@ -1,4 +1,6 @@
-package peer
+// Package bundle writes and applies the encrypted, signed files by which members sync without a connection. The caller decides
+// what a bundle holds, and what its arrival says of its writer.
+package bundle
 
 import (
 	"bufio"
@@ -17,7 +19,9 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/transport"
 )
 
 // bundleVersion 2 added the semantics version.
@@ -26,7 +30,7 @@ const bundleVersion = 2
 // A bundle is an age file, encrypted to the keys of the members that are not revoked. Its content is a sequence
 // of records: the header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
 // hash chain through it, so a record is authentic before it is used.
-type bundleHeader struct {
+type Header struct {
 	Version    int    `json:"version"`
 	Semantics  uint64 `json:"semantics"`
 	Chain      []byte `json:"chain"`
@@ -61,14 +65,14 @@ func (c *recordChain) extend(payloadDigest [sha256.Size]byte) []byte {
 	return append([]byte("meshdb bundle\x00"), c[:]...)
 }
 
-type bundleWriter struct {
+type Writer struct {
 	key       ed25519.PrivateKey
 	encryptor io.WriteCloser
 	buffer    *bufio.Writer
 	records   recordChain
 }
 
-func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.PublicKey, header bundleHeader) (*bundleWriter, error) {
+func NewWriter(output io.Writer, identity *membership.Identity, readerKeys []ed25519.PublicKey, header Header) (*Writer, error) {
 	recipients := make([]age.Recipient, len(readerKeys))
 	for index, key := range readerKeys {
 		// age accepts an Ed25519 key in its SSH form.
@@ -84,21 +88,21 @@ func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.
 	if err != nil {
 		return nil, err
 	}
-	header.Version, header.Semantics, header.Chain = bundleVersion, commit.SemanticsVersion, identity.chain.encode()
+	header.Version, header.Semantics, header.Chain = bundleVersion, commit.SemanticsVersion, identity.GetChain().Encode()
 	encoded, err := json.Marshal(header)
 	if err != nil {
 		return nil, err
 	}
-	writer := &bundleWriter{key: identity.key, encryptor: encryptor, buffer: bufio.NewWriter(encryptor)}
+	writer := &Writer{key: identity.GetPrivateKey(), encryptor: encryptor, buffer: bufio.NewWriter(encryptor)}
 	return writer, writer.writeRecord(encoded)
 }
 
-func (w *bundleWriter) writeRecord(payload []byte) error {
+func (w *Writer) writeRecord(payload []byte) error {
 	return w.writeRecordParts(func(visit func([]byte) error) error { return visit(payload) })
 }
 
 // writeRecordParts writes the record whose payload is the concatenation of parts, which it reads twice.
-func (w *bundleWriter) writeRecordParts(parts commitlog.BodyParts) error {
+func (w *Writer) writeRecordParts(parts commitlog.BodyParts) error {
 	byteCount, digest := 0, sha256.New()
 	if err := parts(func(part []byte) error { byteCount += len(part); return nil }); err != nil {
 		return err
@@ -110,74 +114,76 @@ func (w *bundleWriter) writeRecordParts(parts commitlog.BodyParts) error {
 	if err := parts(func(part []byte) error { _, err := output.Write(part); return err }); err != nil {
 		return err
 	}
-	return writeFrame(w.buffer, ed25519.Sign(w.key, w.records.extend([sha256.Size]byte(digest.Sum(nil)))))
+	return transport.WriteFrame(w.buffer, ed25519.Sign(w.key, w.records.extend([sha256.Size]byte(digest.Sum(nil)))))
 }
 
-func (w *bundleWriter) finish() error {
+func (w *Writer) Finish() error {
 	return errors.Join(w.writeRecord(nil), w.buffer.Flush(), w.encryptor.Close())
 }
 
-// bundleReader reads a bundle whose writer holds the leaf key of writer. That chain is not yet verified.
-type bundleReader struct {
-	header  bundleHeader
-	writer  *chain
-	buffer  *bufio.Reader
-	records recordChain
+// Reader reads a bundle whose writer holds the leaf key of writer. That chain is not yet verified.
+type Reader struct {
+	Header      Header
+	Writer      *membership.Chain
+	isRecipient bool
+	buffer      *bufio.Reader
+	records     recordChain
 }
 
-func newBundleReader(input io.Reader, identity *Identity) (*bundleReader, error) {
-	key, err := agessh.NewEd25519Identity(identity.key)
+func NewReader(input io.Reader, identity *membership.Identity) (*Reader, error) {
+	key, err := agessh.NewEd25519Identity(identity.GetPrivateKey())
 	if err != nil {
 		return nil, err
 	}
 	content, err := age.Decrypt(input, key)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member: %w", ErrInvalidBundle, err)
+		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member: %w", ErrInvalid, err)
 	}
-	reader := &bundleReader{buffer: bufio.NewReader(content)}
-	encoded, err := readFrame(reader.buffer, replication.MaxMessageBytes, nil)
+	reader := &Reader{buffer: bufio.NewReader(content)}
+	encoded, err := transport.ReadFrame(reader.buffer, replication.MaxMessageBytes, nil)
 	if err == nil {
 		err = reader.decodeHeader(encoded)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidBundle, err)
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	reader.isRecipient = reader.Header.Recipient == identity.GetName()
 	return reader, nil
 }
 
-func (r *bundleReader) decodeHeader(encoded []byte) (err error) {
-	err = json.Unmarshal(encoded, &r.header)
+func (r *Reader) decodeHeader(encoded []byte) (err error) {
+	err = json.Unmarshal(encoded, &r.Header)
 	switch {
-	case r.header.Version < 1 || r.header.Version > bundleVersion:
-		return fmt.Errorf("it has format version %d, and this build reads up to version %d; upgrade meshdb", r.header.Version, bundleVersion)
-	case r.header.Semantics > commit.SemanticsVersion: // an older bundle applies, because a bundle holds no derived data
-		return fmt.Errorf("it has semantics version %d, and this build has version %d; upgrade meshdb", r.header.Semantics, commit.SemanticsVersion)
+	case r.Header.Version < 1 || r.Header.Version > bundleVersion:
+		return fmt.Errorf("it has format version %d, and this build reads up to version %d; upgrade meshdb", r.Header.Version, bundleVersion)
+	case r.Header.Semantics > commit.SemanticsVersion: // an older bundle applies, because a bundle holds no derived data
+		return fmt.Errorf("it has semantics version %d, and this build has version %d; upgrade meshdb", r.Header.Semantics, commit.SemanticsVersion)
 	case err != nil:
 		return err
 	}
-	if r.writer, err = decodeChain(r.header.Chain); err != nil {
+	if r.Writer, err = membership.DecodeChain(r.Header.Chain); err != nil {
 		return err
 	}
 	return r.verifyRecord(encoded)
 }
 
-func (r *bundleReader) verifyRecord(payload []byte) error {
-	signature, err := readFrame(r.buffer, ed25519.SignatureSize, nil)
-	if err == nil && !isSignatureValid(r.writer.getLeaf().nodeKey, r.records.extend(sha256.Sum256(payload)), signature) {
-		err = fmt.Errorf("a record is not signed by %s", r.writer.getLeaf().name)
+func (r *Reader) verifyRecord(payload []byte) error {
+	signature, err := transport.ReadFrame(r.buffer, ed25519.SignatureSize, nil)
+	if err == nil && !membership.IsSignatureValid(r.Writer.GetLeaf().NodeKey, r.records.extend(sha256.Sum256(payload)), signature) {
+		err = fmt.Errorf("a record is not signed by %s", r.Writer.GetLeaf().Name)
 	}
 	return err
 }
 
 // readItems calls visit for each item, until visit returns an error.
-func (r *bundleReader) readItems(visit func(item []byte) error) error {
+func (r *Reader) readItems(visit func(item []byte) error) error {
 	for {
-		item, err := readFrame(r.buffer, replication.MaxItemBytes, nil)
+		item, err := transport.ReadFrame(r.buffer, replication.MaxItemBytes, nil)
 		if err == nil {
 			err = r.verifyRecord(item)
 		}
 		if err != nil {
-			return fmt.Errorf("%w: the file is truncated or damaged: %w", ErrInvalidBundle, err)
+			return fmt.Errorf("%w: the file is truncated or damaged: %w", ErrInvalid, err)
 		}
 		if len(item) == 0 {
 			return nil

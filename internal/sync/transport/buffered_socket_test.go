@@ -1,4 +1,4 @@
-package peer
+package transport
 
 import (
 	"crypto/rand"
@@ -17,11 +17,11 @@ func TestBulkReadEmptiesTheSocketAndAnIdleOneHoldsNoBuffer(t *testing.T) {
 	go func() {
 		_, _ = (&net.Buffers{sent[:minBulkReadBytes], sent[minBulkReadBytes : len(sent)-1], sent[len(sent)-1:]}).WriteTo(sender)
 	}()
-	counted := &countingSocket{Conn: receiver, totals: new(byteCounts)}
+	counted := &countingSocket{Conn: receiver, totals: new(ByteCounts)}
 	socket := &bufferedSocket{Conn: counted, isAuthorized: true}
 	_, err := io.ReadFull(socket, received[:minBulkReadBytes+1])
 	require.NoError(t, err)
-	require.EqualValues(t, len(sent)-1, counted.own.received.Load())
+	require.EqualValues(t, len(sent)-1, counted.own.Received.Load())
 
 	_, err = io.ReadFull(socket, received[minBulkReadBytes+1:])
 	require.NoError(t, err)

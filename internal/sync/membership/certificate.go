@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"bytes"
@@ -16,7 +16,14 @@ import (
 // chainVersion is the first byte of an encoded chain.
 const chainVersion = 1
 
-// A certificate admits one member, in three steps with a signature each:
+const (
+	MaxNameBytes = 64
+	// maxChainLength bounds the signatures that an unauthenticated client can make a node verify. It is the number of
+	// administrators, each invited by the one before, between the founder and a member.
+	maxChainLength = 32
+)
+
+// A Certificate admits one member, in three steps with a signature each:
 //
 //   - An administrator grants a name to a one-time invitation key.
 //   - The invited node accepts, by signing its own new key with the invitation key. An old invitation is
@@ -25,16 +32,16 @@ const chainVersion = 1
 //     members that have not heard of the node, that the invitation was redeemed before it expired.
 //
 // No step is judged by a clock afterwards.
-type certificate struct {
-	name string
+type Certificate struct {
+	Name string
 	// generation is the number of revocations of name that the certificate is newer than.
 	generation      uint64
-	isAdministrator bool
-	expiryUnix      int64 // of the invitation, on the issuer's clock
-	invitationKey   []byte
+	IsAdministrator bool
+	ExpiryUnix      int64 // of the invitation, on the issuer's clock
+	InvitationKey   []byte
 	grantSignature  []byte
 
-	nodeKey             []byte
+	NodeKey             []byte
 	acceptanceSignature []byte
 
 	endorsementSignature []byte
@@ -45,137 +52,137 @@ type stage int
 
 const (
 	stageGranted stage = iota
-	stageAccepted
-	stageEndorsed
+	StageAccepted
+	StageEndorsed
 )
 
-// chain leads from a cluster's root through administrators to a member. The root is the founder's name and
+// Chain leads from a cluster's root through administrators to a member. The root is the founder's name and
 // key and the public endorsement key. The founder's own chain has no certificate.
-type chain struct {
+type Chain struct {
 	founderName                string
 	founderKey, endorsementKey []byte
-	certificates               []certificate
+	certificates               []Certificate
 }
 
-func (c *chain) appendRoot(buffer []byte) []byte {
+func (c *Chain) appendRoot(buffer []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, c.founderName), c.founderKey), c.endorsementKey)
 }
 
-func (c *chain) getClusterID() string {
+func (c *Chain) getClusterID() string {
 	digest := sha256.Sum256(c.appendRoot(nil))
 	return hex.EncodeToString(digest[:16])
 }
 
 // getCertificate returns the certificate at index, or an equivalent for the founder if index is -1.
-func (c *chain) getCertificate(index int) *certificate {
+func (c *Chain) getCertificate(index int) *Certificate {
 	if index < 0 {
-		return &certificate{name: c.founderName, isAdministrator: true, nodeKey: c.founderKey}
+		return &Certificate{Name: c.founderName, IsAdministrator: true, NodeKey: c.founderKey}
 	}
 	return &c.certificates[index]
 }
 
-func (c *chain) getLeaf() *certificate { return c.getCertificate(len(c.certificates) - 1) }
+func (c *Chain) GetLeaf() *Certificate { return c.getCertificate(len(c.certificates) - 1) }
 
-func (c *chain) getIssuer() *certificate { return c.getCertificate(len(c.certificates) - 2) }
+func (c *Chain) GetIssuer() *Certificate { return c.getCertificate(len(c.certificates) - 2) }
 
-func (c *chain) getStage() stage {
-	switch leaf := c.getLeaf(); {
+func (c *Chain) GetStage() stage {
+	switch leaf := c.GetLeaf(); {
 	case len(c.certificates) == 0 || len(leaf.endorsementSignature) > 0:
-		return stageEndorsed
-	case len(leaf.nodeKey) > 0:
-		return stageAccepted
+		return StageEndorsed
+	case len(leaf.NodeKey) > 0:
+		return StageAccepted
 	default:
 		return stageGranted
 	}
 }
 
 // extend returns a copy of c with leaf added.
-func (c *chain) extend(leaf certificate) *chain {
+func (c *Chain) extend(leaf Certificate) *Chain {
 	extended := *c
 	extended.certificates = append(slices.Clone(c.certificates), leaf)
 	return &extended
 }
 
-func (c *certificate) appendGrant(buffer []byte) []byte {
+func (c *Certificate) appendGrant(buffer []byte) []byte {
 	flags := c.generation << 1
-	if c.isAdministrator {
+	if c.IsAdministrator {
 		flags |= 1
 	}
-	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, c.name), flags), c.expiryUnix)
-	return wire.AppendBytes(buffer, c.invitationKey)
+	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, c.Name), flags), c.ExpiryUnix)
+	return wire.AppendBytes(buffer, c.InvitationKey)
 }
 
 // getSignedText returns what is signed at one stage of a certificate in c.
-func (c *chain) getSignedText(signed *certificate, signedStage stage) []byte {
+func (c *Chain) getSignedText(signed *Certificate, signedStage stage) []byte {
 	text := signed.appendGrant(c.appendRoot(append([]byte("meshdb certificate\x00"), chainVersion, byte(signedStage))))
 	if signedStage == stageGranted {
 		return text
 	}
-	return wire.AppendBytes(text, signed.nodeKey)
+	return wire.AppendBytes(text, signed.NodeKey)
 }
 
-func isSignatureValid(key, text, signature []byte) bool {
+func IsSignatureValid(key, text, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, text, signature)
 }
 
 // verify checks that the leaf has passed exactly leafStage, and that each issuer is an endorsed administrator.
-func (c *chain) verify(leafStage stage) error {
-	if c.getStage() != leafStage {
+func (c *Chain) verify(leafStage stage) error {
+	if c.GetStage() != leafStage {
 		return errors.New("the certificate is not at the expected stage of enrolment")
 	}
 	for index := range c.certificates {
-		issuer, issued, required := c.getCertificate(index-1), &c.certificates[index], stageEndorsed
+		issuer, issued, required := c.getCertificate(index-1), &c.certificates[index], StageEndorsed
 		if index == len(c.certificates)-1 {
 			required = leafStage
 		}
-		if !issuer.isAdministrator {
-			return fmt.Errorf("%s was invited by %s, which is not an administrator", issued.name, issuer.name)
+		if !issuer.IsAdministrator {
+			return fmt.Errorf("%s was invited by %s, which is not an administrator", issued.Name, issuer.Name)
 		}
-		keys := [][]byte{issuer.nodeKey, issued.invitationKey, c.endorsementKey}
+		keys := [][]byte{issuer.NodeKey, issued.InvitationKey, c.endorsementKey}
 		signatures := [][]byte{issued.grantSignature, issued.acceptanceSignature, issued.endorsementSignature}
 		for checked := stageGranted; checked <= required; checked++ {
-			if !isSignatureValid(keys[checked], c.getSignedText(issued, checked), signatures[checked]) {
-				return fmt.Errorf("the certificate of %s has an invalid signature", issued.name)
+			if !IsSignatureValid(keys[checked], c.getSignedText(issued, checked), signatures[checked]) {
+				return fmt.Errorf("the certificate of %s has an invalid signature", issued.Name)
 			}
 		}
 	}
 	return nil
 }
 
-// verifyPeer is verify for the chain of a node that must be in c's cluster.
-func (c *chain) verifyPeer(peer *chain, leafStage stage) error {
+// VerifyPeer is verify for the chain of a node that must be in c's cluster.
+func (c *Chain) VerifyPeer(peer *Chain, leafStage stage) error {
 	if !bytes.Equal(peer.appendRoot(nil), c.appendRoot(nil)) {
 		return fmt.Errorf("%s belongs to cluster %s, and %s to the different cluster %s",
-			peer.getLeaf().name, peer.getClusterID(), c.getLeaf().name, c.getClusterID())
+			peer.GetLeaf().Name, peer.getClusterID(), c.GetLeaf().Name, c.getClusterID())
 	}
 	return peer.verify(leafStage)
 }
 
-func (c *chain) encode() []byte {
+func (c *Chain) Encode() []byte {
 	buffer := c.appendRoot([]byte{chainVersion})
 	for index := range c.certificates {
 		encoded := &c.certificates[index]
 		buffer = encoded.appendGrant(buffer)
-		for _, field := range [][]byte{encoded.grantSignature, encoded.nodeKey, encoded.acceptanceSignature, encoded.endorsementSignature} {
+		for _, field := range [][]byte{encoded.grantSignature, encoded.NodeKey, encoded.acceptanceSignature, encoded.endorsementSignature} {
 			buffer = wire.AppendBytes(buffer, field)
 		}
 	}
 	return buffer
 }
 
-// decodeChain decodes the output of chain.encode. It checks no signature.
-func decodeChain(encoded []byte) (*chain, error) {
+// DecodeChain decodes the output of chain.encode. It checks no signature.
+func DecodeChain(encoded []byte) (*Chain, error) {
 	reader := wire.NewReader(encoded)
 	if version := reader.ReadUint8(); version != chainVersion {
 		return nil, fmt.Errorf("the certificate chain has format version %d, and this build reads version %d", version, chainVersion)
 	}
-	decoded := &chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
+	decoded := &Chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
 	err := ValidateName(decoded.founderName)
 	for err == nil && len(reader.Remaining()) > 0 && len(decoded.certificates) < maxChainLength {
 		name, flags := reader.ReadString(), reader.ReadUvarint()
-		decoded.certificates = append(decoded.certificates, certificate{
-			name: name, generation: flags >> 1, isAdministrator: flags&1 == 1, expiryUnix: reader.ReadVarint(),
-			invitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), nodeKey: reader.ReadBytes(),
+		decoded.certificates = append(decoded.certificates, Certificate{
+			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, ExpiryUnix: reader.ReadVarint(),
+			InvitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), NodeKey: reader.ReadBytes(),
 			acceptanceSignature: reader.ReadBytes(), endorsementSignature: reader.ReadBytes(),
 		})
 		err = ValidateName(name)

@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"cmp"
@@ -29,8 +29,8 @@ type InviteOptions struct {
 }
 
 // Invite returns the text of an invitation, which is a secret. It fails with ErrNotAdministrator.
-func (n *Network) Invite(options InviteOptions) (string, error) {
-	members, err := n.getMembershipAsAdministrator()
+func (r *Registry) Invite(options InviteOptions) (string, error) {
+	members, err := r.GetRosterAsAdministrator()
 	if err != nil {
 		return "", err
 	}
@@ -40,33 +40,33 @@ func (n *Network) Invite(options InviteOptions) (string, error) {
 	if options.Lifetime < 0 {
 		return "", fmt.Errorf("%w: the lifetime %s is negative", ErrInvalidInvitation, options.Lifetime)
 	}
-	if len(n.identity.chain.certificates) == maxChainLength {
+	if len(r.identity.chain.certificates) == maxChainLength {
 		return "", fmt.Errorf("this node is %d invitations away from the founder, which is the limit; invite on another administrator",
 			maxChainLength)
 	}
 	var key ed25519.PrivateKey
-	n.enrolmentMutex.Lock()
-	err = autoincrement.ProposeRange(n.store.Store, options.Name, func() []byte {
+	r.enrolmentMutex.Lock()
+	err = autoincrement.ProposeRange(r.store, options.Name, func() []byte {
 		key = generateKey()
 		return getPublicKey(key)
 	})
-	n.enrolmentMutex.Unlock()
+	r.enrolmentMutex.Unlock()
 	if err != nil {
 		return "", err
 	}
-	granted := n.identity.chain.extend(certificate{
-		name: options.Name, generation: members.getGeneration(options.Name), isAdministrator: options.IsAdministrator,
-		expiryUnix: n.getWallTime().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), invitationKey: getPublicKey(key),
+	granted := r.identity.chain.extend(Certificate{
+		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator,
+		ExpiryUnix: r.store.GetOptions().Now().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), InvitationKey: getPublicKey(key),
 	})
-	granted.getLeaf().grantSignature = ed25519.Sign(n.identity.key, granted.getSignedText(granted.getLeaf(), stageGranted))
-	if err := n.store.SetLocal(invitedKeyPrefix+options.Name, []byte{1}, true); err != nil {
+	granted.GetLeaf().grantSignature = ed25519.Sign(r.identity.key, granted.getSignedText(granted.GetLeaf(), stageGranted))
+	if err := r.store.SetLocal(invitedKeyPrefix+options.Name, []byte{1}, true); err != nil {
 		return "", err
 	}
-	return invitationPrefix + base64.RawURLEncoding.EncodeToString(append(key.Seed(), granted.encode()...)), nil
+	return invitationPrefix + base64.RawURLEncoding.EncodeToString(append(key.Seed(), granted.Encode()...)), nil
 }
 
 // parseInvitation returns an invitation's key and its chain, whose leaf is granted.
-func parseInvitation(text string) (key ed25519.PrivateKey, granted *chain, err error) {
+func parseInvitation(text string) (key ed25519.PrivateKey, granted *Chain, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%w: %w; copy the whole output of the invite command", ErrInvalidInvitation, err)
@@ -81,12 +81,12 @@ func parseInvitation(text string) (key ed25519.PrivateKey, granted *chain, err e
 	if err != nil || len(encoded) < ed25519.SeedSize {
 		return nil, nil, errors.New("it is truncated or has a wrong character")
 	}
-	if granted, err = decodeChain(encoded[ed25519.SeedSize:]); err != nil {
+	if granted, err = DecodeChain(encoded[ed25519.SeedSize:]); err != nil {
 		return nil, nil, err
 	}
 	if err := granted.verify(stageGranted); err != nil {
 		return nil, nil, err
 	}
-	key, err = restoreKey(encoded[:ed25519.SeedSize], granted.getLeaf().invitationKey)
+	key, err = restoreKey(encoded[:ed25519.SeedSize], granted.GetLeaf().InvitationKey)
 	return key, granted, err
 }

@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"crypto/ed25519"
@@ -24,7 +24,7 @@ const identityVersion = 1
 // Identity is a member's name, keys and certificate chain.
 type Identity struct {
 	key   ed25519.PrivateKey
-	chain *chain
+	chain *Chain
 	// endorsementSeed is the cluster's endorsement key, which every member receives at enrolment.
 	endorsementSeed []byte
 	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
@@ -46,16 +46,31 @@ type identityFile struct {
 }
 
 // GetName returns the member's name, which is store.Options.Node.
-func (i *Identity) GetName() string { return i.chain.getLeaf().name }
+func (i *Identity) GetName() string { return i.chain.GetLeaf().Name }
 
 // IsAdministrator reports whether the member can invite and revoke.
-func (i *Identity) IsAdministrator() bool { return i.chain.getLeaf().isAdministrator }
+func (i *Identity) IsAdministrator() bool { return i.chain.GetLeaf().IsAdministrator }
 
 // IsFounder reports whether the member created the cluster, and has not joined it again.
 func (i *Identity) IsFounder() bool { return len(i.chain.certificates) == 0 }
 
 // GetPublicKey returns the member's node key.
 func (i *Identity) GetPublicKey() []byte { return getPublicKey(i.key) }
+
+// GetPrivateKey returns the private half of the member's node key.
+func (i *Identity) GetPrivateKey() ed25519.PrivateKey { return i.key }
+
+// GetChain returns the member's certificate chain, which must not be modified.
+func (i *Identity) GetChain() *Chain { return i.chain }
+
+// GetFirstCopy returns the heads of the member that enrolled this one.
+func (i *Identity) GetFirstCopy() []causal.Dot { return i.firstCopy }
+
+// ListEarlierFirstCopies returns the GetFirstCopy of each earlier join in the same directory.
+func (i *Identity) ListEarlierFirstCopies() [][]causal.Dot { return i.earlierFirstCopies }
+
+// WasOrdinaryMember reports whether an earlier identity in the same directory was not an administrator's.
+func (i *Identity) WasOrdinaryMember() bool { return i.wasOrdinaryMember }
 
 // GetClusterID returns a text that is equal on all members of one cluster.
 func (i *Identity) GetClusterID() string { return i.chain.getClusterID() }
@@ -65,8 +80,8 @@ func ValidateName(name string) error {
 	isForbidden := func(character rune) bool {
 		return !unicode.In(character, unicode.Letter, unicode.Mark, unicode.Digit) && !strings.ContainsRune("._-", character)
 	}
-	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, isForbidden) {
-		return fmt.Errorf("%w %q: expected 1 to %d bytes of letters, digits, '.', '_' and '-'", ErrInvalidName, name, maxNameBytes)
+	if name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, isForbidden) {
+		return fmt.Errorf("%w %q: expected 1 to %d bytes of letters, digits, '.', '_' and '-'", ErrInvalidName, name, MaxNameBytes)
 	}
 	return nil
 }
@@ -99,7 +114,7 @@ func CreateCluster(directory, name string) (*Identity, error) {
 	key, endorsementKey := generateKey(), generateKey()
 	identity := &Identity{
 		key:             key,
-		chain:           &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
+		chain:           &Chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
 		endorsementSeed: endorsementKey.Seed(),
 	}
 	return identity, identity.Save(directory)
@@ -129,11 +144,11 @@ func decodeIdentity(encoded []byte) (*Identity, error) {
 	if stored.Version != identityVersion {
 		return nil, fmt.Errorf("the file has format version %d, and this build reads version %d", stored.Version, identityVersion)
 	}
-	decoded, err := decodeChain(stored.Chain)
+	decoded, err := DecodeChain(stored.Chain)
 	if err != nil {
 		return nil, err
 	}
-	key, err := restoreKey(stored.Seed, decoded.getLeaf().nodeKey)
+	key, err := restoreKey(stored.Seed, decoded.GetLeaf().NodeKey)
 	if err != nil {
 		return nil, err
 	}
@@ -153,13 +168,13 @@ func restoreKey(seed, publicKey []byte) (ed25519.PrivateKey, error) {
 
 func (i *Identity) validate() error {
 	_, endorsementErr := restoreKey(i.endorsementSeed, i.chain.endorsementKey)
-	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr)
+	return errors.Join(i.chain.verify(StageEndorsed), endorsementErr)
 }
 
 // Save replaces the identity file atomically and durably.
 func (i *Identity) Save(directory string) error {
 	encoded, err := json.MarshalIndent(identityFile{
-		identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies, i.wasOrdinaryMember,
+		identityVersion, i.key.Seed(), i.chain.Encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies, i.wasOrdinaryMember,
 	}, "", "  ")
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package peer
+package membership
 
 import (
 	"bytes"
@@ -13,13 +13,14 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/localstate"
 )
 
 // verifiedMembershipKey is the local key of a verifiedMembership.
 const verifiedMembershipKey = "peer/verified-membership"
 
-// minCachedSettingCount is where checking the signatures takes longer than storing the result.
-const minCachedSettingCount = 32
+// MinCachedSettingCount is where checking the signatures takes longer than storing the result.
+const MinCachedSettingCount = 32
 
 // verifiedMembership is the result of checking the signatures of all membership settings, which takes 0.2 ms for each member. A start
 // with the same settings skips that.
@@ -30,8 +31,8 @@ type verifiedMembership struct {
 }
 
 // readMembershipSettings returns the settings in ascending order of their keys, and their verifiedMembership.Digest.
-func readMembershipSettings(view *store.View, root *chain) (settings []settingText, digest []byte, _ error) {
-	prefixes := []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)}
+func readMembershipSettings(view *store.View, root *Chain) (settings []settingText, digest []byte, _ error) {
+	prefixes := []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(CategoryRevocation), commit.GetImmutablePrefix(CategoryAccount)}
 	slices.Sort(prefixes)
 	groups, digests := make([][]settingText, len(prefixes)), make([][]byte, len(prefixes))
 	var readers errgroup.Group
@@ -62,15 +63,15 @@ func readSettings(view *store.View, prefix string) (settings []settingText, dige
 }
 
 // loadVerifiedMembership returns the stored result for the settings with digest, or nil.
-func (n *Network) loadVerifiedMembership(digest []byte) (verified *verifiedMembership) {
-	if loadLocal(n.store.Store, verifiedMembershipKey, &verified) != nil || verified == nil || !bytes.Equal(verified.Digest, digest) {
+func (r *Registry) loadVerifiedMembership(digest []byte) (verified *verifiedMembership) {
+	if localstate.Load(r.store, verifiedMembershipKey, &verified) != nil || verified == nil || !bytes.Equal(verified.Digest, digest) {
 		return nil
 	}
 	return verified
 }
 
 // saveVerifiedMembership ignores a failure, after which the next start checks the signatures again.
-func (n *Network) saveVerifiedMembership(verified verifiedMembership) {
+func (r *Registry) saveVerifiedMembership(verified verifiedMembership) {
 	encoded, _ := json.Marshal(verified) // cannot fail
-	_ = n.store.SetLocal(verifiedMembershipKey, encoded, false)
+	_ = r.store.SetLocal(verifiedMembershipKey, encoded, false)
 }

@@ -1,4 +1,4 @@
-package peer
+package transport
 
 import (
 	"bufio"
@@ -10,8 +10,8 @@ import (
 	"meshdb/internal/base/wire"
 )
 
-// writeFrame writes payload after its varint length.
-func writeFrame(writer *bufio.Writer, payload []byte) error {
+// WriteFrame writes payload after its varint length.
+func WriteFrame(writer *bufio.Writer, payload []byte) error {
 	if _, err := writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(payload)))); err != nil {
 		return err
 	}
@@ -19,9 +19,9 @@ func writeFrame(writer *bufio.Writer, payload []byte) error {
 	return err
 }
 
-// readFrame returns the next payload, or io.EOF between frames. It allocates in proportion to the bytes that arrive, and calls
+// ReadFrame returns the next payload, or io.EOF between frames. It allocates in proportion to the bytes that arrive, and calls
 // reportChunk, if not nil, after each chunk of a long frame.
-func readFrame(reader *bufio.Reader, maxLength uint64, reportChunk func()) ([]byte, error) {
+func ReadFrame(reader *bufio.Reader, maxLength uint64, reportChunk func()) ([]byte, error) {
 	length, err := binary.ReadUvarint(reader)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,30 @@
+package peer
+
+import (
+	"context"
+	"errors"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/accounts"
+	"meshdb/internal/sync/membership"
+)
+
+// GetMembers returns the registry of the cluster's members.
+func (n *Network) GetMembers() *membership.Registry { return n.members }
+
+// GetAccounts returns the registry of the SQL accounts.
+func (n *Network) GetAccounts() *accounts.Registry { return n.accounts }
+
+// Revoke revokes a member, and keeps the records that it is known to have signed. author is recorded in the commit.
+func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
+	return n.members.Revoke(ctx, name, author, func(members *membership.Roster) []string { return n.accounts.ListSignedChangeIDs(members, name) })
+}
+
+// publishInheritedAccounts precedes each transfer of commits to another node. Until the first one, an upgrade leaves
+// the commit set as it was. After a failure, which must not prevent a sync, the next transfer tries again.
+func (n *Network) publishInheritedAccounts() {
+	err := errors.Join(n.accounts.InheritRepairedAccounts(), n.accounts.SignInheritedAccounts(n.lifetime), n.members.CommitMissingCopies(n.lifetime))
+	if err != nil && !errors.Is(err, membership.ErrNotAdministrator) {
+		n.logger.Error("publishing the accounts and membership of format 1 failed", "error", err)
+	}
+}
