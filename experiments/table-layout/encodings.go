@@ -22,11 +22,11 @@ var encodingsByKind = map[byte][]encoding{
 	kv.KindRow: {
 		currentEncoding,
 		{"17-byte UUID keys", packKey},
-		{"scaled floats", rewriteRow(func(row *merge.Row) []byte { return scaleFloats(row).Append(nil) })},
-		{"no stamps", rewriteRow(func(row *merge.Row) []byte { return concatenateValues(row, 0) })},
-		{"no stamps or tags", rewriteRow(func(row *merge.Row) []byte { return concatenateValues(row, 1) })},
+		{"scaled floats", rewriteRow(func(row *merge.Record) []byte { return scaleFloats(row).Append(nil) })},
+		{"no stamps", rewriteRow(func(row *merge.Record) []byte { return concatenateValues(row, 0) })},
+		{"no stamps or tags", rewriteRow(func(row *merge.Record) []byte { return concatenateValues(row, 1) })},
 		{"all of those", func(key, stored []byte) ([]byte, []byte) {
-			return packKey(rewriteRow(func(row *merge.Row) []byte { return concatenateValues(scaleFloats(row), 1) })(key, stored))
+			return packKey(rewriteRow(func(row *merge.Record) []byte { return concatenateValues(scaleFloats(row), 1) })(key, stored))
 		}},
 	},
 	kv.KindIndex: {currentEncoding, {"17-byte UUID keys", packKey}, {"32-bit row key prefix", truncateRowKey}},
@@ -59,16 +59,16 @@ func truncateRowKey(key, stored []byte) (_, _ []byte) {
 	return key, stored
 }
 
-func rewriteRow(encode func(*merge.Row) []byte) func(key, stored []byte) (_, _ []byte) {
+func rewriteRow(encode func(*merge.Record) []byte) func(key, stored []byte) (_, _ []byte) {
 	return func(key, stored []byte) (_, _ []byte) {
-		var row merge.Row
+		var row merge.Record
 		exitOnError(row.Decode(stored))
 		return key, encode(&row)
 	}
 }
 
 // scaleFloats stores a float with one decimal place as an integer.
-func scaleFloats(row *merge.Row) *merge.Row {
+func scaleFloats(row *merge.Record) *merge.Record {
 	for index, version := range row.Versions {
 		if version.Value[0] == value.TagFloat {
 			number := math.Float64frombits(binary.BigEndian.Uint64(version.Value[1:]))
@@ -80,7 +80,7 @@ func scaleFloats(row *merge.Row) *merge.Row {
 	return row
 }
 
-func concatenateValues(row *merge.Row, omittedTagBytes int) []byte {
+func concatenateValues(row *merge.Record, omittedTagBytes int) []byte {
 	encoded := []byte{0}
 	for _, version := range row.Versions {
 		encoded = append(encoded, version.Value[omittedTagBytes:]...)

@@ -20,7 +20,7 @@ type competingCommits struct {
 
 // addRow adds the competitors for row, which comparison has loaded.
 func (c *competingCommits) addRow(table *schema.Table, row *changeset.Row, comparison *recordComparison) error {
-	var written merge.Row
+	var written merge.Record
 	var supersededColumns []commit.ColumnID
 	operation, after := &comparison.operation, &comparison.rows[1]
 	for _, encoded := range row.Operations {
@@ -39,7 +39,7 @@ func (c *competingCommits) addRow(table *schema.Table, row *changeset.Row, compa
 	for _, presence := range after.GetPresence() {
 		isReplaced := func(version merge.Version) bool { return version.Generation < presence.Generation }
 		isHidden := func(version merge.Version) bool { return presence.Covers(version.Generation) }
-		if slices.ContainsFunc(written.Versions, isHidden) || !presence.IsDeletion() && written.IsDeleted() || slices.ContainsFunc(written.Versions, isReplaced) {
+		if slices.ContainsFunc(written.Versions, isHidden) || !presence.IsDeletion() && written.HasDeletion() || slices.ContainsFunc(written.Versions, isReplaced) {
 			c.addCompetitor(&presence, comparison)
 		}
 	}
@@ -69,6 +69,6 @@ func (c *competingCommits) addCompetitor(version *merge.Version, comparison *rec
 	}
 }
 
-func hasVersion(row *merge.Row, version *merge.Version) bool {
+func hasVersion(row *merge.Record, version *merge.Version) bool {
 	return slices.ContainsFunc(row.GetRegister(version.Column), func(held merge.Version) bool { return held.GetID() == version.GetID() })
 }

@@ -64,7 +64,7 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 	if err != nil {
 		return err
 	}
-	err = transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+	err = transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 		if isHeld[string(key)] {
 			return nil
 		}
@@ -72,7 +72,7 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		for _, generation := range row.ListGenerations() {
 			if draft.SelectRow(generation); table.Drop != nil {
 				draft.EraseRow()
-				hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
+				hasTombstones = hasTombstones || row.HasDeletion() && (row.History.GetSize() > 0 || row.History.HasArchive)
 				continue
 			}
 			for _, column := range table.DroppedColumns {
@@ -102,7 +102,7 @@ func findSuppressedRowsInConflict(view *store.View, table *schema.Table) (isHeld
 	if table.Drop == nil {
 		return nil, nil
 	}
-	var source merge.Row
+	var source merge.Record
 	isHeld, state := map[string]bool{}, view.GetState()
 	return isHeld, view.ScanConflicts(table, func(open store.Conflict) error {
 		if err := state.ReadPresence(&source, table.ID, open.RowKey); err != nil {

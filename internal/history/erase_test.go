@@ -20,7 +20,7 @@ func storesText(t *testing.T, node *storetest.Node, text string) (isStored bool)
 	view := node.AcquireView()
 	defer view.Release()
 	for _, table := range derive.ListTables(view.GetCatalog()) {
-		require.NoError(t, view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
+		require.NoError(t, view.ScanRows(table.ID, func(_ []byte, row *merge.Record) error {
 			isStored = isStored || bytes.Contains(row.Append(nil), []byte(text))
 			return nil
 		}))

@@ -35,7 +35,7 @@ func describeOutcome(change *RowChange, effect *merge.Effect) string {
 
 // repeatsDeletion is true for a resolution that leaves a row deleted, and for its merge or revert.
 func repeatsDeletion(effect *merge.Effect) bool {
-	return effect.Superseded.IsDeleted() && effect.Written.IsDeleted()
+	return effect.Superseded.HasDeletion() && effect.Written.HasDeletion()
 }
 
 // listDiscardedValues returns the distinct values that a resolution removed from column and did not write again.

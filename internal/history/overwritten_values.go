@@ -16,7 +16,7 @@ import (
 
 // mayLackWrites reports whether effect has no written version of a column that its commit usually writes.
 func mayLackWrites(table *schema.Table, effect *merge.Effect) bool {
-	return !effect.Written.IsDeleted() && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+	return !effect.Written.HasDeletion() && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
 		isExpected := effect.IsInsertion() && column.IsStored && !column.IsAdded || len(effect.Superseded.GetRegister(column.ID)) > 0
 		return isExpected && len(effect.Written.GetRegister(column.ID)) == 0
 	})
@@ -35,7 +35,7 @@ func (r *rowIndex) loadWrites(effect *merge.Effect) error {
 		if table, key, _ := commit.ReadEnvelope(&reader); table == r.table.ID && slices.Equal(key, r.key) {
 			var operation commit.Operation
 			err := operation.Read(&start)
-			effect.Written = merge.Row{}
+			effect.Written = merge.Record{}
 			effect.Written.Apply(&commit.Operation{Writes: operation.Writes}, effect.Stamp)
 			return err
 		}

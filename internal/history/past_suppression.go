@@ -42,7 +42,7 @@ func newPastSuppression() *pastSuppression {
 }
 
 // addRow receives both sides of each row that the span writes.
-func (p *pastSuppression) addRow(table *schema.Table, key []byte, stored *merge.Row, sides *[2]merge.Row) {
+func (p *pastSuppression) addRow(table *schema.Table, key []byte, stored *merge.Record, sides *[2]merge.Record) {
 	isSource := sides[0].HasCompetingMoves() || sides[1].HasCompetingMoves()
 	isArrival := len(stored.ListSuppressed()) > 0 || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
 	isCopy := sides[0].HasCopyMark() || sides[1].HasCopyMark()
@@ -102,7 +102,7 @@ func (p *pastSuppression) listSourceKeys(view *store.View, table commit.TableID)
 		}
 	}
 	if p.hasArrivals[table] {
-		err = view.ScanKeysWithRemovals(table, func(key []byte, row *merge.Row) error {
+		err = view.ScanKeysWithRemovals(table, func(key []byte, row *merge.Record) error {
 			if row.HasCompetingMoves() || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return version.Kind != commit.KindWrite }) {
 				keys = append(keys, bytes.Clone(key))
 			}
@@ -144,8 +144,8 @@ type pastRows struct {
 }
 
 // readPresence returns a copy of the presence and key versions of a record.
-func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, error) {
-	past := new(merge.Row)
+func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Record, error) {
+	past := new(merge.Record)
 	timeline, err := changeset.ReadTimeline(p.readers.GetReader(table), key)
 	if err = cmp.Or(err, p.ctx.Err()); err == nil {
 		err = timeline.Rewind(past, p.isUndone)
@@ -165,7 +165,7 @@ func (p pastRows) listSuppressedKeys(table *schema.Table, sourceKeys [][]byte) (
 		if err != nil {
 			return nil, err
 		}
-		suppressed, untraced, err := source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return p.readPresence(table.ID, key) })
+		suppressed, untraced, err := source.FindSuppressedKeys(key, func(key []byte) (*merge.Record, error) { return p.readPresence(table.ID, key) })
 		if keys = append(keys, suppressed...); err != nil {
 			return nil, err
 		}
@@ -268,7 +268,7 @@ func (s *Span) listWrittenKeys(table commit.TableID) (keys []string) {
 
 // findKeysBySource returns the keys of the rows of table with a result of merge.Row.ListCommonSources in isSelected.
 func (p pastRows) findKeysBySource(table commit.TableID, isSelected map[legacymove.SourceName]bool) (keys []merge.RowID, _ error) {
-	err := p.readers.ScanRows(table, func(key []byte, row *merge.Row) (err error) {
+	err := p.readers.ScanRows(table, func(key []byte, row *merge.Record) (err error) {
 		if slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return p.isUndone(version.Dot) }) {
 			row, err = p.readPresence(table, key)
 		}

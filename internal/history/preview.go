@@ -158,8 +158,8 @@ func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) (err error
 	return nil
 }
 
-func (b *tablePreviewBuilder) addUnwrittenRow(key []byte, row *merge.Row) error {
-	if b.writtenKeys[string(key)] || !slices.ContainsFunc(slices.Collect(row.IterateRows()), (*merge.Row).IsShown) {
+func (b *tablePreviewBuilder) addUnwrittenRow(key []byte, row *merge.Record) error {
+	if b.writtenKeys[string(key)] || !row.HasLiveRow() {
 		return nil
 	}
 	return b.addRecord(key, row, row, nil)

@@ -22,8 +22,8 @@ func (c dropCheck) findCopySources(after *schema.Catalog, createdTables []commit
 	sources, tables := map[commit.TableID]*schema.Table{}, derive.ListTables(c.view.GetCatalog())
 	var err error
 	if len(createdTables) > 0 {
-		err = changeset.VisitWrites(c.chunks, func(id commit.TableID, _ []byte, _ causal.Dot, written *merge.Row) {
-			if written.IsDeleted() && after.Tables[id].Drop == nil && !slices.Contains(createdTables, id) {
+		err = changeset.VisitWrites(c.chunks, func(id commit.TableID, _ []byte, _ causal.Dot, written *merge.Record) {
+			if written.HasDeletion() && after.Tables[id].Drop == nil && !slices.Contains(createdTables, id) {
 				for _, created := range createdTables {
 					sources[created] = after.Tables[id]
 				}
@@ -47,7 +47,7 @@ func (c dropCheck) checkCopyDeletions(sources map[commit.TableID]*schema.Table) 
 	rows := c.view.NewRowReaders()
 	defer rows.Close()
 	chunks := slices.DeleteFunc(slices.Clone(c.chunks), func(chunk changeset.Chunk) bool { return sources[chunk.Table] == nil })
-	visitErr := changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, _ causal.Dot, written *merge.Row) {
+	visitErr := changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, _ causal.Dot, written *merge.Record) {
 		for _, presence := range written.GetPresence() {
 			if err != nil || presence.IsDeletion() || presence.IsAffirmation() {
 				continue

@@ -143,7 +143,7 @@ func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(key []byte, 
 		}
 		return err
 	}
-	return c.view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+	return c.view.ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 		index, isChanged := slices.BinarySearchFunc(changed, key, func(row changeset.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		if !isChanged {
 			return visitRows(key, row)

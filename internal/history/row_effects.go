@@ -52,11 +52,11 @@ func splitEffect(stored *merge.Record, effect *merge.Effect) (parts []*merge.Eff
 	for _, generation := range generations {
 		part := &merge.Effect{
 			Stamp: effect.Stamp, IsIncomplete: effect.IsIncomplete,
-			Written: *selectOwnVersions(&effect.Written, generation), Superseded: *selectOwnVersions(&effect.Superseded, generation),
+			Written: *selectOwnVersions(&effect.Written, generation).AsRecord(), Superseded: *selectOwnVersions(&effect.Superseded, generation).AsRecord(),
 		}
 		for _, other := range effect.Superseded.ListGenerations() {
 			if replaced := selectOwnVersions(&effect.Superseded, other); part.IsInsertion() && !slices.Contains(generations, other) && replaced.IsShown() {
-				part.Superseded = *replaced
+				part.Superseded = *replaced.AsRecord()
 			}
 		}
 		part.Written.BirthKey, part.Superseded.BirthKey, parts = birthKey, birthKey, append(parts, part)
@@ -70,9 +70,9 @@ func describeKeyChange(table *schema.Table, effect *merge.Effect) (cells []Colum
 	if !effect.Written.HasKeyVersion() {
 		return nil
 	}
-	after, _ := new(merge.Projection).GetHiddenValues(table, effect.Written.BirthKey, &effect.Written)
+	after, _ := new(merge.Projection).GetHiddenValues(table, effect.Written.BirthKey, (*merge.Row)(&effect.Written))
 	// before is nil if the birth key has a spelling that addBirthKey did not find.
-	before, _ := new(merge.Projection).GetHiddenValues(table, effect.Written.BirthKey, &effect.Superseded)
+	before, _ := new(merge.Projection).GetHiddenValues(table, effect.Written.BirthKey, (*merge.Row)(&effect.Superseded))
 	if effect.IsInsertion() || effect.IsIncomplete && !effect.Superseded.HasKeyVersion() {
 		before = nil
 	}
@@ -81,7 +81,7 @@ func describeKeyChange(table *schema.Table, effect *merge.Effect) (cells []Colum
 			continue
 		}
 		column := table.Columns[position]
-		cell := ColumnChange{Column: column.Name, After: encodeValue(column, after[position]), IsPending: effect.Written.GetKeyRank().Priority == commit.Pending}
+		cell := ColumnChange{Column: column.Name, After: encodeValue(column, after[position]), IsPending: effect.Written.SelectLastRow().GetKeyRank().Priority == commit.Pending}
 		if before != nil {
 			cell.Before = encodeValue(column, before[position])
 		}

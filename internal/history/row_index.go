@@ -136,8 +136,8 @@ func (r *rowIndex) selectEffects(effect *merge.Effect) []*merge.Effect {
 		return []*merge.Effect{effect}
 	}
 	if generation := r.namedRow.GetGeneration(); !r.isWholeRecord {
-		effect.Written, effect.Superseded = *selectOwnVersions(&effect.Written, generation), *selectOwnVersions(&effect.Superseded, generation)
-		if effect.Kind != commit.KindResolution && effect.Written.IsDeleted() && effect.Superseded.IsDeleted() {
+		effect.Written, effect.Superseded = *selectOwnVersions(&effect.Written, generation).AsRecord(), *selectOwnVersions(&effect.Superseded, generation).AsRecord()
+		if effect.Kind != commit.KindResolution && effect.Written.HasDeletion() && effect.Superseded.HasDeletion() {
 			return nil // the commit has only changed the range of the deletion
 		}
 	}

@@ -52,7 +52,7 @@ func TestDataDirectoryHasItsContent(t *testing.T) {
 		patients, err := history.FindTable(view.GetCatalog(), "patients")
 		require.NoError(t, err)
 		var isTombstone []bool
-		require.NoError(t, view.ScanDeletedRows(patients.ID, func(_ []byte, row *merge.Row) error {
+		require.NoError(t, view.ScanDeletedRows(patients.ID, func(_ []byte, row *merge.Record) error {
 			isTombstone = append(isTombstone, row.History.GetSize() > 0)
 			return nil
 		}))

@@ -106,18 +106,18 @@ func applyBacklogRound(t testing.TB, target *store.Store, writers []backlogWrite
 
 // buildBodies builds the pending transactions on top of view, and numbers those that change a row.
 func (w *backlogWriter) buildBodies(view *store.View) error {
-	stored, written, tables := view.NewRowReaders(), map[derive.RowID]*merge.Row{}, map[string]*schema.Table{}
+	stored, written, tables := view.NewRowReaders(), map[derive.RowID]*merge.Record{}, map[string]*schema.Table{}
 	defer stored.Close()
 	for _, table := range view.GetCatalog().Tables {
 		tables[table.Name] = table
 	}
-	getRow := func(table commit.TableID, key []byte) (*merge.Row, error) {
+	getRow := func(table commit.TableID, key []byte) (*merge.Record, error) {
 		id := derive.RowID{Table: table, Key: string(key)}
 		if written[id] != nil {
 			return written[id], nil
 		}
 		row, err := stored.GetRow(table, key)
-		if written[id] = new(merge.Row); err != nil {
+		if written[id] = new(merge.Record); err != nil {
 			return nil, err
 		}
 		return written[id], written[id].Decode(row.Append(nil))
@@ -149,8 +149,8 @@ func (w *backlogWriter) buildBodies(view *store.View) error {
 
 // buildBacklogOperation sets operation to the effect of source, and returns the row that it changes.
 func buildBacklogOperation(
-	operation *commit.Operation, table *schema.Table, source workload.Operation, getRow func(commit.TableID, []byte) (*merge.Row, error),
-) (row *merge.Row, err error) {
+	operation *commit.Operation, table *schema.Table, source workload.Operation, getRow func(commit.TableID, []byte) (*merge.Record, error),
+) (row *merge.Record, err error) {
 	after := make([]value.Value, len(table.Columns))
 	setValue := func(position int, text string) {
 		if after[position] = value.Null; text != "" && err == nil {
@@ -167,7 +167,7 @@ func buildBacklogOperation(
 	if err != nil {
 		return nil, err
 	}
-	before, err := new(merge.Projection).GetValues(table, operation.Key, row)
+	before, err := new(merge.Projection).GetValues(table, operation.Key, row.SelectLastRow())
 	copy(after, before)
 	for _, cell := range source.Cells {
 		setValue(cell.Position, cell.Value)

@@ -207,7 +207,7 @@ func (w *unmergedWork) extendDrops(changes []schema.Change, kind commit.Kind, ta
 // The revert of a restore leaves them out of its drop, which reopens their conflicts.
 func (w *unmergedWork) listUncoveredCommits(table commit.TableID, column commit.ColumnID, seen causal.Coverage) (map[causal.Dot]bool, error) {
 	uncovered := map[causal.Dot]bool{}
-	return uncovered, w.view.ScanRows(table, func(_ []byte, row *merge.Row) error {
+	return uncovered, w.view.ScanRows(table, func(_ []byte, row *merge.Record) error {
 		for _, version := range row.Versions {
 			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
 				uncovered[version.Dot] = true
@@ -225,7 +225,7 @@ type mergeEditor struct {
 }
 
 func (e *mergeEditor) EditRecord(planner *merge.Planner, changed *changeset.Row, stored *merge.Record, rows *store.RowReader) (err error) {
-	if stored.History.HasArchive && (stored.IsDeleted() || !stored.HasOneRow()) {
+	if stored.History.HasArchive && (stored.HasDeletion() || !stored.HasOneRow()) {
 		records, err := rows.GetHistory(changed.Key, stored)
 		if err != nil && !errors.Is(err, commitlog.ErrHistoryPending) {
 			return err

@@ -53,8 +53,8 @@ type rowTransition struct {
 func findAffectedParents(ctx context.Context, view *store.View, chunks []Chunk) (*affectedParents, error) {
 	affected := &affectedParents{rowIDs: map[parentColumns]map[string]*merge.RowID{}, plannedRemovals: map[childReference]bool{}}
 	restoresRows := map[commit.TableID]bool{}
-	err := VisitWrites(chunks, func(table commit.TableID, _ []byte, _ causal.Dot, written *merge.Row) {
-		restoresRows[table] = restoresRows[table] || written.IsShown()
+	err := VisitWrites(chunks, func(table commit.TableID, _ []byte, _ causal.Dot, written *merge.Record) {
+		restoresRows[table] = restoresRows[table] || written.HasLiveRow()
 	})
 	if err != nil {
 		return affected, err

@@ -77,9 +77,9 @@ func GroupByRow(commits []commit.Commit) (chunks []Chunk) {
 }
 
 // VisitWrites calls visit with the versions that each operation in chunks adds. They are valid during the call.
-func VisitWrites(chunks []Chunk, visit func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row)) error {
+func VisitWrites(chunks []Chunk, visit func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Record)) error {
 	var operation commit.Operation
-	var written merge.Row
+	var written merge.Record
 	for _, chunk := range chunks {
 		for _, row := range chunk.Rows {
 			for _, encoded := range row.Operations {

@@ -100,9 +100,10 @@ func (r *resolution) rewindRow(past *merge.Row, open *openConflict, isLater func
 		slices.ContainsFunc(records, func(record merge.Supersession) bool { return slices.ContainsFunc(record.Versions, lacksRecord) }) {
 		return nil, merge.ErrContentCollected
 	}
-	if err := new(merge.NewTimeline(row, records)).Rewind(past, isLater); err != nil || len(past.Versions) == 0 {
+	var rewound merge.Record
+	if err := new(merge.NewTimeline(row, records)).Rewind(&rewound, isLater); err != nil || len(rewound.Versions) == 0 {
 		return nil, err
 	}
-	*past = *past.SelectRow(open.Generation)
+	*past = *rewound.SelectRow(open.Generation)
 	return new(merge.Projection).GetValues(open.Table, open.RowKey, past)
 }

@@ -198,7 +198,7 @@ type cancellableSource struct {
 	ctx context.Context
 }
 
-func (s cancellableSource) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+func (s cancellableSource) GetHistory(table commit.TableID, key []byte, row *merge.Record) ([]merge.Supersession, error) {
 	records, err := s.RowReaders.GetHistory(table, key, row)
 	return records, cmp.Or(err, s.ctx.Err())
 }

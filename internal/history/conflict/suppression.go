@@ -48,7 +48,7 @@ func (i suppressionIndex) listSources(view *store.View, table *schema.Table, id 
 
 // listSuppressedRows returns the rows that source, the row at key, suppresses.
 func (i suppressionIndex) listSuppressedRows(view *store.View, table *schema.Table, key []byte, source *merge.Row) ([]merge.RowID, error) {
-	keys, untraced, err := view.GetState().FindSuppressedKeys(table.ID, key, source)
+	keys, untraced, err := view.GetState().FindSuppressedKeys(table.ID, key, source.AsRecord())
 	if err != nil || len(untraced) == 0 || table.Drop != nil {
 		return keys, err
 	}

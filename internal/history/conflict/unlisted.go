@@ -19,12 +19,12 @@ func (r *resolution) inferSeen(open *openConflict) (causal.Coverer, error) {
 	} else if open.change != nil { // its ID is that of one schema change
 		return nil, nil
 	}
-	row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+	record, err := r.rows.GetRow(open.Table.ID, open.RowKey)
 	if err != nil {
 		return nil, err
 	}
-	records, err := r.rows.GetHistory(open.Table.ID, open.RowKey, row)
-	row, records = selectGeneration(row, records, open.Generation)
+	records, err := r.rows.GetHistory(open.Table.ID, open.RowKey, record)
+	row, records := selectGeneration(record, records, open.Generation)
 	named := open.detail.listCommits()
 	switch {
 	case open.Kind != merge.ConflictUpdate && open.Kind != merge.ConflictDelete:
@@ -44,7 +44,7 @@ func (r *resolution) inferSeen(open *openConflict) (causal.Coverer, error) {
 // selectGeneration returns one row of record, and the parts of its history records that belong to that row.
 func selectGeneration(record *merge.Record, records []merge.Supersession, generation uint32) (*merge.Row, []merge.Supersession) {
 	row := record.SelectRow(generation)
-	if row == record || row.HasLegacyGeneration() {
+	if row.AsRecord() == record || row.HasLegacyGeneration() {
 		return row, records
 	}
 	isOfOtherRow := map[commit.Reference]bool{} // only one record has a version's generation

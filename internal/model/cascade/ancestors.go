@@ -219,7 +219,7 @@ func (r *Restoration) indexParents(key *schema.ForeignKey) (*parentIndex, error)
 // scanDeletedRows calls visit with the merge.Tombstone.GetLastRow of each deleted row of table, and visitRecord, unless it is nil, for their records.
 func (r *Restoration) scanDeletedRows(table *schema.Table, visit func(*merge.Row, *merge.Tombstone) error, visitRecord func(*merge.Timeline) error) error {
 	return r.source.ScanKeysWithRemovals(table.ID, func(birthKey []byte, record *merge.Record) error {
-		if record.GetGeneration() == 0 && !record.IsDeleted() {
+		if record.GetGeneration() == 0 && !record.HasDeletion() {
 			return nil
 		}
 		history, err := r.source.GetHistory(table.ID, birthKey, record)

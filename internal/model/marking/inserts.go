@@ -36,8 +36,8 @@ func (r Request) MarkInserts(table *schema.Table, body []byte) ([]byte, error) {
 	marked, change := make([]byte, 0, len(body)*3/2), rowChange{before: new(merge.Row), after: new(merge.Row)}
 	var projection merge.Projection
 	for operation, err := range commit.ReadOperations(body) {
-		if change.after.Reset(); err == nil {
-			change.after.Apply(operation, merge.Stamp{})
+		if change.after.AsRecord().Reset(); err == nil {
+			change.after.AsRecord().Apply(operation, merge.Stamp{})
 			change.valuesAfter, err = projection.GetValues(table, operation.Key, change.after)
 		}
 		for index := 0; index < len(keys) && err == nil; index++ {

@@ -93,7 +93,6 @@ func (p *Planner) mergeRow(change *branchRow) {
 	})
 }
 
-
 // lacksRow reports whether an earlier merge has omitted the selected row, or delivered only its marker.
 func (p *Planner) lacksRow(change *branchRow) bool {
 	if !p.row.IsDeleted() || len(change.State.ForeignMerges) == 0 || p.row.findLiveVersion() != nil {
@@ -166,7 +165,7 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 }
 
 func (p *Planner) isDeletedOnlyByStep() bool {
-	return !slices.ContainsFunc(p.row.ListDeletionsOf(p.generation), func(deletion Version) bool { return !deletion.isDrafted() })
+	return !slices.ContainsFunc(p.row.AsRecord().ListDeletionsOf(p.generation), func(deletion Version) bool { return !deletion.isDrafted() })
 }
 
 func (p *Planner) recordLastValues(last *Row) {

@@ -195,8 +195,8 @@ func (c *BranchChange) expectsConversion(version *Version) bool {
 		return false
 	}
 	// A group's write repeats its unchanged values without their conversions.
-	row := BranchChange{Table: c.Table, Before: c.Before.SelectRow(version.Generation), After: c.After.SelectRow(version.Generation), target: c.target}
+	row := BranchChange{Table: c.Table, Before: c.Before.SelectRow(version.Generation).AsRecord(), After: c.After.SelectRow(version.Generation).AsRecord(), target: c.target}
 	column := FindColumn(c.Table, version.Column)
 	return column != nil && version.isConversionOfShown(row.Before.GetRegister(column.ID)) &&
-		(column.Group == "" || !row.After.IsShown() || row.assignsConvertedValues(column))
+		(column.Group == "" || !row.After.asRow().IsShown() || row.assignsConvertedValues(column))
 }

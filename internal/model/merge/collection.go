@@ -59,7 +59,7 @@ func (c *Collector) measureExpired(record Supersession) {
 
 // CanCollect reports, after the first pass, whether row has a record to drop. A tombstone is collected whole or not at
 // all, so that it never yields a mix of last and earlier values.
-func (c *Collector) CanCollect(row *Row) bool {
+func (c *Collector) CanCollect(row *Record) bool {
 	return c.ExpiredBytes > 0 && (!c.hasUnexpired || !row.SelectLastRow().IsDeleted())
 }
 
@@ -80,7 +80,7 @@ func (c *Collector) SaveMissingValues(records []Supersession) {
 
 // FilterRecords is the last pass over the history of row. It returns the encoding of the retained records, or nil. It
 // modifies records.
-func (c *Collector) FilterRecords(row *Row, records []Supersession) (encoded []byte, isChanged bool) {
+func (c *Collector) FilterRecords(row *Record, records []Supersession) (encoded []byte, isChanged bool) {
 	var retained History
 	for _, record := range records {
 		if c.Expired.Covers(record.By.Dot) {

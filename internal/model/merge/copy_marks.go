@@ -95,7 +95,7 @@ func (v *Version) hasCopyRole(role CopyRole) bool {
 }
 
 // HasCopyMark reports whether a presence version has a mark of RoleCopy.
-func (r *Row) HasCopyMark() bool {
+func (r *Record) HasCopyMark() bool {
 	presence := r.GetPresence()
 	for index := range presence {
 		if !presence[index].Marks.IsEmpty() && presence[index].hasCopyRole(RoleCopy) {
@@ -106,19 +106,19 @@ func (r *Row) HasCopyMark() bool {
 }
 
 // HasCopyMarkOf is HasCopyMark for the table source.
-func (r *Row) HasCopyMarkOf(source commit.TableID) bool {
+func (r *Record) HasCopyMarkOf(source commit.TableID) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleCopy, source) })
 }
 
 // MayFormStaleCopy reports whether IsStaleCopy can be true with r, a row of table, as the copy or as the original.
-func (r *Row) MayFormStaleCopy(table *schema.Table) bool {
+func (r *Record) MayFormStaleCopy(table *schema.Table) bool {
 	return r.HasCopyMark() || table.Drop != nil && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.isEffectiveDeletion() && !table.Drop.Accepted.Covers(version.Dot)
 	})
 }
 
 // HasDeletionWithoutCopy reports whether r has a deletion whose author had no copy of it in target, as IsStaleCopy requires of the original.
-func (r *Row) HasDeletionWithoutCopy(target commit.TableID) bool {
+func (r *Record) HasDeletionWithoutCopy(target commit.TableID) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.isEffectiveDeletion() && !version.hasCopyMark(RoleSeenCopy, target)
 	})
@@ -169,7 +169,7 @@ func (r *Row) markMovedSource() commit.Mark {
 }
 
 // IsCopyOfMovedRow reports whether an insert of the row copied one from another record than that of its birth key.
-func (r *Row) IsCopyOfMovedRow() bool {
+func (r *Record) IsCopyOfMovedRow() bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyRole(roleMovedSource) })
 }
 
@@ -187,7 +187,7 @@ func (r *Record) ListStaleCopies(target, source *schema.Table, originals *Record
 // birth key, it is the last.
 func (r *Record) findOriginal(copied *Row) *Row {
 	inserts := copied.GetPresence()
-	if !copied.IsCopyOfMovedRow() {
+	if !copied.AsRecord().IsCopyOfMovedRow() {
 		isLive := func(insert Version) bool { return r.SelectRow(insert.getSourceGeneration()).IsShown() }
 		if !bytes.Equal(r.BirthKey, copied.BirthKey) || len(r.ListGenerations()) == 0 || slices.ContainsFunc(inserts, isLive) {
 			return nil

@@ -42,7 +42,7 @@ type Draft struct {
 }
 
 // Reset starts a draft of stored, for a commit of the given kind. It selects the last row. stored must stay valid and unchanged.
-func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
+func (d *Draft) Reset(table *schema.Table, stored *Record, kind commit.Kind) {
 	d.table, d.storedRecord, d.records = table, stored, nil
 	d.row.BirthKey, d.releasedGenerations = stored.BirthKey, nil
 	d.setRecord(stored, stored.GetLastGeneration())
@@ -242,7 +242,7 @@ func (d *Draft) dropRepeatedGroupWrites() {
 func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	d.dropRepeatedGroupWrites()
 	operation.Supersedes, operation.Writes = operation.Supersedes[:0], operation.Writes[:0]
-	stored, record := d.storedRecord.Versions, &d.row
+	stored, record := d.storedRecord.Versions, d.row.AsRecord()
 	if len(d.otherRows) > 0 || d.storedRecord.getLegacyGeneration() > 0 {
 		record = d.GetRecord()
 	}

@@ -106,7 +106,7 @@ func (d *Draft) receiveVersion(version Version, priority commit.Priority) {
 // values that its author had replaced, and is pending beside any other.
 func (d *Draft) ReceiveStrays(moved *Row, records []Supersession) {
 	d.beginStep()
-	timeline, strays := NewTimeline(moved, records), moved.Versions[len(moved.GetPresence()):]
+	timeline, strays := NewTimeline(moved.AsRecord(), records), moved.Versions[len(moved.GetPresence()):]
 	for _, stray := range strays {
 		replaced := timeline.listReplacedWriters(&stray)
 		d.supersede(func(version *Version) bool {

@@ -63,7 +63,7 @@ func HasHistoryEncoding(encoded []byte) bool {
 }
 
 // Append appends the row's encoding.
-func (r *Row) Append(buffer []byte) []byte {
+func (r *Record) Append(buffer []byte) []byte {
 	flags := r.getRowFlags()
 	if r.History.GetSize() > 0 {
 		flags |= flagHasHistory
@@ -99,7 +99,7 @@ func (r *Record) getRowFlags() (flags byte) {
 	if r.IsSuppressed || len(r.earlierSuppressed) > 0 {
 		flags |= flagSuppressed
 	}
-	if r.hasKeyMarks() || r.MayHaveUncertainChildren() || r.hasMovedDeletion() {
+	if r.asRow().hasKeyMarks() || r.asRow().MayHaveUncertainChildren() || r.hasMovedDeletion() {
 		flags |= flagHasMarks
 	}
 	return flags
@@ -118,7 +118,7 @@ func measureRun(versions []Version) (length int) {
 }
 
 // Decode replaces the row with an encoded one, which it aliases. Empty input is the unwritten row.
-func (r *Row) Decode(encoded []byte) error {
+func (r *Record) Decode(encoded []byte) error {
 	r.Reset()
 	if r.Forwarding, encoded = SplitForwarding(encoded); len(encoded) == 0 {
 		return nil

@@ -15,7 +15,7 @@ import (
 func TestRowEncodingIsStable(t *testing.T) {
 	inserted := Stamp{causal.Dot{Epoch: 0xaa, Sequence: 1}, 5, commit.KindWrite}
 	updated := Stamp{causal.Dot{Epoch: 0xbb, Sequence: 2}, 6, commit.KindWrite}
-	var row Row
+	var row Record
 	row.Apply(&commit.Operation{Writes: []commit.Write{
 		{Column: commit.PresenceColumn, Priority: commit.Direct, Value: presenceLive},
 		{Column: 2, Priority: commit.Direct, Value: value.FromInteger(1)},
@@ -36,7 +36,7 @@ func TestRowEncodingIsStable(t *testing.T) {
 }
 
 // listExampleRows returns the row of each of concurrentWriteCases, and one with more stamps than have an index.
-func listExampleRows(t testing.TB) (rows []*Row) {
+func listExampleRows(t testing.TB) (rows []*Record) {
 	for _, test := range concurrentWriteCases {
 		clinic, laptop := newReplicas(t)
 		clinic.writeAll(test.clinic)
@@ -58,7 +58,7 @@ func TestTruncatedRowIsRefused(t *testing.T) {
 	for _, row := range listExampleRows(t) {
 		encoded := row.Append(nil)
 		for length := 1; length < len(encoded)-row.History.GetSize(); length++ {
-			require.Error(t, new(Row).Decode(encoded[:length]), "%x", encoded[:length])
+			require.Error(t, new(Record).Decode(encoded[:length]), "%x", encoded[:length])
 		}
 		history := row.History.Append(nil)
 		_, err := DecodeHistory(nil, history[:len(history)-1])
@@ -71,7 +71,7 @@ func FuzzDecodeRow(f *testing.F) {
 		f.Add(row.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var row, decoded Row
+		var row, decoded Record
 		if row.Decode(input) != nil {
 			return
 		}

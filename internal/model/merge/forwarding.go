@@ -124,7 +124,7 @@ func (r *Record) IsPlain() bool {
 	}
 	insert := &r.Versions[0]
 	return insert.Column == commit.PresenceColumn && insert.Generation == 0 && insert.Marks.IsEmpty() && !insert.IsDeletion() &&
-		(!r.hasReservedColumns() || r.Versions[r.findRegister(commit.KeyColumn)].Column > commit.SeparationColumn)
+		(!r.asRow().hasReservedColumns() || r.Versions[r.asRow().findRegister(commit.KeyColumn)].Column > commit.SeparationColumn)
 }
 
 // IsResident reports whether row, one of the record's, is the result of SelectResidentRow.

@@ -57,7 +57,7 @@ func DecodeHistory(records []Supersession, encoded []byte) ([]Supersession, erro
 
 // HasVersionOf reports whether a commit that isSelected selects wrote a version in a record. It reads no further than that record.
 func (h *History) HasVersionOf(isSelected func(causal.Dot) bool) bool {
-	var record Row
+	var record Record
 	for _, encoded := range [...][]byte{h.stored, h.added} {
 		for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
 			readStamp(&reader)

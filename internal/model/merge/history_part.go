@@ -33,7 +33,7 @@ func SplitHistory(encoded []byte, partBytes int) (parts [][]byte) {
 // AddHistory takes records of d that were sent apart from it, before its join. Those that the join would store unchanged
 // go to archived, and copies of the others to d.
 func (d *RowDelta) AddHistory(records []Supersession, localSet, remoteSet causal.Coverer, archived *History) error {
-	presence := (&Row{Versions: d.Versions}).GetPresence()
+	presence := (&Record{Versions: d.Versions}).GetPresence()
 	for _, record := range records {
 		dot := record.By.Dot
 		switch last := len(d.History) - 1; {

@@ -21,7 +21,7 @@ type RowDelta struct {
 
 // HasVersionOutside reports whether any commit outside base changed the row. Every operation adds a
 // version, and only a later operation removes it.
-func (r *Row) HasVersionOutside(base causal.Coverer) bool {
+func (r *Record) HasVersionOutside(base causal.Coverer) bool {
 	for index := range r.Versions {
 		if dot := r.Versions[index].Dot; (index == 0 || dot != r.Versions[index-1].Dot) && !base.Covers(dot) {
 			return true
@@ -31,7 +31,7 @@ func (r *Row) HasVersionOutside(base causal.Coverer) bool {
 }
 
 // Extract sets d to the delta of row, which it aliases. The row's whole history is inline.
-func (d *RowDelta) Extract(row *Row, base causal.Coverer) (err error) {
+func (d *RowDelta) Extract(row *Record, base causal.Coverer) (err error) {
 	d.Versions = append(d.Versions[:0], row.Versions...)
 	omitCovered(d.Versions, base)
 	d.History, err = DecodeHistory(d.History[:0], row.History.stored)
@@ -55,14 +55,14 @@ func omitCovered(versions []Version, base causal.Coverer) {
 //
 // A side that has applied a version's commit and does not hold the version has superseded it. A version
 // therefore stays if both sides hold it, or if the other side's commit set does not cover it.
-func (r *Row) Join(delta *RowDelta, localSet, remoteSet causal.Coverer) error {
-	return r.joinDelta(delta, localSet, remoteSet, new(Row), func(causal.Dot) bool { return false })
+func (r *Record) Join(delta *RowDelta, localSet, remoteSet causal.Coverer) error {
+	return r.joinDelta(delta, localSet, remoteSet, new(Record), func(causal.Dot) bool { return false })
 }
 
 // joinDelta is Join. It adds the local versions that it removes to superseded, which is empty. isDeferred selects the
 // commits whose records delta omits.
-func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, superseded *Row, isDeferred func(causal.Dot) bool) error {
-	remote := Row{Versions: delta.Versions}
+func (r *Record) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, superseded *Record, isDeferred func(causal.Dot) bool) error {
+	remote := Record{Versions: delta.Versions}
 	r.Versions = slices.DeleteFunc(r.Versions, func(version Version) bool {
 		isSuperseded := remoteSet.Covers(version.Dot) && remote.findVersion(version.GetReference()) < 0
 		if isSuperseded {
@@ -99,7 +99,7 @@ func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, sup
 		}
 		r.History.Add(record)
 	}
-	if len(superseded.GetPresence()) > 0 || len(superseded.Versions) > 0 && r.IsDeleted() {
+	if len(superseded.GetPresence()) > 0 || len(superseded.Versions) > 0 && r.HasDeletion() {
 		r.keepLastValues(superseded.Versions, delta.History, func(dot causal.Dot) bool { return localSet.Covers(dot) || isDeferred(dot) })
 	}
 	return nil
@@ -107,7 +107,7 @@ func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, sup
 
 // keepLastValues records the local values of a row whose deletion arrived without them, as a deletion
 // marker does. The row can be restored on this node if they match the marker's checksum.
-func (r *Row) keepLastValues(superseded []Version, records []Supersession, hasOwnRecord func(causal.Dot) bool) {
+func (r *Record) keepLastValues(superseded []Version, records []Supersession, hasOwnRecord func(causal.Dot) bool) {
 	superseded = slices.DeleteFunc(slices.Clone(superseded), func(local Version) bool {
 		return slices.ContainsFunc(records, func(record Supersession) bool {
 			return slices.ContainsFunc(record.Versions, func(remote Version) bool {

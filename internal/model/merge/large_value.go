@@ -27,7 +27,7 @@ func HasLargeValuesEncoding(encoded []byte) bool {
 }
 
 // AppendSeparated is Append without the large values. It appends their versions to large, which is empty.
-func (r *Row) AppendSeparated(buffer []byte, large []Version) ([]byte, []Version) {
+func (r *Record) AppendSeparated(buffer []byte, large []Version) ([]byte, []Version) {
 	var indexes []int
 	for index := range r.Versions {
 		if version := &r.Versions[index]; len(version.Value) >= minLargeValueBytes && version.Column != commit.PresenceColumn && version.Column != commit.KeyColumn {
@@ -53,7 +53,7 @@ func (r *Row) AppendSeparated(buffer []byte, large []Version) ([]byte, []Version
 }
 
 // DecodeSeparated is Decode for the result of AppendSeparated. It calls load for each version whose value is apart.
-func (r *Row) DecodeSeparated(encoded []byte, load func(*Version) error) error {
+func (r *Record) DecodeSeparated(encoded []byte, load func(*Version) error) error {
 	if !HasLargeValuesEncoding(encoded) {
 		return r.Decode(encoded)
 	}

@@ -27,7 +27,7 @@ func (v *Version) isArrival() bool {
 	return slices.ContainsFunc(v.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject == legacymove.SourceSubject })
 }
 
-// ReadMoves returns the presence of the row or record, or nil if no key update of formats 2 and 3 has left a trace in it.
+// ReadMoves returns the presence of the row, or nil if no key update of formats 2 and 3 has left a trace in it.
 func (r *Row) ReadMoves() legacymove.Presence {
 	for index := range r.GetPresence() {
 		if r.Versions[index].hasMoveData() {
@@ -36,6 +36,9 @@ func (r *Row) ReadMoves() legacymove.Presence {
 	}
 	return nil
 }
+
+// ReadMoves is Row.ReadMoves for all rows.
+func (r *Record) ReadMoves() legacymove.Presence { return r.asRow().ReadMoves() }
 
 func (r *Row) convertPresence() (presence legacymove.Presence) {
 	for _, version := range r.GetPresence() {
@@ -117,7 +120,7 @@ func (r *Record) FindSuppressedKeys(key []byte, getRecord func(key []byte) (*Rec
 				stored.LiveRows = append(stored.LiveRows, row.convertPresence())
 			}
 		}
-		stored.Presence = record.convertPresence()
+		stored.Presence = record.asRow().convertPresence()
 		return stored, nil
 	})
 	for _, arrival := range arrivals {
@@ -126,3 +129,12 @@ func (r *Record) FindSuppressedKeys(key []byte, getRecord func(key []byte) (*Rec
 	slices.SortFunc(ids, RowID.Compare)
 	return slices.Compact(ids), untraced, err
 }
+
+// HasCompetingMoves is Row.HasCompetingMoves for all rows.
+func (r *Record) HasCompetingMoves() bool { return r.asRow().HasCompetingMoves() }
+
+// HasPreviousKey reports whether any row is an arrival.
+func (r *Record) HasPreviousKey() bool { return r.asRow().HasPreviousKey() }
+
+// ListSuppressingVersions is Row.ListSuppressingVersions for all rows.
+func (r *Record) ListSuppressingVersions() []Version { return r.asRow().ListSuppressingVersions() }

@@ -53,7 +53,7 @@ func (d *Draft) carryLegacyDeletions(record *Record) {
 }
 
 // HasLegacyGeneration reports whether the row has a generation above zero that a commit of formats 1 to 3 gave it.
-func (r *Row) HasLegacyGeneration() bool { return r.getLegacyGeneration() > 0 }
+func (r *Row) HasLegacyGeneration() bool { return r.AsRecord().getLegacyGeneration() > 0 }
 
 // isOfReservedColumn reports whether v is in a register that formats 1 to 3 lack. It is never a losing version of a later row.
 func (v *Version) isOfReservedColumn() bool {

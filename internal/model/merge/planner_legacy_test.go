@@ -42,10 +42,10 @@ func TestMergeWithholdsDeletionOfRowThatFormat3Moved(t *testing.T) {
 		mover := node.commitOperation(commit.KindWrite, move)
 
 		branch.write("delete")
-		change := BranchChange{State: &state, Table: branch.table, Before: new(Row), After: &branch.row, Timeline: branch.getTimeline()}
+		change := BranchChange{State: &state, Table: branch.table, Before: new(Record), After: &branch.row, Timeline: branch.getTimeline()}
 		require.NoError(t, change.Timeline.Rewind(change.Before, state.IsUnmerged))
 		node.commitPlan(commit.KindMerge, func(planner *Planner) { planner.MergeBranch(&change) })
-		require.Equal(t, []causal.Dot{mover.Dot}, node.row.ListDeletions())
+		require.Equal(t, []causal.Dot{mover.Dot}, node.row.asRow().ListDeletions())
 		require.True(t, node.row.HasCompetingMoves())
 	}
 }

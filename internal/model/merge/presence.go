@@ -232,6 +232,6 @@ func (r *Row) ListDeletions() (deletions []causal.Dot) {
 }
 
 // HasPresenceFrom reports whether a version of the row's presence has the given origin.
-func (r *Row) HasPresenceFrom(origin causal.Dot) bool {
+func (r *Record) HasPresenceFrom(origin causal.Dot) bool {
 	return slices.ContainsFunc(r.GetPresence(), func(presence Version) bool { return presence.GetOrigin() == origin })
 }

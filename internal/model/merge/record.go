@@ -9,9 +9,57 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// Record is everything that is stored under one key: the versions of all rows that were inserted there. The methods of this file
-// take a record. The other methods of Row take the result of SelectRow.
-type Record = Row
+// Record is everything that is stored under one key: the versions of all rows that were inserted there. It is the unit of storage and
+// replication. What is shown, and what conflicts, is a property of a Row, which SelectRow returns.
+//
+// It has the fields of a Row, so that selecting the only row of a record copies nothing.
+type Record Row
+
+// asRow converts the record for a method of Row that ignores generations.
+func (r *Record) asRow() *Row { return (*Row)(r) }
+
+// AsRecord returns a record that has only this row, and aliases it.
+func (r *Row) AsRecord() *Record { return (*Record)(r) }
+
+// GetPresence returns the presence versions of all rows, from the highest generation down.
+func (r *Record) GetPresence() []Version { return r.asRow().GetPresence() }
+
+// GetRegister is GetPresence for a column.
+func (r *Record) GetRegister(column commit.ColumnID) []Version { return r.asRow().GetRegister(column) }
+
+// GetGeneration returns the highest generation of a presence version.
+func (r *Record) GetGeneration() uint32 { return r.asRow().GetGeneration() }
+
+// AddVersion inserts a version at its rank.
+func (r *Record) AddVersion(version Version) { r.asRow().AddVersion(version) }
+
+// HasDeletion reports whether any row of the record is deleted. Another can be live.
+func (r *Record) HasDeletion() bool { return r.asRow().IsDeleted() }
+
+// HasLiveRow reports whether Row.IsShown is true for any row.
+func (r *Record) HasLiveRow() bool {
+	for row := range r.IterateRows() {
+		if row.IsShown() {
+			return true
+		}
+	}
+	return false
+}
+
+// HasKeyVersion reports whether Row.HasKeyVersion is true for any row.
+func (r *Record) HasKeyVersion() bool { return r.asRow().HasKeyVersion() }
+
+// HasTags reports whether Row.HasTags is true for any row.
+func (r *Record) HasTags() bool { return r.asRow().HasTags() }
+
+// GetFingerprint is Row.GetFingerprint for all rows.
+func (r *Record) GetFingerprint() uint64 { return r.asRow().GetFingerprint() }
+
+func (r *Record) findVersion(reference commit.Reference) int { return r.asRow().findVersion(reference) }
+
+func (r *Record) removeVersions(isRemoved func(*Version) bool) []Version {
+	return r.asRow().removeVersions(isRemoved)
+}
 
 // RowID identifies a row within its table. It never changes.
 type RowID struct {
@@ -40,7 +88,7 @@ func (r *Record) HasOneRow() bool {
 			return false
 		}
 	}
-	return !r.hasSeparationMarker()
+	return !r.asRow().hasSeparationMarker()
 }
 
 // GetLastGeneration returns the generation of the last row that was inserted under the key. A record that has only
@@ -96,7 +144,7 @@ func (r *Record) isHiddenBy(generation uint32, presence *Version) bool {
 // The result can be the record itself, and aliases its values and history.
 func (r *Record) SelectRow(generation uint32) *Row {
 	if r.GetGeneration() == generation && r.HasOneRow() {
-		return r
+		return r.asRow()
 	}
 	row := &Row{BirthKey: r.BirthKey, History: r.History, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
 	row.Versions, row.Strays = r.splitRow(generation, nil, nil)

@@ -36,7 +36,7 @@ type replica struct {
 	epoch causal.Epoch
 	// clock is shared by all replicas of a test, so a later commit has a higher clock.
 	clock   *causal.Clock
-	row     Row
+	row     Record
 	log     []testCommit
 	applied causal.Coverage
 }

@@ -39,7 +39,7 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 		if implied, _ := d.stored.findImpliedVersion(member); member.IsAddedToGroup || implied != nil && implied.GetID() == id {
 			continue // the author lacked the column
 		}
-		var seen Row
+		var seen Record
 		competing := d.stored.ListCompetingVersions(d.table, column)
 		if err := timeline.rewindCompetitors(&seen, &competing[findWrite(competing, id)]); err != nil {
 			return err
@@ -55,7 +55,7 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 }
 
 // rewindCompetitors sets past to the row without the commits that wrote the cell of version concurrently with it.
-func (t *Timeline) rewindCompetitors(past *Row, version *Version) error {
+func (t *Timeline) rewindCompetitors(past *Record, version *Version) error {
 	isCompetitor := map[causal.Dot]bool{}
 	for _, other := range t.listVersions() {
 		isCompetitor[other.Dot] = isCompetitor[other.Dot] || other.Column == version.Column

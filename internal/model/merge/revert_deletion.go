@@ -106,7 +106,7 @@ func (p *Planner) writeDeletions(deletions []Version) {
 	model := p.NewDeletion(p.birthKey)
 	model.Priority = commit.Derived
 	for _, deletion := range deletions {
-		origin, held := deletion.GetOrigin(), p.row.ListDeletionsOf(p.generation)
+		origin, held := deletion.GetOrigin(), p.row.AsRecord().ListDeletionsOf(p.generation)
 		if slices.ContainsFunc(held, func(other Version) bool { return other.isDrafted() && other.Origin == origin }) {
 			continue
 		} else if !p.isOfSelectedRow(deletion) || !deletion.IsDeletion() {

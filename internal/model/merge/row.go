@@ -79,8 +79,8 @@ func compareRanks(left, right *Version) int {
 		right.Dot.Compare(left.Dot), cmp.Compare(left.Ordinal, right.Ordinal))
 }
 
-// Row is the replicated state of one row or, as a Record, of all rows with one birth key. The zero Row was never written. Values alias the
-// buffers that the row was decoded or built from.
+// Row is the replicated state of one row; see Record.SelectRow. The zero Row was never written. Values alias the
+// buffers that its record was decoded or built from.
 type Row struct {
 	// Versions holds every register, ordered by column and then highest first.
 	Versions []Version
@@ -98,7 +98,7 @@ type Row struct {
 }
 
 // Reset empties the row and keeps its capacity.
-func (r *Row) Reset() {
+func (r *Record) Reset() {
 	r.Versions, r.Strays, r.IsSuppressed, r.earlierSuppressed, r.Forwarding = r.Versions[:0], nil, false, nil, nil
 	r.History.Reset()
 }
@@ -130,7 +130,7 @@ func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
 
 // Apply applies an operation of the commit with the given stamp. Each operation applies once, after
 // the operations that its author had seen. The superseded versions move to the row's history.
-func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
+func (r *Record) Apply(operation *commit.Operation, stamp Stamp) {
 	vacantCount := 0
 	if len(operation.Supersedes) > 0 || stamp.Kind != commit.KindWrite && CountRowWrites(operation) < len(operation.Writes) {
 		vacantCount = r.supersede(operation.Supersedes, ListLastValues(operation, stamp), stamp)
@@ -154,7 +154,7 @@ func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 		}
 		r.Versions = extendVersions(r.Versions, 1)
 		r.Versions[len(r.Versions)-1].setWrite(stamp, ordinal, write)
-		r.rankLastVersion()
+		r.asRow().rankLastVersion()
 	}
 	if vacantCount > 0 {
 		r.removeVacantVersions()
@@ -190,7 +190,7 @@ func (r *Row) rankLastVersion() {
 	}
 }
 
-func (r *Row) removeVacantVersions() {
+func (r *Record) removeVacantVersions() {
 	keptCount := 0
 	for index := range r.Versions {
 		if r.Versions[index].Value != nil {
@@ -202,7 +202,7 @@ func (r *Row) removeVacantVersions() {
 }
 
 // supersede records the referenced versions and lastValues in the history, and leaves the former vacant: with a nil Value.
-func (r *Row) supersede(references []commit.Reference, lastValues []Version, stamp Stamp) (vacantCount int) {
+func (r *Record) supersede(references []commit.Reference, lastValues []Version, stamp Stamp) (vacantCount int) {
 	record := r.History.beginRecord(stamp, len(references)+len(lastValues))
 	next := 0
 	for _, reference := range references {

@@ -202,7 +202,7 @@ func TestMergeBranch(t *testing.T) {
 			state := BranchState{Held: branch.applied, Base: maps.Clone(branch.applied), Merged: maps.Clone(branch.applied)}
 			node.writeAll(test.node)
 			branch.writeAll(test.branch)
-			change := BranchChange{State: &state, Table: branch.table, Before: new(Row), After: &branch.row, Timeline: branch.getTimeline()}
+			change := BranchChange{State: &state, Table: branch.table, Before: new(Record), After: &branch.row, Timeline: branch.getTimeline()}
 			require.NoError(t, branch.getTimeline().Rewind(change.Before, state.IsUnmerged))
 			node.commitPlan(commit.KindMerge, func(planner *Planner) { planner.MergeBranch(&change) })
 			require.Equal(t, test.expected, node.describe())

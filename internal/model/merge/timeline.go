@@ -14,42 +14,35 @@ import (
 // ErrContentCollected reports a prior value that garbage collection removed, or that this node never held.
 var ErrContentCollected = errors.New("prior values are no longer retained on this node")
 
-// Effect is what one commit did to one row.
+// Effect is what one commit did to one record.
 type Effect struct {
 	Stamp
 	// Superseded and Written hold the versions that the commit removed and added. Their History is unused.
-	Superseded, Written Row
-	// MovedFrom is set by the caller of Draft.Revert: the previous key of the row that the commit gave this key, or nil.
-	MovedFrom []byte
-	// NewGeneration is set by that caller too: the generation under its new key of the row that the commit took away from this one.
-	NewGeneration uint32
+	Superseded, Written Record
 	// IsIncomplete is true if Superseded lacks versions that are not retained.
 	IsIncomplete bool
-	key          []byte
-	// unseenEdits is the result of FindUnseenEdits.
-	unseenEdits []causal.Dot
 }
 
 // IsInsertion reports whether the commit made the row appear to its author.
 func (e *Effect) IsInsertion() bool {
 	written := e.Written.GetPresence()
-	return len(written) > 0 && written[0].Priority != commit.Pending && !e.Written.IsDeleted() && !e.Superseded.IsShown()
+	return len(written) > 0 && written[0].Priority != commit.Pending && !e.Written.HasDeletion() && !e.Superseded.asRow().IsShown()
 }
 
 // IsReplacement reports whether the commit passed the key of a shown row to another row.
 func (e *Effect) IsReplacement() bool {
-	return e.Superseded.IsShown() && e.Written.IsShown() && e.Written.GetGeneration() != e.Superseded.GetGeneration()
+	return e.Superseded.asRow().IsShown() && e.Written.asRow().IsShown() && e.Written.GetGeneration() != e.Superseded.GetGeneration()
 }
 
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
-	e.Stamp, e.key, e.IsIncomplete, e.unseenEdits = stamp, operation.Key, false, nil
+	e.Stamp, e.IsIncomplete = stamp, false
 	e.Superseded.Reset()
 	e.Written.Reset()
 	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
 }
 
 // LoadPlanned sets e to the effect of an operation that is not applied to row yet.
-func (e *Effect) LoadPlanned(row *Row, operation *commit.Operation) {
+func (e *Effect) LoadPlanned(row *Record, operation *commit.Operation) {
 	e.start(operation, Stamp{})
 	for _, reference := range operation.Supersedes {
 		if index := row.findVersion(reference); index >= 0 {
@@ -60,7 +53,7 @@ func (e *Effect) LoadPlanned(row *Row, operation *commit.Operation) {
 
 // LoadInline is Timeline.LoadEffect for the usual case, in which the operation's whole record is inside the
 // stored row. It allocates nothing, and returns false if the timeline is needed.
-func (e *Effect) LoadInline(row *Row, operation *commit.Operation, stamp Stamp) bool {
+func (e *Effect) LoadInline(row *Record, operation *commit.Operation, stamp Stamp) bool {
 	e.start(operation, stamp)
 	if len(operation.Supersedes) == 0 {
 		return true
@@ -78,21 +71,21 @@ func (e *Effect) LoadInline(row *Row, operation *commit.Operation, stamp Stamp) 
 
 func lacksValue(version Version) bool { return version.Value == nil }
 
-// Timeline is a row together with its retained history.
+// Timeline is a record together with its retained history.
 type Timeline struct {
-	row     *Row
+	row     *Record
 	records []Supersession
 	// superseded indexes the versions in records that have a value. Most uses never need it.
 	superseded map[commit.Reference]*Version
 }
 
 // NewTimeline returns the timeline of row, whose decoded history is records.
-func NewTimeline(row *Row, records []Supersession) Timeline {
+func NewTimeline(row *Record, records []Supersession) Timeline {
 	return Timeline{row: row, records: records}
 }
 
 // GetRow returns the row's current versions.
-func (t *Timeline) GetRow() *Row { return t.row }
+func (t *Timeline) GetRow() *Record { return t.row }
 
 func (t *Timeline) getSuperseded() map[commit.Reference]*Version {
 	if t.superseded == nil {
@@ -213,7 +206,7 @@ func (t *Timeline) listVersions() []Version {
 
 // Rewind sets past to the row as it was without the commits for which isUndone is true. With a commit,
 // those must include every commit that depends on it.
-func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
+func (t *Timeline) Rewind(past *Record, isUndone func(causal.Dot) bool) error {
 	past.Reset()
 	past.BirthKey = t.row.BirthKey
 	past.Versions = append(past.Versions, t.row.Versions...)
@@ -274,7 +267,7 @@ func (t *Timeline) collectReferences(isSelected func(by causal.Dot) bool) map[co
 }
 
 // ReadRemovedRow returns the retained versions that the commit by superseded.
-func (t *Timeline) ReadRemovedRow(by causal.Dot) *Row {
+func (t *Timeline) ReadRemovedRow(by causal.Dot) *Record {
 	removed, _ := t.readSuperseded(by)
 	return &removed
 }

@@ -219,7 +219,7 @@ func (t *Timeline) addUndoneCauses(tombstone *Tombstone, row *Row) {
 
 // inferRemoval is readSuperseded for a deletion without a record of the row: a deletion marker, or one that a merge or a revert
 // wrote beside another and that removed nothing.
-func (t *Timeline) inferRemoval(deletion *Version, generation uint32) (removed Row, isComplete bool) {
+func (t *Timeline) inferRemoval(deletion *Version, generation uint32) (removed Record, isComplete bool) {
 	if deletion.Clock > MaxMarkerChecksum {
 		return removed, deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert
 	} else if deletion.Clock != 0 {

@@ -9,7 +9,7 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// ValueReader gives the same values as Row.Decode and Projection.GetValues, for selected columns only. It builds no
+// ValueReader gives the same values as Record.Decode and Projection.GetValues, for selected columns only. It builds no
 // versions, because a register's highest is encoded first, and it stops after the last selected column. Only a row
 // in which another version can be the shown one is decoded.
 type ValueReader struct {
@@ -20,7 +20,7 @@ type ValueReader struct {
 	// needsKey and needsGenerated are true if a column of that kind is selected.
 	needsKey, needsGenerated bool
 	projection               Projection
-	row                      Row
+	row                      Record
 }
 
 // NewValueReader returns a reader of the columns at positions, or of all columns if positions is nil.

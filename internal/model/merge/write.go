@@ -149,7 +149,7 @@ func (d *Draft) RecordLastValues(before, last []value.Value) {
 // applyToRow adds a step that applies operation, which was built for the selected row.
 func (d *Draft) applyToRow(operation *commit.Operation) {
 	d.beginStep()
-	d.row.Apply(operation, d.stamp)
+	d.row.AsRecord().Apply(operation, d.stamp)
 	d.row.History.Reset()
 }
 

@@ -106,7 +106,7 @@ func (r *storeRepair) writeKeptCommits(batches []commit.Batch, position uint64) 
 func (r *storeRepair) restoreKeptRecords(kept commitlog.RangeSet) error {
 	type recordSet = map[merge.Stamp][]byte // of encoded records
 	recordsByRow := map[commit.TableID]map[string]recordSet{}
-	err := r.scanRows(func(row derive.RowID, _ *merge.Row, _ []merge.Version, records []merge.Supersession) {
+	err := r.scanRows(func(row derive.RowID, _ *merge.Record, _ []merge.Version, records []merge.Supersession) {
 		for _, record := range records {
 			if !kept[record.By.Dot.Epoch].Contains(record.By.Dot) {
 				continue
@@ -124,7 +124,7 @@ func (r *storeRepair) restoreKeptRecords(kept commitlog.RangeSet) error {
 		}
 	}, nil)
 	for table, rows := range recordsByRow {
-		err = errors.Join(err, r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) {
+		err = errors.Join(err, r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) {
 			var encoded []byte
 			received, _ := merge.DecodeHistory(nil, row.History.Append(nil)) // a peer keeps the tombstones of open conflicts
 			for _, record := range received {

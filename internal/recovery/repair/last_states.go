@@ -22,12 +22,12 @@ type lastState struct {
 	isMarker bool
 }
 
-func (s *lastState) addState(state *merge.Row, hasRecords bool) {
-	clock, isComplete := causal.Clock(0), !state.History.HasArchive || state.IsShown()
+func (s *lastState) addState(state *merge.Record, hasRecords bool) {
+	clock, isComplete := causal.Clock(0), !state.History.HasArchive || len(state.GetPresence()) > 0 && !state.HasDeletion()
 	for _, version := range state.Versions {
 		clock, isComplete = max(clock, version.Clock), isComplete && version.Value != nil
 	}
-	if s.isMarker = s.isMarker || state.IsDeleted() && !hasRecords; !isComplete && clock > s.clock {
+	if s.isMarker = s.isMarker || state.HasDeletion() && !hasRecords; !isComplete && clock > s.clock {
 		s.clock, s.encoded = clock, nil
 	} else if isComplete {
 		if encoded := state.Append(nil); cmp.Or(cmp.Compare(clock, s.clock), cmp.Compare(len(encoded), len(s.encoded))) > 0 {
@@ -42,9 +42,9 @@ func (r *storeRepair) restoreLastStates() error {
 	defer target.Release()
 	states := map[derive.RowID]*lastState{}
 	for table := range target.GetCatalog().Tables {
-		err := target.ScanRows(table, func(key []byte, row *merge.Row) error {
+		err := target.ScanRows(table, func(key []byte, row *merge.Record) error {
 			records, err := merge.DecodeHistory(nil, row.History.Append(nil))
-			if row.IsDeleted() || slices.ContainsFunc(records, func(record merge.Supersession) bool {
+			if row.HasDeletion() || slices.ContainsFunc(records, func(record merge.Supersession) bool {
 				return countValues([]merge.Supersession{record}) < len(record.Versions)
 			}) {
 				states[derive.RowID{Table: table, Key: string(key)}] = new(lastState)
@@ -55,7 +55,7 @@ func (r *storeRepair) restoreLastStates() error {
 			return err
 		}
 	}
-	err := r.scanRows(func(id derive.RowID, state *merge.Row, _ []merge.Version, records []merge.Supersession) {
+	err := r.scanRows(func(id derive.RowID, state *merge.Record, _ []merge.Version, records []merge.Supersession) {
 		if last := states[id]; last != nil && state != nil {
 			last.addState(state, len(records) > 0)
 		}
@@ -64,10 +64,10 @@ func (r *storeRepair) restoreLastStates() error {
 		return err
 	}
 	h := historyRestoration{storeRepair: r, sourceSet: r.getMentionedCoverage(), targetSet: r.getCoverage()}
-	restored, readers := map[commit.TableID]map[string]*merge.Row{}, target.NewRowReaders()
+	restored, readers := map[commit.TableID]map[string]*merge.Record{}, target.NewRowReaders()
 	defer readers.Close()
 	for id, last := range states {
-		var stored merge.Row
+		var stored merge.Record
 		if last.isMarker {
 			continue
 		} else if last.encoded == nil || stored.Decode(last.encoded) != nil {
@@ -84,7 +84,7 @@ func (r *storeRepair) restoreLastStates() error {
 			return err
 		} else if joined != nil {
 			if restored[id.Table] == nil {
-				restored[id.Table] = map[string]*merge.Row{}
+				restored[id.Table] = map[string]*merge.Record{}
 			}
 			restored[id.Table][id.Key] = joined
 		}

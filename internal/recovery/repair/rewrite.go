@@ -182,7 +182,7 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 }
 
 // editsMissingRow reports whether operation updates a row that stored lacks, although an earlier row can hold its key.
-func editsMissingRow(operation *commit.Operation, stored *merge.Row) bool {
+func editsMissingRow(operation *commit.Operation, stored *merge.Record) bool {
 	isOfLaterRow := func(write commit.Write) bool { return write.Generation > stored.GetGeneration() }
 	return operation.Writes[0].Column != commit.PresenceColumn && (len(stored.Versions) == 0 || slices.ContainsFunc(operation.Writes, isOfLaterRow))
 }
@@ -216,7 +216,7 @@ func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperati
 	return superseded
 }
 
-func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Row) *commit.Operation {
+func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Record) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
 	for reference := range r.listSuperseded(row, salvaged) {
 		reference = r.translateReference(row, reference, stored)
@@ -237,7 +237,7 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 }
 
 // translateReference names the target's version for reference. That of a merged commit is its copy in the merge.
-func (r *storeRepair) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Row) commit.Reference {
+func (r *storeRepair) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Record) commit.Reference {
 	translated := reference
 	translated.ID.Dot = r.translateDot(reference.ID.Dot)
 	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.operations[row] != nil {

@@ -12,15 +12,15 @@ import (
 )
 
 // replaceRows gives rows of one table of the target, by key, the versions in rows and no history.
-func (r *storeRepair) replaceRows(id commit.TableID, rows map[string]*merge.Row) error {
-	return r.editRows(id, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) {
+func (r *storeRepair) replaceRows(id commit.TableID, rows map[string]*merge.Record) error {
+	return r.editRows(id, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) {
 		row.Versions = append(row.Versions[:0], rows[key].Versions...)
 		row.History.Reset()
 	})
 }
 
 // editRows edits the target's rows at keys, which are sorted, without a commit. It deletes the archive of a row whose history edit resets.
-func (r *storeRepair) editRows(id commit.TableID, keys []string, edit func(key string, row *merge.Row)) error {
+func (r *storeRepair) editRows(id commit.TableID, keys []string, edit func(key string, row *merge.Record)) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (r *storeRepair) runMergeJob(prepare func(*store.MergeJob) error) error {
 	return job.Install()
 }
 
-func addRowEdits(job *store.MergeJob, id commit.TableID, keys []string, edit func(key string, row *merge.Row)) error {
+func addRowEdits(job *store.MergeJob, id commit.TableID, keys []string, edit func(key string, row *merge.Record)) error {
 	table, base := job.Base.GetCatalog().Tables[id], job.Base.GetState()
 	if table == nil {
 		return nil
@@ -50,7 +50,7 @@ func addRowEdits(job *store.MergeJob, id commit.TableID, keys []string, edit fun
 	var archiveDeletions kv.Run
 	run := func(updater *derive.RowUpdater) error {
 		for _, key := range keys {
-			err := updater.EditRow([]byte(key), func(row *merge.Row) error {
+			err := updater.EditRow([]byte(key), func(row *merge.Record) error {
 				hadArchive := row.History.HasArchive
 				if edit(key, row); row.History.HasArchive || !hadArchive {
 					return nil

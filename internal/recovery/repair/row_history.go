@@ -91,8 +91,8 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 	defer target.Release()
 	sourceRows, targetRows := h.source.NewRowReader(table), target.NewRowReader(table)
 	defer func() { _, _ = sourceRows.Close(), targetRows.Close() }() // each read has returned its error
-	restored, byteCount := map[string]*merge.Row{}, 0
-	err := target.ScanRows(table, func(key []byte, row *merge.Row) error {
+	restored, byteCount := map[string]*merge.Record{}, 0
+	err := target.ScanRows(table, func(key []byte, row *merge.Record) error {
 		joined, err := h.joinRow(sourceRows, targetRows, key, row)
 		if err != nil {
 			_, sourceRows = sourceRows.Close(), h.source.NewRowReader(table)
@@ -105,7 +105,7 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 			}
 		}
 		if byteCount >= h.target.GetOptions().StepBytes {
-			err, restored, byteCount = h.writeRows(table, restored), map[string]*merge.Row{}, 0
+			err, restored, byteCount = h.writeRows(table, restored), map[string]*merge.Record{}, 0
 		}
 		return errors.Join(err, h.ctx.Err())
 	})
@@ -116,17 +116,17 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 }
 
 // writeRows takes two steps, because a new part of an archive can have the key of a deleted one.
-func (r *storeRepair) writeRows(table commit.TableID, rows map[string]*merge.Row) error {
+func (r *storeRepair) writeRows(table commit.TableID, rows map[string]*merge.Record) error {
 	if err := r.replaceRows(table, rows); err != nil {
 		return err
 	}
-	return r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Row) { row.History.SetInline(rows[key].History.Append(nil)) })
+	return r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) { row.History.SetInline(rows[key].History.Append(nil)) })
 }
 
 // joinRow is joinHistory for the row of sourceRows.
-func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key []byte, row *merge.Row) (*merge.Row, error) {
+func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
 	stored, err := sourceRows.GetRow(key)
-	if err != nil || stored.History.GetSize() == 0 && !stored.History.HasArchive && !row.IsDeleted() {
+	if err != nil || stored.History.GetSize() == 0 && !stored.History.HasArchive && !row.HasDeletion() {
 		return nil, err
 	}
 	records, err := sourceRows.GetHistory(key, stored)
@@ -138,7 +138,7 @@ func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key
 
 // joinHistory returns a copy of row, the target's at key, with the history of stored too, which is records. It returns nil if that adds no
 // value, or if stored cannot be rewound to the commits that the target holds.
-func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Row) (*merge.Row, error) {
+func (h historyRestoration) joinHistory(stored *merge.Record, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
 	targetRecords, err := targetRows.GetHistory(key, row)
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Super
 	if stored, records = h.rewindToTarget(stored, records); stored == nil {
 		return nil, nil
 	}
-	targetValueCount, joined := countValues(targetRecords), &merge.Row{Versions: slices.Clone(stored.Versions), IsSuppressed: row.IsSuppressed}
+	targetValueCount, joined := countValues(targetRecords), &merge.Record{Versions: slices.Clone(stored.Versions), IsSuppressed: row.IsSuppressed}
 	for _, record := range uniteRecords(records, targetRecords, h.sourceSet) {
 		joined.History.Add(record)
 	}
@@ -162,18 +162,18 @@ func (h historyRestoration) joinHistory(stored *merge.Row, records []merge.Super
 			joined.Versions[index] = version // the source has only the deletion's marker
 		}
 	}
-	copied := new(merge.Row)
+	copied := new(merge.Record)
 	return copied, copied.Decode(joined.Append(nil))
 }
 
 // rewindToTarget returns stored and its records without the commits that the target lacks, which rewriteCommits applies
 // later. The row is nil if those commits created it, or if a value that they superseded is gone.
-func (h historyRestoration) rewindToTarget(stored *merge.Row, records []merge.Supersession) (*merge.Row, []merge.Supersession) {
+func (h historyRestoration) rewindToTarget(stored *merge.Record, records []merge.Supersession) (*merge.Record, []merge.Supersession) {
 	isMissing := func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }
 	if !stored.HasVersionOf(records, isMissing) {
 		return stored, records
 	}
-	past, timeline := new(merge.Row), merge.NewTimeline(stored, records)
+	past, timeline := new(merge.Record), merge.NewTimeline(stored, records)
 	remaining := slices.DeleteFunc(slices.Clone(records), func(record merge.Supersession) bool { return isMissing(record.By.Dot) })
 	if timeline.Rewind(past, isMissing) != nil || len(past.Versions) == 0 || past.HasVersionOf(remaining, isMissing) {
 		return nil, nil

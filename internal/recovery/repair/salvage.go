@@ -70,7 +70,7 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 		if err != nil {
 			return
 		}
-		row, written := derive.RowID{Table: operation.Table, Key: string(operation.Key)}, merge.Row{}
+		row, written := derive.RowID{Table: operation.Table, Key: string(operation.Key)}, merge.Record{}
 		written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
 		r.addVersions(row, append(written.Versions, merge.ListLastValues(operation, stamp)...))
 		for _, reference := range operation.Supersedes {
@@ -83,7 +83,7 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 // salvageRows recovers operations from every stored state of a row. Each version names the commit that wrote it,
 // and each history record what a commit superseded, so the order of those states does not matter.
 func (r *storeRepair) salvageRows() error {
-	return r.scanRows(func(row derive.RowID, _ *merge.Row, versions []merge.Version, records []merge.Supersession) {
+	return r.scanRows(func(row derive.RowID, _ *merge.Record, versions []merge.Version, records []merge.Supersession) {
 		r.addVersions(row, versions)
 		r.addHistory(row, records)
 	}, r.addSchemaRecord)
@@ -91,11 +91,11 @@ func (r *storeRepair) salvageRows() error {
 
 // rowVisitor receives a stored state of a row, with its versions and inline history, or else a large value or archived history.
 // The large values of a state are nil.
-type rowVisitor func(row derive.RowID, state *merge.Row, versions []merge.Version, records []merge.Supersession)
+type rowVisitor func(row derive.RowID, state *merge.Record, versions []merge.Version, records []merge.Supersession)
 
 // scanRows reads all that the damaged files hold of rows and, unless visitSchemaRecord is nil, of the schema.
 func (r *storeRepair) scanRows(visit rowVisitor, visitSchemaRecord func(key, value []byte)) error {
-	var decoded merge.Row
+	var decoded merge.Record
 	omitValue := func(version *merge.Version) error {
 		version.Value = nil
 		return nil

@@ -24,7 +24,7 @@ func (r *storeRepair) restoreSupersededValues() error {
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	err = r.scanRows(func(id derive.RowID, _ *merge.Row, versions []merge.Version, records []merge.Supersession) {
+	err = r.scanRows(func(id derive.RowID, _ *merge.Record, versions []merge.Version, records []merge.Supersession) {
 		if row := rows[id]; row != nil {
 			row.addValues(versions)
 			for _, record := range records {
@@ -35,12 +35,12 @@ func (r *storeRepair) restoreSupersededValues() error {
 	if err != nil {
 		return err
 	}
-	completed := map[commit.TableID]map[string]*merge.Row{}
+	completed := map[commit.TableID]map[string]*merge.Record{}
 	for id, row := range rows {
 		if completed[id.Table] == nil {
-			completed[id.Table] = map[string]*merge.Row{}
+			completed[id.Table] = map[string]*merge.Record{}
 		}
-		completed[id.Table][id.Key] = &merge.Row{Versions: row.versions}
+		completed[id.Table][id.Key] = &merge.Record{Versions: row.versions}
 		for _, record := range row.records {
 			completed[id.Table][id.Key].History.Add(record)
 		}
@@ -101,11 +101,11 @@ func (r *storeRepair) loadIncompleteRows() (map[derive.RowID]*incompleteRow, err
 }
 
 func copyIncompleteRow(versions []merge.Version, records []merge.Supersession) (*incompleteRow, error) {
-	whole := merge.Row{Versions: versions}
+	whole := merge.Record{Versions: versions}
 	for _, record := range records {
 		whole.History.Add(record)
 	}
-	var copied merge.Row
+	var copied merge.Record
 	if err := copied.Decode(whole.Append(nil)); err != nil {
 		return nil, err
 	}

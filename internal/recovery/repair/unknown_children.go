@@ -29,7 +29,7 @@ func (r *storeRepair) markUnknownChildren(kept commitlog.RangeSet) error {
 			continue
 		}
 		added := map[string][]merge.Supersession{}
-		err := view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		err := view.ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 			removals := slices.DeleteFunc(listRemovals(keysByChild[table.ID], row), func(removal merge.Stamp) bool {
 				return !kept[removal.Dot.Epoch].Contains(removal.Dot) && !r.unreadableRows[derive.RowID{Table: table.ID, Key: string(key)}]
 			})
@@ -48,7 +48,7 @@ func (r *storeRepair) markUnknownChildren(kept commitlog.RangeSet) error {
 			return err
 		})
 		if err == nil {
-			err = r.editRows(table.ID, slices.Sorted(maps.Keys(added)), func(key string, row *merge.Row) {
+			err = r.editRows(table.ID, slices.Sorted(maps.Keys(added)), func(key string, row *merge.Record) {
 				for _, record := range added[key] {
 					row.History.Add(record)
 				}
@@ -73,7 +73,7 @@ func listForeignKeys(catalog *schema.Catalog) map[commit.TableID][]*schema.Forei
 }
 
 // listRemovals returns the commits that deleted row, or that set a column of keys to NULL without inserting it.
-func listRemovals(keys []*schema.ForeignKey, row *merge.Row) (removals []merge.Stamp) {
+func listRemovals(keys []*schema.ForeignKey, row *merge.Record) (removals []merge.Stamp) {
 	addRemoval := func(stamp merge.Stamp) {
 		if !slices.ContainsFunc(removals, func(known merge.Stamp) bool { return known.Dot == stamp.Dot }) {
 			removals = append(removals, stamp)

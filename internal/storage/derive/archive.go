@@ -57,7 +57,7 @@ func (f *RowUpdater) archiveLongHistory(key []byte) error {
 // time, and those that it rewrites.
 func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverer) error {
 	for key := range (kv.SortedRuns{keys}).Iterate() {
-		if err := f.EditRow(key, func(row *merge.Row) error { return f.collectRow(key, row, expired) }); err != nil {
+		if err := f.EditRow(key, func(row *merge.Record) error { return f.collectRow(key, row, expired) }); err != nil {
 			return err
 		}
 	}
@@ -66,7 +66,7 @@ func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverer) error {
 	return nil
 }
 
-func (f *RowUpdater) collectRow(key []byte, row *merge.Row, expired causal.Coverer) error {
+func (f *RowUpdater) collectRow(key []byte, row *merge.Record, expired causal.Coverer) error {
 	collector := merge.Collector{Expired: expired}
 	for _, inspect := range [...]func([]merge.Supersession){collector.FindMissingValues, collector.SaveMissingValues} {
 		err := ScanRecords(f.base, f.Table.ID, key, row, func(_ []byte, records []merge.Supersession) error {

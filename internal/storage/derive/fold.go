@@ -63,7 +63,7 @@ type RowUpdater struct {
 	onRowGrowth   func() error
 	reportedBytes int
 
-	row                          merge.Row
+	row                          merge.Record
 	operation                    commit.Operation
 	located                      []stampedOperation
 	unfolded                     []stampedOperation // from the current row on; empty unless the task only applies operations
@@ -126,7 +126,7 @@ func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
 }
 
 // EditRow lets edit change the record at key, and records the consequences.
-func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
+func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	stored := f.rows.Lookup(key)
 	f.archiveSuffix = 0
 	if err := f.decodeRow(key, stored); err != nil {
@@ -136,7 +136,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 		return kv.MarkCorrupt(err)
 	}
 	forwarding, suppressed := f.row.Forwarding, f.row.ListSuppressed()
-	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint()
+	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint()
 	if err := edit(&f.row); err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	}
 	f.row.SetSuppressed(suppressed)
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
-		(&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
+		(&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy
 	}
 	if err := f.archiveLongHistory(key); err != nil {

@@ -10,7 +10,7 @@ import (
 
 // ScanHistory calls visit for each archived part of the history of row, which is at key, and last for its inline part,
 // whose archiveKey is nil. The arguments are valid during the call.
-func ScanHistory(source State, table commit.TableID, key []byte, row *merge.Row, visit func(archiveKey, encoded []byte) error) error {
+func ScanHistory(source State, table commit.TableID, key []byte, row *merge.Record, visit func(archiveKey, encoded []byte) error) error {
 	if row.History.HasArchive {
 		if err := source.ScanPrefix(kv.GetArchiveSpace(table), key, visit); err != nil {
 			return err
@@ -20,7 +20,7 @@ func ScanHistory(source State, table commit.TableID, key []byte, row *merge.Row,
 }
 
 // ScanRecords is ScanHistory with each part decoded.
-func ScanRecords(source State, table commit.TableID, key []byte, row *merge.Row, visit func(archiveKey []byte, records []merge.Supersession) error) error {
+func ScanRecords(source State, table commit.TableID, key []byte, row *merge.Record, visit func(archiveKey []byte, records []merge.Supersession) error) error {
 	var records []merge.Supersession
 	return ScanHistory(source, table, key, row, func(archiveKey, encoded []byte) (err error) {
 		if records, err = merge.DecodeHistory(records[:0], encoded); err != nil {
@@ -35,7 +35,7 @@ const maxLoadedArchiveBytes = 1 << 20
 
 // LoadHistory returns the whole history of row, which is at key. Only a merge.Timeline can read the values of its
 // columns, while source is open.
-func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Row) (records []merge.Supersession, err error) {
+func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Record) (records []merge.Supersession, err error) {
 	archiveBytes := 0
 	err = ScanHistory(source, table, key, row, func(archiveKey, encoded []byte) (err error) {
 		if archiveKey == nil {

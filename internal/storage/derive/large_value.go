@@ -31,7 +31,7 @@ func loadLargeValue(source kv.State, table commit.TableID, key []byte, version *
 	if err != nil {
 		return err
 	}
-	var holder merge.Row
+	var holder merge.Record
 	if holder.Decode(stored) != nil || len(holder.Versions) != 1 {
 		return kv.MarkCorrupt(fmt.Errorf("the large value of column %d from commit %s is missing or malformed", version.Column, version.Dot))
 	}
@@ -40,7 +40,7 @@ func loadLargeValue(source kv.State, table commit.TableID, key []byte, version *
 }
 
 // DecodeRow sets row to the stored row at key, with the large values that isNeeded selects. The others are NULL.
-func DecodeRow(row *merge.Row, source *State, table commit.TableID, key, stored []byte, isNeeded func(*merge.Version) bool) error {
+func DecodeRow(row *merge.Record, source *State, table commit.TableID, key, stored []byte, isNeeded func(*merge.Version) bool) error {
 	var readErr error
 	row.BirthKey = key
 	err := row.DecodeSeparated(stored, func(version *merge.Version) error {
@@ -66,7 +66,7 @@ func InlineLargeValues(source *State, table commit.TableID, key, stored []byte, 
 	if !merge.HasLargeValuesEncoding(stored) {
 		return stored, nil
 	}
-	var row merge.Row
+	var row merge.Record
 	if err := DecodeRow(&row, source, table, key, stored, isNeeded); err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (f *RowUpdater) encodeRow(key []byte) {
 		if kept := slices.IndexFunc(f.largeKeys, func(other []byte) bool { return bytes.Equal(other, largeKey) }); kept >= 0 {
 			f.largeKeys = slices.Delete(f.largeKeys, kept, kept+1)
 		} else {
-			writes = append(writes, write{largeKey, (&merge.Row{Versions: large[index : index+1]}).Append(nil)})
+			writes = append(writes, write{largeKey, (&merge.Record{Versions: large[index : index+1]}).Append(nil)})
 		}
 	}
 	for _, removed := range f.largeKeys {

@@ -111,7 +111,7 @@ func getOperationKey(encoded []byte) []byte {
 // foldOperations applies sorted operations, with one read and one write per row.
 func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 	pending := operations
-	applyToRow := func(row *merge.Row) error {
+	applyToRow := func(row *merge.Record) error {
 		for {
 			kv.PrefetchAhead(operations, len(operations)-len(pending), func(operation *stampedOperation) []byte { return operation.encoded })
 			reader := wire.NewReader(pending[0].encoded)

@@ -53,7 +53,7 @@ func (f *RowUpdater) readRecordState(state *recordState, readsConflicts bool, si
 		f.output.counts.Tagged += sign
 	}
 	if f.row.IsPlain() {
-		return f.addRowState(state, &f.row, true, readsConflicts)
+		return f.addRowState(state, (*merge.Row)(&f.row), true, readsConflicts)
 	}
 	f.output.counts.addSuppression(&f.row, sign)
 	for row := range f.row.IterateRows() {

@@ -18,7 +18,7 @@ import (
 // so the pass reads only the rows of those conflicts, unless the records of moves do not lead to a removed row. It follows a change that has moved or restored a row of the table, and
 // reads nothing if TableCounts.Suppressions is zero.
 
-func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
+func (c *TableCounts) addSuppression(row *merge.Record, sign int64) {
 	if len(row.ListSuppressed()) > 0 || row.HasCompetingMoves() && len(row.ListSuppressingVersions()) > 0 {
 		c.Suppressions += sign
 	}
@@ -28,15 +28,15 @@ func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
 }
 
 // ReadPresence sets row to the stored row at key, without its large values.
-func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) error {
+func (s State) ReadPresence(row *merge.Record, table commit.TableID, key []byte) error {
 	stored, err := s.Get(kv.GetRowSpace(table), key)
 	return cmp.Or(err, DecodeRow(row, &s, table, key, stored, SelectNoValues))
 }
 
 // FindSuppressedKeys is merge.Row.FindSuppressedKeys for source, the row of table at key.
-func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) (ids []merge.RowID, untraced []legacymove.SourceName, _ error) {
-	var moved merge.Row
-	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, s.ReadPresence(&moved, table, key) })
+func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Record) (ids []merge.RowID, untraced []legacymove.SourceName, _ error) {
+	var moved merge.Record
+	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Record, error) { return &moved, s.ReadPresence(&moved, table, key) })
 }
 
 // FindSuppressedRows returns, for each row that must be suppressed, the keys of the records that suppress it, which are none for
@@ -181,7 +181,7 @@ func compareSuppression(expected map[merge.RowID][]string, storedIDs []merge.Row
 func (f *RowUpdater) setSuppression(changes map[string][]uint32) error {
 	f.suppressedRows = changes
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		if err := f.EditRow([]byte(key), func(*merge.Row) error { return nil }); err != nil {
+		if err := f.EditRow([]byte(key), func(*merge.Record) error { return nil }); err != nil {
 			return err
 		}
 	}

@@ -26,9 +26,9 @@ const (
 	KindArchive    = 'a' // per table: row key, part ID -> history records moved out of the row
 	KindConflict   = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
 	KindIndex      = 'i' // per index: column components, row key -> nothing
-	KindLargeValue = 'v' // per table: row key, column, ordinal, dot -> a merge.Row of that one version
-	KindRow        = 'r' // per table: row key -> merge.Row
-	KindSuperseded = 's' // per table: row key -> merge.Row of the versions whose history records are in a commitlog.Gap
+	KindLargeValue = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
+	KindRow        = 'r' // per table: row key -> merge.Record
+	KindSuperseded = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
 )
 
 // The spaces that exist once.

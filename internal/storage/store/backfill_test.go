@@ -59,7 +59,7 @@ func describeRowHistories(t *testing.T, node *storetest.Node) (lines []string) {
 	rows := view.NewRowReaders()
 	defer rows.Close()
 	for _, table := range derive.ListTables(view.GetCatalog()) {
-		require.NoError(t, view.ScanRows(table.ID, func(key []byte, _ *merge.Row) error {
+		require.NoError(t, view.ScanRows(table.ID, func(key []byte, _ *merge.Record) error {
 			timeline, err := changeset.ReadTimeline(rows.GetReader(table.ID), key)
 			for _, effect := range timeline.ListEffects() {
 				lines = append(lines, fmt.Sprintf("%s %x %v %v %v", table.Name, key, effect.Stamp, effect.Superseded.Versions, effect.Written.Versions))

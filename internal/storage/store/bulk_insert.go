@@ -114,7 +114,7 @@ func (b *BulkInsert) buildOperations(builder *operationBuilder) error {
 // ScanRows calls visit for each row of a finished insert, also after its transaction has ended. The arguments
 // are valid during the call.
 func (b *BulkInsert) ScanRows(visit func(number int, key []byte, values []value.Value)) error {
-	var row merge.Row
+	var row merge.Record
 	var projection merge.Projection
 	numbers := b.numbers
 	return b.built.scanBody(func(part *commit.Commit) error {

@@ -135,7 +135,7 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
 	rows := base.NewSelectedCursor(kv.GetRowSpace(tableID), c.selection)
 	defer kv.CloseCursor(rows, &err)
-	var row merge.Row
+	var row merge.Record
 	byteCount := 0
 	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()

@@ -59,7 +59,7 @@ func confirmAll(t *testing.T, node *storetest.Node) {
 }
 
 // inspectRow calls inspect with a stored row and its whole history.
-func inspectRow(t *testing.T, node *storetest.Node, tableName string, primaryKey any, inspect func(*merge.Row, []merge.Supersession)) {
+func inspectRow(t *testing.T, node *storetest.Node, tableName string, primaryKey any, inspect func(*merge.Record, []merge.Supersession)) {
 	reader := node.BeginWriter()
 	defer reader.Rollback()
 	key, rows := reader.EncodeKey(tableName, primaryKey), reader.GetView().NewRowReader(reader.GetTable(tableName).ID)
@@ -73,8 +73,8 @@ func inspectRow(t *testing.T, node *storetest.Node, tableName string, primaryKey
 
 // describeTombstone returns a deleted row's last values, or "collected".
 func describeTombstone(t *testing.T, node *storetest.Node, tableName string, primaryKey any) (description string) {
-	inspectRow(t, node, tableName, primaryKey, func(row *merge.Row, history []merge.Supersession) {
-		require.True(t, row.IsDeleted())
+	inspectRow(t, node, tableName, primaryKey, func(row *merge.Record, history []merge.Supersession) {
+		require.True(t, row.HasDeletion())
 		timeline := merge.NewTimeline(row, history)
 		tombstone := timeline.GetRowTombstone(node.GetTable(tableName), 0)
 		if description = "collected"; tombstone.IsComplete {
@@ -109,10 +109,10 @@ func TestCollectionLeavesSmallMarkersAndChangesNothingShown(t *testing.T) {
 	require.Equal(t, versions, describeVersions(t, clinic))
 	require.Equal(t, store.TableCounts{Rows: 18}, clinic.GetTotalCounts())
 	require.ErrorIs(t, getCommitError(clinic, deletion), commitlog.ErrPruned)
-	inspectRow(t, clinic, "patients", 0, func(row *merge.Row, history []merge.Supersession) {
+	inspectRow(t, clinic, "patients", 0, func(row *merge.Record, history []merge.Supersession) {
 		require.Empty(t, history)
 		row.Versions[0].Dot.Sequence = 30_000_000
-		require.LessOrEqual(t, len(row.Append(nil))-len(new(merge.Row).Append(nil)), 16)
+		require.LessOrEqual(t, len(row.Append(nil))-len(new(merge.Record).Append(nil)), 16)
 	})
 	require.Zero(t, clinic.CollectAll())
 
@@ -211,7 +211,7 @@ func TestCollectionTrimsArchivedHistory(t *testing.T) {
 	}
 	for _, expectedCount := range []int{20, 0} {
 		clinic.CollectAll()
-		inspectRow(t, clinic, "patients", 0, func(row *merge.Row, history []merge.Supersession) {
+		inspectRow(t, clinic, "patients", 0, func(row *merge.Record, history []merge.Supersession) {
 			require.Len(t, history, expectedCount)
 			require.Equal(t, expectedCount > 0, row.History.HasArchive)
 		})

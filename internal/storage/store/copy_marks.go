@@ -130,7 +130,7 @@ func (m *copyMarker) listDeletionMarks(operation *commit.Operation, key []byte) 
 		record, err := m.rows.GetRow(target.ID, key)
 		if err != nil {
 			return nil, err
-		} else if row := record.SelectLastRow(); row.IsVisible() && row.HasCopyMarkOf(m.source) || m.findCopySource(target.ID, key) == m.source {
+		} else if row := record.SelectLastRow(); row.IsVisible() && row.AsRecord().HasCopyMarkOf(m.source) || m.findCopySource(target.ID, key) == m.source {
 			holders = append(holders, target)
 		}
 	}

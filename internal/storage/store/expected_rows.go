@@ -100,7 +100,7 @@ func (c *localCommit) validateRows(current *View) error {
 func validateFingerprints(current *View, part kv.TablePart, rowCount int) (err error) {
 	rows := current.state.NewLookupCursor(part.Target, rowCount, current.GetTableCounts(commit.TableID(part.Target.ID)).Rows)
 	defer kv.CloseCursor(rows, &err)
-	var row merge.Row
+	var row merge.Record
 	for _, expected := range part.Entries {
 		key := part.Source.GetKey(expected)
 		if err := derive.DecodeRow(&row, &current.state, commit.TableID(part.Target.ID), key, rows.Lookup(key), derive.SelectNoValues); err != nil {

@@ -35,7 +35,7 @@ func (t *Transaction) deleteHiddenCopies(kind commit.Kind) error {
 				delete(keys, string(operation.Key))
 			}
 		}
-		var row merge.Row
+		var row merge.Record
 		var draft merge.Draft
 		for _, key := range slices.Sorted(maps.Keys(keys)) {
 			if err := t.view.state.ReadPresence(&row, table.ID, []byte(key)); err != nil {

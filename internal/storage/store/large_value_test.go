@@ -115,7 +115,7 @@ func TestSmallOperationsThatMoveLargeValuesCommitAsAMergeJob(t *testing.T) {
 	grouped := node.Write(func(w *storetest.Writer) { w.Update("documents", 1, "flag", 1) })
 	deletion := node.Write(func(w *storetest.Writer) {
 		table := w.GetTable("documents")
-		require.NoError(t, w.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		require.NoError(t, w.GetView().ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 			operation := commit.Operation{Table: table.ID, Key: key}
 			var draft merge.Draft
 			draft.Reset(table, row, commit.KindWrite)

@@ -235,7 +235,7 @@ func describeVersions(t *testing.T, node *storetest.Node) []string {
 	require.NoError(t, err)
 	lines := []string{fmt.Sprint(settings)}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
-		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 			for index := range row.GetPresence() {
 				row.Versions[index].Clock = 0
 			}

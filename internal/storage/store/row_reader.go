@@ -20,7 +20,7 @@ type RowReader struct {
 	view      *View
 	table     commit.TableID
 	rows      *kv.PebbleCursor
-	row       merge.Row
+	row       merge.Record
 	readCount int
 }
 
@@ -31,7 +31,7 @@ func (v *View) NewRowReader(table commit.TableID) *RowReader {
 
 // GetRow returns the record at key, which has no versions if it was never written. The record and its values
 // are valid until the next call.
-func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
+func (r *RowReader) GetRow(key []byte) (*merge.Record, error) {
 	r.readCount++
 	r.rows.UsesFilters, r.rows.UsesRowCache = r.readCount <= maxSparseReadCount, r.readCount <= maxSparseReadCount
 	stored := r.rows.Lookup(key)
@@ -70,11 +70,11 @@ func (r *RowReader) FindConflictRow(conflict Conflict) (merge.RowID, *merge.Reco
 
 // GetHistory returns the retained supersessions of row, which is at key, in no particular order. It fails with
 // commitlog.ErrHistoryPending if some have not arrived.
-func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
+func (r *RowReader) GetHistory(key []byte, row *merge.Record) ([]merge.Supersession, error) {
 	return r.view.loadHistory(r.table, key, row)
 }
 
-func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Record) ([]merge.Supersession, error) {
 	records, err := derive.LoadHistory(v.state, table, key, row)
 	if err = cmp.Or(err, v.checkHistoryComplete(row, records)); err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Row) ([]
 	return records, nil
 }
 
-func (v *View) checkHistoryComplete(row *merge.Row, records []merge.Supersession) error {
+func (v *View) checkHistoryComplete(row *merge.Record, records []merge.Supersession) error {
 	if gaps := v.GetGaps().SelectLackingRowHistory(); len(gaps) > 0 && row.HasVersionOf(records, gaps.Contains) {
 		return commitlog.ErrHistoryPending
 	}
@@ -90,7 +90,7 @@ func (v *View) checkHistoryComplete(row *merge.Row, records []merge.Supersession
 }
 
 // ScanHistory is GetHistory in parts; see derive.ScanHistory.
-func (r *RowReader) ScanHistory(key []byte, row *merge.Row, visit func(archiveKey []byte, records []merge.Supersession) error) error {
+func (r *RowReader) ScanHistory(key []byte, row *merge.Record, visit func(archiveKey []byte, records []merge.Supersession) error) error {
 	return derive.ScanRecords(r.view.state, r.table, key, row, func(archiveKey []byte, records []merge.Supersession) error {
 		if err := r.view.checkHistoryComplete(row, records); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (r *RowReader) ScanHistory(key []byte, row *merge.Row, visit func(archiveKe
 }
 
 // AppendHistoryPart appends the records that ScanHistory passes with archiveKey.
-func (r *RowReader) AppendHistoryPart(records []merge.Supersession, row *merge.Row, archiveKey []byte) (_ []merge.Supersession, err error) {
+func (r *RowReader) AppendHistoryPart(records []merge.Supersession, row *merge.Record, archiveKey []byte) (_ []merge.Supersession, err error) {
 	var encoded []byte
 	if archiveKey == nil {
 		encoded = row.History.Append(nil)
@@ -138,7 +138,7 @@ func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
 }
 
 // GetRow is RowReader.GetRow. The row is valid until the next read of the same table.
-func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error) {
+func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Record, error) {
 	return r.GetReader(table).GetRow(key)
 }
 
@@ -165,7 +165,7 @@ func (r *RowReaders) FindConflictRow(conflict Conflict) (merge.RowID, *merge.Rec
 }
 
 // GetHistory is RowReader.GetHistory.
-func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Record) ([]merge.Supersession, error) {
 	return r.loadHistory(table, key, row)
 }
 
@@ -193,22 +193,22 @@ func (r *RowReaders) Close() {
 
 // ScanRows calls visit for every record of a table, in the order of their birth keys, until visit returns an error. Its arguments
 // are valid during the call.
-func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
 	return v.scanRowsExcept(table, func([]byte) bool { return false }, visit)
 }
 
 // ScanDeletedRows is ScanRows for the records without a resident row. It does not decode the others.
-func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
 	return v.scanRowsExcept(table, merge.IsShownEncoding, visit)
 }
 
 // ScanKeysWithRemovals is ScanDeletedRows plus the shown rows that have taken the key of another. It can visit further shown rows.
-func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
 	return v.scanRowsExcept(table, func(stored []byte) bool { return merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored) }, visit)
 }
 
-func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Row) error) error {
-	var row merge.Row
+func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Record) error) error {
+	var row merge.Record
 	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
 		if _, record := merge.SplitForwarding(stored); len(record) == 0 || isSkipped(record) {
 			return nil

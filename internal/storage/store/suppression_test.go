@@ -88,7 +88,7 @@ func TestUpgradeHidesMovedRowThatWasDeleted(t *testing.T) {
 	clinic, laptop := moveAndDeleteRows(t, func(*store.Options) {})
 	storetest.Sync(clinic, laptop)
 	view, database, table := clinic.AcquireView(), clinic.GetDatabase(), clinic.GetTable("beds")
-	require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+	require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 		row.IsSuppressed = false
 		return database.Set(kv.GetRowSpace(table.ID).GetKey(key), row.Append(nil), pebble.NoSync)
 	}))

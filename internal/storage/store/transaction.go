@@ -212,7 +212,7 @@ func (v *View) ExtendDropCoverage(
 	seen causal.Coverage, table commit.TableID, column commit.ColumnID, isSeen func(merge.Stamp) bool,
 ) (causal.Coverage, error) {
 	uncovered := map[causal.Dot]bool{}
-	err := v.ScanRows(table, func(_ []byte, row *merge.Row) error {
+	err := v.ScanRows(table, func(_ []byte, row *merge.Record) error {
 		for _, version := range row.Versions {
 			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
 				uncovered[version.Dot] = uncovered[version.Dot] || isSeen(version.Stamp)
@@ -247,7 +247,7 @@ func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Ta
 // node's version vector, and it needs no ancestry to interpret.
 func (t *Transaction) collectDots(table *schema.Table) (causal.Coverage, error) {
 	seen := causal.Coverage{}
-	return seen, t.view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
+	return seen, t.view.ScanRows(table.ID, func(_ []byte, row *merge.Record) error {
 		for index := range row.Versions {
 			seen.Add(row.Versions[index].Dot)
 			seen.Add(row.Versions[index].GetOrigin()) // a restored row takes its dropped values along under their origin

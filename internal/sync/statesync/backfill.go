@@ -176,7 +176,7 @@ type supersededEditor struct {
 	stored  kv.Cursor
 	changes kv.Run
 
-	superseded merge.Row
+	superseded merge.Record
 	encoded    []byte
 }
 
@@ -184,12 +184,12 @@ func newSupersededEditor(base *store.View, updater *derive.RowUpdater) *supersed
 	return &supersededEditor{updater: updater, stored: base.GetState().NewCursor(kv.GetSupersededSpace(updater.Table.ID))}
 }
 
-func (e *supersededEditor) editRow(key []byte, edit func(row, superseded *merge.Row) error) error {
+func (e *supersededEditor) editRow(key []byte, edit func(row, superseded *merge.Record) error) error {
 	stored := e.stored.Lookup(key)
 	if err := e.superseded.Decode(stored); err != nil {
 		return kv.MarkCorrupt(err)
 	}
-	if err := e.updater.EditRow(key, func(row *merge.Row) error { return edit(row, &e.superseded) }); err != nil {
+	if err := e.updater.EditRow(key, func(row *merge.Record) error { return edit(row, &e.superseded) }); err != nil {
 		return err
 	}
 	if len(e.superseded.Versions) > 0 {
@@ -205,7 +205,7 @@ func (e *supersededEditor) backfillRows(pending derive.SortedOperations) error {
 	var operation commit.Operation
 	for len(pending) > 0 {
 		key := pending.GetFirstKey()
-		err := e.editRow(key, func(row, superseded *merge.Row) error {
+		err := e.editRow(key, func(row, superseded *merge.Record) error {
 			for ; len(pending) > 0 && bytes.Equal(pending.GetFirstKey(), key); pending = pending[1:] {
 				stamp, err := pending.DecodeFirst(&operation)
 				if err != nil || len(row.Versions) == 0 {

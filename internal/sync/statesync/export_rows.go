@@ -79,7 +79,7 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 	defer kv.CloseCursor(rows, &err)
 	superseded := source.NewCursor(kv.GetSupersededSpace(table))
 	defer kv.CloseCursor(superseded, &err)
-	var row merge.Row
+	var row merge.Record
 	skipCount, omitsKeys := 0, e.omitsKeys && selection == nil // only a scan counts the rows that it skips
 	for valid := rows.Seek(position.key); valid && (endKey == nil || bytes.Compare(rows.GetKey(), endKey) < 0); valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()
@@ -163,7 +163,7 @@ func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored
 func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 	isDeferred := func(dot causal.Dot) bool { return e.loggedRanges[dot.Epoch].Contains(dot) }
 	var frame snapshot.Frame
-	var row, superseded merge.Row
+	var row, superseded merge.Record
 	var delta merge.RowDelta
 	entries := f.rows.Entries
 	f.encoder.Reserve(len(f.rows.Data))

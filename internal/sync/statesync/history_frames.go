@@ -18,7 +18,7 @@ import (
 // and then reads them again, one at a time, into the row's archive.
 
 // historyPlaceholderRow is the encoded row that holds the records of a history frame. A row of a block needs a value.
-var historyPlaceholderRow = slices.Clip((&merge.Row{Versions: []merge.Version{{Column: commit.PresenceColumn + 1, Value: value.Null}}}).Append(nil))
+var historyPlaceholderRow = slices.Clip((&merge.Record{Versions: []merge.Version{{Column: commit.PresenceColumn + 1, Value: value.Null}}}).Append(nil))
 
 // readArchive returns about a frame of the archived records of the row at key, from firstKey on. nextKey is nil after
 // the last part.

@@ -15,14 +15,14 @@ import (
 
 // hasCoveredVersion reports whether a commit in coverage wrote a version of row or of its inline history. A node that
 // holds those commits then has the row, because markers are permanent.
-func hasCoveredVersion(row *merge.Row, coverage causal.Coverer) bool {
+func hasCoveredVersion(row *merge.Record, coverage causal.Coverer) bool {
 	return row.HasVersionOf(nil, coverage.Covers) || row.History.HasVersionOf(coverage.Covers)
 }
 
 // newSharedRowFilter returns a function that reports whether a sender with remoteSet has a local row of table too.
 func newSharedRowFilter(base *store.View, remoteSet causal.Coverer, table commit.TableID) func(key, stored []byte) bool {
 	source := base.GetState()
-	var row merge.Row
+	var row merge.Record
 	return func(key, stored []byte) bool {
 		if derive.DecodeRow(&row, &source, table, key, stored, derive.SelectNoValues) != nil {
 			return false

@@ -60,7 +60,7 @@ func (r *rowJoin) newSharedBlock(part *stagedPart, block *snapshot.RowBlock) *sh
 	decode := func(visit func([]byte, *merge.RowDelta) error) error {
 		var newKeys []commit.UUID
 		err := decodeBlock(r.job.Base, part.sharedSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
-			if isParent && !(&merge.Row{Versions: delta.Versions}).HasVersionOf(nil, r.localSet.Covers) {
+			if isParent && !(&merge.Record{Versions: delta.Versions}).HasVersionOf(nil, r.localSet.Covers) {
 				if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID {
 					newKeys = append(newKeys, uuid)
 				}
@@ -218,7 +218,7 @@ func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval
 		supersededRunPool.Put(changes)
 	}()
 	err := interval.visitRows(func(deltas []decodedRow) error {
-		joinDeltas := func(row, superseded *merge.Row) (err error) {
+		joinDeltas := func(row, superseded *merge.Record) (err error) {
 			for index := 0; index < len(deltas) && err == nil; index++ {
 				joined := deltas[index]
 				if err := r.joinHistoryFrames(updater, joined); err != nil {
@@ -235,7 +235,7 @@ func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval
 		if gap != nil && gap.LacksRowHistory && len(gap.Ranges) > 0 {
 			return editor.editRow(deltas[0].key, joinDeltas)
 		}
-		return updater.EditRow(deltas[0].key, func(row *merge.Row) error { return joinDeltas(row, nil) })
+		return updater.EditRow(deltas[0].key, func(row *merge.Record) error { return joinDeltas(row, nil) })
 	})
 	if kv.CloseCursor(editor.stored, &err); err == nil {
 		writes := kv.Layer{}

@@ -189,7 +189,7 @@ func (n *Node) DescribeConflicts() (descriptions []string) {
 		rows := view.NewRowReader(conflict.Table.ID)
 		row, err := rows.GetRow(conflict.RowKey)
 		require.NoError(n.t, err)
-		values, err := new(merge.Projection).GetHiddenValues(conflict.Table, conflict.RowKey, row)
+		values, err := new(merge.Projection).GetHiddenValues(conflict.Table, conflict.RowKey, row.SelectRow(conflict.Generation))
 		require.NoError(n.t, err)
 		var keyValues []value.Value
 		for _, position := range conflict.Table.Primary.Positions {
