@@ -131,7 +131,7 @@ func (r draftRows) ChangeChild(table *schema.Table, before, after []value.Value,
 // RefuseChange leaves the refusal to the commit, because the resolution of a later conflict can delete the child.
 func (draftRows) RefuseChange(*schema.ForeignKey, []value.Value, bool) error { return nil }
 
-func (r draftRows) GetOwnership() cascade.Ownership { return r.transaction }
+func (r draftRows) GetCommittedRows() cascade.CommittedRows { return r.transaction }
 
 // keepUniqueHolders keeps the remaining rows of each resolved unique conflict. It refuses a bulk deletion of every row
 // that shares a value: resolving them one by one would have left the last.

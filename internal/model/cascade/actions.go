@@ -20,13 +20,7 @@ type Rows interface {
 	// RefuseChange is called if the change of parent leaves a row that refers to it by key. isShared is true if
 	// another row has the same UNIQUE value.
 	RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error
-	GetOwnership() Ownership
-}
-
-// Ownership says which parent a child was written for. store.Transaction implements it.
-type Ownership interface {
-	HasLostParent(key *schema.ForeignKey, child []value.Value) (bool, error)
-	BelongsToAny(key *schema.ForeignKey, child []value.Value, parents ...[]value.Value) (bool, error)
+	GetCommittedRows() CommittedRows
 }
 
 // Path is the foreign keys by which a cascade reached a row. It is zero for the row at which it starts.
@@ -75,7 +69,7 @@ func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, af
 		path.updatedKeys = append(slices.Clip(path.updatedKeys), key)
 	}
 	return visitChildren(rows, key, reference, func(child []value.Value) error {
-		if isDependent, err := isDependentChild(rows.GetOwnership(), key, child, after, holders); err != nil || !isDependent {
+		if isDependent, err := isDependentChild(rows.GetCommittedRows(), key, child, after, holders); err != nil || !isDependent {
 			return err
 		}
 		changed, fits := computeChild(key, action, child, after)
@@ -90,22 +84,22 @@ func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, af
 const maxComparedHolderCount = 4
 
 // isDependentChild reports whether child belongs to parent, which has left a value, and to none of the value's other holders.
-func isDependentChild(ownership Ownership, key *schema.ForeignKey, child, parent []value.Value, holders [][]value.Value) (bool, error) {
+func isDependentChild(committed CommittedRows, key *schema.ForeignKey, child, parent []value.Value, holders [][]value.Value) (bool, error) {
 	if len(holders) == 0 {
-		hasLostParent, err := ownership.HasLostParent(key, child)
+		hasLostParent, err := HasLostParent(committed, key, child)
 		return !hasLostParent, err
 	}
-	if keepsParent, err := ownership.BelongsToAny(key, child, holders...); err != nil || keepsParent {
+	if keepsParent, err := belongsToAny(committed, key, child, holders...); err != nil || keepsParent {
 		return false, err
 	}
-	return ownership.BelongsToAny(key, child, parent)
+	return belongsToAny(committed, key, child, parent)
 }
 
 func hasDependentChild(rows Rows, key *schema.ForeignKey, reference []byte, parent []value.Value, holders [][]value.Value) (found bool, _ error) {
 	for _, limit := range []int{1, 0} { // without an open conflict, the first child decides
 		children, err := rows.FindRows(key.Child, key.ChildIndex, reference, limit)
 		for index := 0; index < len(children) && err == nil && !found; index++ {
-			found, err = isDependentChild(rows.GetOwnership(), key, children[index], parent, holders)
+			found, err = isDependentChild(rows.GetCommittedRows(), key, children[index], parent, holders)
 		}
 		if err != nil || found || len(children) == 0 {
 			return found, err

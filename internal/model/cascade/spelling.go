@@ -27,7 +27,7 @@ func ApplySpelling[R Rows](rows R, table *schema.Table, before, after []value.Va
 			if !fits || slices.EqualFunc(child, changed, func(left, right value.Value) bool { return bytes.Equal(left, right) }) {
 				return nil
 			}
-			if isDependent, err := rows.GetOwnership().BelongsToAny(key, child, after); err != nil || !isDependent {
+			if isDependent, err := belongsToAny(rows.GetCommittedRows(), key, child, after); err != nil || !isDependent {
 				return err
 			}
 			return rows.ChangeChild(key.Child, child, changed, path)

@@ -183,7 +183,7 @@ func (w rowWriter) checkMovedReferences(table *schema.Table, before, after []val
 		if reference := cascade.EncodeReference(key, after); !w.checksForeignKeys || reference == "" || reference != cascade.EncodeReference(key, before) {
 			continue
 		}
-		if hasLostParent, err := w.source.HasLostParent(key, before); err != nil || hasLostParent {
+		if hasLostParent, err := cascade.HasLostParent(w.source.Transaction, key, before); err != nil || hasLostParent {
 			return cmp.Or(err, newLostParentError(key, before))
 		}
 	}
@@ -216,7 +216,7 @@ func (w rowWriter) ChangeChild(table *schema.Table, before, after []value.Value,
 	return w.writeRow(table, before, after)
 }
 
-func (w rowWriter) GetOwnership() cascade.Ownership { return w.source.Transaction }
+func (w rowWriter) GetCommittedRows() cascade.CommittedRows { return w.source.Transaction }
 
 func (rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error {
 	if isShared {

@@ -38,7 +38,7 @@ type localCommit struct {
 	isSerial bool
 	// acceptedParentCount counts the foreign_key conflicts that the schema changes open and the operations close.
 	acceptedParentCount int
-	keptConflicts       []keptConflict
+	keptConflicts       derive.KeptConflicts
 
 	result CommitResult
 	err    error
@@ -130,7 +130,7 @@ func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 
 // validateConstraints fails if applied, the effect of the commit on before, opens a conflict that is refused.
 func (c *localCommit) validateConstraints(before derive.State, applied *derive.Delta) error {
-	keptCounts, err := c.countKeptConflicts(before, applied.After)
+	keptCounts, err := c.keptConflicts.CountOpened(before, applied.After)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/marking"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -30,7 +31,8 @@ type operationBuilder struct {
 	operation         commit.Operation
 	after             []value.Value
 	computedPositions []int
-	copies            copyMarker
+	copyState         copyState
+	copyMarker        marking.CopyMarker
 	draft             merge.Draft
 
 	// movedOperations holds, by birth key, the encoded operations of draftMovedRows. movedKeys lists, in order, those that are not added yet.
@@ -88,7 +90,7 @@ func (b *operationBuilder) finishCommit(err error) error {
 
 func (b *operationBuilder) startTable(table commit.TableID) {
 	b.table, b.rows, b.expected = b.transaction.pending.catalog.Tables[table], b.local.base.NewRowReader(table), new(kv.Run)
-	b.copies = copyMarker{Transaction: b.transaction}
+	b.copyState, b.copyMarker = b.transaction.newCopyState(), marking.CopyMarker{State: &b.copyState}
 }
 
 // addRow adds an entry of the write set. written is the row's values, or nil if it is deleted.
@@ -187,7 +189,9 @@ func (b *operationBuilder) draftShownRow(draft *merge.Draft, key, written []byte
 	if intent.movedTo != nil {
 		newKey = intent.movedTo
 		written, _ = writes.Get(kv.GetRowSpace(b.table.ID), newKey)
-		err = b.local.keepMovedConflicts(b.table, before, key, newKey)
+		if b.local.base.GetTableCounts(b.table.ID).Conflicts > 0 {
+			err = b.local.keptConflicts.AddMoved(b.local.base.state, b.table, before, key, newKey)
+		}
 	} else if intent.isRemoved {
 		written = nil
 	}
@@ -219,7 +223,7 @@ func (b *operationBuilder) draftInsert(draft *merge.Draft, key, written []byte) 
 
 // addOperation adds b.operation to the commit.
 func (b *operationBuilder) addOperation() error {
-	_, err := b.copies.markOperation(&b.operation)
+	_, err := b.copyMarker.MarkOperation(&b.operation)
 	b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 	b.local.commit.OperationCount++
 	return err
@@ -235,6 +239,6 @@ func (b *operationBuilder) finishTable() error {
 	}
 	inMemory.AddRun(target, b.expected)
 	b.table = nil
-	b.copies.close()
+	b.copyState.rows.Close()
 	return b.rows.Close()
 }

@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
 
@@ -68,7 +69,7 @@ type Savepoint struct {
 	// expected, spilled and keptConflicts are as in localCommit; see setOperations.
 	expected      expectedRows
 	spilled       *spilledBody
-	keptConflicts []keptConflict
+	keptConflicts derive.KeptConflicts
 }
 
 // Kinds of space that exist only in a write set.

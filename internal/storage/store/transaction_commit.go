@@ -61,7 +61,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 			return CommitResult{}, err
 		}
 	}
-	if err := t.deleteHiddenCopies(options.Kind); err != nil {
+	if err := t.deleteStaleCopies(options.Kind); err != nil {
 		return CommitResult{}, err
 	}
 	local, err := t.buildCommit(options)

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/marking"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 )
@@ -56,10 +57,12 @@ func (t *Transaction) markOperations(local *localCommit) error {
 		}
 		local.acceptedParentCount += result.AdoptedCount
 		for _, orphan := range result.Orphans {
-			local.keepConflict(orphan.ForeignKey.Child, derive.GetForeignKeyConflict(orphan.ForeignKey), orphan.Reference, orphan.PrimaryKey)
+			local.keptConflicts.Add(orphan.ForeignKey.Child, derive.GetForeignKeyConflict(orphan.ForeignKey), orphan.Reference, orphan.PrimaryKey)
 		}
 	}
-	return t.markDraftedDeletions(&local.commit)
+	copies := t.newCopyState()
+	defer copies.rows.Close()
+	return marking.MarkDraftedDeletions(&copies, &local.commit)
 }
 
 // findImportedTable returns the table of a large commit that needs marks, if marking.Request.MarkInserts can add them, or else nil.
@@ -170,4 +173,29 @@ func (r *RowReaders) FindRowIDs(table *schema.Table, index *schema.Index, prefix
 		return err
 	}
 	return visit(id)
+}
+
+// HasConflicts reports whether table has an open conflict in the snapshot.
+func (t *Transaction) HasConflicts(table commit.TableID) bool {
+	return t.view.GetTableCounts(table).Conflicts > 0
+}
+
+// ListParents is View.ListParents in the snapshot.
+func (t *Transaction) ListParents(key *schema.ForeignKey, reference []byte) ([]uint32, error) {
+	return t.view.ListParents(key, reference)
+}
+
+// VisitCommittedRow calls visit with the snapshot's versions of the row that now has values, unless the transaction inserted that row.
+func (t *Transaction) VisitCommittedRow(table *schema.Table, values []value.Value, visit func(*merge.Row) error) error {
+	presentKey := t.findSnapshotKey(table.ID, table.AppendKey(nil, table.Primary, values))
+	if presentKey == nil {
+		return nil
+	}
+	rows := t.view.NewRowReaders()
+	defer rows.Close()
+	id, record, err := rows.GetShownRow(table.ID, presentKey)
+	if err != nil || record == nil {
+		return err
+	}
+	return visit(record.SelectRow(id.Generation))
 }
