@@ -20,64 +20,41 @@ type Branch struct {
 	Merges map[causal.Dot]causal.Vector
 }
 
-func (r *storeRepair) loadNodeHistory() (err error) {
-	if r.Branch != nil {
-		r.nodeHistory, err = loadHistory(r.Branch.Node)
-		for _, head := range r.Branch.Base {
-			r.addCommit(head).isOfOtherStore = true
-		}
-	}
-	return err
-}
-
 // isMergedCommit reports whether dot is a commit of the branch that a merge holds.
-func (r *storeRepair) isMergedCommit(dot causal.Dot) bool {
-	return r.Branch != nil && r.Branch.Merges[r.replacements[dot]] != nil
-}
-
-// isReplacedOnNode reports whether a repair of the branch's node has lost dot or given it a new ID.
-func (r *storeRepair) isReplacedOnNode(dot causal.Dot) bool {
-	return slices.ContainsFunc(r.nodeHistory.Lost, func(lost CommitRange) bool { return lost.contains(dot) }) ||
-		slices.ContainsFunc(r.nodeHistory.Rewritten, func(rewritten RewrittenCommit) bool { return rewritten.Original == dot })
-}
-
-// isBasedOnReplacedCommit reports whether the target is a branch that its node can never merge.
-func (r *storeRepair) isBasedOnReplacedCommit() bool {
-	return r.Branch != nil && slices.ContainsFunc(r.Branch.Base, func(head causal.Dot) bool {
-		return !r.Branch.Node.GetGraph().Covers(head) && r.isReplacedOnNode(head)
-	})
+func (p *plan) isMergedCommit(dot causal.Dot) bool {
+	return p.branch != nil && p.branch.Merges[p.replacements[dot]] != nil
 }
 
 // addBranchReplacements replaces each rewritten commit of a branch's base with the node's, and each merged commit
 // with the first merge that holds it.
-func (r *storeRepair) addBranchReplacements() {
-	if r.Branch == nil {
+func (p *plan) addBranchReplacements() {
+	if p.branch == nil {
 		return
 	}
 	// A later repair can have rewritten a commit again.
-	for _, rewritten := range slices.Backward(r.nodeHistory.Rewritten) {
-		if replacement := r.translateDot(rewritten.Commit); !replacement.IsZero() {
-			r.replacements[rewritten.Original] = replacement
-			delete(r.salvaged, rewritten.Original) // it is there if the record of its epoch is unreadable
+	for _, rewritten := range slices.Backward(p.nodeHistory.Rewritten) {
+		if replacement := p.translateDot(rewritten.Commit); !replacement.IsZero() {
+			p.replacements[rewritten.Original] = replacement
+			delete(p.salvaged, rewritten.Original) // it is there if the record of its epoch is unreadable
 		}
 	}
-	r.merged = maps.Clone(r.salvaged)
-	graph, held := r.buildOriginalGraph(), r.getCoverage()
+	p.merged = maps.Clone(p.salvaged)
+	graph, held := p.evidence.BuildOriginalGraph(), p.evidence.GetHeldCoverage()
 	countMerged := func(mergeCommit causal.Dot) int64 {
-		return causal.CountCommits(graph.Expand(r.Branch.Merges[mergeCommit]).ListMissing(held))
+		return causal.CountCommits(graph.Expand(p.branch.Merges[mergeCommit]).ListMissing(held))
 	}
-	for _, mergeCommit := range slices.SortedFunc(maps.Keys(r.Branch.Merges), func(left, right causal.Dot) int {
+	for _, mergeCommit := range slices.SortedFunc(maps.Keys(p.branch.Merges), func(left, right causal.Dot) int {
 		return cmp.Or(cmp.Compare(countMerged(right), countMerged(left)), left.Compare(right))
 	}) {
-		for _, merged := range graph.Expand(r.Branch.Merges[mergeCommit]).ListMissing(held) {
-			if evidence := r.epochs[merged.Epoch]; evidence == nil || r.getLastHeldElsewhere(merged.Epoch) >= merged.Last {
+		for _, merged := range graph.Expand(p.branch.Merges[mergeCommit]).ListMissing(held) {
+			if known := p.evidence.Epochs[merged.Epoch]; known == nil || p.evidence.GetLastHeldElsewhere(merged.Epoch) >= merged.Last {
 				continue // a commit of another copy of the branch, or of its base
 			}
 			for dot := (causal.Dot{Epoch: merged.Epoch, Sequence: merged.First}); dot.Sequence <= merged.Last; dot.Sequence++ {
-				r.replacements[dot] = mergeCommit
-				delete(r.salvaged, dot)
+				p.replacements[dot] = mergeCommit
+				delete(p.salvaged, dot)
 			}
 		}
 	}
-	maps.DeleteFunc(r.merged, func(dot causal.Dot, _ *salvagedCommit) bool { return r.salvaged[dot] != nil })
+	maps.DeleteFunc(p.merged, func(dot causal.Dot, _ *salvagedCommit) bool { return p.salvaged[dot] != nil })
 }

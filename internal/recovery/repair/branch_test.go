@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/history/historytest"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/store/storetest"
 )
 
@@ -23,14 +24,15 @@ func TestCommitRewrittenOnTheNodeIsNotBranchWork(t *testing.T) {
 		"two repairs": {{Original: original, Commit: intermediate}, {Original: intermediate, Commit: replacement}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := &storeRepair{
-				Options: Options{Branch: &Branch{}}, target: node.Store, nodeHistory: Report{Rewritten: rewritten},
-				salvaged: map[causal.Dot]*salvagedCommit{original: {}, branchCommit: {}}, replacements: map[causal.Dot]causal.Dot{},
-			}
-			r.addBranchReplacements()
-			require.Equal(t, []causal.Dot{branchCommit}, slices.Collect(maps.Keys(r.salvaged)))
-			require.Equal(t, replacement, r.translateDot(original))
-			require.Empty(t, r.merged)
+			scanned := evidence.New(evidence.Options{Node: "laptop@audit", IsBranch: true})
+			scanned.SetHeld(node.Store.GetGraph().ListRecords())
+			scanned.Commits = map[causal.Dot]*evidence.Commit{original: {}, branchCommit: {}}
+			planned, err := makePlan(planInput{evidence: scanned, branch: &Branch{}, nodeHistory: Report{Rewritten: rewritten}})
+			require.NoError(t, err)
+			require.Len(t, scanned.Commits, 2, "makePlan changed its input")
+			require.Equal(t, []causal.Dot{branchCommit}, slices.Collect(maps.Keys(planned.salvaged)))
+			require.Equal(t, replacement, planned.translateDot(original))
+			require.Empty(t, planned.merged)
 		})
 	}
 }

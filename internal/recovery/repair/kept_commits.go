@@ -1,16 +1,12 @@
 package repair
 
 import (
-	"cmp"
-	"errors"
-	"maps"
 	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/merge"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/commitlog"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
@@ -19,15 +15,15 @@ const keptPositionCount = 1 << 32
 
 // reserveKeptPositions precedes the first entry of the target's log.
 func (r *storeRepair) reserveKeptPositions() error {
-	return r.runMergeJob(func(job *store.MergeJob) error {
+	return r.target.runMergeJob(func(job *store.MergeJob) error {
 		job.Admission.SkippedPositionCount = keptPositionCount
 		return nil
 	})
 }
 
 // restoreKeptCommits adds the readable commits of kept to the start of the target's log.
-func (r *storeRepair) restoreKeptCommits(kept commitlog.RangeSet) error {
-	entries, err := r.loadLogEntries(r.damaged, func(stored causal.Range) bool { return kept[stored.Epoch].Overlaps(stored) })
+func (r *logRestoration) restoreKeptCommits(kept commitlog.RangeSet) error {
+	entries, err := evidence.LoadLogEntries(r.ctx, r.damaged, func(stored causal.Range) bool { return kept[stored.Epoch].Overlaps(stored) })
 	if err != nil {
 		return err
 	}
@@ -39,7 +35,7 @@ func (r *storeRepair) restoreKeptCommits(kept commitlog.RangeSet) error {
 	}
 	for index, entry := range entries {
 		var selected commit.Batch
-		for _, read := range entry.decodeCommits() {
+		for _, read := range entry.DecodeCommits() {
 			// A commit must follow those of its dependencies that the log has.
 			if kept[read.Dot.Epoch].Contains(read.Dot) && !added.Covers(read.Dot) && !slices.ContainsFunc(read.Parents, isLogged) {
 				selected.Commits = append(selected.Commits, read)
@@ -58,11 +54,11 @@ func (r *storeRepair) restoreKeptCommits(kept commitlog.RangeSet) error {
 }
 
 // listKeptCommits returns the commits that the damaged store retained, and that precede the first of their epoch which the target's log can have.
-func (r *storeRepair) listKeptCommits() commitlog.RangeSet {
+func (r *logRestoration) listKeptCommits() commitlog.RangeSet {
 	kept := commitlog.RangeSet{}
 	for _, record := range r.target.GetGraph().ListRecords() {
-		if evidence := r.epochs[record.Epoch]; evidence != nil && evidence.record.GetLastExpired() < record.GetLastExpired() {
-			kept[record.Epoch] = causal.Range{Epoch: record.Epoch, First: evidence.record.GetLastExpired() + 1, Last: record.GetLastExpired()}
+		if known := r.evidence.Epochs[record.Epoch]; known != nil && known.Record.GetLastExpired() < record.GetLastExpired() {
+			kept[record.Epoch] = causal.Range{Epoch: record.Epoch, First: known.Record.GetLastExpired() + 1, Last: record.GetLastExpired()}
 		}
 	}
 	return kept
@@ -84,8 +80,8 @@ func splitConsecutive(commits []commit.Commit) (batches []commit.Batch) {
 	return batches
 }
 
-func (r *storeRepair) writeKeptCommits(batches []commit.Batch, position uint64) error {
-	return r.runMergeJob(func(job *store.MergeJob) error {
+func (r *logRestoration) writeKeptCommits(batches []commit.Batch, position uint64) error {
+	return r.target.runMergeJob(func(job *store.MergeJob) error {
 		job.Admission.FirstEntryPosition = &position
 		for _, batch := range batches {
 			for index := range batch.Commits {
@@ -100,48 +96,4 @@ func (r *storeRepair) writeKeptCommits(batches []commit.Batch, position uint64) 
 		}
 		return nil
 	})
-}
-
-// restoreKeptRecords adds the readable history records of the commits in kept to the target's rows. It serves a store that does not open.
-func (r *storeRepair) restoreKeptRecords(kept commitlog.RangeSet) error {
-	type recordSet = map[merge.Stamp][]byte // of encoded records
-	recordsByRow := map[commit.TableID]map[string]recordSet{}
-	err := r.scanRows(func(row derive.RowID, _ *merge.Record, _ []merge.Version, records []merge.Supersession) {
-		for _, record := range records {
-			if !kept[record.By.Dot.Epoch].Contains(record.By.Dot) {
-				continue
-			}
-			if recordsByRow[row.Table] == nil {
-				recordsByRow[row.Table] = map[string]recordSet{}
-			}
-			if recordsByRow[row.Table][row.Key] == nil {
-				recordsByRow[row.Table][row.Key] = recordSet{}
-			}
-			var history merge.History
-			if history.Add(record); history.GetSize() > len(recordsByRow[row.Table][row.Key][record.By]) {
-				recordsByRow[row.Table][row.Key][record.By] = history.Append(nil)
-			}
-		}
-	}, nil)
-	for table, rows := range recordsByRow {
-		err = errors.Join(err, r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) {
-			var encoded []byte
-			received, _ := merge.DecodeHistory(nil, row.History.Append(nil)) // a peer keeps the tombstones of open conflicts
-			for _, record := range received {
-				delete(rows[key], record.By)
-			}
-			for _, by := range slices.SortedFunc(maps.Keys(rows[key]), func(left, right merge.Stamp) int { return cmp.Compare(left.Clock, right.Clock) }) {
-				encoded = append(encoded, rows[key][by]...)
-				for index, presence := range row.GetPresence() {
-					if presence.Dot == by.Dot {
-						row.Versions[index].Clock = max(presence.Clock, by.Clock) // a marker becomes a tombstone again
-					}
-				}
-			}
-			if len(row.Versions) > 0 {
-				row.History.SetInline(row.History.Append(encoded))
-			}
-		}))
-	}
-	return err
 }

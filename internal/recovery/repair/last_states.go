@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/derive"
 )
 
@@ -37,7 +38,7 @@ func (s *lastState) addState(state *merge.Record, hasRecords bool) {
 }
 
 // restoreLastStates is restoreTable for the target's rows that are deleted or lack a superseded value, from the files of a store that does not open.
-func (r *storeRepair) restoreLastStates() error {
+func (r *historyRestoration) restoreLastStates() error {
 	target := r.target.AcquireView()
 	defer target.Release()
 	states := map[derive.RowID]*lastState{}
@@ -55,7 +56,7 @@ func (r *storeRepair) restoreLastStates() error {
 			return err
 		}
 	}
-	err := r.scanRows(func(id derive.RowID, state *merge.Record, _ []merge.Version, records []merge.Supersession) {
+	err := evidence.ScanRows(r.ctx, r.damaged, func(id derive.RowID, state *merge.Record, _ []merge.Version, records []merge.Supersession) {
 		if last := states[id]; last != nil && state != nil {
 			last.addState(state, len(records) > 0)
 		}
@@ -63,7 +64,7 @@ func (r *storeRepair) restoreLastStates() error {
 	if err != nil {
 		return err
 	}
-	h := historyRestoration{storeRepair: r, sourceSet: r.getMentionedCoverage(), targetSet: r.getCoverage()}
+	h := historyJoin{historyRestoration: r, sourceSet: r.evidence.GetMentionedCoverage(), targetSet: r.target.getCoverage()}
 	restored, readers := map[commit.TableID]map[string]*merge.Record{}, target.NewRowReaders()
 	defer readers.Close()
 	for id, last := range states {
@@ -74,7 +75,7 @@ func (r *storeRepair) restoreLastStates() error {
 			r.unreadableRows[id] = true
 			continue
 		}
-		records, _ := merge.DecodeHistory(nil, stored.History.Append(nil)) // scanRows has decoded them
+		records, _ := merge.DecodeHistory(nil, stored.History.Append(nil)) // ScanRows has decoded them
 		row, err := readers.GetRow(id.Table, []byte(id.Key))
 		if err != nil {
 			return err
@@ -90,7 +91,7 @@ func (r *storeRepair) restoreLastStates() error {
 		}
 	}
 	for table, rows := range restored {
-		if err := h.writeRows(table, rows); err != nil {
+		if err := h.target.writeRows(table, rows); err != nil {
 			return err
 		}
 	}

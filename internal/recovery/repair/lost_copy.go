@@ -13,8 +13,8 @@ import (
 // A migration copies a table or column and then drops it. If the copy is lost, repeating the drop would hide the only data.
 
 // isLostOrIncomplete takes the predecessor of the commit that is rewritten next.
-func (r *storeRepair) isLostOrIncomplete(dot causal.Dot) bool {
-	if r.target.GetGraph().Covers(dot) || dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) {
+func (r *rewriter) isLostOrIncomplete(dot causal.Dot) bool {
+	if r.target.GetGraph().Covers(dot) || dot.Sequence <= r.evidence.GetLastHeldElsewhere(dot.Epoch) {
 		return false
 	}
 	last := r.report.Rewritten[max(0, len(r.report.Rewritten)-1):]
@@ -29,7 +29,7 @@ type droppedObject struct {
 
 // protectSources keeps change from hiding what a lost commit can have copied, and reports whether change must be omitted for that. If a commit
 // of later needs the name that a drop frees, it instead edits change.Seen, so that a schema conflict holds each row.
-func (r *storeRepair) protectSources(change schema.Change, later []*salvagedCommit) (isOmitted bool) {
+func (r *rewriter) protectSources(change schema.Change, later []*salvagedCommit) (isOmitted bool) {
 	if slices.Contains([]schema.Kind{schema.KindAcceptDrop, schema.KindConfirmDrop, schema.KindEraseDropped}, change.Kind) {
 		return r.isProtected(change.Table, change.Column)
 	}
@@ -53,11 +53,11 @@ func (r *storeRepair) protectSources(change schema.Change, later []*salvagedComm
 	return false
 }
 
-func (r *storeRepair) isProtected(table commit.TableID, column commit.ColumnID) bool {
+func (r *rewriter) isProtected(table commit.TableID, column commit.ColumnID) bool {
 	return slices.Contains(r.protected, droppedObject{table, column}) || slices.Contains(r.protected, droppedObject{table: table})
 }
 
-func (r *storeRepair) existedAtLoss(object droppedObject) bool {
+func (r *rewriter) existedAtLoss(object droppedObject) bool {
 	if r.catalogAtLoss == nil {
 		return false
 	}
@@ -71,7 +71,7 @@ func (o droppedObject) isRestoredBy(change schema.Change) bool {
 
 func containsChange(commits []*salvagedCommit, isMatch func(schema.Change) bool) bool {
 	return slices.ContainsFunc(commits, func(salvaged *salvagedCommit) bool {
-		changes, _ := schema.DecodeChanges(salvaged.header.Schema) // rewriteCommit returns the error
+		changes, _ := schema.DecodeChanges(salvaged.Header.Schema) // rewriteCommit returns the error
 		return slices.ContainsFunc(changes, isMatch)
 	})
 }

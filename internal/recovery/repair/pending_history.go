@@ -2,6 +2,7 @@ package repair
 
 import (
 	"meshdb/internal/model/commit"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/sync/statesync"
 )
@@ -9,16 +10,16 @@ import (
 // A peer whose history is pending gives the target rows without their commits. The damaged log can hold the only copy of those.
 
 // restorePendingCommits fills the gaps of the target's log, up to the first commit that is unreadable.
-func (r *storeRepair) restorePendingCommits() error {
+func (r *logRestoration) restorePendingCommits() error {
 	gaps := r.target.GetGaps()
-	if r.Branch != nil || len(gaps) == 0 {
+	if r.evidence.IsBranch || len(gaps) == 0 {
 		return nil
 	}
-	entries, err := r.loadLogEntries(r.damaged, gaps.Overlaps)
+	entries, err := evidence.LoadLogEntries(r.ctx, r.damaged, gaps.Overlaps)
 	if err != nil {
 		return err
 	}
-	replica, err := statesync.OpenReplica(r.target)
+	replica, err := statesync.OpenReplica(r.target.Store)
 	// Only the first gap can be filled.
 	for index := 0; err == nil && index < len(gaps) && len(r.target.GetGaps()) == len(gaps)-index; index++ {
 		err = r.backfillGap(replica, gaps[index], entries)
@@ -26,12 +27,12 @@ func (r *storeRepair) restorePendingCommits() error {
 	return err
 }
 
-func (r *storeRepair) backfillGap(replica *statesync.Replica, gap *commitlog.Gap, entries []*logEntry) error {
+func (r *logRestoration) backfillGap(replica *statesync.Replica, gap *commitlog.Gap, entries []*evidence.LogEntry) error {
 	var segments []*commit.Segment
 	byteCount := 0
 	for index, entry := range entries {
 		var selected commit.Batch
-		for _, read := range entry.decodeCommits() {
+		for _, read := range entry.DecodeCommits() {
 			// An error means that a dependency is unreadable.
 			if remaining, removed, err := gap.Remove([]commit.Commit{read}); err == nil {
 				gap, selected.Commits = remaining, append(selected.Commits, removed...)

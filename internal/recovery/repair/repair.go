@@ -4,6 +4,8 @@
 // damaged files. A commit of this node that is unreadable, or follows one that is, cannot keep its place in the
 // hash chain, so its operations become a new commit.
 //
+// Package evidence scans the files, makePlan decides from that alone what to rewrite, and a rewriter applies the plan.
+//
 // Invariants:
 //   - The damaged store stays in place until its replacement has been verified, and is then moved, never deleted.
 //   - A rewritten commit supersedes only the versions that the original did, so a concurrent edit still conflicts.
@@ -17,7 +19,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
-	"meshdb/internal/model/schema"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -75,68 +77,46 @@ func (r *Replacement) Discard() error {
 // storeRepair is one run of Prepare.
 type storeRepair struct {
 	Options
-	ctx     context.Context
-	damaged damage.Directory
-	target  *store.Store // the replacement; nil while it is closed
-	// hasNewBase is true if target did not start as a copy of the damaged store.
-	hasNewBase bool
-	report     Report
+	ctx      context.Context
+	damaged  damage.Directory
+	evidence *evidence.Evidence
+	target   targetStore
+	report   Report
 	// nodeHistory is that of a branch's node; see historyKey.
-	nodeHistory          Report
-	initialFormatVersion uint64
-	formatVersion        uint64 // of the damaged store, or zero if that is unreadable
-	// lastCommits holds each commit that the watermark or a finding names as the last of this disk's node.
-	lastCommits []causal.Dot
-	// commitCount is how many commits the damaged store has held, at least.
-	commitCount uint64
-
-	epochs map[causal.Epoch]*epochEvidence
-	// salvaged holds what is readable of the commits that target lacks.
-	salvaged map[causal.Dot]*salvagedCommit
-	// merged holds the same of a branch's commits that its node has merged.
-	merged map[causal.Dot]*salvagedCommit
-	// unreadableRows lists rows of the target whose history restoreHistory could not read.
-	unreadableRows map[derive.RowID]bool
-	// replacements maps a commit that target lacks to the one that has its operations.
-	replacements map[causal.Dot]causal.Dot
-	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
-	catalogAtLoss *schema.Catalog
-	protected     []droppedObject
-	// lastClock is the last result of assignClock.
-	lastClock causal.Clock
+	nodeHistory Report
 }
 
 // Prepare checks a store. It returns a replacement, or nil if the store needs none.
 func Prepare(ctx context.Context, options Options) (*Replacement, error) {
 	r := &storeRepair{
 		Options: options, ctx: ctx, damaged: damage.Directory{FileSystem: options.Store.FileSystem, Path: options.Store.Directory},
-		epochs: map[causal.Epoch]*epochEvidence{}, salvaged: map[causal.Dot]*salvagedCommit{}, replacements: map[causal.Dot]causal.Dot{},
-		report: NewReport(), unreadableRows: map[derive.RowID]bool{},
+		evidence: evidence.New(evidence.Options{Node: options.Store.Node, IsBranch: options.Branch != nil, HasPeer: options.Sync != nil}),
+		target:   targetStore{ctx: ctx}, report: NewReport(),
 	}
 	r.Store.Directory = r.damaged.GetReplacement().Path
 	if err := r.buildReplacement(); err != nil || len(r.report.Problems) == 0 {
 		return nil, errors.Join(err, r.discardTarget())
 	}
 	r.report.KeptDirectory = options.KeptDirectory
-	if r.formatVersion < kv.FormatVersion {
-		r.report.MigratedFromFormat = r.formatVersion
+	if r.evidence.FormatVersion < kv.FormatVersion {
+		r.report.MigratedFromFormat = r.evidence.FormatVersion
 	}
-	return &Replacement{r.report, r.target, r.hasNewBase, r.getOriginalCoverage(), r.initialFormatVersion, r.damaged}, nil
+	return &Replacement{r.report, r.target.Store, r.evidence.HasNewBase, r.getOriginalCoverage(), r.evidence.InitialFormatVersion, r.damaged}, nil
 }
 
-func (r *storeRepair) buildReplacement() error {
-	if err := r.loadNodeHistory(); err != nil {
-		return err
+func (r *storeRepair) buildReplacement() (err error) {
+	if r.Branch != nil {
+		r.evidence.AddBranchBase(r.Branch.Base)
+		if r.nodeHistory, err = loadHistory(r.Branch.Node); err != nil {
+			return err
+		}
 	}
 	isUsable, err := r.openClone()
 	if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
-	steps := []func() error{
-		r.loadEpochs, r.syncWithPeer, r.restorePendingCommits, r.restoreCommits, r.restoreHistory,
-		r.salvageRows, r.rewriteCommits, r.restoreSupersededValues, r.saveHistory, r.finishTarget,
-	}
-	if r.hasNewBase = !isUsable; r.hasNewBase {
+	steps := []func() error{r.scanEpochs, r.syncWithPeer, r.restoreLogAndHistory, r.salvageCommits, r.saveHistory, r.finishTarget}
+	if r.evidence.HasNewBase = !isUsable; !isUsable {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}
 	for _, runStep := range steps {
@@ -147,103 +127,60 @@ func (r *storeRepair) buildReplacement() error {
 	return nil
 }
 
-func (r *storeRepair) discardTarget() (err error) {
-	if r.target != nil {
-		err, r.target = r.target.Close(), nil
-	}
-	return errors.Join(err, r.Store.FileSystem.RemoveAll(r.Store.Directory))
+func (r *storeRepair) scanEpochs() error {
+	isLastCommitKnown, err := r.evidence.ScanEpochs(r.ctx, r.damaged)
+	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.evidence.HasNewBase && !isLastCommitKnown
+	return err
 }
 
-// openClone opens a copy of the store, lets it repair itself, and reports whether it is consistent.
-func (r *storeRepair) openClone() (isUsable bool, err error) {
-	if err := errors.Join(r.damaged.FinishReplacement(), r.discardTarget(), r.damaged.CloneTo(r.damaged.GetReplacement())); err != nil {
-		return false, err
+// restoreLogAndHistory gives the target all that it can take under the original commit IDs.
+func (r *storeRepair) restoreLogAndHistory() error {
+	log := logRestoration{ctx: r.ctx, damaged: r.damaged, evidence: r.evidence, target: r.target}
+	if err := log.restorePendingCommits(); err != nil {
+		return err
 	}
-	r.target, err = store.Open(r.Store)
-	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
-		// An earlier start, or this one, can have rolled back the write-ahead log before it failed.
-		recorded, err := r.damaged.GetReplacement().ReadFindings()
-		recorded = slices.DeleteFunc(recorded, func(known damage.Finding) bool { return known.File == finding.File })
-		for _, finding := range append(recorded, finding) {
-			r.addFinding(finding)
-		}
-		return false, err
-	} else if err != nil {
-		return false, err
+	if err := log.restoreCommits(r.BranchStores); err != nil {
+		return err
 	}
-	r.addConfirmations()
-	checkErr := r.target.CheckFiles(r.ctx)
-	isUsable = true
-	for _, finding := range r.target.GetDamage().ListFindings() {
-		r.addFinding(finding)
-		isUsable = isUsable && (finding.Effect == damage.EffectUnverified || finding.Effect == damage.EffectRolledBack && r.Branch == nil)
+	r.report.RestoredCommitCount = log.appliedCount
+	hasSkippedCommits := slices.ContainsFunc(r.target.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 })
+	if r.Branch != nil || !r.evidence.HasNewBase || !hasSkippedCommits {
+		return nil
 	}
-	if len(r.target.GetGraph().GetVector()) == 0 {
-		r.report.Problems, isUsable = append(r.report.Problems, "the store is missing or empty"), false
-		r.report.MayOmitLostCommits = true
+	kept := log.listKeptCommits()
+	if err := log.restoreKeptCommits(kept); err != nil {
+		return err
 	}
-	if r.isBasedOnReplacedCommit() {
-		r.report.Problems, isUsable = append(r.report.Problems, "it is based on commits that a repair of the node has lost or given new IDs"), false
-	}
-	if !isUsable && !kv.IsResourceError(checkErr) {
-		return false, r.ctx.Err()
-	} else if checkErr != nil {
-		return false, checkErr
-	}
-	if r.target.GetDamage().GetRepairCount() > 0 {
-		r.report.Problems = append(r.report.Problems, "redundant or derived data was damaged")
-	}
-	problems, err := r.verifyTarget()
-	if r.report.Problems = append(r.report.Problems, problems...); len(problems) > 0 && r.target.RebuildIndexes() == nil {
-		problems, err = r.verifyTarget()
-	}
-	return len(problems) == 0, err
+	return r.newHistoryRestoration().restoreHistory(kept, r.Store)
 }
 
-func (r *storeRepair) addFinding(finding damage.Finding) {
-	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
-	r.addLastCommit(finding.LastCommit, finding.CommitCount)
-	// Without a watermark, nothing names the commits at the end of a damaged log.
-	if finding.Effect == damage.EffectRolledBack && finding.LastCommit.IsZero() && finding.CommitCount == 0 || finding.Problem == damage.ProblemMissingDatabase {
-		r.report.MayOmitLostCommits = true
-	}
+func (r *storeRepair) newHistoryRestoration() *historyRestoration {
+	return &historyRestoration{ctx: r.ctx, damaged: r.damaged, evidence: r.evidence, target: r.target, unreadableRows: map[derive.RowID]bool{}}
 }
 
-func (r *storeRepair) verifyTarget() (problems []string, err error) {
-	view := r.target.AcquireView()
-	defer view.Release()
-	// A merge reads a branch's commits from its log.
-	if r.Branch != nil && slices.ContainsFunc(r.target.GetGraph().ListRecords(), func(record causal.EpochRecord) bool {
-		return record.Node == r.Store.Node && record.Pruned > 0
-	}) {
-		return []string{"the branch's commits are missing"}, nil
+// salvageCommits rewrites the unsent commits that the target still lacks, and reports each other missing commit.
+func (r *storeRepair) salvageCommits() error {
+	if err := r.evidence.ScanOperations(r.ctx, r.damaged); err != nil {
+		return err
 	}
-	verified, err := view.Verify(r.ctx, nil)
-	return verified.Problems, err
-}
-
-// openNewBase starts over from an empty store or, for a branch, from its node.
-func (r *storeRepair) openNewBase() (err error) {
-	if err = r.discardTarget(); err == nil && r.Branch != nil {
-		_, err = r.Branch.Node.Checkpoint(r.ctx, r.Store.Directory)
-	}
+	r.evidence.AttributeEpochs()
+	planned, err := makePlan(planInput{r.evidence, r.Branch, r.nodeHistory, r.report.MayOmitLostCommits})
 	if err != nil {
 		return err
+	} else if planned.needsPeer && !r.IsOffline {
+		return ErrNeedsPeer
 	}
-	if r.target, err = store.Open(r.Store); err != nil {
+	if err := applyPlan(planned, r.target, &r.report); err != nil || r.Branch != nil {
 		return err
 	}
-	if r.Branch == nil {
-		err = r.reserveKeptPositions()
-	}
-	return errors.Join(err, r.restoreLocalValues())
+	return r.newHistoryRestoration().restoreSupersededValues(planned.salvaged)
 }
 
 func (r *storeRepair) syncWithPeer() error {
 	if r.Sync == nil {
 		return nil
 	}
-	return r.Sync(r.target)
+	return r.Sync(r.target.Store)
 }
 
 func (r *storeRepair) finishTarget() error {
@@ -252,4 +189,14 @@ func (r *storeRepair) finishTarget() error {
 		return fmt.Errorf("the repaired store does not verify, so nothing was replaced: %s", problems[0])
 	}
 	return err
+}
+
+func (r *storeRepair) getOriginalCoverage() causal.Coverage {
+	original := r.evidence.GetMentionedCoverage()
+	for _, rewritten := range slices.Concat(r.nodeHistory.Rewritten, r.report.Rewritten) {
+		if original.Covers(rewritten.Original) {
+			original.Add(rewritten.Commit)
+		}
+	}
+	return original
 }

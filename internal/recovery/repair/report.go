@@ -106,7 +106,7 @@ func (r *storeRepair) saveHistory() error {
 	if r.Branch != nil || len(r.report.Rewritten)+len(r.report.Lost) == 0 {
 		return nil
 	}
-	history, err := loadHistory(r.target)
+	history, err := loadHistory(r.target.Store)
 	if err != nil {
 		return err
 	}
@@ -123,4 +123,10 @@ func ListSalvagedCopies(source *store.Store) (map[causal.Dot]causal.Dot, error) 
 		copies[rewritten.Original] = cmp.Or(copies[rewritten.Commit], rewritten.Commit)
 	}
 	return copies, err
+}
+
+// isReplaced reports whether the repairs of r have lost dot or given it a new ID.
+func (r *Report) isReplaced(dot causal.Dot) bool {
+	return slices.ContainsFunc(r.Lost, func(lost CommitRange) bool { return lost.contains(dot) }) ||
+		slices.ContainsFunc(r.Rewritten, func(rewritten RewrittenCommit) bool { return rewritten.Original == dot })
 }

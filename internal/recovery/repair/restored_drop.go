@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/derive"
 )
 
@@ -14,30 +15,30 @@ import (
 // commit undoes that drop, its replacement makes those writes.
 
 // addOmittedWork adds to each salvaged commit of a branch the writes under the merged drops that it undoes.
-func (r *storeRepair) addOmittedWork() error {
-	if len(r.merged) == 0 {
+func (p *plan) addOmittedWork() error {
+	if len(p.merged) == 0 {
 		return nil
 	}
 	mergesByDropped := map[droppedObject]causal.Dot{}
-	for _, salvaged := range slices.Concat(sortCausally(r.merged), sortCausally(r.salvaged)) {
-		if len(salvaged.header.Schema) == 0 {
+	for _, salvaged := range slices.Concat(sortCausally(p.merged), sortCausally(p.salvaged)) {
+		if len(salvaged.Header.Schema) == 0 {
 			continue
 		}
-		changes, err := schema.DecodeChanges(salvaged.header.Schema)
+		changes, err := schema.DecodeChanges(salvaged.Header.Schema)
 		if err != nil {
 			return err
 		}
-		isMerged := r.merged[salvaged.header.Dot] != nil
+		isMerged := p.merged[salvaged.Header.Dot] != nil
 		for _, change := range changes {
 			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
 				restored := droppedObject{change.Table, change.Column}
 				if mergeCommit, isDropped := mergesByDropped[restored]; isDropped && !isMerged {
-					r.copyOmittedWrites(salvaged, mergeCommit, change.Table, change.Column)
+					p.copyOmittedWrites(salvaged, mergeCommit, change.Table, change.Column)
 				}
 				delete(mergesByDropped, restored)
 			} else if isMerged {
 				for table := range change.Seen {
-					mergesByDropped[droppedObject{table, change.Column}] = r.replacements[salvaged.header.Dot]
+					mergesByDropped[droppedObject{table, change.Column}] = p.replacements[salvaged.Header.Dot]
 				}
 			}
 		}
@@ -47,51 +48,54 @@ func (r *storeRepair) addOmittedWork() error {
 
 // copyOmittedWrites adds to restore the current writes to table, or to its column unless that is zero, of the commits that
 // mergeCommit merged.
-func (r *storeRepair) copyOmittedWrites(restore *salvagedCommit, mergeCommit causal.Dot, table commit.TableID, column commit.ColumnID) {
+func (p *plan) copyOmittedWrites(restore *salvagedCommit, mergeCommit causal.Dot, table commit.TableID, column commit.ColumnID) {
 	type version struct {
 		key       string
 		reference commit.Reference
 	}
 	isSuperseded := map[version]bool{}
-	for _, salvaged := range slices.Concat(sortCausally(r.merged), sortCausally(r.salvaged)) {
-		for row, operation := range salvaged.operations {
-			for reference := range operation.supersedes {
+	for _, salvaged := range slices.Concat(sortCausally(p.merged), sortCausally(p.salvaged)) {
+		for row, operation := range salvaged.Operations {
+			for reference := range operation.Supersedes {
 				if row.Table == table {
 					isSuperseded[version{row.Key, reference}] = true
 				}
 			}
 		}
 	}
-	for dot, merged := range r.merged {
-		if r.replacements[dot] != mergeCommit {
+	restore.Operations = maps.Clone(restore.Operations) // the evidence owns the original
+	for dot, merged := range p.merged {
+		if p.replacements[dot] != mergeCommit {
 			continue
 		}
-		restore.lacksOmittedWork = restore.lacksOmittedWork || !merged.hasHeader || len(merged.operations) < merged.header.OperationCount
-		for row, operation := range merged.operations {
+		restore.lacksOmittedWork = restore.lacksOmittedWork || !merged.HasHeader || len(merged.Operations) < merged.Header.OperationCount
+		for row, operation := range merged.Operations {
 			if row.Table != table {
 				continue
 			}
-			current := &salvagedOperation{maps.Clone(operation.supersedes), map[commit.Reference]commit.Write{}}
+			current := &evidence.Operation{Supersedes: maps.Clone(operation.Supersedes), Writes: map[commit.Reference]commit.Write{}}
 			isOmitted := func(id commit.ColumnID) bool { return column == 0 || id == column }
-			maps.DeleteFunc(current.supersedes, func(reference commit.Reference, _ bool) bool { return !isOmitted(reference.Column) })
-			for reference, write := range operation.writes {
+			maps.DeleteFunc(current.Supersedes, func(reference commit.Reference, _ bool) bool { return !isOmitted(reference.Column) })
+			for reference, write := range operation.Writes {
 				if isOmitted(reference.Column) && !isSuperseded[version{row.Key, reference}] {
-					current.writes[reference] = write
+					current.Writes[reference] = write
 				}
 			}
-			if len(current.writes) > 0 {
+			if len(current.Writes) > 0 {
 				restore.addOperation(row, current)
 			}
 		}
 	}
 }
 
-func (c *salvagedCommit) addOperation(row derive.RowID, added *salvagedOperation) {
-	if existing := c.operations[row]; existing != nil {
-		maps.Copy(existing.supersedes, added.supersedes)
-		maps.Copy(existing.writes, added.writes)
+func (c *salvagedCommit) addOperation(row derive.RowID, added *evidence.Operation) {
+	if existing := c.Operations[row]; existing != nil {
+		united := &evidence.Operation{Supersedes: maps.Clone(existing.Supersedes), Writes: maps.Clone(existing.Writes)}
+		maps.Copy(united.Supersedes, added.Supersedes)
+		maps.Copy(united.Writes, added.Writes)
+		c.Operations[row] = united
 		return
 	}
-	c.operations[row] = added
-	c.header.OperationCount++
+	c.Operations[row] = added
+	c.Header.OperationCount++
 }

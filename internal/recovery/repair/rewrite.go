@@ -11,71 +11,43 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
-// rewriteCommits commits the salvaged commits again, and accounts for every commit that the target still lacks.
-func (r *storeRepair) rewriteCommits() error {
-	r.attributeEpochs()
-	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
-	r.addBranchReplacements()
-	if err := r.addOmittedWork(); err != nil {
-		return err
-	}
-	held, hasUnattributedEpoch := r.getCoverage(), false
-	isEveryCommitNamed := r.commitCount > 0 && r.countUnnamedCommits(nil) == 0
-	var unsent []causal.Range
-	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
-		evidence := r.epochs[epoch]
-		elsewhere := min(r.getLastHeldElsewhere(epoch), evidence.lastSequence)
-		if !r.isReplacedOnNode(causal.Dot{Epoch: epoch, Sequence: held[epoch] + 1}) {
-			r.report.HeldElsewhere = appendRange(r.report.HeldElsewhere, epoch, held[epoch]+1, elsewhere)
-		}
-		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
-			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
-			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !r.isOwnUnsentEpoch(epoch)
-			// Only its record names the epoch that this one continues.
-			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == "" && !isEveryCommitNamed
-		}
-	}
-	// This node's own commits are all known, unless MayOmitLostCommits is set.
-	if r.Branch == nil && !r.report.MayOmitLostCommits {
-		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits(held)
-	}
-	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch
-	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
-		return ErrNeedsPeer
-	}
+// rewriter commits the salvaged commits of a plan again, and adds each to the plan's replacements.
+type rewriter struct {
+	*plan
+	target targetStore
+	report *Report
+	// seen maps a rewritten commit to the target's commits that stand for its parents.
+	seen map[causal.Dot]causal.Coverage
+	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
+	catalogAtLoss *schema.Catalog
+	protected     []droppedObject
+	// lastClock is the last result of assignClock.
+	lastClock causal.Clock
+}
+
+// applyPlan rewrites the salvaged commits in target, and adds the outcome for every missing commit to report.
+func applyPlan(planned *plan, target targetStore, report *Report) error {
+	r := rewriter{plan: planned, target: target, report: report, seen: map[causal.Dot]causal.Coverage{}}
+	report.HeldElsewhere = append(report.HeldElsewhere, planned.heldElsewhere...)
+	report.MayOmitLostCommits, report.UnnamedReceivedCommitCount = planned.mayOmitLostCommits, planned.unnamedReceivedCommitCount
 	sorted := sortCausally(r.salvaged)
 	for index, salvaged := range sorted {
 		if err := r.rewriteCommit(salvaged, sorted[index:]); err != nil {
-			return fmt.Errorf("rewriting commit %s: %w", salvaged.header.Dot, err)
+			return fmt.Errorf("rewriting commit %s: %w", salvaged.Header.Dot, err)
 		}
 	}
-	for _, missing := range unsent {
-		r.reportLostCommits(missing)
+	for _, missing := range planned.unsent {
+		r.reportLostCommits(causal.Range{Epoch: missing.First.Epoch, First: missing.First.Sequence, Last: missing.Last.Sequence})
 	}
 	return nil
 }
 
-// sortCausally returns commits in causal order.
-func sortCausally(commits map[causal.Dot]*salvagedCommit) []*salvagedCommit {
-	sorted := slices.SortedFunc(maps.Values(commits), func(left, right *salvagedCommit) int { return left.header.Dot.Compare(right.header.Dot) })
-	// A commit that is known only from a deletion marker has no clock. It goes just before its successor.
-	nextClocks := map[causal.Epoch]causal.Clock{}
-	for _, salvaged := range slices.Backward(sorted) {
-		header := &salvaged.header
-		if header.Clock <= merge.MaxMarkerChecksum {
-			header.Clock = cmp.Or(nextClocks[header.Dot.Epoch], causal.MaxClock)
-		}
-		nextClocks[header.Dot.Epoch] = header.Clock
-	}
-	slices.SortStableFunc(sorted, func(left, right *salvagedCommit) int { return cmp.Compare(left.header.Clock, right.header.Clock) })
-	return sorted
-}
-
-func (r *storeRepair) reportLostCommits(missing causal.Range) {
+func (r *rewriter) reportLostCommits(missing causal.Range) {
 	for dot := (causal.Dot{Epoch: missing.Epoch, Sequence: missing.First}); dot.Sequence <= missing.Last+1; dot.Sequence++ {
 		if dot.Sequence > missing.Last || !r.replacements[dot].IsZero() {
 			r.report.Lost = appendRange(r.report.Lost, dot.Epoch, missing.First, dot.Sequence-1)
@@ -85,14 +57,14 @@ func (r *storeRepair) reportLostCommits(missing causal.Range) {
 }
 
 // rewriteCommit takes in later the commits that are not yet rewritten, starting with salvaged.
-func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
+func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
 	if err := r.allowTypeMismatches(salvaged); err != nil {
 		return err
 	}
-	header, hasOmittedChanges := &salvaged.header, false
+	header, hasOmittedChanges := &salvaged.Header, false
 	transaction := r.target.Begin()
 	defer transaction.Rollback()
-	if r.isLostOrIncomplete(r.findPredecessor(header.Dot)) {
+	if r.isLostOrIncomplete(r.evidence.FindPredecessor(header.Dot)) {
 		r.catalogAtLoss = transaction.GetCatalog()
 	}
 	if len(header.Schema) > 0 {
@@ -103,7 +75,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 		changeCount := len(changes)
 		changes = slices.DeleteFunc(changes, func(change schema.Change) bool {
 			// Without the signed record, which only the log entry has, the change would close a conflict and set no password.
-			return change.Kind == schema.KindSetCredentials && !salvaged.hasHeader || r.protectSources(change, later)
+			return change.Kind == schema.KindSetCredentials && !salvaged.HasHeader || r.protectSources(change, later)
 		})
 		hasOmittedChanges = len(changes) < changeCount
 		r.translateDrops(changes)
@@ -115,22 +87,22 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 	if err != nil {
 		return err
 	}
-	salvaged.seen = r.translateHeads(append(slices.Clone(header.Parents), r.findPredecessor(header.Dot)))
+	r.seen[salvaged.Header.Dot] = r.translateHeads(append(slices.Clone(header.Parents), r.evidence.FindPredecessor(header.Dot)))
 	settings := r.translateSettings(header.Settings)
 	if transaction.HasChanges() { // a commit of which nothing is usable is listed as lost
 		settings = r.addSnapshotSetting(settings, salvaged)
-		if r.Branch == nil {
+		if r.branch == nil {
 			settings = store.AddSalvageSetting(settings, header.Dot)
 		}
 	}
-	result, err := transaction.Commit(r.ctx, store.CommitOptions{
+	result, err := transaction.Commit(r.target.ctx, store.CommitOptions{
 		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: settings, AllowedConflicts: store.AllConstraintConflicts,
 		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
 		Clock: r.assignClock(header),
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
-		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !hasOmittedChanges && !salvaged.lacksOmittedWork
+		isComplete := salvaged.HasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !hasOmittedChanges && !salvaged.lacksOmittedWork
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err
@@ -138,8 +110,8 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 
 // assignClock returns the clock for the replacement of header, or zero for a new one. The replacement ranks as the original does, and so below
 // the edits of a peer that has received the original. A branch's commit needs a new clock, since it can refer to a later merge.
-func (r *storeRepair) assignClock(header *commit.Header) causal.Clock {
-	if r.Branch != nil || header.Clock == causal.MaxClock {
+func (r *rewriter) assignClock(header *commit.Header) causal.Clock {
+	if r.branch != nil || header.Clock == causal.MaxClock {
 		return 0
 	}
 	r.lastClock = max(header.Clock, r.lastClock+1)
@@ -147,10 +119,10 @@ func (r *storeRepair) assignClock(header *commit.Header) causal.Clock {
 }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
-func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
+func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
-	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
+	for _, row := range slices.SortedFunc(maps.Keys(salvaged.Operations), func(left, right derive.RowID) int {
 		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
 	}) {
 		table := transaction.GetCatalog().Tables[row.Table]
@@ -161,7 +133,7 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		if err != nil {
 			return false, err
 		}
-		operation := r.translateOperation(row, salvaged.operations[row], stored)
+		operation := r.translateOperation(row, salvaged.Operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
 			isOmitted := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column) == nil ||
 				hasOmittedChanges && r.isProtected(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
@@ -171,7 +143,7 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
 			continue
 		}
-		if r.Branch == nil {
+		if r.branch == nil {
 			closeDeletions(operation, later)
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
@@ -187,26 +159,17 @@ func editsMissingRow(operation *commit.Operation, stored *merge.Record) bool {
 	return operation.Writes[0].Column != commit.PresenceColumn && (len(stored.Versions) == 0 || slices.ContainsFunc(operation.Writes, isOfLaterRow))
 }
 
-// translateDot returns the target's commit for a commit of the damaged store, or the zero Dot if it has none. A
-// commit must not name a version that it does not depend on.
-func (r *storeRepair) translateDot(dot causal.Dot) causal.Dot {
-	if r.target.GetGraph().Covers(dot) {
-		return dot
-	}
-	return r.replacements[dot]
-}
-
 func compareReferences(left, right commit.Reference) int {
 	return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
 }
 
 // listSuperseded returns what an operation on row superseded. For a branch, that includes what its merged commits had
 // superseded in the same cells: a merge of formats 1 to 3 left out a cell that they changed and changed back.
-func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperation) map[commit.Reference]bool {
-	superseded := maps.Clone(salvaged.supersedes)
+func (r *rewriter) listSuperseded(row derive.RowID, salvaged *evidence.Operation) map[commit.Reference]bool {
+	superseded := maps.Clone(salvaged.Supersedes)
 	for queue := slices.Collect(maps.Keys(superseded)); len(queue) > 0; queue = queue[1:] {
-		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.operations[row] != nil {
-			for earlier := range merged.operations[row].supersedes {
+		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.Operations[row] != nil {
+			for earlier := range merged.Operations[row].Supersedes {
 				if earlier.Column == queue[0].Column && !superseded[earlier] {
 					superseded[earlier], queue = true, append(queue, earlier)
 				}
@@ -216,20 +179,20 @@ func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperati
 	return superseded
 }
 
-func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Record) *commit.Operation {
+func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Operation, stored *merge.Record) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
 	for reference := range r.listSuperseded(row, salvaged) {
 		reference = r.translateReference(row, reference, stored)
 		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
 		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
-		if !reference.ID.Dot.IsZero() && (r.Branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
+		if !reference.ID.Dot.IsZero() && (r.branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
 			operation.Supersedes = append(operation.Supersedes, reference)
 		}
 	}
 	slices.SortFunc(operation.Supersedes, compareReferences)
 	operation.Supersedes = slices.Compact(operation.Supersedes)
-	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
-		write := salvaged.writes[reference]
+	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.Writes), compareReferences) {
+		write := salvaged.Writes[reference]
 		write.Origin = r.translateOrigin(&write, reference.ID.Dot)
 		operation.Writes = append(operation.Writes, write)
 	}
@@ -237,11 +200,11 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 }
 
 // translateReference names the target's version for reference. That of a merged commit is its copy in the merge.
-func (r *storeRepair) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Record) commit.Reference {
+func (r *rewriter) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Record) commit.Reference {
 	translated := reference
 	translated.ID.Dot = r.translateDot(reference.ID.Dot)
-	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.operations[row] != nil {
-		original := merged.operations[row].writes[reference]
+	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.Operations[row] != nil {
+		original := merged.Operations[row].Writes[reference]
 		for _, version := range stored.GetRegister(reference.Column) {
 			if version.Dot == translated.ID.Dot && version.Generation == original.Generation && version.Origin == cmp.Or(original.Origin, reference.ID.Dot) {
 				return version.GetReference()
@@ -253,11 +216,11 @@ func (r *storeRepair) translateReference(row derive.RowID, reference commit.Refe
 
 // translateOrigin returns the origin for write, of the commit dot. A peer can hold a node's original commit, which is then the same
 // write. Only the rewritten commits of a branch are merged.
-func (r *storeRepair) translateOrigin(write *commit.Write, dot causal.Dot) causal.Dot {
+func (r *rewriter) translateOrigin(write *commit.Write, dot causal.Dot) causal.Dot {
 	switch version := (merge.Version{Column: write.Column, Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}); {
-	case r.Branch != nil && r.salvaged[write.Origin] != nil:
+	case r.branch != nil && r.salvaged[write.Origin] != nil:
 		return cmp.Or(r.translateDot(write.Origin), write.Origin)
-	case r.Branch != nil, write.Column == commit.PresenceColumn && write.Priority == commit.Pending && !version.IsDeletion():
+	case r.branch != nil, write.Column == commit.PresenceColumn && write.Priority == commit.Pending && !version.IsDeletion():
 		return write.Origin
 	}
 	return cmp.Or(write.Origin, dot)
@@ -288,13 +251,13 @@ func closeDeletions(operation *commit.Operation, later []*salvagedCommit) {
 
 // writesPresence reports whether the commit writes a presence version in the record of operation.
 func (c *salvagedCommit) writesPresence(operation *commit.Operation) bool {
-	own := c.operations[derive.RowID{Table: operation.Table, Key: string(operation.Key)}]
-	return own != nil && own.writes[commit.Reference{ID: commit.VersionID{Dot: c.header.Dot}}].Value != nil
+	own := c.Operations[derive.RowID{Table: operation.Table, Key: string(operation.Key)}]
+	return own != nil && own.Writes[commit.Reference{ID: commit.VersionID{Dot: c.Header.Dot}}].Value != nil
 }
 
 // translateSettings makes each mark of a reverted commit name the commit that replaces it, unless that is a branch's merge, which
 // holds other commits too.
-func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Setting {
+func (r *rewriter) translateSettings(settings []commit.Setting) []commit.Setting {
 	translated := slices.Clone(settings)
 	for index, setting := range settings {
 		if id, isRevertMark := strings.CutPrefix(setting.Key, store.RevertKeyPrefix); isRevertMark {
@@ -307,8 +270,8 @@ func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Sett
 }
 
 // translateDrops makes each drop cover the rewritten commits that its author had seen.
-func (r *storeRepair) translateDrops(changes []schema.Change) {
-	held := r.getCoverage()
+func (r *rewriter) translateDrops(changes []schema.Change) {
+	held := r.target.getCoverage()
 	for _, change := range changes {
 		for table, seen := range change.Seen {
 			translated := causal.Coverage{}

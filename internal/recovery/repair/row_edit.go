@@ -1,9 +1,11 @@
 package repair
 
 import (
+	"context"
 	"maps"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/derive"
@@ -11,30 +13,48 @@ import (
 	"meshdb/internal/storage/store"
 )
 
+// targetStore is the replacement while it is built. Store is nil while it is closed.
+type targetStore struct {
+	*store.Store
+	ctx context.Context
+}
+
+func (t targetStore) getCoverage() causal.Coverage {
+	return t.GetGraph().SelectAll().ToCoverage()
+}
+
+// writeRows takes two steps, because a new part of an archive can have the key of a deleted one.
+func (t targetStore) writeRows(table commit.TableID, rows map[string]*merge.Record) error {
+	if err := t.replaceRows(table, rows); err != nil {
+		return err
+	}
+	return t.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) { row.History.SetInline(rows[key].History.Append(nil)) })
+}
+
 // replaceRows gives rows of one table of the target, by key, the versions in rows and no history.
-func (r *storeRepair) replaceRows(id commit.TableID, rows map[string]*merge.Record) error {
-	return r.editRows(id, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) {
+func (t targetStore) replaceRows(id commit.TableID, rows map[string]*merge.Record) error {
+	return t.editRows(id, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) {
 		row.Versions = append(row.Versions[:0], rows[key].Versions...)
 		row.History.Reset()
 	})
 }
 
 // editRows edits the target's rows at keys, which are sorted, without a commit. It deletes the archive of a row whose history edit resets.
-func (r *storeRepair) editRows(id commit.TableID, keys []string, edit func(key string, row *merge.Record)) error {
+func (t targetStore) editRows(id commit.TableID, keys []string, edit func(key string, row *merge.Record)) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return r.runMergeJob(func(job *store.MergeJob) error { return addRowEdits(job, id, keys, edit) })
+	return t.runMergeJob(func(job *store.MergeJob) error { return addRowEdits(job, id, keys, edit) })
 }
 
 // runMergeJob installs in the target what prepare adds to a job.
-func (r *storeRepair) runMergeJob(prepare func(*store.MergeJob) error) error {
-	unlock, err := r.target.LockMerges(r.ctx)
+func (t targetStore) runMergeJob(prepare func(*store.MergeJob) error) error {
+	unlock, err := t.LockMerges(t.ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	job := r.target.StartMergeJob(r.ctx)
+	job := t.StartMergeJob(t.ctx)
 	defer job.Close()
 	if err := prepare(job); err != nil {
 		return err

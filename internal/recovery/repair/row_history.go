@@ -3,13 +3,14 @@ package repair
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
@@ -20,31 +21,32 @@ import (
 // A target that a peer's state sync has filled lacks the commits and values which that peer has collected. The damaged store can hold the last copy
 // of them, so each of its readable rows gets the history that it would have after the same state sync.
 
-// historyRestoration copies history from the damaged store to the target.
+// historyRestoration copies the history of rows from the damaged store to the target.
 type historyRestoration struct {
-	*storeRepair
-	source               *store.View
+	ctx      context.Context
+	damaged  damage.Directory
+	evidence *evidence.Evidence
+	target   targetStore
+	// unreadableRows lists rows of the target whose history is unreadable.
+	unreadableRows map[derive.RowID]bool
+}
+
+// historyJoin joins rows of the damaged store, which holds sourceSet, with the target's.
+type historyJoin struct {
+	*historyRestoration
+	source               *store.View // nil if the damaged store does not open
 	sourceSet, targetSet causal.Coverage
 }
 
-// restoreHistory does nothing unless the target has skipped commits.
-func (r *storeRepair) restoreHistory() error {
-	if r.Branch != nil || !r.hasNewBase ||
-		!slices.ContainsFunc(r.target.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 }) {
-		return nil
-	}
-	kept := r.listKeptCommits()
-	if err := r.restoreKeptCommits(kept); err != nil {
-		return err
-	}
-	if err := r.restoreRowHistory(kept); err != nil {
+// restoreHistory takes the result of listKeptCommits, and the options with which to open a copy of the damaged store.
+func (r *historyRestoration) restoreHistory(kept commitlog.RangeSet, options store.Options) error {
+	if err := r.restoreRowHistory(kept, options); err != nil {
 		return err
 	}
 	return r.markUnknownChildren(kept)
 }
 
-func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
-	options := r.Store
+func (r *historyRestoration) restoreRowHistory(kept commitlog.RangeSet, options store.Options) (err error) {
 	options.Directory, options.DisableBackgroundWork = r.damaged.GetReplacement().GetPath("readable"), true
 	defer func() { err = errors.Join(err, options.FileSystem.RemoveAll(options.Directory)) }()
 	if err := r.damaged.CloneTo(damage.Directory{FileSystem: options.FileSystem, Path: options.Directory}); err != nil {
@@ -56,7 +58,7 @@ func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
 	}
 	defer func() { err = errors.Join(err, selectResourceError(source.Close())) }()
 	checkReads := source.GetGraph().WatchReads()
-	restoration := historyRestoration{r, source.AcquireView(), source.GetGraph().SelectAll().ToCoverage(), r.getCoverage()}
+	restoration := historyJoin{r, source.AcquireView(), source.GetGraph().SelectAll().ToCoverage(), r.target.getCoverage()}
 	defer restoration.source.Release()
 	if err := checkReads(); err != nil {
 		return r.restoreWithoutSource(kept, err)
@@ -70,7 +72,7 @@ func (r *storeRepair) restoreRowHistory(kept commitlog.RangeSet) (err error) {
 }
 
 // restoreWithoutSource is restoreRowHistory for a damaged store whose commit set is unreadable because of cause.
-func (r *storeRepair) restoreWithoutSource(kept commitlog.RangeSet, cause error) error {
+func (r *historyRestoration) restoreWithoutSource(kept commitlog.RangeSet, cause error) error {
 	if selectResourceError(cause) != nil {
 		return cause
 	}
@@ -86,7 +88,7 @@ func selectResourceError(err error) error {
 }
 
 // restoreTable scans the target's rows, because a scan of the source would end at the damage.
-func (h historyRestoration) restoreTable(table commit.TableID) error {
+func (h historyJoin) restoreTable(table commit.TableID) error {
 	target := h.target.AcquireView()
 	defer target.Release()
 	sourceRows, targetRows := h.source.NewRowReader(table), target.NewRowReader(table)
@@ -105,26 +107,18 @@ func (h historyRestoration) restoreTable(table commit.TableID) error {
 			}
 		}
 		if byteCount >= h.target.GetOptions().StepBytes {
-			err, restored, byteCount = h.writeRows(table, restored), map[string]*merge.Record{}, 0
+			err, restored, byteCount = h.target.writeRows(table, restored), map[string]*merge.Record{}, 0
 		}
 		return errors.Join(err, h.ctx.Err())
 	})
 	if err != nil {
 		return err
 	}
-	return h.writeRows(table, restored)
-}
-
-// writeRows takes two steps, because a new part of an archive can have the key of a deleted one.
-func (r *storeRepair) writeRows(table commit.TableID, rows map[string]*merge.Record) error {
-	if err := r.replaceRows(table, rows); err != nil {
-		return err
-	}
-	return r.editRows(table, slices.Sorted(maps.Keys(rows)), func(key string, row *merge.Record) { row.History.SetInline(rows[key].History.Append(nil)) })
+	return h.target.writeRows(table, restored)
 }
 
 // joinRow is joinHistory for the row of sourceRows.
-func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
+func (h historyJoin) joinRow(sourceRows, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
 	stored, err := sourceRows.GetRow(key)
 	if err != nil || stored.History.GetSize() == 0 && !stored.History.HasArchive && !row.HasDeletion() {
 		return nil, err
@@ -138,7 +132,7 @@ func (h historyRestoration) joinRow(sourceRows, targetRows *store.RowReader, key
 
 // joinHistory returns a copy of row, the target's at key, with the history of stored too, which is records. It returns nil if that adds no
 // value, or if stored cannot be rewound to the commits that the target holds.
-func (h historyRestoration) joinHistory(stored *merge.Record, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
+func (h historyJoin) joinHistory(stored *merge.Record, records []merge.Supersession, targetRows *store.RowReader, key []byte, row *merge.Record) (*merge.Record, error) {
 	targetRecords, err := targetRows.GetHistory(key, row)
 	if err != nil {
 		return nil, err
@@ -168,7 +162,7 @@ func (h historyRestoration) joinHistory(stored *merge.Record, records []merge.Su
 
 // rewindToTarget returns stored and its records without the commits that the target lacks, which rewriteCommits applies
 // later. The row is nil if those commits created it, or if a value that they superseded is gone.
-func (h historyRestoration) rewindToTarget(stored *merge.Record, records []merge.Supersession) (*merge.Record, []merge.Supersession) {
+func (h historyJoin) rewindToTarget(stored *merge.Record, records []merge.Supersession) (*merge.Record, []merge.Supersession) {
 	isMissing := func(dot causal.Dot) bool { return !h.targetSet.Covers(dot) }
 	if !stored.HasVersionOf(records, isMissing) {
 		return stored, records

@@ -12,12 +12,12 @@ import (
 // carries a store.NewSnapshotSetting, which keeps its rows on that revert's review list.
 
 // addSnapshotSetting returns settings with the heads that the author of salvaged had seen.
-func (r *storeRepair) addSnapshotSetting(settings []commit.Setting, salvaged *salvagedCommit) []commit.Setting {
-	header := &salvaged.header
-	if r.Branch != nil || header.Kind != commit.KindWrite && header.Kind != commit.KindMerge {
+func (r *rewriter) addSnapshotSetting(settings []commit.Setting, salvaged *salvagedCommit) []commit.Setting {
+	header := &salvaged.Header
+	if r.branch != nil || header.Kind != commit.KindWrite && header.Kind != commit.KindMerge {
 		return settings
 	}
-	seen := salvaged.seen
+	seen := r.seen[salvaged.Header.Dot]
 	if heads, hasOlderSnapshot := store.FindSnapshotHeads(header); hasOlderSnapshot {
 		seen = r.translateHeads(heads)
 	}
@@ -27,31 +27,23 @@ func (r *storeRepair) addSnapshotSetting(settings []commit.Setting, salvaged *sa
 
 // translateHeads returns commits of the target that stand for heads. A rewritten commit stands for itself only if it is a
 // revert, since it has more ancestors than its original. A lost one stands for its predecessor.
-func (r *storeRepair) translateHeads(heads []causal.Dot) causal.Coverage {
+func (r *rewriter) translateHeads(heads []causal.Dot) causal.Coverage {
 	translated := causal.Coverage{}
 	for _, head := range heads {
 		for !r.target.GetGraph().Covers(head) && r.salvaged[head] == nil {
-			head = r.findPredecessor(head)
+			head = r.evidence.FindPredecessor(head)
 		}
 		salvaged := r.salvaged[head]
 		if salvaged == nil {
 			translated.Add(head)
 			continue
 		}
-		for _, tip := range salvaged.seen.ListTips() {
+		for _, tip := range r.seen[salvaged.Header.Dot].ListTips() {
 			translated.Add(tip)
 		}
-		if salvaged.header.Kind == commit.KindRevert {
+		if salvaged.Header.Kind == commit.KindRevert {
 			translated.Add(r.replacements[head])
 		}
 	}
 	return translated
-}
-
-// findPredecessor returns the commit before dot on its node's path, or the zero Dot if that is unknown.
-func (r *storeRepair) findPredecessor(dot causal.Dot) causal.Dot {
-	if dot.Sequence > 1 {
-		return causal.Dot{Epoch: dot.Epoch, Sequence: dot.Sequence - 1}
-	}
-	return r.getEpoch(dot.Epoch).record.Continues
 }

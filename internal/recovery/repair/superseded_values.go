@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 )
@@ -16,15 +18,12 @@ import (
 // the value that a revert needs, and only the damaged files have it.
 
 // restoreSupersededValues completes the history records of the rows that the rewritten commits change.
-func (r *storeRepair) restoreSupersededValues() error {
-	if r.Branch != nil {
-		return nil
-	}
-	rows, err := r.loadIncompleteRows()
+func (r *historyRestoration) restoreSupersededValues(rewritten map[causal.Dot]*salvagedCommit) error {
+	rows, err := r.loadIncompleteRows(rewritten)
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	err = r.scanRows(func(id derive.RowID, _ *merge.Record, versions []merge.Version, records []merge.Supersession) {
+	err = evidence.ScanRows(r.ctx, r.damaged, func(id derive.RowID, _ *merge.Record, versions []merge.Version, records []merge.Supersession) {
 		if row := rows[id]; row != nil {
 			row.addValues(versions)
 			for _, record := range records {
@@ -46,7 +45,7 @@ func (r *storeRepair) restoreSupersededValues() error {
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(completed)) {
-		if err := r.writeRows(table, completed[table]); err != nil {
+		if err := r.target.writeRows(table, completed[table]); err != nil {
 			return err
 		}
 	}
@@ -70,14 +69,14 @@ func (r *incompleteRow) addValues(versions []merge.Version) {
 	}
 }
 
-func (r *storeRepair) loadIncompleteRows() (map[derive.RowID]*incompleteRow, error) {
+func (r *historyRestoration) loadIncompleteRows(rewritten map[causal.Dot]*salvagedCommit) (map[derive.RowID]*incompleteRow, error) {
 	view := r.target.AcquireView()
 	defer view.Release()
 	readers := view.NewRowReaders()
 	defer readers.Close()
 	ids := map[derive.RowID]bool{}
-	for _, salvaged := range r.salvaged {
-		for id := range salvaged.operations {
+	for _, salvaged := range rewritten {
+		for id := range salvaged.Operations {
 			ids[id] = true
 		}
 	}

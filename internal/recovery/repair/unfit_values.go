@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/store"
 )
 
@@ -18,8 +19,8 @@ import (
 
 // allowTypeMismatches commits schema.Catalog.AllowOtherTypes for each column that salvaged gives a value outside its type. That is a commit of
 // its own, because a schema change would give the rewritten commit another kind.
-func (r *storeRepair) allowTypeMismatches(salvaged *salvagedCommit) error {
-	ownChanges, err := schema.DecodeChanges(salvaged.header.Schema)
+func (r *rewriter) allowTypeMismatches(salvaged *salvagedCommit) error {
+	ownChanges, err := schema.DecodeChanges(salvaged.Header.Schema)
 	if err != nil {
 		return err
 	}
@@ -28,8 +29,8 @@ func (r *storeRepair) allowTypeMismatches(salvaged *salvagedCommit) error {
 	before := transaction.GetCatalog()
 	after := before.Replay([]schema.Record{{Clock: causal.MaxClock, Changes: ownChanges}})
 	changes := map[schema.ID]schema.Change{}
-	for row, operation := range salvaged.operations {
-		for _, column := range operation.listUnfitColumns(after.Tables[row.Table], []byte(row.Key)) {
+	for row, operation := range salvaged.Operations {
+		for _, column := range listUnfitColumns(operation, after.Tables[row.Table], []byte(row.Key)) {
 			if change, isNeeded := before.AllowOtherTypes(row.Table, column); isNeeded {
 				changes[change.ID] = change
 			}
@@ -39,14 +40,14 @@ func (r *storeRepair) allowTypeMismatches(salvaged *salvagedCommit) error {
 		return nil
 	}
 	transaction.AddSchemaChanges(slices.SortedFunc(maps.Values(changes), func(left, right schema.Change) int { return cmp.Compare(left.ID, right.ID) }))
-	_, err = transaction.Commit(r.ctx, store.CommitOptions{
-		Author: "repair", Message: "Values of commit " + salvaged.header.Dot.String() + " do not fit their columns", AllowedConflicts: store.AllConstraintConflicts,
+	_, err = transaction.Commit(r.target.ctx, store.CommitOptions{
+		Author: "repair", Message: "Values of commit " + salvaged.Header.Dot.String() + " do not fit their columns", AllowedConflicts: store.AllConstraintConflicts,
 	})
 	return err
 }
 
 // listUnfitColumns returns the columns of table, which can be nil, whose written value or part of key needs a conversion or does not fit.
-func (o *salvagedOperation) listUnfitColumns(table *schema.Table, key []byte) (unfit []commit.ColumnID) {
+func listUnfitColumns(operation *evidence.Operation, table *schema.Table, key []byte) (unfit []commit.ColumnID) {
 	if table == nil {
 		return nil
 	}
@@ -55,7 +56,7 @@ func (o *salvagedOperation) listUnfitColumns(table *schema.Table, key []byte) (u
 			unfit = append(unfit, column.ID)
 		}
 	}
-	for _, write := range o.writes {
+	for _, write := range operation.Writes {
 		if column := merge.FindColumn(table, write.Column); column != nil {
 			checkValue(column, write.Value)
 		} else if write.Column == commit.PresenceColumn {

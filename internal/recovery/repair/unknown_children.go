@@ -18,7 +18,7 @@ import (
 // A repair can keep the parent's alone. The child then gets a record without values, which refuses the restore.
 
 // markUnknownChildren adds such a record for each deletion or detachment that has none, if its commit is in kept or its row in r.unreadableRows.
-func (r *storeRepair) markUnknownChildren(kept commitlog.RangeSet) error {
+func (r *historyRestoration) markUnknownChildren(kept commitlog.RangeSet) error {
 	view := r.target.AcquireView()
 	defer view.Release()
 	readers := view.NewRowReaders()
@@ -48,7 +48,7 @@ func (r *storeRepair) markUnknownChildren(kept commitlog.RangeSet) error {
 			return err
 		})
 		if err == nil {
-			err = r.editRows(table.ID, slices.Sorted(maps.Keys(added)), func(key string, row *merge.Record) {
+			err = r.target.editRows(table.ID, slices.Sorted(maps.Keys(added)), func(key string, row *merge.Record) {
 				for _, record := range added[key] {
 					row.History.Add(record)
 				}
