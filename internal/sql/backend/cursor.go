@@ -23,8 +23,9 @@ type cursor struct {
 	positions   []int // of the values that are defined
 	isClosed    bool
 
-	rangeRowCount int        // read from the current range
-	ahead         *readAhead // owns Iterator unless it is nil
+	rangeRowCount int           // read from the current range
+	ahead         *readAhead    // owns Iterator unless it is nil
+	tracked       *trackedRange // nil unless the range is locked or recorded
 }
 
 // acquireCursor returns a cursor that shows the transaction's current writes.
@@ -65,6 +66,15 @@ func (c *cursor) readRow() (key []byte, values []value.Value, _ error) {
 	} else if c.Next() {
 		key, values = c.GetKey(), c.GetValues()
 	}
+	if c.tracked != nil {
+		var entryKey []byte
+		if values != nil && c.ahead == nil {
+			entryKey = c.GetEntryKey()
+		}
+		if err := c.tracked.extendRange(entryKey, false); err != nil {
+			return nil, nil, err
+		}
+	}
 	if values != nil {
 		return key, values, nil
 	}
@@ -76,7 +86,10 @@ func (c *cursor) endRange() {
 	if c.ahead != nil {
 		c.ahead.stop()
 	}
-	c.ahead, c.rangeRowCount = nil, 0
+	if c.tracked != nil {
+		c.tracked.finishRange()
+	}
+	c.ahead, c.tracked, c.rangeRowCount = nil, nil, 0
 }
 
 func (c *cursor) Close(*sql.Context) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/value"
+	"meshdb/internal/sql/rowlock"
 )
 
 // editor converts go-mysql-server's rows for a rowWriter.
@@ -54,7 +55,7 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
 	statement := &getTransaction(ctx).Statement
 	return rowWriter{
-		ctx: ctx, source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
+		rowLocker: rowLocker{ctx, getTransaction(ctx), source}, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
 		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows,
 	}, err
 }
@@ -173,6 +174,9 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 	}
 	key, err := TriggerTable{e.table}.EncodeKey(row)
 	if key == nil {
+		return writer, nil, err
+	}
+	if err := writer.lockRow(e.table.definition, key, rowlock.Exclusive); err != nil {
 		return writer, nil, err
 	}
 	values, err := writer.source.Get(e.table.definition, key)

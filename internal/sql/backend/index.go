@@ -156,7 +156,7 @@ func (i *Index) Covers(scanned sql.Table) bool {
 // columns, which is the table's size if columnCount is zero. It needs no statistics beyond row counts: the
 // children of a foreign key are taken to be spread evenly over its parents.
 func (i *Index) EstimateRowCount(ctx *sql.Context, columnCount int) float64 {
-	view, err := getTransaction(ctx).GetView(ctx, i.table.branchName)
+	view, err := getTransaction(ctx).TakeSnapshot(ctx, i.table.branchName)
 	if err != nil {
 		return 1 // the scan will report the error
 	}

@@ -19,6 +19,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
 )
@@ -34,6 +35,7 @@ type Provider struct {
 	rowIDs   rowIDGenerator
 	tables   sync.Map // tableKey to *table
 
+	rowLocks   rowlock.Manager
 	tableLocks sync.Map // TableIdentity to *tableLock
 	// unlockCount counts the releases of WRITE locks, and hiddenTables has a key for each table that is under one.
 	unlockCount  atomic.Uint64

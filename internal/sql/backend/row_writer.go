@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/store"
 )
 
@@ -20,8 +21,7 @@ const maxCascadeDepth = 15
 // rowWriter writes rows and, as a cascade.Rows, their cascades. It refuses only the constraint breaks that a write adds, so
 // that a row in an open conflict can still be edited.
 type rowWriter struct {
-	ctx               context.Context // of the statement
-	source            *source
+	rowLocker
 	target            *table // the table that the statement names
 	checksForeignKeys bool
 	allowsDuplicates  bool
@@ -29,7 +29,7 @@ type rowWriter struct {
 	path              cascade.Path
 }
 
-// writeRow replaces the row before, which is nil for an insert, by after.
+// writeRow replaces the row before, which is nil for an insert, by after. The caller has locked before.
 func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) error {
 	if table.ComputeGeneratedContext(w.ctx, after); w.ctx.Err() != nil {
 		return w.ctx.Err()
@@ -47,6 +47,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 		previous = nil
 	}
 	if err := w.checkParents(table, previous, after); err != nil {
+		return err
+	}
+	if err := w.lockNewEntries(table, before, after, hasNewKey); err != nil {
 		return err
 	}
 	if before != nil && hasNewKey {
@@ -94,7 +97,11 @@ func checkValues(ctx context.Context, table *schema.Table, previous, after []val
 
 func (w rowWriter) checkUniqueness(table *schema.Table, before, after []value.Value, hasNewKey bool) error {
 	if hasNewKey && !hasHiddenKey(table) {
-		existing, err := w.source.Get(table, table.AppendKey(nil, table.Primary, after))
+		key := table.AppendKey(nil, table.Primary, after)
+		existing, err := w.source.Get(table, key)
+		if existing != nil {
+			err = w.waitForEntries(table, table.Primary, key)
+		}
 		if err != nil || existing != nil {
 			return cmp.Or(err, w.reportDuplicate(table, table.Primary, after, existing))
 		}
@@ -104,7 +111,11 @@ func (w rowWriter) checkUniqueness(table *schema.Table, before, after []value.Va
 			continue
 		}
 		// One of two holders can be the row itself, under its old primary key.
-		holders, err := w.FindRows(table, index, table.AppendKey(nil, index, after), 2)
+		entry := table.AppendKey(nil, index, after)
+		holders, err := w.readRows(table, index, entry, 2)
+		if err == nil && len(holders) > 0 {
+			err = w.waitForEntries(table, index, entry, holders...)
+		}
 		if err != nil {
 			return err
 		}
@@ -129,9 +140,18 @@ func hasNull(values []value.Value, positions []int) bool {
 	return slices.ContainsFunc(positions, func(position int) bool { return values[position].IsNull() })
 }
 
-// FindRows returns copies of the rows whose entries in index start with prefix: at most limit of them,
+// FindRows is readRows, after the transactions that change its result have ended.
+func (w rowWriter) FindRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) ([][]value.Value, error) {
+	found, err := w.readRows(table, index, prefix, limit)
+	if err != nil {
+		return nil, err
+	}
+	return found, w.waitForEntries(table, index, prefix, found...)
+}
+
+// readRows returns copies of the rows whose entries in index start with prefix: at most limit of them,
 // or all if limit is zero.
-func (w rowWriter) FindRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) (found [][]value.Value, _ error) {
+func (w rowWriter) readRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) (found [][]value.Value, _ error) {
 	rows, err := w.source.ScanBetweenWrites(table, index, store.GetPrefixRange(prefix))
 	if err != nil {
 		return nil, err
@@ -150,12 +170,18 @@ func (w rowWriter) hasParent(key *schema.ForeignKey, reference []byte) (bool, er
 	if key.Parent == nil {
 		return false, nil
 	}
+	var parents [][]value.Value
+	var parent []value.Value
+	var err error
 	if cascade.RefersToPrimaryKey(key) {
-		parent, err := w.source.Get(key.Parent, reference)
-		return parent != nil, err
+		parent, err = w.source.Get(key.Parent, reference)
+	} else {
+		parents, err = w.readRows(key.Parent, key.ParentIndex, reference, 1)
 	}
-	parents, err := w.FindRows(key.Parent, key.ParentIndex, reference, 1)
-	return len(parents) > 0, err
+	if err != nil {
+		return false, err
+	}
+	return parent != nil || len(parents) > 0, w.lockParent(key, reference, parents)
 }
 
 func (w rowWriter) checkParents(table *schema.Table, previous, after []value.Value) error {
@@ -196,6 +222,9 @@ func (w rowWriter) applyReferentialActions(table *schema.Table, before, after []
 	if !w.checksForeignKeys {
 		return nil
 	}
+	if err := w.lockRemovedReferences(table, before, after); err != nil {
+		return err
+	}
 	if err := cascade.Apply(w, table, before, after, w.path); err != nil {
 		return err
 	}
@@ -207,6 +236,9 @@ func (w rowWriter) GetRow(table *schema.Table, key []byte) ([]value.Value, error
 }
 
 func (w rowWriter) ChangeChild(table *schema.Table, before, after []value.Value, path cascade.Path) error {
+	if err := w.lockRow(table, table.AppendKey(nil, table.Primary, before), rowlock.Exclusive); err != nil {
+		return err
+	}
 	switch w.path = path; {
 	case path.Depth >= maxCascadeDepth:
 		return sql.ErrForeignKeyDepthLimit.New()

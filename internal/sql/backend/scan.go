@@ -35,7 +35,8 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	} else {
 		index := lookup.Index.(*Index)
 		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
-		if t.allowsTableScan && !scan.transaction.Statement.LocksRows {
+		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows &&
+			(statement.SearchedTable == "" || scan.transaction.isolation != RepeatableRead) { // it would lock the whole table
 			err = scan.avoidWideRanges()
 		}
 	}
@@ -43,6 +44,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 		return nil, err
 	}
 	scan.startSkipScan(lookup.IsEmpty())
+	scan.locks = scan.chooseLocks(ctx)
 	return scan, nil
 }
 
@@ -56,6 +58,7 @@ type Scan struct {
 	transaction *Transaction
 	source      *source
 	reads       *tableReads // nil unless the session must remember the returned rows
+	locks       *scanLocks  // nil unless the scan locks rows
 	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
 
 	// condition is nil if every row is returned. It needs only the columns in testedColumns.
@@ -108,15 +111,25 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		if values == nil || !s.matchesWholeValues(values) {
 			continue
 		}
-		if s.transaction.Statement.LocksRows {
-			if err := s.source.LockForRead(s.table.definition.ID, key); err != nil {
+		if s.locks != nil && s.locks.holdsRanges {
+			if _, err := s.lockScannedRow(key); err != nil {
 				return nil, err
 			}
 		}
-		if row, err := s.convertRow(ctx, values); row != nil || err != nil {
-			s.transaction.readNumbers.addRow(s.reads, key)
-			return row, err
+		row, err := s.convertRow(ctx, values)
+		isReturned := row != nil
+		if isReturned && s.locks != nil && !s.locks.holdsRanges {
+			isReturned, err = s.lockScannedRow(key)
 		}
+		if err != nil {
+			return nil, err
+		} else if !isReturned {
+			continue
+		}
+		if s.transaction.readNumbers.addRow(s.reads, key); s.cursor != nil && s.cursor.tracked != nil {
+			s.cursor.tracked.read.AddMatchedRow(key)
+		}
+		return row, nil
 	}
 }
 
@@ -165,8 +178,11 @@ func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
 			s.cursor.HideLaterWrites()
 		}
 	}
-	if isRowKey {
-		values, err = s.cursor.Get(s.current.Lower)
+	s.cursor.endRange()
+	if s.startTracking(isRowKey); isRowKey {
+		if values, err = s.cursor.Get(s.current.Lower); err == nil {
+			err = s.cursor.tracked.extendRange(nil, values != nil)
+		}
 		return s.current.Lower, values, err
 	}
 	s.cursor.SetRange(s.current.KeyRange)

@@ -212,7 +212,7 @@ func (t *systemTable) LookupPartitions(_ *sql.Context, lookup sql.IndexLookup) (
 }
 
 func (t *systemTable) RowCount(ctx *sql.Context) (uint64, bool, error) {
-	view, err := getTransaction(ctx).GetView(ctx, t.database.branchName)
+	view, err := getTransaction(ctx).TakeSnapshot(ctx, t.database.branchName)
 	if err != nil {
 		return 0, false, err
 	}

@@ -174,7 +174,7 @@ func (t *Transaction) WaitForTables(ctx *sql.Context, names []TableIdentity) err
 	acquired, err := t.acquireLocks(ctx, names, store.SharedWeight)
 	defer t.releaseLocks(acquired, store.SharedWeight)
 	for index := 0; err == nil && index < len(names); index++ {
-		_, err = t.GetView(ctx, names[index].branchName)
+		_, err = t.TakeSnapshot(ctx, names[index].branchName)
 	}
 	t.readableTables = names
 	return err

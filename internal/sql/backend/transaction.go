@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/store"
 )
 
@@ -56,7 +57,12 @@ type Statement struct {
 	// AllowsInvalidRows is true if a row that breaks a CHECK or NOT NULL does so too.
 	AllowsInvalidRows bool
 	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
-	LocksRows bool
+	LocksRows  bool
+	ReadLock   ReadLock
+	WaitPolicy WaitPolicy
+	// SearchedTable names the table of an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
+	SearchedTable string
+	HasSubquery   bool
 	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.
 	BindsVariables bool
 	// MergesSyncedWrites is true if the statement, once it has locked its tables, must not lose a race to sync.
@@ -142,6 +148,11 @@ type Transaction struct {
 	variableColumns columnSet
 	readNumbers     readNumbers
 
+	rowLocks    *rowlock.Owner
+	isolation   Isolation
+	attempt     statementAttempt
+	entryBuffer []byte
+
 	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
 	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot.
 	lockedTables, readableTables []TableIdentity
@@ -166,11 +177,16 @@ type source struct {
 	allowsOrphans, allowsDuplicates, allowsInvalidRows bool
 	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
 	lockedColumns columnSet
+	// reads is what the earlier statements have read. If isPinned, that can be anything.
+	reads, statementReads         store.ReadSet
+	isPinned, isPinnedByStatement bool
 }
 
 // NewTransaction returns a transaction that holds nothing yet.
 func (p *Provider) NewTransaction() *Transaction {
-	return &Transaction{provider: p, cursors: map[sql.Closer]struct{}{}, readNumbers: readNumbers{byTable: map[commit.TableID]*tableReads{}}}
+	return &Transaction{
+		provider: p, rowLocks: p.rowLocks.NewOwner(), cursors: map[sql.Closer]struct{}{}, readNumbers: readNumbers{byTable: map[commit.TableID]*tableReads{}},
+	}
 }
 
 // open returns the source of a branch, or of the node if branchName is empty.
@@ -267,16 +283,6 @@ func (t *Transaction) HasChanges() bool { return t.findWritten() != nil }
 // HasSnapshot reports whether the transaction has used a table, so that it must keep its snapshots.
 func (t *Transaction) HasSnapshot() bool { return t.hasUsedTable }
 
-// GetView fixes and returns the snapshot of a branch, or of the node if branchName is empty.
-func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.View, error) {
-	opened, err := t.open(ctx, branchName)
-	if err != nil {
-		return nil, err
-	}
-	t.hasUsedTable = true
-	return opened.GetView(), nil
-}
-
 // CloseCursors closes what the finished statement left open. Each cursor removes itself.
 func (t *Transaction) CloseCursors() {
 	t.pendingListings = nil
@@ -330,6 +336,7 @@ func (t *Transaction) Rollback() {
 		opened.Rollback()
 		opened.release()
 	}
+	t.rowLocks.ReleaseAll()
 	clear(t.sources)
 	t.sources, t.hasUsedTable, t.hasSeenPartialWork = t.sources[:0], false, false
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/value"
+	"meshdb/internal/sql/rowlock"
 )
 
 // This file holds what an UPDATE does with one row of a stored table.
@@ -130,6 +131,9 @@ func (t TriggerTable) UpdateRow(ctx *sql.Context, oldRow, newRow sql.Row) error 
 func (t TriggerTable) LockRow(ctx *sql.Context, key []byte) error {
 	source, err := getTransaction(ctx).openForWrite(ctx, t.stored.branchName)
 	if err != nil {
+		return err
+	}
+	if err := (rowLocker{ctx, getTransaction(ctx), source}).lockRow(t.stored.definition, key, rowlock.Exclusive); err != nil {
 		return err
 	}
 	return source.Lock(t.stored.definition.ID, key)

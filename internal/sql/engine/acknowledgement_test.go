@@ -46,7 +46,8 @@ func TestNestedLockingReadLocksRows(t *testing.T) {
 		_, first, second := newTwoSessions(t)
 		first.execute(`INSERT INTO u VALUES (9, 0); CREATE TABLE triggering (id INT PRIMARY KEY); CREATE PROCEDURE reader() SET @n = (` + read + `);
 			CREATE TRIGGER reads_t BEFORE INSERT ON triggering FOR EACH ROW SET @n = (` + read + `); BEGIN;` + statement)
-		second.execute("UPDATE t SET n = 1 WHERE id = 1")
+		second.requireError("SET innodb_lock_wait_timeout = 0; UPDATE t SET n = 1 WHERE id = 1", 1205)
+		second.ignoreRowLocks().execute("UPDATE t SET n = 1 WHERE id = 1")
 		_, err := first.run("COMMIT")
 		assert.ErrorContains(t, err, "errno 1213", statement)
 	}

@@ -27,15 +27,18 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 		}
 	}(s.explicit.accessMode)
 	properties.IsReadOnly = s.isReadOnly(ctx)
-	s.explicit.accessMode = ""
+	s.explicit.accessMode, s.explicit.isolation = "", backend.Autocommit
 	restoreSession := s.state.saveStatementEffects(ctx)
 	var contendedTables []backend.TableIdentity
+	initial, attemptCount := properties, 0
 	for lossCount := 0; ; restoreSession() {
+		s.transaction.StartAutocommitAttempt(attemptCount)
+		attemptCount++
 		isLong := false
 		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, func() (resultSet, error) {
 			// go-mysql-server resolves a name under a mutex of its own, which DROP DATABASE takes under the store's lock.
 			if properties.LockedBranch != nil {
-				if _, err := s.transaction.GetView(ctx, *properties.LockedBranch); err != nil {
+				if _, err := s.transaction.TakeSnapshot(ctx, *properties.LockedBranch); err != nil {
 					return resultSet{}, err
 				}
 			}
@@ -54,11 +57,17 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 			}
 			properties.LockedBranch = &lockRequired.BranchName
 			continue
+		} else if cause := sql.UnwrapError(err); errors.Is(cause, backend.ErrRowLocked) || errors.Is(cause, backend.ErrDeadlock) {
+			properties, contendedTables = initial, nil
+			continue
 		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
 			return result, err
 		}
 		if lossCount++; isLong || lossCount >= tableLockLossCount {
 			contendedTables = append(contendedTables, committed.ContendedTables...)
+		}
+		if (isLong || lossCount >= tableLockLossCount) && properties.WaitPolicy == backend.WaitForRowLocks && s.unlockWrittenTables == nil {
+			properties.WaitPolicy = backend.ReturnOnRowLock
 		}
 		switch {
 		case isLong && lossCount < serialLossCount:

@@ -49,6 +49,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	}
 	backend.TraceValues(ctx, node)
 	switch node := node.(type) {
+	case *plan.TableCountLookup:
+		return nil, backend.RecordRowCount(ctx, node.Table())
 	case *plan.ShowCreateTable:
 		return buildShowCreateTable(ctx, node)
 	case *plan.ShowDatabases:

@@ -101,7 +101,7 @@ func TestStatusFlagsFollowAFailedCommitAndAReset(t *testing.T) {
 	client.sendCommand(mysql.ComQuery, []byte("SET autocommit = 0"))
 	client.sendCommand(mysql.ComQuery, []byte("UPDATE t SET n = 0"))
 	require.EqualValues(t, mysql.ServerInTransaction, getFlags())
-	node.root.execute("UPDATE t SET n = 1")
+	node.root.ignoreRowLocks().execute("UPDATE t SET n = 1")
 	require.EqualValues(t, mysql.ErrPacket, client.sendCommand(mysql.ComQuery, []byte("COMMIT"))[0])
 	require.Zero(t, getFlags())
 	client.sendCommand(mysql.ComResetConnection)

@@ -122,8 +122,9 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	s, enclosing := r.session, r.session.transaction.Statement
 	nested := backend.Statement{
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
-		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), LocksRows: hasLockingClause(tree, ""),
+		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), WaitPolicy: enclosing.WaitPolicy,
 	}
+	nested = withRowLocks(nested, tree)
 	nested.HasHandlers = enclosing.HasHandlers || r.program.HasHandlers
 	execute := s.collectResult
 	switch tree := tree.(type) {

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRollbackToSavepointReleasesLockOfUnchangedRow(t *testing.T) {
+func TestRollbackToSavepointEndsValidationOfUnchangedRow(t *testing.T) {
 	const update, read = "UPDATE t SET n = n WHERE id = 2;", "SELECT n FROM t WHERE id = 2 FOR UPDATE;"
 	for script, keepsLock := range map[string]bool{
 		"SAVEPOINT s;" + update: false, update + "SAVEPOINT s;": true, "SAVEPOINT s;" + update + read: true, "SAVEPOINT s;" + read + update: true,
 		"SAVEPOINT s;" + update + "SAVEPOINT s2;" + read + "ROLLBACK TO s2;": true,
 	} {
 		session, other := newSessionPair(t, accountsTable)
+		other.ignoreRowLocks()
 		session.execute("BEGIN;" + script + "ROLLBACK TO s; INSERT INTO t VALUES (5, 0, 5)")
 		if other.execute("UPDATE t SET n = n + 1 WHERE id = 2"); keepsLock {
 			session.requireError("COMMIT", 1213)

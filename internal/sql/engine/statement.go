@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -63,6 +62,9 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	if isHandled, err := s.controlTransaction(ctx, tree, chains); isHandled {
 		return newOkResult(), err
 	}
+	if err := s.transaction.StartStatement(ctx, s.getIsolation(ctx)); err != nil {
+		return resultSet{}, s.rollbackIfLost(err)
+	}
 	changeAccounts := func() (resultSet, error) {
 		if err := s.transaction.CheckWritable(""); err != nil {
 			return resultSet{}, err
@@ -70,7 +72,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree, "")
+		properties = withRowLocks(properties, tree)
+		properties.IsWrite, properties.FailsWithAnyRow = true, !hasIgnoreKeyword(tree)
 		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
 			properties.BindsVariables = len(execute.VarList) > 0
 		}
@@ -170,15 +173,13 @@ func (r resultSet) readRows(ctx *sql.Context) ([]sql.Row, error) {
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
-	if err := s.checkLockingClauses(ctx, tree); err != nil {
+	properties, err := s.getQueryProperties(ctx, tree)
+	if err != nil {
 		return resultSet{}, err
+	} else if properties.LocksRows {
+		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
-	if s.locksRows(ctx, tree) {
-		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) {
-			return s.collectResult(ctx, statement)
-		})
-	}
-	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	s.transaction.Statement = properties
 	hadSnapshot := s.transaction.HasSnapshot()
 	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
 	if err != nil {
@@ -187,23 +188,6 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 		s.consumeAccessMode(ctx)
 	}
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
-}
-
-// locksRows reports whether a statement that writes nothing locks rows. Outside a transaction a lock would end with the
-// statement, so it has no effect.
-func (s *Session) locksRows(ctx *sql.Context, tree sqlparser.Statement) bool {
-	return s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree, "")
-}
-
-// checkLockingClauses refuses FOR UPDATE in a READ ONLY transaction, where it would lock nothing.
-func (s *Session) checkLockingClauses(ctx *sql.Context, tree sqlparser.SQLNode) error {
-	if query, isSelect := tree.(*sqlparser.Select); isSelect && len(query.From) == 0 { // its own clause locks no table
-		tree = query.SelectExprs
-	}
-	if !s.explicit.isReadLock && s.isReadOnly(ctx) && hasLockingClause(tree, sqlparser.ForUpdateStr) {
-		return sql.ErrReadOnlyTransaction.New()
-	}
-	return nil
 }
 
 // cancellableRows fails a cancelled query: some of go-mysql-server's iterators take a cancellation for the
@@ -216,23 +200,6 @@ func (r cancellableRows) Next(ctx *sql.Context) (sql.Row, error) {
 		err = cmp.Or(ctx.Err(), err)
 	}
 	return row, err
-}
-
-// hasLockingClause finds a clause that starts with prefix, also in the clauses that the binder has moved to DistinctOn.
-func hasLockingClause(tree sqlparser.SQLNode, prefix string) (found bool) {
-	isMatch := func(lock *sqlparser.Lock) bool {
-		return lock != nil && lock.Type != "" && strings.HasPrefix(lock.Type, prefix)
-	}
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		switch node := node.(type) {
-		case *sqlparser.Select:
-			found = found || node != nil && (isMatch(node.Lock) || hasLockingClause(node.QueryOpts.DistinctOn, prefix))
-		case *sqlparser.SetOp:
-			found = found || node != nil && isMatch(node.Lock)
-		}
-		return !found, nil
-	}, tree)
-	return found
 }
 
 // runWrite runs a statement atomically: inside the open transaction, or else as its own commit.
@@ -265,7 +232,8 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 
 // runSet assigns all of its variables or none.
 func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Set) (result resultSet, err error) {
-	if err := s.checkLockingClauses(ctx, tree); err != nil {
+	properties, err := s.getQueryProperties(ctx, tree)
+	if err != nil {
 		return resultSet{}, err
 	}
 	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
@@ -276,10 +244,7 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 			restoreGlobals()
 		}
 	}()
-	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	if s.locksRows(ctx, tree) {
-		s.transaction.Statement = backend.Statement{IsQuery: true, LocksRows: true}
-	}
+	s.transaction.Statement = properties
 	result, err = s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	if err == nil && !s.hasOpenTransaction() && slices.ContainsFunc(tree.Exprs, setsSessionAccessMode) {
 		s.explicit.accessMode = ""

@@ -233,16 +233,3 @@ func TestChangeTakesAColumnWhoseNameIsAKeyword(t *testing.T) {
 	session.execute("CREATE TABLE t (name TEXT, status INT, `change` INT); ALTER TABLE t CHANGE name value TEXT, CHANGE COLUMN status date INT")
 	session.requireRows("SELECT value, date FROM t ORDER BY t.change DESC")
 }
-
-func TestForShareIsRefusedWithItsAlternative(t *testing.T) {
-	session := newTestNode(t).root
-	session.execute("CREATE TABLE t (id INT PRIMARY KEY)")
-	for _, statement := range []string{
-		"SELECT id FROM t FOR SHARE", "select id from t for /* c */ share of t nowait", "INSERT INTO t VALUES ((SELECT 1 FOR SHARE))",
-	} {
-		for _, script := range listEntryPoints(statement) {
-			require.Contains(t, session.requireError(script, 1235).Message, "LOCK IN SHARE MODE")
-		}
-	}
-	session.requireError("SELECT 'for share' FROM", 1064)
-}

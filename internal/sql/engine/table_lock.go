@@ -59,18 +59,27 @@ func (s *Session) releaseTableLocks() {
 }
 
 // runAfterTableLocks runs a statement, whose properties are set. If that takes the transaction's snapshot, it waits for the
-// WRITE locks on its tables, and runs again.
+// WRITE locks on its tables, and runs again. So does a statement whose snapshot is stale under its row locks.
 func (s *Session) runAfterTableLocks(ctx *sql.Context, execute func() (resultSet, error)) (resultSet, error) {
 	properties := s.transaction.Statement
 	properties.CanRestart = !s.transaction.HasSnapshot()
 	defer func() { s.transaction.Statement.CanRestart = false }()
 	var names []backend.TableIdentity
+	var savepoint backend.Savepoint
+	if properties.WaitPolicy != backend.IgnoreRowLocks {
+		savepoint = s.transaction.CreateSavepoint()
+	}
 	for restoreSession := s.state.saveStatementEffects(ctx); ; restoreSession() {
 		s.transaction.Statement = properties
 		result, err := execute()
 		locked, isLocked := errors.AsType[*backend.TableLockedError](sql.UnwrapError(err))
+		if !isLocked && s.transaction.IsStale(err) {
+			if err = s.transaction.RestartStatement(ctx, savepoint); err == nil {
+				continue
+			}
+		}
 		if !isLocked {
-			return result, err
+			return result, s.rollbackIfLost(err)
 		}
 		names = append(names, locked.Name)
 		if err := s.transaction.WaitForTables(ctx, names); err != nil {

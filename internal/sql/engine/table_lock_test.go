@@ -176,16 +176,6 @@ func TestQueryOfNewTableDoesNotBlockSync(t *testing.T) {
 	node.root.requireRows("SELECT COUNT(*), (SELECT COUNT(*) FROM t) FROM report", "3 4")
 }
 
-func TestLockOptionsAreRefused(t *testing.T) {
-	session, _ := newSessionPair(t, accountsTable)
-	for _, statement := range []string{
-		"SELECT * FROM t FOR UPDATE NOWAIT", "BEGIN; SELECT * FROM t FOR UPDATE OF t SKIP LOCKED",
-		"DELETE FROM t WHERE id = (SELECT id FROM (SELECT id FROM t LIMIT 1 FOR UPDATE SKIP LOCKED) oldest)",
-	} {
-		require.Contains(t, session.requireError(statement, 1235).Message, "SKIP LOCKED or NOWAIT")
-	}
-}
-
 func TestUnlockCommitsOnlyAfterLock(t *testing.T) {
 	holder, other := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY)")
 	holder.execute("BEGIN; INSERT INTO t VALUES (1); UNLOCK TABLES; ROLLBACK")

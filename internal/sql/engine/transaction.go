@@ -23,6 +23,8 @@ type explicitTransaction struct {
 	isReadLock bool // begun by LOCK TABLES
 	// accessMode is sqlparser.TxReadOnly, TxReadWrite, or empty for the session's. SET TRANSACTION sets it early.
 	accessMode string
+	// isolation is backend.Autocommit for the session's level. It is set like accessMode.
+	isolation  backend.Isolation
 	savepoints []namedSavepoint // oldest first
 }
 
@@ -45,6 +47,35 @@ func (s *Session) isReadOnly(ctx *sql.Context) bool {
 		return s.explicit.accessMode == sqlparser.TxReadOnly
 	}
 	return getVariable[int8](ctx, readOnlyVariable) != 0
+}
+
+// getIsolation returns the isolation of the next statement.
+func (s *Session) getIsolation(ctx *sql.Context) backend.Isolation {
+	switch {
+	case !s.isInTransaction(ctx):
+		return backend.Autocommit
+	case s.explicit.isReadLock:
+		return backend.RepeatableRead
+	case s.explicit.isolation != backend.Autocommit:
+		return s.explicit.isolation
+	}
+	return parseIsolation(getVariable[string](ctx, "transaction_isolation"))
+}
+
+// parseIsolation gives READ UNCOMMITTED the next stronger level.
+func parseIsolation(level string) backend.Isolation {
+	if strings.HasSuffix(strings.ToUpper(level), "COMMITTED") {
+		return backend.ReadCommitted
+	}
+	return backend.RepeatableRead
+}
+
+// rollbackIfLost returns err, the error of a statement. As in MySQL, error 1213 ends the open transaction.
+func (s *Session) rollbackIfLost(err error) error {
+	if err != nil && errors.Is(sql.UnwrapError(err), store.ErrSerialization) {
+		s.rollback()
+	}
+	return err
 }
 
 // isInTransaction reports whether the next statement's changes will wait for COMMIT.
@@ -120,13 +151,17 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	if accessMode == "" && (!s.hasOpenTransaction() || isImplicitReadOnly) {
 		accessMode = s.explicit.accessMode
 	}
+	isolation := s.explicit.isolation
+	if s.hasOpenTransaction() {
+		isolation = backend.Autocommit
+	}
 	if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	s.releaseTableLocks()
-	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
+	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode, isolation: isolation}
 	if takesSnapshot {
-		_, err := s.transaction.GetView(ctx, "")
+		_, err := s.transaction.TakeSnapshot(ctx, "")
 		return err
 	}
 	return nil
@@ -138,7 +173,7 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, cha
 		s.explicit.savepoints, s.explicit.accessMode = nil, ""
 		return nil
 	}
-	accessMode := s.explicit.accessMode
+	accessMode, isolation := s.explicit.accessMode, s.explicit.isolation
 	if _, isRollback := tree.(*sqlparser.Rollback); isRollback {
 		s.rollback()
 	} else if s.hasLostTransaction {
@@ -148,7 +183,7 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, cha
 		return err
 	}
 	if chains {
-		s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
+		s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode, isolation: isolation}
 	}
 	return nil
 }
@@ -171,6 +206,8 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 	for _, characteristic := range set.Exprs {
 		if mode := formatCharacteristic(characteristic); mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite {
 			s.explicit.accessMode = mode
+		} else {
+			s.explicit.isolation = parseIsolation(mode)
 		}
 	}
 	return nil
@@ -178,8 +215,8 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 
 // consumeAccessMode follows a read. With autocommit, one that uses a table is the next transaction, whose mode ends with it.
 func (s *Session) consumeAccessMode(ctx *sql.Context) {
-	if s.explicit.accessMode != "" && s.transaction.HasSnapshot() && !s.isInTransaction(ctx) {
-		s.explicit.accessMode = ""
+	if (s.explicit.accessMode != "" || s.explicit.isolation != backend.Autocommit) && s.transaction.HasSnapshot() && !s.isInTransaction(ctx) {
+		s.explicit.accessMode, s.explicit.isolation = "", backend.Autocommit
 	}
 }
 
@@ -197,8 +234,11 @@ func (s *Session) hasOpenTransaction() bool {
 	return !s.explicit.isReadLock && (s.explicit.isBegun || s.transaction.HasSnapshot())
 }
 
-// keepAccessMode precedes a SET, whose new transaction_read_only applies only to later transactions.
+// keepAccessMode precedes a SET, whose new transaction_read_only and transaction_isolation apply only to later transactions.
 func (s *Session) keepAccessMode(ctx *sql.Context) {
+	if s.hasOpenTransaction() {
+		s.explicit.isolation = s.getIsolation(ctx)
+	}
 	if s.hasOpenTransaction() && s.isReadOnly(ctx) {
 		s.explicit.accessMode = sqlparser.TxReadOnly
 	} else if s.hasOpenTransaction() && s.isInTransaction(ctx) {

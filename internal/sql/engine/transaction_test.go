@@ -46,6 +46,7 @@ func TestLoserOfRaceGetsSerializationError(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			loser, winner := newSessionPair(t,
 				accountsTable+"; CREATE TABLE child (id INT PRIMARY KEY, t_id INT, FOREIGN KEY (t_id) REFERENCES t (id))")
+			winner.ignoreRowLocks()
 			loser.execute("BEGIN;" + race.loser)
 			expected := winner.execute(race.winner + "; SELECT * FROM t")
 			require.Equal(t, "40001", loser.requireError("COMMIT", 1213).State)
@@ -103,6 +104,7 @@ func TestSavepoints(t *testing.T) {
 func TestRollbackToSavepointKeepsRowLocks(t *testing.T) {
 	for _, first := range []string{"SELECT 1", "INSERT INTO t VALUES (4, 0, 4)", "SELECT n FROM t WHERE id = 1 FOR UPDATE"} {
 		session, other := newSessionPair(t, accountsTable)
+		other.ignoreRowLocks()
 		script := "BEGIN; " + first + `; SAVEPOINT s; SELECT n FROM t WHERE id = 2 FOR UPDATE; DELETE FROM t WHERE id = 3;
 			ROLLBACK TO s; ROLLBACK TO s; INSERT INTO t VALUES (5, 0, 5)`
 		session.execute(script)

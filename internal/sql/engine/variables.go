@@ -4,6 +4,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/sql/backend"
 )
 
 // The session variables that meshdb adds.
@@ -18,6 +20,8 @@ const (
 	maxReplicaCount              = 1000
 	defaultReplicaTimeoutSeconds = 10
 	maxReplicaTimeoutSeconds     = 86_400
+	defaultRowLockTimeoutSeconds = 50
+	maxRowLockTimeoutSeconds     = 1 << 30
 )
 
 func registerVariables() {
@@ -34,8 +38,11 @@ func registerVariables() {
 		}
 		return nil
 	}
+	rowLockTimeout := define(backend.RowLockTimeoutVariable, types.NewSystemIntType(backend.RowLockTimeoutVariable, 0, maxRowLockTimeoutSeconds, false),
+		int64(defaultRowLockTimeoutSeconds))
+	rowLockTimeout.Scope = sql.GetMysqlScope(sql.SystemVariableScope_Both)
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		message,
+		message, rowLockTimeout,
 		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
 		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
 			float64(defaultReplicaTimeoutSeconds)),

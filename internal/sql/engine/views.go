@@ -29,7 +29,7 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, view *
 	options, current := sql.LoadSqlMode(ctx).ParserOptions(), ctx.GetCurrentDatabase()
 	if options.PipesAsConcat && syntax.ReadDefinition(statement.text, options).HasPipes() { // a dump has no sql_mode for a view
 		return resultSet{}, backend.NewUnsupportedError("|| in a view under PIPES_AS_CONCAT", "use CONCAT")
-	} else if hasLockingClause(view.ViewExpr, "") && !backend.IsLoadingDump(ctx) { // a view of an earlier format can have it
+	} else if clauses, _ := listLockingClauses(view.ViewExpr); len(clauses) > 0 && !backend.IsLoadingDump(ctx) { // a view of an earlier format can have it
 		return resultSet{}, backend.NewUnsupportedError("a locking read in a view", "write FOR UPDATE in the query that reads the view")
 	}
 	database := cmp.Or(view.ViewName.DbQualifier.String(), current)

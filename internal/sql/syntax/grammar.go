@@ -46,7 +46,7 @@ func parseExtended(ctx context.Context, query string, allowsMore bool, options s
 	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(query[:end]) && !hasMarkedClause(statement, query[:end], options)) {
 		return statement, query[:end], err
 	}
-	enclosed := encloseColumnExpressions(query, options)
+	enclosed := padSharedLocks(encloseColumnExpressions(query, options), options)
 	for attempt, text := range []string{enclosed, quoteNames(enclosed, options)} {
 		extended, extendedEnd, extendedErr := parseWithinLimits(ctx, substituteSyntax(text, options), allowsMore, options)
 		if extendedErr == nil {
@@ -65,6 +65,8 @@ func restoreNode(node any, text string) any {
 		if markerPattern.MatchString(node.InputExpression) {
 			node.InputExpression = strings.TrimSpace(text[node.StartParsePos:node.EndParsePos])
 		}
+	case *sqlparser.Lock:
+		restoreSharedLock(node)
 	case *sqlparser.IntervalExpr:
 		node.Unit = strings.Replace(node.Unit, unitMarker, "_", 1)
 	case *sqlparser.FuncExpr:
@@ -88,7 +90,6 @@ var refusals = []struct {
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
 	{regexp.MustCompile(`(?i)\bdefault\s*\(\s*[\w']+\s*\)\s*[-+*/]`), "DEFAULT in an expression", "write its value"},
-	{regexp.MustCompile(`(?is)\bselect\b.*\bfor\s+share\b`), "FOR SHARE", "use LOCK IN SHARE MODE"},
 	{regexp.MustCompile(`(?i)\bpassword\s+expire\b`), "a limit on an account's passwords", "omit it"},
 	{regexp.MustCompile(`(?i)\bgroup\s+by\s[^;]*\b(asc|desc)\b`), "ASC or DESC in GROUP BY", "use ORDER BY"},
 	{
@@ -134,6 +135,7 @@ func substituteSyntax(query string, options sqlparser.ParserOptions) string {
 	for _, clause := range markedClauses {
 		substitute(clause.pattern, func(string) string { return clause.replacement })
 	}
+	substituteSharedLocks(substituted, masked)
 	substitute(definerPattern, func(string) string { return "" }) // it is the default
 	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
 	substitute(unitPattern, func(unit string) string { return strings.Replace(unit, "_", unitMarker, 1) })

@@ -112,8 +112,6 @@ var leafTypes = []reflect.Type{
 }
 
 var (
-	errLockOption = NewUnsupportedError("SKIP LOCKED or NOWAIT",
-		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
 	errInlineConstraint = NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
 		"add a clause ADD FOREIGN KEY or ADD CHECK")
 	errOtherDefault  = NewUnsupportedError("assigning DEFAULT() of another column", "write its value, or DEFAULT for the column's own")
@@ -124,10 +122,6 @@ var (
 // checkValues refuses the values and combinations of allowed fields that are not implemented.
 func checkValues(node any) error {
 	switch node := node.(type) {
-	case *sqlparser.Lock:
-		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
-			return errLockOption
-		}
 	case *sqlparser.Select:
 		return cmp.Or(checkStars(node), checkDefinitionNames(node, node.With))
 	case *sqlparser.SetOp:

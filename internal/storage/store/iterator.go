@@ -43,9 +43,13 @@ type Iterator struct {
 // values at positions are defined, or all if positions is nil. It has no rows before SetRange, and shows no
 // writes before ShowWrites.
 func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, positions []int) *Iterator {
-	snapshot := t.view.state.Snapshot
+	return t.newIterator(t.view, table, index, positions)
+}
+
+func (t *Transaction) newIterator(view *View, table *schema.Table, index *schema.Index, positions []int) *Iterator {
+	snapshot := view.state.Snapshot
 	iterator := &Iterator{
-		view: t.view.Retain(), file: t.file.Retain(), table: table, index: index, isStarted: true,
+		view: view.Retain(), file: t.file.Retain(), table: table, index: index, isStarted: true,
 		stored: visibleCursor{
 			PebbleCursor: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
 			emptyRanges:  kv.GetEmptyRanges(snapshot),
@@ -128,6 +132,14 @@ func (i *Iterator) Err() error { return cmp.Or(i.stored.Err, i.rows.Err, i.err, 
 // GetKey returns the row's primary key. It is valid until the next call of Next.
 func (i *Iterator) GetKey() []byte { return i.key }
 
+// GetEntryKey returns the row's key in the iterator's index. It is valid until the next call of Next.
+func (i *Iterator) GetEntryKey() []byte {
+	if i.isAtWritten {
+		return i.writtenKey
+	}
+	return i.stored.GetKey()
+}
+
 // GetValues returns the row's values by position. They are valid until the next call of Next.
 func (i *Iterator) GetValues() []value.Value { return i.values }
 
@@ -183,10 +195,7 @@ func (i *Iterator) advanceWrittenKey() {
 
 // loadRow returns the values of the current entry's row, or nil if the entry is stale.
 func (i *Iterator) loadRow() ([]value.Value, error) {
-	entryKey := i.writtenKey
-	if !i.isAtWritten {
-		entryKey = i.stored.GetKey()
-	}
+	entryKey := i.GetEntryKey()
 	i.key = derive.GetRowKey(i.table, i.index, entryKey)
 	if written, found, err := i.findWrittenRow(i.key); err != nil {
 		return nil, err

@@ -88,6 +88,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 			disk.StopProcess(fmt.Errorf("panic while writing a commit: %v\n%s", cause, debug.Stack()))
 		}
 	}()
+	s.recentWrites.addWrite(batch, ingested != nil)
 	if err := s.database.RecordWrites(batch, ingested, isVisibleEntry); err != nil {
 		return err
 	}

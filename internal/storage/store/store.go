@@ -48,7 +48,8 @@ type Store struct {
 
 	written *View // the last write, durable or not; guarded by the write lock
 	// conflictLog is that of written.
-	conflictLog *conflictLogEntry
+	conflictLog  *conflictLogEntry
+	recentWrites recentWrites
 
 	viewMutex        sync.Mutex
 	view             *View              // the last durable write

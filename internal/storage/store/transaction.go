@@ -128,9 +128,7 @@ func (t *Transaction) Rollback() {
 	if t.view == nil {
 		return
 	}
-	for _, reader := range t.readers {
-		_ = reader.Close() // each lookup has returned its error
-	}
+	t.closeReaders()
 	t.file.Release()
 	t.view.Release()
 	for _, unlock := range t.unlock {
@@ -139,7 +137,14 @@ func (t *Transaction) Rollback() {
 	t.view = nil
 }
 
-// GetView returns the snapshot that the transaction reads. It is valid until the transaction ends.
+func (t *Transaction) closeReaders() {
+	for _, reader := range t.readers {
+		_ = reader.Close() // each lookup has returned its error
+	}
+	t.readers, t.readCount = nil, 0
+}
+
+// GetView returns the snapshot that the transaction reads. It is valid until the transaction ends or advances.
 func (t *Transaction) GetView() *View { return t.view }
 
 // GetCatalog returns the schema, with the transaction's own changes.
@@ -163,7 +168,11 @@ func (t *Transaction) GetLastChange() schema.Change {
 func (t *Transaction) CreateSavepoint() Savepoint { return t.pending.clone() }
 
 // RollbackTo returns to a savepoint, which stays usable.
-func (t *Transaction) RollbackTo(savepoint Savepoint) { t.pending = savepoint.clone() }
+func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	if t.pending = savepoint.clone(); len(savepoint.changes) == 0 {
+		t.pending.catalog = t.view.GetCatalog() // AdvanceSnapshot can have replaced it
+	}
+}
 
 // DiscardChanges undoes every change and lock, and keeps the snapshot.
 func (t *Transaction) DiscardChanges() {

@@ -22,6 +22,8 @@ type View struct {
 	referenceCount atomic.Int64
 	superseded     chan struct{}
 	conflictLog    *conflictLogEntry
+	// writeCount is recentWrites.count after the view's last write.
+	writeCount uint64
 }
 
 // AcquireView returns the latest view.
@@ -61,6 +63,7 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 		summary:     newSummary,
 		superseded:  make(chan struct{}),
 		conflictLog: s.conflictLog,
+		writeCount:  s.recentWrites.count,
 	}
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	return view.Retain()

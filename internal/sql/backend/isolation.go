@@ -1,0 +1,154 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/storage/store"
+)
+
+// This file keeps a transaction on one snapshot, although its locks must cover the latest rows. A statement that finds its snapshot
+// stale under a lock is undone. The transaction then moves to the latest snapshot, if its earlier statements would have read the same
+// there, and the statement runs again.
+
+// Isolation says how long a statement's snapshot must stay consistent.
+type Isolation int
+
+// The isolation levels. A statement with Autocommit is a whole transaction.
+const (
+	Autocommit Isolation = iota
+	ReadCommitted
+	RepeatableRead
+)
+
+const (
+	// minLongAttemptRowCount is the number of locked rows from which an attempt is long.
+	minLongAttemptRowCount = 64
+	// Sync can outdate every attempt. Once the restarts of a statement cost maxRestartCost, its commit decides. That of a
+	// short attempt costs 1.
+	maxRestartCost, longRestartCost = 128, 48
+)
+
+// errStaleSnapshot ends an attempt for which IsStale is true.
+var errStaleSnapshot = fmt.Errorf("a locked row is newer than the snapshot: %w", store.ErrSerialization)
+
+// statementAttempt is the state of one execution of a statement and its triggers.
+type statementAttempt struct {
+	// checksStaleness is false while it is cheaper to let an autocommit statement lose at its commit.
+	checksStaleness, isStale bool
+	// hasFailedWait is true after a timeout or deadlock, which no restart may hide.
+	hasFailedWait         bool
+	rowCount, restartCost int
+}
+
+// StartStatement precedes each statement that can use a table, except those of triggers.
+func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) error {
+	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit}
+	t.rowLocks.IsPreferredVictim = false
+	for _, opened := range t.sources {
+		for _, read := range opened.statementReads {
+			opened.reads = opened.reads.AddRead(read)
+		}
+		opened.statementReads = opened.statementReads[:0]
+		opened.isPinned, opened.isPinnedByStatement = opened.isPinned || opened.isPinnedByStatement, false
+	}
+	if isolation == ReadCommitted {
+		return t.advanceSnapshots(ctx)
+	}
+	return nil
+}
+
+// maxPreferredLossCount is the number of lost attempts after which an autocommit statement stops giving way in each deadlock.
+const maxPreferredLossCount = 8
+
+// StartAutocommitAttempt precedes each attempt of an autocommit statement, which has lost lossCount races and deadlocks.
+func (t *Transaction) StartAutocommitAttempt(lossCount int) {
+	t.isolation, t.attempt = Autocommit, statementAttempt{checksStaleness: lossCount > 0}
+	t.rowLocks.IsPreferredVictim = lossCount < maxPreferredLossCount
+}
+
+// IsStale reports whether the caller must discard the result of the statement's attempt, which has ended with err, and
+// call RestartStatement.
+func (t *Transaction) IsStale(err error) bool {
+	if t.Statement.WaitPolicy != IgnoreRowLocks {
+		for open := range t.cursors {
+			if abandoned, isCursor := open.(*cursor); isCursor && abandoned.tracked != nil {
+				abandoned.endRange()
+			}
+		}
+	}
+	return t.attempt.isStale && (err == nil || !t.attempt.hasFailedWait)
+}
+
+// RestartStatement returns to savepoint, which precedes the statement, and moves to the latest snapshots. It keeps the row locks.
+// It fails with store.ErrSerialization if something that an earlier statement read has changed.
+func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint) error {
+	t.CloseCursors()
+	t.RollbackTo(savepoint)
+	cost := 1
+	if t.attempt.rowCount >= minLongAttemptRowCount {
+		cost = longRestartCost
+	}
+	t.attempt = statementAttempt{checksStaleness: true, restartCost: t.attempt.restartCost + cost}
+	for _, opened := range t.sources {
+		opened.statementReads, opened.isPinnedByStatement = opened.statementReads[:0], false
+	}
+	return cmp.Or(t.advanceSnapshots(ctx), ctx.Err())
+}
+
+func (t *Transaction) advanceSnapshots(ctx context.Context) error {
+	unlockCount := t.provider.unlockCount.Load()
+	for _, opened := range t.sources {
+		if opened.isPinned && !opened.HasLatestSnapshot() {
+			return store.ErrSerialization
+		} else if err := opened.AdvanceSnapshot(ctx, opened.reads); err != nil {
+			return err
+		}
+	}
+	t.unlockCount, t.readableTables, t.hiddenTables, t.overlapsUnlock = unlockCount, nil, nil, false
+	t.recordHiddenTables(unlockCount)
+	return nil
+}
+
+// recordRead makes a later move of the snapshot of opened depend on read.
+func (t *Transaction) recordRead(opened *source, read store.Read) {
+	if t.isolation == RepeatableRead {
+		opened.statementReads = opened.statementReads.AddRead(read)
+	}
+}
+
+// RecordRowCount records that the statement has used the exact size of counted, without a scan.
+func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
+	stored, isStored := sql.GetUnderlyingTable(counted).(*table)
+	if !isStored {
+		return nil
+	}
+	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
+	if err == nil {
+		getTransaction(ctx).recordRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})
+	}
+	return err
+}
+
+// TakeSnapshot returns the snapshot of a branch, or of the node if branchName is empty, to a caller that returns nothing of it to the client.
+func (t *Transaction) TakeSnapshot(ctx context.Context, branchName string) (*store.View, error) {
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	t.hasUsedTable = true
+	return opened.GetView(), nil
+}
+
+// GetView is TakeSnapshot for a caller that can read anything. Under RepeatableRead, later statements then stay on that snapshot.
+func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.View, error) {
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	opened.isPinnedByStatement = t.isolation == RepeatableRead
+	return t.TakeSnapshot(ctx, branchName)
+}

@@ -1,0 +1,141 @@
+package backend
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/sql/rowlock"
+	"meshdb/internal/storage/store"
+)
+
+// This file locks and records the ranges that a Scan reads.
+
+// ReadLock describes the locking clauses of a statement.
+type ReadLock struct {
+	IsShared, IsNoWait, SkipsLocked bool
+	// TableNames lists the tables after OF. It is nil if the statement locks all.
+	TableNames []string
+}
+
+// scanLocks says what a Scan locks.
+type scanLocks struct {
+	rowLocker
+	mode rowlock.Mode
+	// isRead is true for a locking read, and false for the search of an UPDATE or DELETE.
+	isRead bool
+	// waitsForRanges is true if the scan waits for every lock in its ranges. If it also holdsRanges, it locks them and all of their
+	// rows. Otherwise it locks only the rows that it returns.
+	waitsForRanges, holdsRanges bool
+}
+
+// maxUnheldRestartCost is the cost of restarts from which a ReadCommitted statement holds its ranges, so that inserts cannot starve it.
+const maxUnheldRestartCost = 8
+
+// chooseLocks returns nil if s, whose ranges are set, locks nothing.
+func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
+	t, statement := s.transaction, &s.transaction.Statement
+	hasName := func(name string) bool { return strings.EqualFold(name, s.table.Name()) }
+	isRead := statement.LocksRows && (statement.ReadLock.TableNames == nil || slices.ContainsFunc(statement.ReadLock.TableNames, hasName))
+	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
+	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
+	if !isRead && (!hasName(statement.SearchedTable) || isWholeTable && (t.isolation != RepeatableRead || statement.HasSubquery)) {
+		return nil
+	}
+	locks := &scanLocks{rowLocker: rowLocker{ctx, t, s.source}, mode: rowlock.Exclusive, isRead: isRead, waitsForRanges: !statement.ReadLock.SkipsLocked}
+	locks.holdsRanges = locks.waitsForRanges && (t.isolation != ReadCommitted || t.attempt.restartCost >= maxUnheldRestartCost)
+	if statement.ReadLock.IsShared && !hasName(statement.SearchedTable) {
+		locks.mode = rowlock.Shared
+	}
+	return locks
+}
+
+// trackedRange is the part of a cursor's range that its scan has read.
+type trackedRange struct {
+	scan *Scan
+	read store.Read
+	// lastEntryKey ends the part, unless isComplete.
+	lastEntryKey []byte
+	isComplete   bool
+}
+
+// startTracking precedes the first read of s.current.
+func (s *Scan) startTracking(isRowKey bool) {
+	if s.locks == nil && s.transaction.isolation != RepeatableRead || s.locks != nil && !s.locks.waitsForRanges {
+		return
+	}
+	keys := store.KeyRange{Lower: bytes.Clone(s.current.Lower), Upper: bytes.Clone(s.current.Upper), Reverse: s.current.Reverse}
+	tracked := &trackedRange{scan: s, read: store.Read{Table: s.table.definition, Index: s.index, Keys: keys, IsRowKey: isRowKey, Positions: s.cursor.positions}}
+	if s.condition != nil && len(s.current.wholeValues) == 0 && s.skip.remainingCount == 0 {
+		tracked.read.TestedPositions = make([]int, len(s.testedColumns))
+		for ordinal, column := range s.testedColumns {
+			tracked.read.TestedPositions[ordinal] = s.table.positions[column]
+		}
+	}
+	s.cursor.tracked = tracked
+}
+
+// extendRange follows each read of the range. entryKey is nil once the scan has read, or is going to read, all of it.
+// isOneRow is true if the range is the primary key of a row.
+func (r *trackedRange) extendRange(entryKey []byte, isOneRow bool) error {
+	if r == nil || r.isComplete {
+		return nil
+	}
+	r.lastEntryKey, r.isComplete = append(r.lastEntryKey[:0], entryKey...), entryKey == nil
+	locks := r.scan.locks
+	if locks == nil {
+		return nil
+	}
+	space, keys := locks.getSpace(r.read.Table, r.read.Index), r.getKeys()
+	var request rowlock.Request
+	if r.read.IsRowKey {
+		request = rowlock.NewKeyRequest(space, locks.mode, keys.Lower)
+	} else {
+		request = rowlock.NewRangeRequest(space, locks.mode, keys.Lower, keys.Upper)
+	}
+	request.IsInstant = !locks.holdsRanges && !isOneRow
+	return locks.acquireLock(request)
+}
+
+func (r *trackedRange) getKeys() store.KeyRange {
+	keys := r.read.Keys
+	if !r.isComplete && keys.Reverse {
+		keys.Lower = r.lastEntryKey
+	} else if !r.isComplete {
+		keys.Upper = store.GetPrefixRange(r.lastEntryKey).Upper
+	}
+	return keys
+}
+
+// finishRange records the part that was read.
+func (r *trackedRange) finishRange() {
+	if !r.isComplete && len(r.lastEntryKey) == 0 {
+		return
+	}
+	r.read.Keys = r.getKeys()
+	if locks := r.scan.locks; locks != nil && locks.checkRead(&r.read) != nil {
+		locks.transaction.attempt.isStale = true // after a read error too, which the next attempt returns
+	}
+	r.scan.transaction.recordRead(r.scan.source, r.read)
+}
+
+// lockScannedRow locks the row at key. It returns false if SKIP LOCKED omits the row.
+func (s *Scan) lockScannedRow(key []byte) (isLocked bool, err error) {
+	locks, table := s.locks, s.table.definition
+	switch {
+	case locks.holdsRanges && s.index == table.Primary:
+		err = locks.checkRow(table, key)
+	case locks.waitsForRanges || !locks.isEnabled():
+		err = locks.lockRow(table, key, locks.mode)
+	case s.transaction.rowLocks.TryAcquire(rowlock.NewKeyRequest(locks.getSpace(table, table.Primary), locks.mode, key)):
+		err = locks.checkRow(table, key)
+	default:
+		return false, nil
+	}
+	if err == nil && locks.isRead {
+		err = s.source.LockForRead(table.ID, key)
+	}
+	return err == nil, err
+}

@@ -1,0 +1,207 @@
+// Package rowlock holds the locks of a node's SQL transactions on keys and ranges of keys.
+//
+// Invariants:
+//   - An owner's memory is bounded in each space. Beyond the bounds its locks also cover the gaps between them.
+//   - Waiting requests are granted in their order of arrival.
+//   - A cycle of waits can form only when a wait starts, and is broken at that moment.
+package rowlock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+)
+
+// ErrDeadlock asks an owner to release its locks, because it waits for an owner that waits for it.
+var ErrDeadlock = errors.New("deadlock found when trying to get a row lock")
+
+// Manager holds the locks of all owners. Its zero value is ready, and it is safe for concurrent use.
+type Manager struct {
+	mutex    sync.Mutex
+	holdings map[Space][]*holding
+	waiters  []*Owner // in order of arrival
+}
+
+// holding is the locks of one owner in one space.
+type holding struct {
+	owner  *Owner
+	byMode [Exclusive + 1]keySet
+}
+
+// Owner holds the locks of one transaction at a time. One goroutine uses it.
+type Owner struct {
+	// IsPreferredVictim is true if ErrDeadlock costs the owner's client no error.
+	IsPreferredVictim bool
+
+	manager    *Manager
+	spaces     []Space
+	grantCount int
+	// result is not nil while the owner waits for awaited.
+	result  chan error
+	awaited Request
+}
+
+// NewOwner returns an owner without locks.
+func (m *Manager) NewOwner() *Owner { return &Owner{manager: m} }
+
+// CountWaiters returns the number of owners that wait for a lock.
+func (m *Manager) CountWaiters() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.waiters)
+}
+
+// TryAcquire grants request, unless that needs a wait.
+func (o *Owner) TryAcquire(request Request) (isGranted bool) {
+	o.manager.mutex.Lock()
+	defer o.manager.mutex.Unlock()
+	return o.tryGrantLocked(&request, o.manager.waiters)
+}
+
+// Acquire waits until request is granted. It fails with ErrDeadlock, or with the cause of ctx.
+func (o *Owner) Acquire(ctx context.Context, request Request) error {
+	m, result := o.manager, make(chan error, 1)
+	m.mutex.Lock()
+	if o.tryGrantLocked(&request, m.waiters) {
+		m.mutex.Unlock()
+		return nil
+	}
+	o.awaited, o.result, m.waiters = request, result, append(m.waiters, o)
+	o.breakCyclesLocked()
+	m.mutex.Unlock()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if o.result != nil {
+		o.failWaitLocked(context.Cause(ctx))
+	}
+	return <-result
+}
+
+// ReleaseAll releases the owner's locks.
+func (o *Owner) ReleaseAll() {
+	if len(o.spaces) == 0 {
+		return
+	}
+	m := o.manager
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, space := range o.spaces {
+		if remaining := slices.DeleteFunc(m.holdings[space], func(held *holding) bool { return held.owner == o }); len(remaining) > 0 {
+			m.holdings[space] = remaining
+		} else {
+			delete(m.holdings, space)
+		}
+	}
+	o.spaces, o.grantCount = o.spaces[:0], 0
+	m.grantWaitersLocked()
+}
+
+// iterateBlockersLocked yields the other owners whose locks conflict with request.
+func (o *Owner) iterateBlockersLocked(request *Request) iter.Seq[*Owner] {
+	return func(yield func(*Owner) bool) {
+		for _, held := range o.manager.holdings[request.space] {
+			if held.owner != o && (held.byMode[Exclusive].overlaps(request) || request.mode == Exclusive && held.byMode[Shared].overlaps(request)) &&
+				!yield(held.owner) {
+				return
+			}
+		}
+	}
+}
+
+func (o *Owner) tryGrantLocked(request *Request, earlierWaiters []*Owner) (isGranted bool) {
+	if request.keys.lower >= request.keys.upper {
+		return true
+	}
+	for range o.iterateBlockersLocked(request) {
+		return false
+	}
+	// Shared requests must not starve an exclusive one. Only an owner without locks queues for that, since it is in no cycle.
+	if len(o.spaces) == 0 && request.mode == Shared && !request.IsInstant && slices.ContainsFunc(earlierWaiters, func(waiter *Owner) bool {
+		return waiter.awaited.space == request.space && waiter.awaited.mode == Exclusive && intervalSet{waiter.awaited.keys}.overlaps(request.keys)
+	}) {
+		return false
+	}
+	if !request.IsInstant {
+		o.getHoldingLocked(request.space).byMode[request.mode].addRequest(request)
+		o.grantCount++
+	}
+	return true
+}
+
+func (o *Owner) getHoldingLocked(space Space) *holding {
+	m := o.manager
+	holdings := m.holdings[space]
+	if index := slices.IndexFunc(holdings, func(held *holding) bool { return held.owner == o }); index >= 0 {
+		return holdings[index]
+	} else if m.holdings == nil {
+		m.holdings = map[Space][]*holding{}
+	}
+	added := &holding{owner: o}
+	m.holdings[space], o.spaces = append(holdings, added), append(o.spaces, space)
+	return added
+}
+
+func (m *Manager) grantWaitersLocked() {
+	remaining := m.waiters[:0]
+	for _, waiter := range m.waiters {
+		if waiter.tryGrantLocked(&waiter.awaited, remaining) {
+			waiter.result <- nil
+			waiter.result = nil
+		} else {
+			remaining = append(remaining, waiter)
+		}
+	}
+	clear(m.waiters[len(remaining):])
+	m.waiters = remaining
+}
+
+func (o *Owner) failWaitLocked(cause error) {
+	m := o.manager
+	o.result <- cause
+	o.result, m.waiters = nil, slices.DeleteFunc(m.waiters, func(waiter *Owner) bool { return waiter == o })
+	m.grantWaitersLocked()
+}
+
+// breakCyclesLocked fails one wait of each cycle through o: that of a preferred victim, or else of the owner with the fewest locks.
+func (o *Owner) breakCyclesLocked() {
+	getCost := func(owner *Owner) int {
+		if owner.IsPreferredVictim {
+			return 0
+		}
+		return owner.grantCount
+	}
+	for {
+		cycle := o.findWaitPathLocked(o, map[*Owner]bool{})
+		if cycle == nil {
+			return
+		}
+		slices.Reverse(cycle) // of equal owners, o fails
+		slices.MinFunc(cycle, func(left, right *Owner) int {
+			return cmp.Or(getCost(left)-getCost(right), left.grantCount-right.grantCount)
+		}).failWaitLocked(ErrDeadlock)
+	}
+}
+
+// findWaitPathLocked returns the owners through which o waits for target, with o last, or nil.
+func (o *Owner) findWaitPathLocked(target *Owner, isVisited map[*Owner]bool) []*Owner {
+	if o.result == nil || isVisited[o] {
+		return nil
+	}
+	isVisited[o] = true
+	for blocker := range o.iterateBlockersLocked(&o.awaited) {
+		if blocker == target {
+			return []*Owner{o}
+		} else if path := blocker.findWaitPathLocked(target, isVisited); path != nil {
+			return append(path, o)
+		}
+	}
+	return nil
+}
