@@ -38,6 +38,12 @@ type Conflict struct {
 // AppendConflicts appends the conflicts that depend on this row alone, which is all but foreign_key
 // and unique. values is the row's projection, and nil if the row is not shown.
 func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values []value.Value) []Conflict {
+	// A scoped node can have the edits of a row that it lacks.
+	if len(r.Versions) == 0 || r.Versions[0].Column != commit.PresenceColumn || r.Verdicts != nil && r.HasVerdict(VerdictOutside) {
+		return conflicts
+	} else if r.Verdicts != nil && r.HasVerdict(VerdictPartial) {
+		return r.appendVerdictConflicts(conflicts, table, values != nil)
+	}
 	if table.Drop != nil {
 		if r.WithStrays().hasTableDropConflict(table) {
 			conflicts = append(conflicts, Conflict{Kind: ConflictSchema})

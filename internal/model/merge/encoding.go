@@ -93,11 +93,14 @@ func (r *Record) getRowFlags() (flags byte) {
 	}
 	if r.SelectResidentRow() != nil {
 		flags |= flagShown
-	} else if r.History.GetSize() > 0 && !r.SelectLastRow().IsShown() {
+	} else if r.History.GetSize() > 0 && len(r.GetPresence()) > 0 && !r.SelectLastRow().IsShown() {
 		flags |= flagTombstone
 	}
 	if r.IsSuppressed || len(r.earlierSuppressed) > 0 {
 		flags |= flagSuppressed
+	}
+	if r.Verdicts != nil {
+		flags |= flagSuppressed | flagHasMarks
 	}
 	if r.asRow().hasKeyMarks() || r.asRow().MayHaveUncertainChildren() || r.hasMovedDeletion() {
 		flags |= flagHasMarks
@@ -129,7 +132,11 @@ func (r *Record) Decode(encoded []byte) error {
 	}
 	flags := reader.ReadUint8()
 	r.History.HasArchive, r.IsSuppressed = flags&flagHasArchive != 0, flags&flagSuppressed != 0
+	r.Verdicts = readStoredVerdicts(&reader, flags)
 	suppressed := readSuppressed(&reader, flags)
+	if r.Verdicts != nil {
+		r.IsSuppressed, suppressed = false, r.ListVerdictGenerations(VerdictSuppressed)
+	}
 	if r.Versions = readVersions(&reader, r.Versions, false); suppressed != nil && reader.Err() == nil {
 		r.SetSuppressed(suppressed)
 	}

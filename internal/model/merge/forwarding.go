@@ -119,7 +119,7 @@ func (r *Record) SelectResidentRow() *Row {
 
 // IsPlain is a fast test for the usual record: its only row is resident, has one insert, and has the default identity.
 func (r *Record) IsPlain() bool {
-	if len(r.Versions) == 0 || r.IsSuppressed || len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn {
+	if len(r.Versions) == 0 || r.IsSuppressed || r.Verdicts != nil || len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn {
 		return false
 	}
 	insert := &r.Versions[0]
@@ -159,6 +159,9 @@ func (r *Record) ListKeyHolders() []RowID {
 // changes with every version, so that each change checks the row's children again.
 func (r *Row) GetEntryMarks(table *schema.Table, index *schema.Index, birthKey []byte) ReferenceMarks {
 	marks := r.GetReferenceMarks(table, index, birthKey)
+	if r.Verdicts != nil {
+		marks = append(marks, commit.Mark{Subject: verdictSubject, Identity: hashNonzero(AppendVerdicts(nil, r.Verdicts))})
+	}
 	if index.Unique && r.MayHaveCollision() {
 		marks = append(marks, commit.Mark{Subject: tagSubject, Identity: uint32((&Row{Versions: r.Versions}).GetFingerprint())})
 	}

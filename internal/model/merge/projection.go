@@ -22,7 +22,7 @@ type Projection struct {
 // until the next call.
 func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
 	// Suppression is not maintained while a table is dropped.
-	if !row.IsShown() || row.IsSuppressed && table.Drop == nil {
+	if !row.IsShown() || row.IsSuppressed && table.Drop == nil || row.Verdicts != nil && row.HasVerdict(VerdictOutside) {
 		return nil, nil
 	}
 	return p.GetHiddenValues(table, key, row)

@@ -146,7 +146,7 @@ func (r *Record) SelectRow(generation uint32) *Row {
 	if r.GetGeneration() == generation && r.HasOneRow() {
 		return r.asRow()
 	}
-	row := &Row{BirthKey: r.BirthKey, History: r.History, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
+	row := &Row{BirthKey: r.BirthKey, History: r.History, Verdicts: r.Verdicts, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
 	row.Versions, row.Strays = r.splitRow(generation, nil, nil)
 	return row
 }

@@ -93,6 +93,8 @@ type Row struct {
 	// IsSuppressed is derived; see suppressed_rows.go. In a record it is that of the highest generation, and earlierSuppressed lists the others.
 	IsSuppressed      bool
 	earlierSuppressed []uint32
+	// Verdicts are those of the whole record.
+	Verdicts []Verdict
 	// Forwarding is derived from the rows that have the record's key. Append omits it.
 	Forwarding Forwarding
 }
@@ -100,6 +102,7 @@ type Row struct {
 // Reset empties the row and keeps its capacity.
 func (r *Record) Reset() {
 	r.Versions, r.Strays, r.IsSuppressed, r.earlierSuppressed, r.Forwarding = r.Versions[:0], nil, false, nil, nil
+	r.Verdicts = nil
 	r.History.Reset()
 }
 
@@ -242,6 +245,9 @@ func (r *Row) GetFingerprint() uint64 {
 	fingerprint := uint64(len(r.earlierSuppressed))
 	if r.IsSuppressed {
 		fingerprint += prime
+	}
+	if r.Verdicts != nil {
+		fingerprint += xxhash.Sum64(AppendVerdicts(nil, r.Verdicts))
 	}
 	if r.Forwarding != nil {
 		fingerprint += xxhash.Sum64(r.Forwarding)

@@ -108,6 +108,15 @@ func (r *Row) listKeyVersions(table *schema.Table, birthKey []byte) []Version {
 	return versions
 }
 
+// ListKeyVersions returns the writes of the row's key. One that stands for an insert stores the tag of that.
+func (r *Row) ListKeyVersions(table *schema.Table) []Version {
+	versions := r.listKeyVersions(table, r.BirthKey)
+	for index := len(r.GetRegister(commit.KeyColumn)); index < len(versions) && len(r.GetPresence()) > 1; index++ {
+		versions[index] = versions[index].WithTags(r.ListTagsOf(&r.Versions[findWrite(r.GetPresence(), versions[index].GetID())]))
+	}
+	return versions
+}
+
 func hasReferenceInKey(table *schema.Table) bool {
 	return slices.ContainsFunc(table.ForeignKeys, IsInPrimaryKey)
 }

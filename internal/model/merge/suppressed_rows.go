@@ -15,8 +15,8 @@ import (
 //
 // flagSuppressed alone selects the highest generation. For any other set, a zero, a count and the generations follow the flags.
 
-// IsVisible reports whether the row is live and not suppressed.
-func (r *Row) IsVisible() bool { return r.IsShown() && !r.IsSuppressed }
+// IsVisible reports whether the row is live, and neither suppressed nor hidden by a Verdict.
+func (r *Row) IsVisible() bool { return r.IsShown() && !r.IsSuppressed && !r.isHiddenByVerdict() }
 
 // ListSuppressed returns the generations of the record's suppressed rows, in ascending order.
 func (r *Record) ListSuppressed() []uint32 {
@@ -41,7 +41,9 @@ func (r *Record) SetSuppressed(generations []uint32) {
 }
 
 func (r *Record) appendSuppressed(buffer []byte) []byte {
-	if len(r.earlierSuppressed) == 0 {
+	if r.Verdicts != nil {
+		return AppendVerdicts(append(buffer, storedVerdictsPrefix...), r.Verdicts)
+	} else if len(r.earlierSuppressed) == 0 {
 		return buffer
 	}
 	generations := r.ListSuppressed()

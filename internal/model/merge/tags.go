@@ -111,12 +111,18 @@ func (r *Row) getDefaultTags(epoch causal.Epoch) Tags {
 
 // ListTagsOf returns the inserts of the row that the author of version saw.
 func (r *Row) ListTagsOf(version *Version) Tags {
-	if version.isKeyWrite() {
-		return Tags{version.GetInsertTag()}
-	} else if tags := version.getMarks().toTags(tagSubject); tags != nil {
+	if tags := version.ListStoredTags(); tags != nil {
 		return tags
 	}
 	return r.getDefaultTags(version.GetOrigin().Epoch)
+}
+
+// ListStoredTags is Row.ListTagsOf, but nil if the tags are the default.
+func (v *Version) ListStoredTags() Tags {
+	if v.isKeyWrite() {
+		return Tags{v.GetInsertTag()}
+	}
+	return v.getMarks().toTags(tagSubject)
 }
 
 // markSeenTags returns the marks by which a version from epoch, which can be zero if it is unknown, means all of the row's inserts.
@@ -236,6 +242,14 @@ func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) (tagSets []Tag
 		tagSets = append(tagSets, version.ListParentTags(key, parent))
 	}
 	return tagSets
+}
+
+// ListParentTagsOf is ListParentTags for one version of the reference, which need not be shown.
+func (r *Row) ListParentTagsOf(version *Version, key *schema.ForeignKey, parent *Row) Tags {
+	if accepted := r.listAcceptedParents().toTags(GetParentTagSubject(key)); accepted.Intersects(parent.GetTags()) {
+		return accepted
+	}
+	return version.ListParentTags(key, parent)
 }
 
 // MayHaveUncertainChildren is a test for HasUncertainChildren that needs no table, and also takes a record.

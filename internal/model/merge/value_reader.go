@@ -87,6 +87,7 @@ func (r *ValueReader) ReadRow(birthKey []byte, generation uint32, encoded []byte
 func (r *ValueReader) readRegisters(encoded []byte) (presence value.Value, generation uint32, needsRow bool, _ error) {
 	reader, values := wire.NewReader(encoded[1:]), r.projection.values
 	if encoded[0]&flagSuppressed != 0 {
+		readStoredVerdicts(&reader, encoded[0])
 		readSuppressed(&reader, encoded[0])
 	}
 	previous, hasSeveralPresences := commit.PresenceColumn, false

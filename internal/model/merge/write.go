@@ -21,6 +21,8 @@ type Intent struct {
 	Epoch causal.Epoch
 	// MayCollide is false if no other node is known that can insert the same key. An insert then has tag zero.
 	MayCollide bool
+	// IsScoped is true if the node lacks rows, and so can insert a UUID that another row has.
+	IsScoped bool
 	// HasGeneratedKey selects FlagGeneratedKey.
 	HasGeneratedKey bool
 }
@@ -38,7 +40,7 @@ func (i Intent) getInsertFlags(table *schema.Table, values []value.Value) Presen
 	for _, position := range table.Primary.Positions {
 		column, key := table.Columns[position], values[position]
 		if column.Hidden || column.AutoIncrement && (key[0] != value.TagInteger || key.GetInteger() > minUniqueGeneratedKey) ||
-			key[0] == value.TagUUID && !hasReferenceInKey(table) {
+			key[0] == value.TagUUID && !hasReferenceInKey(table) && !i.IsScoped {
 			return 0
 		}
 	}

@@ -38,6 +38,18 @@ func (f *RowUpdater) ArchiveRecords(key, encoded []byte) error {
 	return f.reportGrowth()
 }
 
+// DropHistory removes the whole history of the row at key, during its EditRow. SortArchiveWrites must follow the task's last edit.
+func (f *RowUpdater) DropHistory(key []byte) error {
+	defer f.row.History.Reset()
+	if !f.row.History.HasArchive {
+		return nil
+	}
+	return f.base.ScanPrefix(kv.GetArchiveSpace(f.Table.ID), key, func(archiveKey, _ []byte) error {
+		f.runs[archiveRun].Add(archiveKey, nil)
+		return nil
+	})
+}
+
 // archiveLongHistory bounds the inline history. A tombstone keeps its last part, which marks it as one.
 func (f *RowUpdater) archiveLongHistory(key []byte) error {
 	size := f.row.History.GetSize()

@@ -107,6 +107,6 @@ func DecodeConflict(table *schema.Table, key, value []byte) Conflict {
 
 // GetConflictID returns the ID of a conflict that depends on row alone.
 func GetConflictID(table *schema.Table, conflict merge.Conflict, row *merge.Row) ConflictID {
-	key, value := encodeRowConflict(rowConflict{conflict, row.GetGeneration(), row.HasLegacyGeneration()}, nil, row.BirthKey)
+	key, value := encodeRowConflict(rowConflict{Conflict: conflict, generation: row.GetGeneration(), isLegacy: row.HasLegacyGeneration()}, nil, row.BirthKey)
 	return DecodeConflict(table, key, value).ID
 }

@@ -82,6 +82,9 @@ func (f *FoldedRows) runConstraintTasks(pool concurrent.Pool, after State, tasks
 // every row that the change leaves alone has one, so it counts only to two.
 func checkUnique(table *schema.Table, index *schema.Index, changes *kv.Run) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
+		if after.IsScoped {
+			return checkScopedUnique(table, index, changes)(after, report)
+		}
 		conflict := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(index.ID)}
 		stored, rows := newConflictReader(after, table, conflict), NewIndexReader(after, table, index, len(index.Positions))
 		defer kv.CloseCursor(stored.cursor, &err)
@@ -150,13 +153,13 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		defer parents.close(&err)
 		defer kv.CloseCursor(children.Cursor, &err)
 		for group := range groupByValue(changes, key.ColumnCount) {
-			if group.hasAddition && stored.hasConflicts(group.value) {
+			if (group.hasAddition || after.IsScoped) && stored.hasConflicts(group.value) {
 				stored.reportObsolete(report, group.value)
 			} else if !checksAdditions &&
 				!slices.ContainsFunc(changes.Entries[group.start:group.end], func(change kv.Entry) bool { return isRemovedOrMarked(changes, change) }) {
 				continue
 			}
-			if parents.loadParents(group.value); (parents.isFirstRow || len(parents.identities) > 0) && !key.RefersToUniqueKey() {
+			if parents.loadParents(group.value); (parents.isFirstRow || len(parents.identities) > 0) && !key.RefersToUniqueKey() && !after.IsScoped {
 				continue
 			}
 			for range children.FindRows(group.value) {

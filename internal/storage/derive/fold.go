@@ -143,6 +143,8 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	f.row.BirthKey, f.row.Forwarding = key, forwarding // edit can have replaced the record
 	if f.suppressedRows != nil {
 		suppressed = f.suppressedRows[string(key)]
+	} else if f.base.IsScoped {
+		suppressed = f.row.ListVerdictGenerations(merge.VerdictSuppressed)
 	}
 	f.row.SetSuppressed(suppressed)
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
@@ -167,7 +169,12 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	}
 	f.deriveIndexChanges(key, &f.before.resident, &f.after.resident)
 	f.deriveConflictChanges(key)
-	f.reportClaims(key)
+	if f.reportClaims(key); f.base.IsScoped {
+		f.reportTombstoneChange(key, stored, encoded)
+	}
+	if f.base.Observer != nil {
+		f.base.Observer.ObserveRecord(f.Table, &f.row)
+	}
 	return nil
 }
 

@@ -129,6 +129,9 @@ func (f *RowUpdater) updateForwarding(before, after *rowFinder, changes *kv.Run,
 }
 
 func (f *RowUpdater) writeForwarding(key, stored []byte, forwarding merge.Forwarding) {
+	if f.base.Observer != nil {
+		f.base.Observer.ObserveForwarding(f.Table, key)
+	}
 	_, record := merge.SplitForwarding(stored)
 	encoded := forwarding.Wrap(record)
 	f.runs[rowRun].Add(key, encoded)

@@ -70,6 +70,8 @@ type parentSet struct {
 	// isFirstRow is true if the parent is the only row that its primary key has had. Every child without marks then
 	// belongs to it, and identities is not loaded. A branch can have marked a child for a row that never got the key.
 	isFirstRow bool
+	// hasVerdicts is true if one of the rows can have a merge.Verdict.
+	hasVerdicts bool
 	// collidingKeys has the present keys of the rows for which merge.Row.MayHaveCollision is true, until they are loaded. uncertainRows then
 	// has those for which merge.Row.HasUncertainChildren is.
 	collidingKeys [][]byte
@@ -81,7 +83,7 @@ type parentSet struct {
 
 func (p *parentSet) loadParents(reference []byte) {
 	p.reference, p.identities, p.isFirstRow, p.collidingKeys, p.uncertainRows = reference, p.identities[:0], false, nil, nil
-	if p.reader == nil {
+	if p.hasVerdicts = false; p.reader == nil {
 		return
 	}
 	p.reader.visitEntries(reference, func(rowKey, entry []byte) {
@@ -89,6 +91,7 @@ func (p *parentSet) loadParents(reference []byte) {
 			return
 		}
 		marks := merge.DecodeReferenceMarks(p.reader.Table, rowKey, entry)
+		p.hasVerdicts = p.hasVerdicts || marks.HasVerdicts()
 		if p.identities = append(p.identities, marks.GetIdentity(rowKey)); marks.MayHaveCollision() && p.reader.isUniqueKey {
 			p.collidingKeys = append(p.collidingKeys, bytes.Clone(rowKey))
 		}
@@ -126,7 +129,9 @@ func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, r
 		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
 	}
 	childKey := GetRowKey(key.Child, key.ChildIndex, entryKey)
-	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); !marks.AcceptsParent(key, p.reference, p.identities) {
+	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); p.source.IsScoped && p.checkScopedChild(key, childKey, marks, report) {
+		return
+	} else if !marks.AcceptsParent(key, p.reference, p.identities) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey)
 	} else if p.isUncertainFor(key, childKey, marks) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey, suffixUncertainParent)

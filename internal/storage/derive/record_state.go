@@ -27,6 +27,8 @@ type rowConflict struct {
 	merge.Conflict
 	generation uint32
 	isLegacy   bool // see encodeRowConflict
+	// displacedKey is the primary key of a row with merge.VerdictDisplaced, in the conflict of that.
+	displacedKey string
 }
 
 // keyClaim is a live row that a merge.Forwarding lists, or must list.
@@ -84,7 +86,11 @@ func (f *RowUpdater) addRowState(state *recordState, row *merge.Row, isResident,
 	if readsConflicts {
 		state.rowConflicts = row.AppendConflicts(state.rowConflicts[:0], f.Table, values)
 		for _, conflict := range state.rowConflicts {
-			state.conflicts = append(state.conflicts, rowConflict{conflict, row.GetGeneration(), row.HasLegacyGeneration()})
+			state.conflicts = append(state.conflicts, rowConflict{Conflict: conflict, generation: row.GetGeneration(), isLegacy: row.HasLegacyGeneration()})
+		}
+		if row.Verdicts != nil && values != nil && f.Table.Drop == nil && row.HasVerdict(merge.VerdictDisplaced) {
+			duplicate := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(f.Table.Primary.ID)}
+			state.conflicts = append(state.conflicts, rowConflict{Conflict: duplicate, generation: row.GetGeneration(), displacedKey: string(row.GetKey(row.BirthKey))})
 		}
 	}
 	return nil
@@ -96,7 +102,7 @@ func (f *RowUpdater) setIndexedRow(indexed *indexedRow, row *merge.Row, values [
 	if row == nil {
 		return
 	}
-	if row.HasIdentityMarks(f.parentTagSubjects) || row.MayHaveCollision() {
+	if row.HasIdentityMarks(f.parentTagSubjects) || row.MayHaveCollision() || row.Verdicts != nil {
 		for _, index := range f.Table.Indexes {
 			indexed.marks = append(indexed.marks, row.GetEntryMarks(f.Table, index, row.BirthKey))
 		}
@@ -121,13 +127,13 @@ func mayHoldReference(table *schema.Table, id commit.ColumnID) bool {
 func (f *RowUpdater) deriveConflictChanges(key []byte) {
 	for _, conflict := range f.before.conflicts {
 		if !slices.Contains(f.after.conflicts, conflict) {
-			conflictKey, _ := encodeRowConflict(conflict, nil, key)
+			conflictKey, _ := encodeRowConflict(conflict, []byte(conflict.displacedKey), key)
 			f.output.conflicts.obsolete.Add(conflictKey, nil)
 		}
 	}
 	for _, conflict := range f.after.conflicts {
 		if !slices.Contains(f.before.conflicts, conflict) {
-			f.output.conflicts.required.Add(encodeRowConflict(conflict, nil, key))
+			f.output.conflicts.required.Add(encodeRowConflict(conflict, []byte(conflict.displacedKey), key))
 		}
 	}
 }

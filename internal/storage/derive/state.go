@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
 )
@@ -20,6 +21,20 @@ type State struct {
 	kv.State
 	Catalog *schema.Catalog
 	Counts  map[commit.TableID]TableCounts
+	// IsScoped is true if the database has only the rows of a scope.
+	IsScoped bool
+	// Observer, if not nil, learns of each change that is computed on the state.
+	Observer Observer
+}
+
+// Observer receives the parts of a change while it is computed. Its methods are called concurrently, and must not keep their arguments.
+type Observer interface {
+	// ObserveRecord receives a record after its edit. Large values that no index or constraint uses can be missing.
+	ObserveRecord(table *schema.Table, record *merge.Record)
+	// ObserveForwarding receives a key whose merge.Forwarding has changed.
+	ObserveForwarding(table *schema.Table, key []byte)
+	// ObserveConflict receives a result of DecodeConflict that was opened or closed.
+	ObserveConflict(conflict Conflict)
 }
 
 // withLayer returns the state after the writes of added.

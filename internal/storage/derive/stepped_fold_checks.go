@@ -17,14 +17,14 @@ func (f *SteppedFold) checkPendingChanges() (*FoldedRows, error) {
 		return nil, err
 	}
 	for tableID, counts := range f.counts {
-		if after := f.result.After; counts.Colliding > 0 && len(after.Catalog.Tables[tableID].ReferencedBy) > 0 {
+		if after := f.result.After; after.IsScoped || counts.Colliding > 0 && len(after.Catalog.Tables[tableID].ReferencedBy) > 0 {
 			if after.Spilled = f.spilled; f.syncing.Wait() != nil {
 				return nil, f.Wait()
 			}
 			return folded, folded.checkConstraints(f.pool, after.withLayer(folded.writes))
 		}
 	}
-	// Without a collision, a check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
+	// Without a collision or a verdict, a check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
 	writes := maps.Clone(folded.writes)
 	for _, changed := range folded.Tables {
 		writes.AddRun(kv.GetRowSpace(changed.table.ID), changed.getKeyChanges())

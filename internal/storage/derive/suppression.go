@@ -117,6 +117,9 @@ func NewFullScope(tables ...*schema.Table) (scope SuppressionScope) {
 // ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in scope. It has no
 // writes if it is.
 func ComputeSuppression(pool concurrent.Pool, base State, scope SuppressionScope) (Delta, error) {
+	if base.IsScoped {
+		return Delta{After: base}, nil // its verdicts decide
+	}
 	var tasks []FoldTask
 	searchesCopies := map[commit.TableID]bool{}
 	for table, isSearched := range scope.tables {

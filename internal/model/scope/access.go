@@ -1,0 +1,100 @@
+package scope
+
+import (
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+)
+
+// Access is what a scope may read of one row. The zero value is nothing.
+//
+// Concurrent inserts of one key are one row, but can be the patients of two scopes. So the version that makes a row a member opens only the inserts
+// that its author saw, and the scope reads only the versions whose authors saw no other.
+type Access struct {
+	IsMember bool
+	// isLimited is true if tags lists the inserts that the scope may read.
+	isLimited bool
+	tags      merge.Tags
+}
+
+// FullAccess opens every version.
+var FullAccess = Access{IsMember: true}
+
+// AddGrant makes row a member because of version.
+func (a *Access) AddGrant(row *merge.Row, version *merge.Version) {
+	if a.IsMember && !a.isLimited {
+		return
+	}
+	if a.IsMember, a.isLimited = true, row.MayHaveUncertainChildren() || row.IsDeleted() && len(row.Versions) > 1; !a.isLimited {
+		return
+	}
+	granted, _ := listSeenTags(row, version)
+	if version.Column == commit.PresenceColumn && version.IsDeletion() && version.Priority != commit.Pending {
+		granted = subtractTags(granted, row.GetTags()) // it has superseded the inserts that its author saw
+	}
+	a.tags = a.tags.Add(subtractTags(granted, row.GetSeparatedTags())...)
+}
+
+// listSeenTags returns the inserts that the author of version saw. Unless isExact is true, it saw one of them, which can be superseded.
+func listSeenTags(row *merge.Row, version *merge.Version) (tags merge.Tags, isExact bool) {
+	if tags := version.ListStoredTags(); tags != nil {
+		return tags, true
+	}
+	own := merge.GetEpochTag(version.GetOrigin().Epoch)
+	if slices.Contains(row.GetTags(), own) || slices.Contains(row.GetSeparatedTags(), own) {
+		return merge.Tags{own}, true
+	}
+	return merge.Tags{0, own}, false
+}
+
+func subtractTags(tags, removed merge.Tags) merge.Tags {
+	return slices.DeleteFunc(slices.Clone(tags), func(tag merge.Tag) bool { return slices.Contains(removed, tag) })
+}
+
+// includesSeen reports whether the scope may read what an author wrote who saw the inserts seen of row.
+func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
+	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(row.GetTags(), a.tags).Intersects(seen)
+}
+
+// ListWithheld returns the versions of row, a member, that the scope may not read.
+func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
+	if !a.isLimited {
+		return nil
+	}
+	for _, version := range slices.Concat(row.Versions, row.Strays) {
+		if !a.canRead(row, &version) {
+			withheld = append(withheld, version.GetReference())
+		}
+	}
+	return withheld
+}
+
+func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
+	if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
+		return true
+	}
+	seen, isExact := listSeenTags(row, version)
+	// A resolution that leaves one value in a cell has decided that it is the value of all the inserts.
+	isOnlyValue := version.Kind == commit.KindResolution && len(row.GetRegister(version.Column)) == 1
+	return a.includesSeen(row, seen) || a.tags.Intersects(seen) && (!isExact || isOnlyValue)
+}
+
+// GetFingerprint changes whenever Rule.IsChildOf can change for a child of p.
+func (p *Parent) GetFingerprint() uint64 {
+	const prime = 0x9e3779b97f4a7c15
+	fingerprint := uint64(p.Identity)
+	if p.Row != nil && p.Access.isLimited {
+		for _, tags := range []merge.Tags{p.Access.tags, p.Row.GetTags(), p.Row.GetSeparatedTags()} {
+			for _, tag := range append(slices.Clip(tags), merge.Tag(len(tags))) {
+				fingerprint = fingerprint*prime + uint64(tag) + 1
+			}
+		}
+	}
+	return fingerprint
+}
+
+// HasWithheldInsert reports whether the parent's key also belongs to an entity outside the scope.
+func (p *Parent) HasWithheldInsert() bool {
+	return p.Row != nil && p.Access.isLimited && !p.Access.tags.Includes(p.Row.GetTags())
+}

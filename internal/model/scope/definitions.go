@@ -1,0 +1,206 @@
+// Package scope holds the rules of partial replication: which rows belong to a scope. It does no I/O.
+//
+// Definitions are what administrators have decided. Rules bind them to the tables of one catalog. Access says which versions of a row a
+// scope may read. Package scoping applies these to a store.
+package scope
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// PinDuration is the time after which a server releases a pin.
+const PinDuration = 30 * 24 * time.Hour
+
+// ErrUnknownScope reports a name that Definitions.Scopes lacks.
+var ErrUnknownScope = errors.New("unknown scope")
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+// ValidateName returns an error if name cannot be the name of a scope.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("invalid scope name %q: expected 1 to 64 letters, digits, '_', '.' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// Authority signs and verifies the settings that hold changes.
+type Authority interface {
+	// GetScopeDefinitions returns the verified definitions. It returns the same pointer while they do not change.
+	GetScopeDefinitions() (*Definitions, error)
+	// CommitScopeChange commits change. Any full node can commit a Pin, and only an administrator another change.
+	CommitScopeChange(ctx context.Context, change Change, author, message string) (causal.Dot, error)
+}
+
+// Change is one decision. Exactly one of its pointers is set. Of the changes with one GetKey, that with the highest Clock is in force.
+type Change struct {
+	Clock      causal.Clock `json:"clock"`
+	Root       *Root        `json:"root,omitempty"`
+	Table      *TableRule   `json:"table,omitempty"`
+	Values     *Values      `json:"values,omitempty"`
+	Assignment *Assignment  `json:"assignment,omitempty"`
+	Pin        *Pin         `json:"pin,omitempty"`
+	Accounts   *Accounts    `json:"accounts,omitempty"`
+}
+
+// TableReference names a table. If that is dropped, it means the live table that has its name, as after a migration by copy.
+type TableReference struct {
+	ID       commit.TableID `json:"id"`
+	Database string         `json:"database"`
+	Name     string         `json:"name"`
+}
+
+// NewTableReference returns the reference to table.
+func NewTableReference(table *schema.Table) TableReference {
+	return TableReference{table.ID, table.DatabaseName, table.Name}
+}
+
+// Root names the column whose value assigns a row, with its descendants, to scopes.
+type Root struct {
+	Table  TableReference         `json:"table"`
+	Column schema.ColumnReference `json:"column"`
+}
+
+// TableRule overrides the default rule of a table.
+type TableRule struct {
+	Table TableReference `json:"table"`
+	Kind  Kind           `json:"kind"`
+	// Columns are those of the owner key, if Kind is KindOwned.
+	Columns []schema.ColumnReference `json:"columns,omitempty"`
+}
+
+// Values creates or changes a scope.
+type Values struct {
+	Scope  string        `json:"scope"`
+	Values []value.Value `json:"values"`
+}
+
+// Assignment gives a scoped member its scope.
+type Assignment struct {
+	Member string `json:"member"`
+	Scope  string `json:"scope"`
+}
+
+// Pin adds a row of the root table to a scope. It is in force until a change releases it, so membership depends on no wall clock.
+type Pin struct {
+	Scope      string         `json:"scope"`
+	Table      commit.TableID `json:"table"`
+	Key        []byte         `json:"key"` // the birth key
+	Generation uint32         `json:"generation,omitzero"`
+	Requester  string         `json:"requester,omitempty"`
+	ExpiresAt  time.Time      `json:"expires_at"`
+	IsReleased bool           `json:"released,omitzero"`
+}
+
+// Accounts lists the accounts that can log in on the nodes of a scope. Nil Names allows all.
+type Accounts struct {
+	Scope string   `json:"scope"`
+	Names []string `json:"names"`
+}
+
+// GetKey identifies what the change decides.
+func (c Change) GetKey() string {
+	switch {
+	case c.Root != nil:
+		return "root"
+	case c.Table != nil:
+		return fmt.Sprintf("table/%016x", uint64(c.Table.Table.ID))
+	case c.Values != nil:
+		return "values/" + c.Values.Scope
+	case c.Assignment != nil:
+		return "assignment/" + c.Assignment.Member
+	case c.Pin != nil:
+		return fmt.Sprintf("pin/%s/%016x/%x/%d", c.Pin.Scope, uint64(c.Pin.Table), c.Pin.Key, c.Pin.Generation)
+	case c.Accounts != nil:
+		return "accounts/" + c.Accounts.Scope
+	}
+	return ""
+}
+
+// IsVisibleTo reports whether the nodes of the named scope may receive the change.
+func (c Change) IsVisibleTo(name string) bool {
+	return c.Root != nil || c.Table != nil || c.Values != nil && c.Values.Scope == name || c.Assignment != nil && c.Assignment.Scope == name ||
+		c.Pin != nil && c.Pin.Scope == name || c.Accounts != nil && c.Accounts.Scope == name
+}
+
+// Definitions is the changes that are in force. It is immutable.
+type Definitions struct {
+	// Root is nil if the cluster has no scopes. RootClock is the clock at which its table first became the root.
+	Root      *Root
+	RootClock causal.Clock
+	// Tables is ordered by clock.
+	Tables      []TableRule
+	Scopes      map[string][]value.Value
+	Assignments map[string]string   // scope by member
+	Pins        []Pin               // not released
+	Accounts    map[string][]string // by scope; a scope without an entry allows all
+}
+
+// NewDefinitions returns the result of changes, which are in any order.
+func NewDefinitions(changes []Change) *Definitions {
+	d := &Definitions{Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{}}
+	latest := map[string]Change{}
+	for _, change := range changes {
+		if previous, isFound := latest[change.GetKey()]; !isFound || compareChanges(previous, change) < 0 {
+			latest[change.GetKey()] = change
+		}
+	}
+	for _, change := range slices.SortedFunc(maps.Values(latest), compareChanges) {
+		d.addChange(change)
+	}
+	for _, change := range changes {
+		if change.Root != nil && change.Root.Table.ID == d.Root.Table.ID {
+			d.RootClock = min(d.RootClock, change.Clock)
+		}
+	}
+	return d
+}
+
+func compareChanges(left, right Change) int {
+	if left.Clock != right.Clock {
+		return cmp.Compare(left.Clock, right.Clock)
+	}
+	leftText, _ := json.Marshal(left) // cannot fail
+	rightText, _ := json.Marshal(right)
+	return bytes.Compare(leftText, rightText)
+}
+
+func (d *Definitions) addChange(change Change) {
+	switch {
+	case change.Root != nil:
+		d.Root, d.RootClock = change.Root, change.Clock
+	case change.Table != nil:
+		d.Tables = append(d.Tables, *change.Table)
+	case change.Values != nil:
+		isMalformed := func(encoded value.Value) bool { return value.GetLength(encoded) != len(encoded) }
+		d.Scopes[change.Values.Scope] = slices.DeleteFunc(slices.Clone(change.Values.Values), isMalformed)
+	case change.Assignment != nil:
+		d.Assignments[change.Assignment.Member] = change.Assignment.Scope
+	case change.Pin != nil && !change.Pin.IsReleased:
+		d.Pins = append(d.Pins, *change.Pin)
+	case change.Accounts != nil && change.Accounts.Names != nil:
+		d.Accounts[change.Accounts.Scope] = change.Accounts.Names
+	}
+}
+
+// CheckScope returns ErrUnknownScope unless a scope has that name.
+func (d *Definitions) CheckScope(name string) error {
+	if _, isFound := d.Scopes[name]; !isFound {
+		return fmt.Errorf("%w %q; an administrator creates one with mesh_set_scope", ErrUnknownScope, name)
+	}
+	return nil
+}

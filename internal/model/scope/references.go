@@ -1,0 +1,111 @@
+package scope
+
+import (
+	"slices"
+
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/value"
+)
+
+// Reference is one surviving value of a row's scope column or owner key.
+type Reference struct {
+	// Key is the value as key components. That of an owner key is the primary key of a parent.
+	Key     []byte
+	Version *merge.Version
+}
+
+// AppendReferences appends the references of row that hold no NULL. They alias row.
+func (r *Rule) AppendReferences(references []Reference, row *merge.Row) []Reference {
+	start, hasCell := len(references), false
+	for _, position := range r.Positions {
+		register := row.GetRegister(r.Table.Columns[position].ID)
+		for index := range register {
+			references, hasCell = append(references, Reference{r.encodeReference(row, row.GetKey(row.BirthKey), &register[index]), &register[index]}), true
+		}
+	}
+	// Without a cell, the reference is in the primary key, or the row is older than the column.
+	if !hasCell && (row.IsShown() || r.IsInPrimaryKey()) {
+		keys := row.ListKeyVersions(r.Table)
+		for index := range keys {
+			key, _ := merge.SplitKeyValue(keys[index].Value)
+			references = append(references, Reference{r.encodeReference(row, key, &keys[index]), &keys[index]})
+		}
+		if len(keys) == 0 && len(row.Versions) > 0 {
+			references = append(references, Reference{r.encodeReference(row, row.GetKey(row.BirthKey), &row.Versions[0]), &row.Versions[0]})
+		}
+	}
+	return append(references[:start], slices.DeleteFunc(references[start:], func(reference Reference) bool { return reference.Key == nil })...)
+}
+
+// encodeReference returns the reference that the author of written left in row, whose primary key is primaryKey, or nil.
+func (r *Rule) encodeReference(row *merge.Row, primaryKey []byte, written *merge.Version) (key []byte) {
+	for _, position := range r.Positions {
+		if column := r.Table.Columns[position]; column.IsStored {
+			stored := column.Fill
+			for index, version := range row.GetRegister(column.ID) {
+				if index == 0 || version.GetID() == written.GetID() {
+					stored = version.Value
+				}
+			}
+			key = appendComponent(key, column.Type, stored, column.MayHoldOtherTypes)
+		} else {
+			key = r.appendKeyComponent(key, primaryKey, position)
+		}
+		if key == nil {
+			return nil
+		}
+	}
+	return key
+}
+
+// ExtractReference returns the reference in primaryKey, or nil unless IsInPrimaryKey is true.
+func (r *Rule) ExtractReference(primaryKey []byte) (key []byte) {
+	for _, position := range r.Positions {
+		if key = r.appendKeyComponent(key, primaryKey, position); key == nil {
+			return nil
+		}
+	}
+	return key
+}
+
+// appendKeyComponent appends the component of primaryKey for the column at position. It returns nil if there is none. The birth key of a
+// separated row starts with NULL, and has none.
+func (r *Rule) appendKeyComponent(key, primaryKey []byte, position int) []byte {
+	for _, keyPosition := range r.Table.Primary.Positions {
+		length := value.GetKeyLength(primaryKey)
+		if length < 0 || value.IsNullKey(primaryKey) {
+			return nil
+		} else if keyPosition == position {
+			return append(key, primaryKey[:length]...)
+		}
+		primaryKey = primaryKey[length:]
+	}
+	return nil
+}
+
+// Parent is a shown member, as its children need it.
+type Parent struct {
+	Identity uint32
+	Access   Access
+	// Row is nil unless the parent has, or had, concurrent inserts.
+	Row *merge.Row
+}
+
+// IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
+func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
+	marks := merge.ReferenceMarks(reference.Version.Marks.GetList())
+	if row.HasReferenceMarks() {
+		marks = marks.OverrideMarks(row.GetPresenceMarks())
+	}
+	// Nothing marks the references that are written while the constraint is dropped.
+	if r.IsEnforced() || len(marks.SelectMeantParents(r.OwnerKey, reference.Key)) > 0 {
+		key := *r.OwnerKey
+		if key.ParentIndex = key.Parent.Primary; !marks.AcceptsParent(&key, reference.Key, []uint32{parent.Identity}) {
+			return false
+		}
+	}
+	if parent.Row == nil {
+		return true
+	}
+	return parent.Access.includesSeen(parent.Row, row.ListParentTagsOf(reference.Version, r.OwnerKey, parent.Row))
+}

@@ -1,0 +1,77 @@
+package derive
+
+import (
+	"bytes"
+
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/kv"
+)
+
+// This file has the constraint checks of a scoped node, which lacks rows that can break or satisfy a constraint; see merge.Verdict.
+
+// checkScopedUnique is checkUnique for a scoped node.
+func checkScopedUnique(table *schema.Table, index *schema.Index, changes *kv.Run) constraintTask {
+	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
+		conflict := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(index.ID)}
+		stored := newConflictReader(after, table, conflict)
+		holders := parentSet{source: after, reader: NewIndexReader(after, table, index, len(index.Positions))}
+		defer kv.CloseCursor(stored.cursor, &err)
+		defer holders.close(&err)
+		for group := range groupByValue(changes, len(index.Positions)) {
+			stored.reportObsolete(report, group.value)
+			var wholeRowKeys [][]byte
+			for rowKey := range holders.reader.FindRows(group.value) {
+				marks := merge.DecodeReferenceMarks(table, rowKey, holders.reader.Cursor.GetValue())
+				verdict, isPartial := holders.findVerdict(table, rowKey, marks, conflict, group.value)
+				if verdict != nil {
+					report(table).require(conflict, group.value, rowKey)
+				}
+				if !isPartial {
+					wholeRowKeys = append(wholeRowKeys, bytes.Clone(rowKey))
+				}
+			}
+			for index := 0; index < len(wholeRowKeys) && len(wholeRowKeys) > 1; index++ {
+				report(table).require(conflict, group.value, wholeRowKeys[index])
+			}
+		}
+		return nil
+	}
+}
+
+// findVerdict returns the verdict on conflict of the row that is shown under rowKey with the entry marks.
+func (p *parentSet) findVerdict(
+	table *schema.Table, rowKey []byte, marks merge.ReferenceMarks, conflict merge.Conflict, constraintValue []byte,
+) (_ *merge.Verdict, isPartial bool) {
+	if !marks.HasVerdicts() {
+		return nil, false
+	} else if row := p.loadShownRow(table, rowKey); row != nil {
+		return row.FindConflictVerdict(conflict, constraintValue), row.HasVerdict(merge.VerdictPartial)
+	}
+	return nil, false
+}
+
+// checkScopedChild reports the conflict of a verdict. It returns false if the node's own rows decide instead. An absent parent counts as present,
+// unless it is a tombstone, which only the tail can have made.
+func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks, report func(*schema.Table) *conflictChanges) bool {
+	conflict, isAccepted := GetForeignKeyConflict(key), marks.AcceptsParent(key, p.reference, p.identities)
+	verdict, isPartial := p.findVerdict(key.Child, childKey, marks, conflict, p.reference)
+	switch {
+	case verdict == nil || isAccepted && !isPartial && !p.hasVerdicts:
+		isParentKnown := isAccepted || p.reader == nil ||
+			p.reader.isWholeKey && (len(p.identities) > 0 || merge.IsTombstoneEncoding(p.reader.Cursor.Lookup(p.reference)))
+		return isPartial || !isParentKnown
+	case verdict.Kind == merge.VerdictUncertainParent:
+		report(key.Child).require(conflict, p.reference, childKey, suffixUncertainParent)
+	default:
+		report(key.Child).require(conflict, p.reference, childKey)
+	}
+	return true
+}
+
+// reportTombstoneChange makes the constraint checks visit the children of key, if the edit has added or removed a tombstone there.
+func (f *RowUpdater) reportTombstoneChange(key, before, after []byte) {
+	if f.tracksKeys && merge.IsTombstoneEncoding(before) != merge.IsTombstoneEncoding(after) && !merge.IsShownEncoding(before) && !merge.IsShownEncoding(after) {
+		f.indexRuns[len(f.Table.Indexes)].Add(key, nil)
+	}
+}
