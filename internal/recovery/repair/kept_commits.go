@@ -15,10 +15,10 @@ const keptPositionCount = 1 << 32
 
 // reserveKeptPositions precedes the first entry of the target's log.
 func (r *storeRepair) reserveKeptPositions() error {
-	return r.target.runMergeJob(func(job *store.MergeJob) error {
-		job.Admission.SkippedPositionCount = keptPositionCount
+	return r.target.Ingest(r.target.ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+		ingestion.ReserveLogPositions(keptPositionCount)
 		return nil
-	})
+	}))
 }
 
 // restoreKeptCommits adds the readable commits of kept to the start of the target's log.
@@ -81,19 +81,16 @@ func splitConsecutive(commits []commit.Commit) (batches []commit.Batch) {
 }
 
 func (r *logRestoration) writeKeptCommits(batches []commit.Batch, position uint64) error {
-	return r.target.runMergeJob(func(job *store.MergeJob) error {
-		job.Admission.FirstEntryPosition = &position
+	return r.target.Ingest(r.target.ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+		ingestion.FillReservedPositions(position)
 		for _, batch := range batches {
 			for index := range batch.Commits {
 				dot := batch.Commits[index].Dot
-				record := job.Admission.GetRecord(dot.Epoch)
+				record := ingestion.GetEpoch(dot.Epoch)
 				record.KeptCount = max(record.KeptCount, record.Pruned-dot.Sequence+1)
-				job.Admission.Records[dot.Epoch] = record
+				ingestion.SetEpoch(record)
 			}
-			entry := commitlog.NewEntry(batch)
-			r.target.GetLog().MoveBodies(&entry, job.Result.Writes)
-			job.Admission.LogEntries = append(job.Admission.LogEntries, entry)
 		}
-		return nil
-	})
+		return ingestion.AppendLog(batches)
+	}))
 }

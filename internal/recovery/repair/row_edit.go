@@ -9,7 +9,6 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/derive"
-	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
 
@@ -44,51 +43,27 @@ func (t targetStore) editRows(id commit.TableID, keys []string, edit func(key st
 	if len(keys) == 0 {
 		return nil
 	}
-	return t.runMergeJob(func(job *store.MergeJob) error { return addRowEdits(job, id, keys, edit) })
-}
-
-// runMergeJob installs in the target what prepare adds to a job.
-func (t targetStore) runMergeJob(prepare func(*store.MergeJob) error) error {
-	unlock, err := t.LockMerges(t.ctx)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	job := t.StartMergeJob(t.ctx)
-	defer job.Close()
-	if err := prepare(job); err != nil {
-		return err
-	}
-	return job.Install()
-}
-
-func addRowEdits(job *store.MergeJob, id commit.TableID, keys []string, edit func(key string, row *merge.Record)) error {
-	table, base := job.Base.GetCatalog().Tables[id], job.Base.GetState()
-	if table == nil {
-		return nil
-	}
-	var archiveDeletions kv.Run
-	run := func(updater *derive.RowUpdater) error {
-		for _, key := range keys {
-			err := updater.EditRow([]byte(key), func(row *merge.Record) error {
-				hadArchive := row.History.HasArchive
-				if edit(key, row); row.History.HasArchive || !hadArchive {
-					return nil
-				}
-				return base.ScanPrefix(kv.GetArchiveSpace(id), []byte(key), func(archiveKey, _ []byte) error {
-					archiveDeletions.Add(archiveKey, nil)
-					return nil
-				})
-			})
-			if err != nil {
-				return err
-			}
+	return t.Ingest(t.ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+		table := ingestion.GetCatalog().Tables[id]
+		if table == nil {
+			return store.ErrNoChange
 		}
-		return nil
+		return ingestion.EditRows([]derive.FoldTask{{Table: table, Run: func(updater *derive.RowUpdater) error { return applyRowEdits(updater, keys, edit) }}})
+	}))
+}
+
+func applyRowEdits(updater *derive.RowUpdater, keys []string, edit func(key string, row *merge.Record)) error {
+	for _, key := range keys {
+		err := updater.EditRow([]byte(key), func(row *merge.Record) error {
+			hadArchive := row.History.HasArchive
+			if edit(key, row); row.History.HasArchive || !hadArchive {
+				return nil
+			}
+			return updater.DeleteArchive([]byte(key))
+		})
+		if err != nil {
+			return err
+		}
 	}
-	if err := job.Result.Add(derive.ApplyTasks(job.Pool, base, []derive.FoldTask{{Table: table, Run: run}})); err != nil {
-		return err
-	}
-	job.Result.Writes.AddRun(kv.GetArchiveSpace(id), &archiveDeletions)
 	return nil
 }

@@ -38,14 +38,11 @@ func (f *RowUpdater) ArchiveRecords(key, encoded []byte) error {
 	return f.reportGrowth()
 }
 
-// DropHistory removes the whole history of the row at key, during its EditRow. SortArchiveWrites must follow the task's last edit.
-func (f *RowUpdater) DropHistory(key []byte) error {
-	defer f.row.History.Reset()
-	if !f.row.History.HasArchive {
-		return nil
-	}
+// DeleteArchive deletes the archived history of the row at key, during its EditRow.
+func (f *RowUpdater) DeleteArchive(key []byte) error {
 	return f.base.ScanPrefix(kv.GetArchiveSpace(f.Table.ID), key, func(archiveKey, _ []byte) error {
 		f.runs[archiveRun].Add(archiveKey, nil)
+		f.archiveSuffix = binary.BigEndian.Uint64(archiveKey[len(key):]) // new parts follow the deleted ones
 		return nil
 	})
 }

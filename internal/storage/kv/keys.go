@@ -23,12 +23,14 @@ const SpacePrefixLength = 9
 
 // The kinds of space that have an ID.
 const (
-	KindArchive    = 'a' // per table: row key, part ID -> history records moved out of the row
-	KindConflict   = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
-	KindIndex      = 'i' // per index: column components, row key -> nothing
-	KindLargeValue = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
-	KindRow        = 'r' // per table: row key -> merge.Record
-	KindSuperseded = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
+	KindArchive     = 'a' // per table: row key, part ID -> history records moved out of the row
+	KindConflict    = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
+	KindIndex       = 'i' // per index: column components, row key -> nothing
+	KindLargeValue  = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
+	KindRow         = 'r' // per table: row key -> merge.Record
+	KindScopeEntry  = 'm' // per scope: table ID, birth key -> what the scope holds of the record
+	KindScopeChange = 'n' // per scope: sequence, part -> the records that changed; empty key -> the state of the index
+	KindSuperseded  = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
 )
 
 // The spaces that exist once.

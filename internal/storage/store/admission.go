@@ -34,6 +34,7 @@ type Admission struct {
 	SkippedPositionCount uint64
 	FirstEntryPosition   *uint64
 	extension            *causal.Extension // nil until the records are located
+	base                 *baseChange       // nil except in a scope's download
 	checkReads           func() error
 	lastLocal            causal.Dot      // zero unless the commits were written here
 	abandoned            causal.Coverage // the pending commits that the write gives up
@@ -77,7 +78,9 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 		if parent == predecessor {
 			continue
 		}
-		if err := a.addDependency(dot, parent); err != nil {
+		if a.isInBase(parent) {
+			a.Referenced.Add(parent)
+		} else if err := a.addDependency(dot, parent); err != nil {
 			return false, err
 		}
 	}
@@ -99,6 +102,12 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 	a.Clock = max(a.Clock, added.Clock)
 	a.Commits = append(a.Commits, added)
 	return true, nil
+}
+
+// isInBase reports whether a scoped store must assume that it has parent: a head of its own, or a commit of a node outside its scope.
+func (a *Admission) isInBase(parent causal.Dot) bool {
+	graph, _ := a.graph.(writtenGraph)
+	return graph.store != nil && graph.store.options.IsScoped && (!a.lastLocal.IsZero() || a.GetRecord(parent.Epoch).Last == 0)
 }
 
 func (a *Admission) addDependency(dependent, dependency causal.Dot) error {
@@ -138,6 +147,11 @@ func (a *Admission) getHeads(previous []causal.Dot) []causal.Dot {
 func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State) (summary, error) {
 	next := current.summary
 	next.clock, next.heads = max(next.clock, a.Clock), a.getHeads(next.heads)
+	if a.base != nil {
+		if err := a.base.write(batch, &current.summary, &next); err != nil {
+			return next, err
+		}
+	}
 	if !a.lastLocal.IsZero() {
 		next.lastLocal = a.lastLocal
 	}

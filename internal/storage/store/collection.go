@@ -68,7 +68,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	}
 }
 
-// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones, those
+// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones, the tail, those
 // in a gap of the log, and erasures that are in a conflict.
 func (s *Store) findExpiredCommits(olderThan time.Duration) (*causal.CommitSet, error) {
 	if olderThan < 0 {
@@ -89,6 +89,7 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (*causal.CommitSet, 
 	view := s.AcquireView()
 	defer view.Release()
 	expired.Truncate(s.ListUnconfirmed())
+	expired.Truncate(view.ListTail())
 	expired.Truncate(slices.DeleteFunc(view.GetGaps().ListRanges(), func(pending causal.Range) bool { return pending.Last <= abandoned.GetLast(pending.Epoch) }))
 	for _, open := range view.GetCatalog().Conflicts {
 		if open.NeedsHistory() {

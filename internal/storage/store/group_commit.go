@@ -106,7 +106,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 		}
 	}
 	pool := concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}
-	applied, err := derive.ApplyCommits(pool, current.state, admitted.Commits, maxGroupedRowBytes)
+	applied, err := derive.ApplyCommits(pool, s.observeState(current.state), admitted.Commits, maxGroupedRowBytes)
 	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0) {
 		return true, nil
 	} else if err != nil {

@@ -114,6 +114,9 @@ func (s *Store) admitLocalLocked(admitted *Admission, local *localCommit, curren
 		header.Node, header.Continues = s.options.Node, s.findContinuedCommit(current.summary.lastLocal)
 	}
 	local.recordSnapshot(admitted, current)
+	if err := s.addScopeAuthorLocked(header, current); err != nil {
+		return err
+	}
 	if err := local.commit.Validate(); err != nil {
 		return err
 	}

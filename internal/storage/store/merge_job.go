@@ -91,7 +91,7 @@ func (s *Store) acquireMergeBase() *View {
 func (s *Store) NewMergeJob(ctx context.Context, base *View) *MergeJob {
 	return &MergeJob{
 		Store: s, Pool: concurrent.Pool{Context: ctx, Size: s.options.WorkerCount}, Base: base,
-		Admission: NewAdmission(writtenGraph{s}), Result: derive.Delta{Writes: kv.Layer{}, After: base.state},
+		Admission: NewAdmission(writtenGraph{s}), Result: derive.Delta{Writes: kv.Layer{}, After: s.observeState(base.state)},
 	}
 }
 
@@ -99,7 +99,7 @@ func (s *Store) NewMergeJob(ctx context.Context, base *View) *MergeJob {
 func (j *MergeJob) advanceBase() {
 	j.Base.Release()
 	j.Base = j.Store.acquireMergeBase()
-	j.Result.After = j.Base.state
+	j.Result.After = j.Store.observeState(j.Base.state)
 }
 
 func (j *MergeJob) Close() {

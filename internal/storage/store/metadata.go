@@ -25,7 +25,8 @@ type summary struct {
 	heads        []causal.Dot
 	lastLocal    causal.Dot // the last commit written on this disk
 	nextPosition uint64     // of the next log entry
-	// paths and gaps are stored under keys of their own.
+	// scope, paths and gaps are stored under keys of their own.
+	scope *ScopeState
 	paths *causal.Paths
 	gaps  commitlog.Gaps
 	// settingsGeneration and revertCount are not stored.
@@ -39,6 +40,9 @@ func (s *summary) encode() []byte {
 
 func loadSummary(reader pebble.Reader) (result summary, err error) {
 	if result.paths, err = epochstore.LoadPaths(kv.State{Snapshot: reader}); err != nil {
+		return result, err
+	}
+	if result.scope, err = loadScopeState(reader); err != nil {
 		return result, err
 	}
 	encoded, err := kv.GetValue(reader, kv.SummaryKey)

@@ -170,7 +170,7 @@ func (b *operationBuilder) getIntent(key []byte) merge.Intent {
 		b.mayCollide = new(b.transaction.store.mayCollide())
 	}
 	b.computedPositions = appendComputedPositions(b.computedPositions[:0], b.transaction.pending.writes, b.table.ID, key)
-	return merge.Intent{ComputedPositions: b.computedPositions, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide}
+	return merge.Intent{ComputedPositions: b.computedPositions, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide, IsScoped: b.transaction.store.options.IsScoped}
 }
 
 func (b *operationBuilder) getInsertIntent(key []byte, values []value.Value) merge.Intent {

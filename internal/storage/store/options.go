@@ -39,6 +39,9 @@ type Options struct {
 	// BranchName is set for the store of a branch, which has the TableLocks of its node.
 	BranchName string
 	TableLocks *TableLocks
+	// IsScoped is set for a member that holds one scope. GetFullNodeName, if not nil, returns a full node for its refusals to name, or "".
+	IsScoped        bool
+	GetFullNodeName func() string
 
 	// The remaining options let tests and the simulator reach rare paths with little data.
 

@@ -47,6 +47,9 @@ type Store struct {
 	queue      []*localCommit
 
 	written *View // the last write, durable or not; guarded by the write lock
+	// recordedScope caches the node's last setting with ScopeAuthorPrefix; guarded by the write lock.
+	recordedScope *string
+	watcher       atomic.Pointer[ChangeWatcher]
 	// conflictLog is that of written.
 	conflictLog  *conflictLogEntry
 	recentWrites recentWrites

@@ -137,10 +137,10 @@ func (t *Transaction) predictEpoch() causal.Epoch {
 	return t.store.GetLocalEpoch()
 }
 
-// mayCollide reports whether the store is a branch, or has a commit of another node. Until then its inserts need no tags, because
+// mayCollide reports whether the store is a branch or scoped, or has a commit of another node. Until then its inserts need no tags, because
 // those of every clone have one.
 func (s *Store) mayCollide() bool {
-	if !s.hasOtherWriter.Load() && (s.options.BranchName != "" ||
+	if !s.hasOtherWriter.Load() && (s.options.BranchName != "" || s.options.IsScoped ||
 		slices.ContainsFunc(s.graph.ListTipRecords(), func(record causal.EpochRecord) bool { return record.Node != s.options.Node })) {
 		s.hasOtherWriter.Store(true)
 	}

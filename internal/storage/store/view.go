@@ -65,6 +65,7 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 		conflictLog: s.conflictLog,
 		writeCount:  s.recentWrites.count,
 	}
+	view.state.IsScoped = s.options.IsScoped || newSummary.scope != nil
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	return view.Retain()
 }
@@ -76,17 +77,31 @@ func (v *View) GetSuperseded() <-chan struct{} { return v.superseded }
 func (v *View) GetCatalog() *schema.Catalog { return v.state.Catalog }
 
 // GetCommitCount returns the number of applied commits, pruned or not.
-func (v *View) GetCommitCount() uint64 { return v.summary.commitCount }
+func (v *View) GetCommitCount() uint64 {
+	if base := v.summary.scope; base != nil {
+		return v.summary.commitCount + base.outsideCommitCount
+	}
+	return v.summary.commitCount
+}
 
 // GetCommitSet returns a digest that is equal exactly when two nodes have applied the same commits.
-func (v *View) GetCommitSet() causal.Hash { return v.summary.commitSet }
+func (v *View) GetCommitSet() causal.Hash {
+	if base := v.summary.scope; base != nil {
+		return v.summary.commitSet.Xor(base.digestOffset)
+	}
+	return v.summary.commitSet
+}
 
 // GetHeads returns the sorted commits that no applied commit depends on. The caller must not modify them.
 func (v *View) GetHeads() []causal.Dot { return v.summary.heads }
 
 // GetNodeName returns the name of the node that wrote an applied commit, pruned or not.
 func (v *View) GetNodeName(dot causal.Dot) string {
-	record, _ := v.Store.graph.GetRecord(dot.Epoch)
+	record, isKnown := v.Store.graph.GetRecord(dot.Epoch)
+	if !isKnown && v.state.IsScoped {
+		name, _ := v.state.Get(kv.LocalSpace, []byte(getOutsideNodeKey(dot.Epoch))) // an unreadable name is unknown, as in the graph
+		return string(name)
+	}
 	return record.Node
 }
 

@@ -11,7 +11,6 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
-	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -31,40 +30,33 @@ func (r *Replica) Backfill(ctx context.Context, segments []*commit.Segment) (err
 			r.stagedHistory.removeFile()
 		}
 	}()
-	for len(segments) > 0 {
-		if segments, err = r.runBackfillJob(ctx, segments); err != nil {
+	for job := (&backfillJob{segments: segments}); len(job.segments) > 0; {
+		if err := r.Ingest(ctx, job); err != nil {
 			return fmt.Errorf("adding history: %w", err)
 		}
 	}
 	return nil
 }
 
-// backfillJob is the merge job of one step of Backfill.
+// backfillJob is the store.Source of one step of Backfill.
 type backfillJob struct {
-	*store.MergeJob
-	// logSpill also has the superseded rows.
-	rowSpill, logSpill *kv.Spill
-	operations         *derive.OperationSpill
+	// segments keeps those that the step leaves, because one row has too many operations for a single fold.
+	segments   []*commit.Segment
+	ingestion  *store.Ingestion
+	gap        *commitlog.Gap // what remains of the first
+	operations *derive.OperationSpill
 }
 
-// runBackfillJob returns the segments that it leaves, because one row has too many operations for a single fold.
-func (r *Replica) runBackfillJob(ctx context.Context, segments []*commit.Segment) ([]*commit.Segment, error) {
-	unlock, err := r.LockMerges(ctx)
-	if err != nil {
-		return nil, err
+// AddTo implements store.Source.
+func (j *backfillJob) AddTo(ingestion *store.Ingestion) (err error) {
+	segments, base := j.segments, ingestion.GetBase()
+	if j.segments = nil; len(base.GetGaps()) == 0 {
+		return store.ErrNoChange
 	}
-	defer unlock()
-	j := backfillJob{MergeJob: r.StartMergeJob(ctx)}
-	defer j.Close()
-	if len(j.Base.GetGaps()) == 0 {
-		return nil, nil
-	}
-	j.Admission.RemainingGap, j.rowSpill, j.logSpill = j.Base.GetGaps()[0], j.NewSpill(), j.NewSpill()
-	defer j.rowSpill.RemoveFiles()
-	defer j.logSpill.RemoveFiles()
-	stepBytes := r.GetOptions().StepBytes
-	if j.operations, err = derive.NewOperationSpill(r.GetDatabase(), derive.StepSize(stepBytes)); err != nil {
-		return nil, disk.MarkFull(err)
+	j.ingestion, j.gap = ingestion, base.GetGaps()[0]
+	stepBytes := base.Store.GetOptions().StepBytes
+	if j.operations, err = ingestion.NewOperationSpill(); err != nil {
+		return err
 	}
 	defer j.operations.Remove()
 	for len(segments) > 0 && !j.operations.HasOversizedRow.Load() {
@@ -78,24 +70,22 @@ func (r *Replica) runBackfillJob(ctx context.Context, segments []*commit.Segment
 			count, err = 1, j.admitLargeCommit(segments[0])
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if segments = segments[count:]; len(segments) > 0 {
-			j.ClaimResources()
+			ingestion.ClaimResources()
 		}
 	}
-	if err := j.rebuildRowHistory(); err != nil {
-		return nil, err
-	}
-	j.SpilledPaths = append(j.rowSpill.ListPaths(), j.logSpill.ListPaths()...)
-	return segments, j.Install()
+	j.segments = segments
+	ingestion.FillFirstGap(j.gap)
+	return j.rebuildRowHistory(derive.StepSize(stepBytes))
 }
 
 // admitSegments verifies segments against the gap, and adds the commits that it contains to the log and to j.operations.
 func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
 	batches := make([]commit.Batch, len(segments))
-	workerCount := max(1, j.Pool.Size/len(segments))
-	err := j.Pool.Run(len(segments), func(index int) (err error) {
+	workerCount := max(1, j.ingestion.GetPool().Size/len(segments))
+	err := j.ingestion.GetPool().Run(len(segments), func(index int) (err error) {
 		batches[index], err = commit.Batch{Segment: segments[index]}.Decode(workerCount)
 		return err
 	})
@@ -105,7 +95,7 @@ func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
 	var admitted []commit.Batch
 	for _, batch := range batches {
 		offeredCount := len(batch.Commits)
-		if j.Admission.RemainingGap, batch.Commits, err = j.Admission.RemainingGap.Remove(batch.Commits); err != nil {
+		if j.gap, batch.Commits, err = j.gap.Remove(batch.Commits); err != nil {
 			return err
 		}
 		if len(batch.Commits) < offeredCount {
@@ -113,16 +103,16 @@ func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
 		}
 		admitted = append(admitted, commitlog.SplitBatch(batch)...)
 	}
-	if err := appendToLog(j.MergeJob, j.logSpill, admitted); err != nil || !j.Admission.RemainingGap.LacksRowHistory {
+	if err := j.ingestion.AppendLog(admitted); err != nil || !j.gap.LacksRowHistory {
 		return err
 	}
 	runs := j.operations.AddRuns(len(admitted))
-	return j.Pool.Run(len(admitted), func(index int) (err error) {
+	return j.ingestion.GetPool().Run(len(admitted), func(index int) (err error) {
 		commits := make([]*commit.Commit, len(admitted[index].Commits))
 		for position := range commits {
 			commits[position] = &admitted[index].Commits[position]
 		}
-		runs[index], err = j.operations.WriteRun(concurrent.Pool{Context: j.Pool.Context, Size: workerCount}, commits)
+		runs[index], err = j.operations.WriteRun(concurrent.Pool{Context: j.ingestion.GetPool().Context, Size: workerCount}, commits)
 		return err
 	})
 }
@@ -130,37 +120,37 @@ func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
 // admitLargeCommit is admitSegments for a segment with IsLargeCommit.
 func (j *backfillJob) admitLargeCommit(segment *commit.Segment) error {
 	var runs []derive.OperationRun
-	commits, err := segment.DecodeInParts(min(j.Pool.Size, commit.PartCoderCount), func(part *commit.Commit) error {
-		if !j.Admission.RemainingGap.LacksRowHistory {
-			return j.Pool.Context.Err()
+	commits, err := segment.DecodeInParts(min(j.ingestion.GetPool().Size, commit.PartCoderCount), func(part *commit.Commit) error {
+		if !j.gap.LacksRowHistory {
+			return j.ingestion.GetPool().Context.Err()
 		}
-		written, err := j.operations.WriteRun(j.Pool, []*commit.Commit{part})
+		written, err := j.operations.WriteRun(j.ingestion.GetPool(), []*commit.Commit{part})
 		runs = append(runs, written)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if j.Admission.RemainingGap, commits, err = j.Admission.RemainingGap.Remove(commits); err != nil || len(commits) == 0 {
+	if j.gap, commits, err = j.gap.Remove(commits); err != nil || len(commits) == 0 {
 		return err
 	}
 	copy(j.operations.AddRuns(len(runs)), runs)
-	return appendToLog(j.MergeJob, j.logSpill, []commit.Batch{{Commits: commits, Segment: segment}})
+	return j.ingestion.AppendLog([]commit.Batch{{Commits: commits, Segment: segment}})
 }
 
 // rebuildRowHistory adds the history records of j.operations to the job's result.
-func (j *backfillJob) rebuildRowHistory() error {
-	fold := j.NewSteppedFold(j.rowSpill)
-	for _, step := range j.operations.PlanOperationSteps(j.Base.GetCatalog()) {
+func (j *backfillJob) rebuildRowHistory(size derive.StepSize) error {
+	fold := j.ingestion.NewFold(size)
+	for _, step := range j.operations.PlanOperationSteps(j.ingestion.GetBase().GetCatalog()) {
 		err := fold.StartStep(func(run func(derive.FoldTask) error) error {
 			superseded := kv.Layer{}
 			err := step(func(updater *derive.RowUpdater, operations derive.SortedOperations) (err error) {
-				editor := newSupersededEditor(j.Base, updater)
+				editor := newSupersededEditor(j.ingestion.GetBase(), updater)
 				defer kv.CloseCursor(editor.stored, &err)
 				defer superseded.AddRun(kv.GetSupersededSpace(updater.Table.ID), &editor.changes)
 				return editor.backfillRows(operations)
 			}, run)
-			return cmp.Or(err, j.logSpill.AddLayer(concurrent.Pool{Context: j.Pool.Context, Size: 1}, superseded))
+			return cmp.Or(err, j.ingestion.SpillWrites(superseded))
 		})
 		if err != nil {
 			return cmp.Or(fold.Wait(), err)

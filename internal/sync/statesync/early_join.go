@@ -17,8 +17,8 @@ import (
 type earlyJoin struct {
 	id     snapshot.ID
 	cancel context.CancelFunc
-	// prepared passes on the join, with the duty to call closeEarlyJoin. It is closed when the goroutine ends.
-	prepared chan *snapshotJoin
+	// prepared passes on the join, with the duty to discard its change. It is closed when the goroutine ends.
+	prepared chan *preparedJoin
 
 	stagedBytes atomic.Int64
 	wakeup      chan struct{}
@@ -45,36 +45,40 @@ func (r *Replica) startEarlyJoin(id snapshot.ID) *earlyJoin {
 	}
 	base := r.AcquireView()
 	ctx, cancel := context.WithCancel(r.GetLifetime())
-	c := &earlyJoin{id: id, cancel: cancel, prepared: make(chan *snapshotJoin), wakeup: make(chan struct{}, 1)}
-	join := newSnapshotJoin(r.NewMergeJob(ctx, base))
+	c := &earlyJoin{id: id, cancel: cancel, prepared: make(chan *preparedJoin), wakeup: make(chan struct{}, 1)}
 	go func() {
 		defer close(c.prepared)
 		defer cancel()
-		if c.prepare(ctx, r, join) == nil {
-			select {
-			case c.prepared <- join:
-				return
-			case <-base.GetSuperseded():
-			case <-ctx.Done():
-			}
+		defer base.Release()
+		join, err := c.prepare(ctx, r, base)
+		if err != nil {
+			return
 		}
-		join.closeEarlyJoin()
+		select {
+		case c.prepared <- join:
+			return
+		case <-base.GetSuperseded():
+		case <-ctx.Done():
+		}
+		join.change.Discard()
 	}()
 	return c
 }
 
-func (c *earlyJoin) prepare(ctx context.Context, r *Replica, join *snapshotJoin) error {
-	file, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(c.id.String()))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return join.prepare(r, c.id, &growingFile{ctx: ctx, join: c, base: join.job.Base, file: file})
+type preparedJoin struct {
+	change *store.PreparedChange
+	result snapshot.JoinResult
 }
 
-func (j *snapshotJoin) closeEarlyJoin() {
-	j.removeFiles()
-	j.job.Base.Release()
+func (c *earlyJoin) prepare(ctx context.Context, r *Replica, base *store.View) (*preparedJoin, error) {
+	file, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(c.id.String()))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	join := &snapshotJoin{replica: r, id: c.id, file: &growingFile{ctx: ctx, join: c, base: base, file: file}}
+	change, err := r.PrepareChange(ctx, base.Retain(), join)
+	return &preparedJoin{change, join.result}, err
 }
 
 // stopEarlyJoinLocked returns when the staged file is closed, which Windows requires before its removal.
@@ -82,14 +86,14 @@ func (r *Replica) stopEarlyJoinLocked() {
 	if preparing := r.staging.earlyJoin; preparing != nil {
 		preparing.cancel()
 		if join := <-preparing.prepared; join != nil {
-			join.closeEarlyJoin()
+			join.change.Discard()
 		}
 		r.staging.earlyJoin = nil
 	}
 }
 
 // takeEarlyJoin waits for the prepared join of a completely staged snapshot. It returns nil if there is none.
-func (r *Replica) takeEarlyJoin(ctx context.Context, id snapshot.ID) *snapshotJoin {
+func (r *Replica) takeEarlyJoin(ctx context.Context, id snapshot.ID) *preparedJoin {
 	r.staging.mutex.Lock()
 	preparing := r.staging.earlyJoin
 	if preparing != nil && preparing.id != id {

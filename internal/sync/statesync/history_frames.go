@@ -58,7 +58,7 @@ func (r *rowJoin) joinHistoryFrames(updater *derive.RowUpdater, row decodedRow) 
 	var archived merge.History
 	for range frames.count {
 		frame, err := reader.decodeFrame()
-		if err = errors.Join(err, r.job.Pool.Context.Err()); err != nil {
+		if err = errors.Join(err, r.ingestion.GetPool().Context.Err()); err != nil {
 			return err
 		}
 		if !frame.IsHistory() || frame.Blocks[0].Table != row.source.Table || !bytes.Equal(frame.Blocks[0].FirstKey, row.key) {

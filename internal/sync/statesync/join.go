@@ -13,9 +13,9 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/disk"
-	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/snapshot"
 )
@@ -29,20 +29,16 @@ import (
 // *MissingDependencyError if the store lacks a commit that the snapshot was exported for, or with
 // ErrHashMismatch.
 func (r *Replica) ApplySnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
-	unlock, err := r.LockMerges(ctx)
-	if err != nil {
+	if err := r.joinLock.Acquire(ctx, 1); err != nil {
 		return snapshot.JoinResult{}, err
 	}
-	defer unlock()
+	defer r.joinLock.Release(1)
 	if progress := r.GetSnapshotProgress(id); !progress.IsComplete && id == r.lastJoinedID {
 		return snapshot.JoinResult{}, nil // a link and a bundle have both found it staged
 	} else if !progress.IsComplete {
 		return snapshot.JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", snapshot.ErrInvalid, id, progress.ChunkCount)
 	}
-	join, err := r.installSnapshot(ctx, id)
-	for errors.Is(err, store.ErrPathsChanged) {
-		join, err = r.installSnapshot(ctx, id)
-	}
+	result, err := r.installSnapshot(ctx, id)
 	r.needsFullKeys.Store(errors.Is(err, snapshot.ErrKeyMismatch))
 	if errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
 		err = errors.Join(err, r.DiscardSnapshot(id))
@@ -55,42 +51,44 @@ func (r *Replica) ApplySnapshot(ctx context.Context, id snapshot.ID) (snapshot.J
 	if err := r.DiscardSnapshot(id); err != nil {
 		r.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)
 	}
-	return join.result, nil
+	return result, nil
 }
 
-// installSnapshot runs the merge job of a join. The caller holds the merge lock.
-func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapshotJoin, error) {
-	join := r.takeEarlyJoin(ctx, id)
-	job := r.StartMergeJob(ctx)
-	defer job.Close()
-	if join != nil {
-		defer join.closeEarlyJoin()
-	}
-	if join != nil && job.Base == join.job.Base {
-		job.Admission, job.Result = join.job.Admission, join.job.Result
-	} else {
-		join = newSnapshotJoin(job)
-		defer join.removeFiles()
-		if err := join.prepare(r, id, nil); err != nil {
-			return nil, err
+func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (result snapshot.JoinResult, err error) {
+	err = r.Ingest(ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+		early := r.takeEarlyJoin(ctx, id)
+		if early != nil {
+			defer early.change.Discard()
 		}
-	}
-	if join.result.CommitCount == 0 {
-		return join, nil
-	}
-	// The record shows that no commit held so far depends on a pruned one that the join adds.
-	if err := r.RecordArrivals(); err != nil && !errors.Is(err, disk.ErrFull) {
-		return nil, err
-	}
-	job.SpilledPaths = append(join.rowSpill.ListPaths(), join.logSpill.ListPaths()...)
-	return join, job.Install()
+		if early != nil && ingestion.Adopt(early.change) {
+			result = early.result
+		} else {
+			join := &snapshotJoin{replica: r, id: id}
+			if err := join.AddTo(ingestion); err != nil {
+				return err
+			}
+			result = join.result
+		}
+		if result.CommitCount == 0 {
+			return store.ErrNoChange
+		}
+		// The record shows that no commit held so far depends on a pruned one that the join adds.
+		if err := r.RecordArrivals(); !errors.Is(err, disk.ErrFull) {
+			return err
+		}
+		return nil
+	}))
+	return result, err
 }
 
-// snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
+// snapshotJoin is the store.Source of the staged snapshot id. Its writes are spilled to disk step by step, and installed at once.
 type snapshotJoin struct {
-	job *store.MergeJob
-	// logSpill also has the superseded rows.
-	rowSpill, logSpill  *kv.Spill
+	replica   *Replica
+	id        snapshot.ID
+	file      io.Reader // see openParts
+	ingestion *store.Ingestion
+	gap       *commitlog.Gap // nil unless the snapshot defers commits
+
 	localSet, remoteSet *causal.CommitSet
 	joined              *causal.Graph // of both sets
 	// readChecks has the causal.Graph.WatchReads of each graph that the join uses.
@@ -98,24 +96,17 @@ type snapshotJoin struct {
 	result     snapshot.JoinResult
 }
 
-func newSnapshotJoin(job *store.MergeJob) *snapshotJoin {
-	return &snapshotJoin{job: job, rowSpill: job.NewSpill(), logSpill: job.NewSpill()}
-}
-
-func (j *snapshotJoin) removeFiles() {
-	j.rowSpill.RemoveFiles()
-	j.logSpill.RemoveFiles()
-}
-
-// prepare computes the job's result from the staged snapshot id; see openParts. It writes only to the spills.
-func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) (err error) {
+// AddTo implements store.Source.
+func (j *snapshotJoin) AddTo(ingestion *store.Ingestion) (err error) {
+	r := j.replica
+	j.ingestion = ingestion
 	defer func() {
 		// An unreadable record can cause any other error, and says nothing of the snapshot.
 		for _, checkReads := range j.readChecks {
 			err = cmp.Or(checkReads(), err)
 		}
 	}()
-	parts, err := r.openParts(id, file)
+	parts, err := r.openParts(j.id, j.file)
 	defer parts.close()
 	if err != nil {
 		return err
@@ -133,8 +124,7 @@ func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) (err 
 		stepSize /= 3
 		defer r.GetDatabase().ShrinkCache()()
 	}
-	fold := derive.NewSteppedFold(j.job.Pool, stepSize, &j.job.Result, j.rowSpill)
-	rows := &rowJoin{SteppedFold: fold, replica: r, job: j.job, superseded: j.logSpill, localSet: j.localSet}
+	rows := &rowJoin{SteppedFold: ingestion.NewFold(stepSize), replica: r, ingestion: ingestion, gap: j.gap, localSet: j.localSet}
 	if err := rows.addParts(parts); err != nil {
 		return errors.Join(err, rows.Wait())
 	}
@@ -147,13 +137,13 @@ func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) (err 
 
 // joinLog joins the segments of frame, and of the remaining frames.
 func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err error) {
-	if j.job.Admission.AddedGap != nil {
+	if j.gap != nil {
 		if len(frame.Segments) > 0 {
 			return fmt.Errorf("%w: it defers its commits, and holds some", snapshot.ErrInvalid)
 		}
 		return nil
 	}
-	log := newLogJoin(j.job, j.joined, j.logSpill)
+	log := logJoin{ingestion: j.ingestion, chains: j.ingestion.NewChainVerifier(j.joined)}
 	for {
 		if err := log.addSegments(frame.Segments); err != nil {
 			return err
@@ -172,14 +162,14 @@ func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err 
 }
 
 func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error {
-	admitted := j.job.Admission
+	var records []schema.Record
 	for _, record := range manifest.Schema {
 		changes, err := schema.DecodeChanges(bytes.Clone(record.Changes))
 		if err != nil || !j.remoteSet.Covers(record.Dot) {
 			return markInvalidSnapshot(errors.Join(fmt.Errorf("the schema record of commit %s is malformed or outside the commit set", record.Dot), err))
 		}
 		if !j.localSet.Covers(record.Dot) {
-			admitted.SchemaRecords = append(admitted.SchemaRecords, schema.Record{Clock: record.Clock, Dot: record.Dot, Changes: changes})
+			records = append(records, schema.Record{Clock: record.Clock, Dot: record.Dot, Changes: changes})
 		}
 	}
 	for _, setting := range manifest.Settings {
@@ -187,8 +177,8 @@ func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error
 			return fmt.Errorf("%w: a setting of commit %s is outside the commit set", snapshot.ErrInvalid, setting.Dot)
 		}
 		if !j.localSet.Covers(setting.Dot) {
-			admitted.AddSetting(setting.Key, store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})
+			j.ingestion.AddSetting(setting.Key, store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})
 		}
 	}
-	return j.job.ApplySchema(admitted.SchemaRecords)
+	return j.ingestion.ApplySchema(records)
 }

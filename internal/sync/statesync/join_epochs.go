@@ -14,16 +14,17 @@ import (
 
 // admitCommitSet checks the sender's commit set against the local one, and admits their union.
 func (j *snapshotJoin) admitCommitSet(parts stagedParts) error {
-	manifest, admitted, local := parts[len(parts)-1].manifest, j.job.Admission, j.job.Base.NewGraph()
+	manifest, local := parts[len(parts)-1].manifest, j.ingestion.GetBase().NewGraph()
 	if manifest.Deferral != snapshot.DeferNothing {
-		admitted.AddedGap = &commitlog.Gap{LacksRowHistory: manifest.Deferral == snapshot.DeferRowHistory}
+		j.gap = &commitlog.Gap{LacksRowHistory: manifest.Deferral == snapshot.DeferRowHistory}
+		j.ingestion.AddGap(j.gap)
 	}
 	j.readChecks = append(j.readChecks, local.WatchReads())
 	newRuns, behind, err := j.admitEpochs(local, manifest, parts.findPruned())
 	if err != nil {
 		return err
 	}
-	joined, err := j.job.LocateEpochs(newRuns, j.logSpill)
+	joined, err := j.ingestion.LocateEpochs(newRuns)
 	if missing, isMissing := errors.AsType[*causal.MissingPredecessorError](err); isMissing {
 		return markInvalidSnapshot(&store.MissingDependencyError{Commit: missing.Commit, Dependency: missing.Predecessor})
 	} else if errors.Is(err, causal.ErrInvalidAncestry) {
@@ -50,22 +51,23 @@ func (j *snapshotJoin) admitCommitSet(parts stagedParts) error {
 	}
 
 	// A commit of the sender that is not one of its heads is a dependency of one. Only these epochs can have a head afterwards.
-	admitted.Clock = manifest.Clock
+	referenced := causal.Coverage{}
 	for _, remote := range manifest.Epochs {
-		admitted.Referenced.Add(remote.GetTip())
+		referenced.Add(remote.GetTip())
 	}
-	for _, record := range admitted.Records {
-		admitted.Referenced.Add(record.GetTip())
+	for record := range j.ingestion.IterateEpochs() {
+		referenced.Add(record.GetTip())
 	}
-	for _, head := range j.job.Base.GetHeads() {
-		admitted.Referenced.Add(causal.Dot{Epoch: head.Epoch, Sequence: j.remoteSet.GetLast(head.Epoch)})
+	for _, head := range j.ingestion.GetBase().GetHeads() {
+		referenced.Add(causal.Dot{Epoch: head.Epoch, Sequence: j.remoteSet.GetLast(head.Epoch)})
 	}
 	for _, head := range manifest.Heads {
-		if head.Sequence == 0 || admitted.Referenced[head.Epoch] != head.Sequence {
+		if head.Sequence == 0 || referenced[head.Epoch] != head.Sequence {
 			return fmt.Errorf("%w: head %s is not the last commit of its epoch", snapshot.ErrInvalid, head)
 		}
-		admitted.Referenced[head.Epoch]--
+		referenced[head.Epoch]--
 	}
+	j.ingestion.DescribeCommits(manifest.Clock, referenced)
 	return j.compareTips(behind)
 }
 
@@ -93,11 +95,11 @@ func (j *snapshotJoin) admitEpochs(local *causal.Graph, manifest *snapshot.Manif
 		switch {
 		case held.Last > 0 && (remote.Node != held.Node || remote.Continues != held.Continues || remote.Last == held.Last && !remote.Hash.Matches(held.Hash)):
 			return newSnapshotMismatch(held.GetTip())
-		case remote.Last > held.Last && remote.Epoch == j.job.Store.GetLocalEpoch():
+		case remote.Last > held.Last && remote.Epoch == j.replica.GetLocalEpoch():
 			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, remote.GetTip())
 		case remote.Last > held.Last:
 			j.addEpoch(remote, held)
-		case held.Pruned < remote.Last && remote.Last < held.Last && !j.job.Base.GetGaps().Contains(remote.GetTip()):
+		case held.Pruned < remote.Last && remote.Last < held.Last && !j.ingestion.GetBase().GetGaps().Contains(remote.GetTip()):
 			behind = append(behind, remote)
 		}
 		return nil
@@ -160,10 +162,10 @@ func (j *snapshotJoin) addEpoch(remote, local causal.EpochRecord) {
 	} else if local.GetLastExpired() < local.Last {
 		remote.KeptCount = remote.Pruned - local.GetLastExpired()
 	}
-	if gap := j.job.Admission.AddedGap; gap != nil && pending.First <= pending.Last {
-		gap.Ranges = append(gap.Ranges, pending)
+	if j.gap != nil && pending.First <= pending.Last {
+		j.gap.Ranges = append(j.gap.Ranges, pending)
 	}
-	j.job.Admission.Records[remote.Epoch] = remote
+	j.ingestion.SetEpoch(remote)
 }
 
 // compareTips compares the sender's last commit of each epoch in behind with the one in the local log.
@@ -172,7 +174,7 @@ func (j *snapshotJoin) compareTips(behind []causal.EpochRecord) error {
 	for index, remote := range behind {
 		ranges[index], hashes[remote.GetTip()] = causal.Range{Epoch: remote.Epoch, First: remote.Last, Last: remote.Last}, remote.Hash
 	}
-	return j.job.Base.ReadSegments(ranges, func(segment *commit.Segment) error {
+	return j.ingestion.GetBase().ReadSegments(ranges, func(segment *commit.Segment) error {
 		commits, err := segment.VerifyCommits()
 		for index := range commits {
 			if held := &commits[index]; !held.Hash.Matches(hashes[held.Dot]) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/commitlog"
@@ -32,13 +34,14 @@ type Replica struct {
 	exports                       sharedExports
 	lastEstimate                  backlogEstimate
 	needsFullKeys                 atomic.Bool
-	// lastJoinedID is guarded by the merge lock.
+	// joinLock lets one ApplySnapshot run at a time, and guards lastJoinedID.
+	joinLock     *semaphore.Weighted
 	lastJoinedID snapshot.ID
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.
 func OpenReplica(source *store.Store) (*Replica, error) {
-	r := &Replica{Store: source}
+	r := &Replica{Store: source, joinLock: semaphore.NewWeighted(1)}
 	r.stagedSegments, r.stagedHistory = r.newSegmentFile("staged-segments"), r.newSegmentFile("staged-history")
 	if err := r.loadStagedSnapshots(); err != nil {
 		return nil, fmt.Errorf("reading the staged snapshots of %s: %w", source.GetOptions().Directory, err)

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
@@ -20,13 +20,13 @@ import (
 // rowJoin runs the rows of a transfer through a derive.SteppedFold, about one step per frame.
 type rowJoin struct {
 	*derive.SteppedFold
-	replica    *Replica
-	job        *store.MergeJob
-	superseded *kv.Spill // receives the entries of kv.KindSuperseded
-	localSet   causal.Coverer
-	rowCount   int64
-	order      snapshot.TableOrder
-	parents    parentIndex
+	replica   *Replica
+	ingestion *store.Ingestion
+	gap       *commitlog.Gap
+	localSet  causal.Coverer
+	rowCount  int64
+	order     snapshot.TableOrder
+	parents   parentIndex
 }
 
 // rowInterval is the rows of one table after lower through upper. Each part has at most one block in it.
@@ -56,10 +56,10 @@ type decodedRow struct {
 }
 
 func (r *rowJoin) newSharedBlock(part *stagedPart, block *snapshot.RowBlock) *sharedBlock {
-	columns, isParent := r.parents.listRankedColumns(r.job.Base, part, block.Table), slices.Contains(r.order, block.Table)
+	columns, isParent := r.parents.listRankedColumns(r.ingestion.GetBase(), part, block.Table), slices.Contains(r.order, block.Table)
 	decode := func(visit func([]byte, *merge.RowDelta) error) error {
 		var newKeys []commit.UUID
-		err := decodeBlock(r.job.Base, part.sharedSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
+		err := decodeBlock(r.ingestion.GetBase(), part.sharedSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
 			if isParent && !(&merge.Record{Versions: delta.Versions}).HasVersionOf(nil, r.localSet.Covers) {
 				if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID {
 					newKeys = append(newKeys, uuid)
@@ -101,7 +101,7 @@ func (r *rowJoin) addParts(parts stagedParts) error {
 				return err
 			}
 		}
-		table := r.job.Result.After.Catalog.Tables[interval.upper.Table]
+		table := r.ingestion.GetCatalog().Tables[interval.upper.Table]
 		if lower = interval.upper; table == nil {
 			return fmt.Errorf("%w: table %016x is unknown", snapshot.ErrInvalid, uint64(interval.upper.Table))
 		}
@@ -209,7 +209,7 @@ func (i *rowInterval) visitRows(visit func(deltas []decodedRow) error) error {
 var supersededRunPool = sync.Pool{New: func() any { return new(kv.Run) }}
 
 func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval) error {
-	gap, editor := r.job.Admission.AddedGap, newSupersededEditor(r.job.Base, updater)
+	gap, editor := r.gap, newSupersededEditor(r.ingestion.GetBase(), updater)
 	changes := supersededRunPool.Get().(*kv.Run)
 	editor.changes = *changes
 	defer func() {
@@ -240,7 +240,7 @@ func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval
 	if kv.CloseCursor(editor.stored, &err); err == nil {
 		writes := kv.Layer{}
 		writes.AddRun(kv.GetSupersededSpace(interval.upper.Table), &editor.changes)
-		err = r.superseded.AddLayer(concurrent.Pool{Context: r.job.Pool.Context, Size: 1}, writes)
+		err = r.ingestion.SpillWrites(writes)
 	}
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) ||
 		errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, kv.ErrCorrupt) {

@@ -61,13 +61,11 @@ func getMemberName(index int) string { return fmt.Sprintf("past-%d", index) }
 
 // AddPrunedEpochs is AgeNode for an open store, without the enrolments.
 func AddPrunedEpochs(ctx context.Context, target *store.Store, options Options) error {
-	unlock, err := target.LockMerges(ctx)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	job := target.StartMergeJob(ctx)
-	defer job.Close()
+	return target.Ingest(ctx, store.SourceFunc(func(ingestion *store.Ingestion) error { return addRuns(ingestion, options) }))
+}
+
+func addRuns(ingestion *store.Ingestion, options Options) error {
+	referenced := causal.Coverage{}
 	var runs []causal.Run
 	for index := range options.MemberCount {
 		run := causal.Run{Node: getMemberName(index)}
@@ -75,18 +73,14 @@ func AddPrunedEpochs(ctx context.Context, target *store.Store, options Options) 
 		for range (options.EpochCount+index)/options.MemberCount - 1 {
 			run.Epochs, record = run.Epochs.Append(record.GetTip(), record.Hash), newPrunedRecord(run.Node, record.GetTip())
 		}
-		if job.Admission.Records[record.Epoch] = record; len(run.Epochs) > 0 {
+		if ingestion.SetEpoch(record); len(run.Epochs) > 0 {
 			runs = append(runs, run)
 		}
-		job.Admission.Referenced.Add(record.GetTip()) // so that it is no head
+		referenced.Add(record.GetTip()) // so that it is no head
 	}
-	spilled := job.NewSpill()
-	defer spilled.RemoveFiles()
-	if _, err := job.LocateEpochs(runs, spilled); err != nil {
-		return err
-	}
-	job.SpilledPaths = spilled.ListPaths()
-	return job.Install()
+	ingestion.DescribeCommits(0, referenced)
+	_, err := ingestion.LocateEpochs(runs)
+	return err
 }
 
 func newPrunedRecord(member string, continues causal.Dot) causal.EpochRecord {

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/kv"
+)
+
+// ChangeWatcher follows the rows that a store's writes change, for an index that is kept outside those writes.
+type ChangeWatcher interface {
+	// StartWrite returns the observer of a write that is about to be computed, and can still fail.
+	StartWrite() derive.Observer
+	// FinishWrite is called under the write lock for each write that adds commits, before a view with commitCount commits shows it. observer is
+	// nil if the write had none.
+	FinishWrite(observer derive.Observer, commitCount uint64)
+}
+
+// SetChangeWatcher replaces the store's watcher. When it returns, every write that was not reported to watcher is in the latest view.
+func (s *Store) SetChangeWatcher(ctx context.Context, watcher ChangeWatcher) error {
+	if err := s.writeLock.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.unlockAndPublish()
+	s.watcher.Store(&watcher)
+	return nil
+}
+
+// observeState returns state with the observer of a new write.
+func (s *Store) observeState(state derive.State) derive.State {
+	if watcher := s.watcher.Load(); watcher != nil {
+		state.Observer = (*watcher).StartWrite()
+	}
+	return state
+}
+
+func (s *Store) reportWriteLocked(after derive.State, next *summary) {
+	if watcher := s.watcher.Load(); watcher != nil && next.commitCount != s.written.summary.commitCount {
+		(*watcher).FinishWrite(after.Observer, next.commitCount)
+	}
+}
+
+// WriteScopeIndex empties the spaces in cleared and applies writes, atomically and durably. All spaces are of the scope index, which no view reads.
+func (s *Store) WriteScopeIndex(cleared []kv.Space, writes kv.Layer) error {
+	_, byteCount := writes.Measure()
+	if err := s.database.Disk.CheckSpace(disk.WriterCommit, byteCount); err != nil {
+		return err
+	}
+	return s.commitDurably(func(batch *pebble.Batch) (err error) {
+		for _, target := range cleared {
+			err = errors.Join(err, target.DeleteAll(batch))
+		}
+		return errors.Join(err, writes.WriteTo(batch))
+	})
+}
+
+// ReadScopeIndex returns a state that shows every finished WriteScopeIndex.
+func (s *Store) ReadScopeIndex() kv.State { return kv.State{Snapshot: s.database} }

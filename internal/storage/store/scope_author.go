@@ -1,0 +1,40 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshdb/internal/model/commit"
+)
+
+// ScopeAuthorPrefix starts the setting by which a commit says that it, and its node's later commits, were written in the scope that is the value.
+// An empty value is that of a full node, which writes one only if its member had joined with a scope before.
+const ScopeAuthorPrefix = "scope-author/"
+
+// addScopeAuthorLocked gives a local commit that setting, unless the node's last one has the same value.
+func (s *Store) addScopeAuthorLocked(header *commit.Header, current *View) error {
+	name := ""
+	if state := current.GetScope(); state != nil {
+		name = state.Name
+	}
+	if s.recordedScope != nil && *s.recordedScope == name || s.options.BranchName != "" {
+		return nil
+	}
+	var last SettingVersion
+	prefix := ScopeAuthorPrefix + s.options.Node + "/"
+	err := current.ScanSettings(prefix, func(_ string, version SettingVersion) {
+		if last.isOlderThan(version) {
+			last = version
+		}
+	})
+	if s.recordedScope = nil; err != nil {
+		return err
+	} else if string(last.Value) == name {
+		s.recordedScope = &name
+		return nil
+	}
+	header.Settings = slices.DeleteFunc(slices.Clone(header.Settings), func(setting commit.Setting) bool { return strings.HasPrefix(setting.Key, prefix) })
+	header.Settings = append(header.Settings, commit.Setting{Key: fmt.Sprint(prefix, header.Dot), Value: []byte(name)})
+	return nil
+}
