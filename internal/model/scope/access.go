@@ -13,6 +13,8 @@ import (
 // that its author saw, and the scope reads only the versions whose authors saw no other.
 type Access struct {
 	IsMember bool
+	// isPresenceOnly is true for a deletion marker, whose leftover cells are in no conflict.
+	isPresenceOnly bool
 	// isLimited is true if tags lists the inserts that the scope may read.
 	isLimited bool
 	tags      merge.Tags
@@ -20,6 +22,9 @@ type Access struct {
 
 // FullAccess opens every version.
 var FullAccess = Access{IsMember: true}
+
+// PresenceAccess opens a deletion marker.
+var PresenceAccess = Access{IsMember: true, isPresenceOnly: true}
 
 // AddGrant makes row a member because of version.
 func (a *Access) AddGrant(row *merge.Row, version *merge.Version) {
@@ -57,9 +62,9 @@ func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
 	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(row.GetTags(), a.tags).Intersects(seen)
 }
 
-// ListWithheld returns the versions of row, a member, that the scope may not read.
+// ListWithheld returns the versions of row that the scope may not read if it holds the record. Of a row that is no member, it reads the presence.
 func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
-	if !a.isLimited {
+	if a.IsMember && !a.isLimited && !a.isPresenceOnly {
 		return nil
 	}
 	for _, version := range slices.Concat(row.Versions, row.Strays) {
@@ -71,7 +76,9 @@ func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
 }
 
 func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
-	if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
+	if !a.isLimited {
+		return version.Column == commit.PresenceColumn
+	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
 		return true
 	}
 	seen, isExact := listSeenTags(row, version)

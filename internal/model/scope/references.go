@@ -59,7 +59,27 @@ func (r *Rule) encodeReference(row *merge.Row, primaryKey []byte, written *merge
 }
 
 // ExtractReference returns the reference in primaryKey, or nil unless IsInPrimaryKey is true.
-func (r *Rule) ExtractReference(primaryKey []byte) (key []byte) {
+func (r *Rule) ExtractReference(primaryKey []byte) []byte {
+	return r.appendKeyReference(nil, primaryKey)
+}
+
+// AppendPlainReference is a fast AppendReferences for the usual record, whose only row is shown and has at most one reference. It returns false for any other.
+func (r *Rule) AppendPlainReference(key []byte, record *merge.Record) (_ []byte, isPlain bool) {
+	if !record.IsPlain() {
+		return nil, false
+	} else if r.IsInPrimaryKey() {
+		return r.appendKeyReference(key, record.BirthKey), true
+	} else if len(r.Positions) != 1 {
+		return nil, false
+	}
+	column := r.Table.Columns[r.Positions[0]]
+	if register := record.GetRegister(column.ID); len(register) == 1 {
+		return appendComponent(key, column.Type, register[0].Value, column.MayHoldOtherTypes), record.Forwarding == nil
+	}
+	return nil, false
+}
+
+func (r *Rule) appendKeyReference(key, primaryKey []byte) []byte {
 	for _, position := range r.Positions {
 		if key = r.appendKeyComponent(key, primaryKey, position); key == nil {
 			return nil

@@ -58,7 +58,8 @@ func (r *Rule) FindIndex() *schema.Index {
 
 // Rules is definitions bound to a catalog. It is immutable.
 type Rules struct {
-	Catalog     *schema.Catalog
+	Catalog *schema.Catalog
+	// Definitions has the Root and Tables that were bound.
 	Definitions *Definitions
 	// Root is nil if there is none, or if its table or column is dropped.
 	Root    *Rule
@@ -129,13 +130,13 @@ func (r *Rules) addOwnedTables(all []*Rule, owners map[*Rule]*schema.ForeignKey)
 	}
 }
 
-// EncodeValues returns the key component of each value of the named scope that fits the root's column.
-func (r *Rules) EncodeValues(name string) map[string]bool {
+// EncodeValues returns the key component of each of values that fits the root's column.
+func (r *Rules) EncodeValues(values []value.Value) map[string]bool {
 	components := map[string]bool{}
 	if r.Root == nil {
 		return components
 	}
-	for _, stored := range r.Definitions.Scopes[name] {
+	for _, stored := range values {
 		if component := appendComponent(nil, r.Root.Table.Columns[r.Root.Positions[0]].Type, stored, true); component != nil {
 			components[string(component)] = true
 		}

@@ -29,7 +29,7 @@ const (
 	KindLargeValue  = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
 	KindRow         = 'r' // per table: row key -> merge.Record
 	KindScopeEntry  = 'm' // per scope: table ID, birth key -> what the scope holds of the record
-	KindScopeChange = 'n' // per scope: sequence, part -> the records that changed; empty key -> the state of the index
+	KindScopeChange = 'n' // per scope: sequence, part -> the records that changed; under ID 0: name -> the state of its index
 	KindSuperseded  = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
 )
 

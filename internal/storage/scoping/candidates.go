@@ -1,0 +1,189 @@
+package scoping
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// This file finds the records that a pass must decide. A present key serves for the birth key of its row; see Selection.linkedKeys.
+
+func (p *pass) addDirtyKeys(keys []dirtyKey, previousPins map[merge.RowID]bool) {
+	for _, dirty := range keys {
+		if dirty.isConflictPrefix {
+			p.addConflictingRows(dirty.Table, dirty.Key)
+		} else {
+			p.addKey(dirty.Table, dirty.Key)
+		}
+	}
+	// A pinned row can return from its deletion, and is in no filter until then.
+	for _, pins := range []map[merge.RowID]bool{previousPins, p.pins} {
+		for pin := range pins {
+			p.addKey(p.Rules.Root.Table.ID, pin.Key)
+		}
+	}
+}
+
+func (p *pass) addWithChildren(keys []derive.RowID) {
+	for _, key := range keys {
+		p.addKey(key.Table, key.Key)
+		p.addChildren(p.Rules.ByTable[key.Table], key.Key, false)
+	}
+}
+
+// addWholeScope adds the records that the scope held, and all that it can hold except the markers of addWrittenKeys.
+func (p *pass) addWholeScope() {
+	p.isWhole = true
+	held, err := p.index.listEntries()
+	p.recordError(err)
+	for _, change := range held {
+		p.addKey(change.Table, change.Key)
+	}
+	p.addDirtyKeys(nil, nil)
+	for component := range p.values {
+		p.tables[p.Rules.Root.Table.ID].references[component] = true
+	}
+	for _, rule := range p.Rules.Ordered {
+		if rule.Kind == scope.KindShared {
+			p.recordError(p.addScannedKeys(rule, func(_, _ []byte) bool { return true }))
+		} else if rule.Kind != scope.KindFullOnly {
+			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
+		}
+		if rule.OwnerKey != nil {
+			p.addConflictingRows(rule.Table.ID, string(derive.EncodeConflictKey(derive.GetForeignKeyConflict(rule.OwnerKey), nil, nil)))
+		}
+	}
+}
+
+func (p *pass) addScannedKeys(rule *scope.Rule, isCandidate func(key, stored []byte) bool) error {
+	return p.View.GetState().ScanPrefix(kv.GetRowSpace(rule.Table.ID), nil, func(key, stored []byte) error {
+		if isCandidate(key, stored) {
+			p.addKey(rule.Table.ID, string(key))
+		}
+		return p.ctx.Err()
+	})
+}
+
+func (p *pass) scanConflicts(rule *scope.Rule, prefix []byte, visit func(store.Conflict)) error {
+	return p.View.GetState().ScanPrefix(kv.GetConflictSpace(rule.Table.ID), prefix, func(key, stored []byte) error {
+		visit(derive.DecodeConflict(rule.Table, key, stored))
+		return p.ctx.Err()
+	})
+}
+
+func (p *pass) addConflictingRows(table commit.TableID, prefix string) {
+	if rule, id := p.Rules.ByTable[table], (derive.RowID{Table: table, Key: prefix}); rule != nil && !p.scannedPrefixes[id] {
+		p.scannedPrefixes[id] = true
+		p.recordError(p.scanConflicts(rule, []byte(prefix), func(open store.Conflict) { p.addKey(table, string(open.RowKey)) }))
+	}
+}
+
+// scanHidingConflicts visits the conflicts for which canHideReference is true.
+func (p *pass) scanHidingConflicts(rule *scope.Rule, visit func(store.Conflict)) (err error) {
+	duplicate := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(rule.Table.Primary.ID)}
+	prefixes := [][]byte{{byte(merge.ConflictDelete)}, {byte(merge.ConflictSchema)}, derive.EncodeConflictKey(duplicate, nil, nil)}
+	for _, position := range rule.Positions {
+		prefixes = append(prefixes, derive.EncodeConflictKey(merge.Conflict{Kind: merge.ConflictUpdate, Subject: uint64(rule.Table.Columns[position].ID)}, nil, nil))
+	}
+	for index := 0; index < len(prefixes) && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0; index++ {
+		err = cmp.Or(err, p.scanConflicts(rule, prefixes[index], visit))
+	}
+	return err
+}
+
+// addReferringRows adds the rows that tableWork.references describes.
+func (p *pass) addReferringRows(rule *scope.Rule, references map[string]bool) (err error) {
+	selector, index := p.NewSelector(), rule.FindIndex()
+	isListed := func(reference []byte) bool { _, isListed := references[string(reference)]; return isListed }
+	hasListedReference := func(record *merge.Record) bool {
+		return slices.ContainsFunc(slices.Collect(record.IterateRows()), func(row *merge.Row) bool {
+			return slices.ContainsFunc(rule.AppendReferences(nil, row), func(reference scope.Reference) bool { return isListed(reference.Key) })
+		})
+	}
+	if index == nil {
+		err = p.addScannedKeys(rule, func(key, stored []byte) bool {
+			return isListed(rule.ExtractReference(key)) || hasListedReference(selector.decodeRecord(rule.Table, key, stored, false))
+		})
+		return cmp.Or(err, selector.err)
+	}
+	entries := selector.state.NewCursor(kv.GetIndexSpace(rule.Table, index))
+	defer kv.CloseCursor(entries, &err)
+	includesHidden := false
+	for _, reference := range slices.Sorted(maps.Keys(references)) {
+		includesHidden = includesHidden || references[reference]
+		for valid := entries.Seek([]byte(reference)); valid && bytes.HasPrefix(entries.GetKey(), []byte(reference)); valid = entries.Next() {
+			p.addKey(rule.Table.ID, string(derive.GetRowKey(rule.Table, index, entries.GetKey())))
+		}
+	}
+	if includesHidden && hasScatteredMarkers(rule) {
+		err = p.addScannedKeys(rule, func(key, stored []byte) bool { return mayHaveMarker(stored) && isListed(rule.ExtractReference(key)) })
+	}
+	if includesHidden && !p.isWhole && err == nil {
+		err = p.scanHidingConflicts(rule, func(open store.Conflict) {
+			if hasListedReference(selector.loadRecord(rule.Table, string(open.RowKey))) {
+				p.addKey(rule.Table.ID, string(open.RowKey))
+			}
+		})
+	}
+	return cmp.Or(err, selector.err)
+}
+
+func mayHaveMarker(stored []byte) bool {
+	return !merge.IsShownEncoding(stored) || merge.HasMarksEncoding(stored)
+}
+
+// addWrittenKeys adds the records that the scope's nodes have written since the previous pass. If the log lacks those commits, or earlier
+// ones matter too, it scans for their deletion markers, which nothing else leads to.
+func (p *pass) addWrittenKeys(needsEarlierCommits bool) {
+	written := p.View.SelectCommits().SelectNodes(p.IsAuthorNode)
+	if written.IsEmpty() {
+		return
+	}
+	selector := p.NewSelector()
+	isOfScope := func(held *commit.Commit) bool { return p.authors.hasWritten(selector.epochs, held.Dot) }
+	isLogged := len(p.index.state.runs) > 0 && ScanWrittenKeys(p.View, written.ListMissing(p.index.indexed), isOfScope, func(table commit.TableID, key []byte) {
+		p.addKey(table, string(key))
+		p.tables[table].isWritten[string(key)] = true
+	}) == nil
+	if isLogged && !needsEarlierCommits {
+		return
+	}
+	for _, rule := range p.Rules.Ordered {
+		if rule.Positions != nil {
+			p.recordError(p.addScannedKeys(rule, func(key, stored []byte) bool {
+				return mayHaveMarker(stored) && slices.ContainsFunc(selector.decodeRecord(rule.Table, key, stored, false).GetPresence(),
+					func(version merge.Version) bool { return selector.isAuthor(&version) })
+			}))
+		}
+	}
+	if p.recordError(selector.err); !p.isWhole {
+		p.addWholeScope()
+	}
+}
+
+// ScanWrittenKeys calls visitKey for each operation of the commits in ranges that isSelected selects.
+func ScanWrittenKeys(view *store.View, ranges []causal.Range, isSelected func(*commit.Commit) bool, visitKey func(commit.TableID, []byte)) error {
+	return view.ReadSegments(ranges, func(segment *commit.Segment) error {
+		commits, err := segment.Decode()
+		for index := range commits {
+			if !isSelected(&commits[index]) {
+				continue
+			}
+			for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
+				table, key, _ := commit.ReadEnvelope(&reader)
+				visitKey(table, key)
+			}
+		}
+		return err
+	})
+}

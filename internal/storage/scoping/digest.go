@@ -1,0 +1,110 @@
+package scoping
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// This file finds what a scoped node shows by reading every row of a full node. It uses no index.
+
+// ScanRows calls visit, in the order of the primary key, with the values of each row of table that the scope shows.
+func (m *Membership) ScanRows(ctx context.Context, table *schema.Table, visit func([]value.Value)) error {
+	if m.Rules.ByTable[table.ID].Kind == scope.KindFullOnly {
+		return nil
+	}
+	selector, rows := m.NewSelector(), kv.GetRowSpace(table.ID)
+	var projection merge.Projection
+	return selector.state.ScanPrefix(rows, nil, func(key, stored []byte) error {
+		if !merge.IsShownEncoding(stored) {
+			return nil
+		}
+		id, err := merge.RowID{Key: string(key)}, ctx.Err()
+		if merge.HasMarksEncoding(stored) && err == nil {
+			id, err = selector.state.FindShownRow(table.ID, key)
+		}
+		if id.Key != string(key) && err == nil {
+			stored, err = selector.state.Get(rows, []byte(id.Key))
+		}
+		row, selectErr := selector.selectRow(table.ID, id, stored)
+		if err = cmp.Or(err, selectErr); row == nil || err != nil {
+			return err
+		}
+		values, err := projection.GetValues(table, row.BirthKey, row)
+		if values != nil {
+			visit(values)
+		}
+		return kv.MarkCorrupt(err)
+	})
+}
+
+// selectRow returns the row as the scope holds it, or nil if it is no member.
+func (s *Selector) selectRow(table commit.TableID, id merge.RowID, stored []byte) (*merge.Row, error) {
+	selection, err := s.SelectRecord(table, []byte(id.Key), stored)
+	if err != nil || !slices.Contains(selection.Members, id.Generation) {
+		return nil, err
+	}
+	return selection.Record.SelectRow(id.Generation), nil
+}
+
+// ScanConflicts calls visit for each conflict of table that the scope has, with its row as the scope holds it.
+func (m *Membership) ScanConflicts(ctx context.Context, table *schema.Table, visit func(store.Conflict, *merge.Row)) error {
+	selector := m.NewSelector()
+	return m.View.ScanConflicts(table, func(open store.Conflict) error {
+		stored, err := selector.state.Get(kv.GetRowSpace(table.ID), open.RowKey)
+		row, selectErr := selector.selectRow(table.ID, open.GetRowID(), stored)
+		// The conflict of a withheld value would disclose that.
+		if row != nil && (!open.IsOfIndexEntry() || !row.HasVerdict(merge.VerdictPartial) || row.FindConflictVerdict(open.Conflict, open.ConstraintValue) != nil) {
+			visit(open, row)
+		}
+		return cmp.Or(err, selectErr, ctx.Err())
+	})
+}
+
+// DigestTables returns the store.View.DigestTables of a scoped node whose base is the view, and that has no tail.
+func (m *Membership) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
+	return m.View.DigestRows(ctx, func(table *schema.Table, visit func([]value.Value)) error { return m.ScanRows(ctx, table, visit) })
+}
+
+// DigestConflicts is DigestTables for the function DigestConflicts.
+func (m *Membership) DigestConflicts(ctx context.Context) ([sha256.Size]byte, error) {
+	return digestConflicts(m.View, func(table *schema.Table, visit func(store.Conflict, *merge.Row)) error {
+		return m.ScanConflicts(ctx, table, visit)
+	})
+}
+
+// DigestConflicts returns a digest of a scoped node's conflicts and of the versions of their rows. It omits their details, which can describe outside rows.
+func DigestConflicts(ctx context.Context, view *store.View) ([sha256.Size]byte, error) {
+	var record merge.Record
+	return digestConflicts(view, func(table *schema.Table, visit func(store.Conflict, *merge.Row)) error {
+		return view.ScanConflicts(table, func(open store.Conflict) error {
+			err := view.GetState().ReadPresence(&record, table.ID, open.RowKey)
+			visit(open, record.SelectRow(open.Generation))
+			return cmp.Or(err, ctx.Err())
+		})
+	})
+}
+
+func digestConflicts(view *store.View, scanConflicts func(*schema.Table, func(store.Conflict, *merge.Row)) error) (_ [sha256.Size]byte, err error) {
+	hash := sha256.New()
+	for _, open := range view.GetCatalog().Conflicts {
+		hash.Write(kv.EncodeNumbers(uint64(open.ID)))
+	}
+	for _, table := range derive.ListTables(view.GetCatalog()) {
+		err = cmp.Or(err, scanConflicts(table, func(open store.Conflict, row *merge.Row) {
+			hash.Write(binary.BigEndian.AppendUint64(open.ID[:], GetFingerprint(table.ID, &merge.Record{Versions: row.Versions})))
+		}))
+	}
+	return [sha256.Size]byte(hash.Sum(nil)), err
+}

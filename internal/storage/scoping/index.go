@@ -1,0 +1,301 @@
+package scoping
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+const (
+	noSlot = -1
+	// maxRunCount is the number of a server's starts after which a cursor gives a whole copy.
+	maxRunCount = 256
+	// The list of changes is cut at changesPerEntry times the scope's size, plus minListedChangeCount. A node that lacks more needs most of the scope.
+	changesPerEntry      = 8
+	minListedChangeCount = 1 << 17
+	// maxAdditionKeyCount bounds the keys of index.additions.
+	maxAdditionKeyCount = 1 << 17
+	// A write of more than maxBatchKeyCount entries or changes is divided.
+	maxBatchKeyCount = 1 << 17
+	changesPerPart   = 1024
+)
+
+// index is the index of one scope. Its user holds lock.
+type index struct {
+	indexer                 *Indexer
+	name                    string
+	lock                    *semaphore.Weighted
+	entrySpace, changeSpace kv.Space
+	slot                    int
+
+	// run is zero until state is loaded.
+	run   uint64
+	state indexState
+	// last is the membership of the last refresh in this run, without its view, and indexed the commits of that or of state.
+	last    *Membership
+	indexed *causal.CommitSet
+	// additions lists the keys that the filter has got since minGeneration.
+	additions     []addition
+	minGeneration uint64
+}
+
+// addition is the keys that a write of an earlier generation did not find in the filter.
+type addition struct {
+	generation uint64
+	keys       []derive.RowID
+}
+
+// load starts a run. It gives the filter the stored keys before the first view is acquired, so that few keys are additions.
+func (i *index) load(ctx context.Context) error {
+	x := i.indexer
+	if i.slot == noSlot {
+		slot, isAdded := x.watcher.addWatch()
+		if !isAdded {
+			return fmt.Errorf("this process has served %d scopes, which is the limit", slotMask+1)
+		}
+		i.slot = slot
+	}
+	encoded, err := x.store.ReadScopeIndex().Get(indexStateSpace, []byte(i.name))
+	if i.state, i.last = (indexState{name: i.name}), nil; encoded != nil {
+		i.state, err = decodeIndexState(encoded)
+	} else if err == nil {
+		err = i.deleteStored()
+	}
+	var hashes []keyHash
+	scanErr := x.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, stored []byte) error {
+		id := decodeEntryKey(key)
+		held, err := decodeEntry(id.Key, stored)
+		for _, watched := range listWatchedKeys(id, held) {
+			hashes = append(hashes, hashKey(id.Table, []byte(watched.Key)))
+		}
+		return err
+	})
+	var random [8]byte
+	if err := errors.Join(err, scanErr, x.store.ReadRandom(random[:]), x.store.SetChangeWatcher(ctx, &x.watcher)); err != nil {
+		return err
+	}
+	x.watcher.addKeys(i.slot, hashes)
+	i.run, i.indexed = max(1, binary.BigEndian.Uint64(random[:])), x.store.GetGraph().Expand(i.state.vector)
+	return nil
+}
+
+// listWatchedKeys returns the keys that the filter needs for the entry of the record id.
+func listWatchedKeys(id derive.RowID, held entry) (keys []derive.RowID) {
+	if held.isHeld {
+		keys = append(keys, id)
+	}
+	for _, parent := range held.parents {
+		if parent.key != id.Key {
+			keys = append(keys, derive.RowID{Table: id.Table, Key: parent.key})
+		}
+	}
+	return keys
+}
+
+func (i *index) deleteStored() error {
+	return i.indexer.store.WriteScopeIndex([]kv.Space{i.entrySpace, i.changeSpace}, i.newStateWrite(nil))
+}
+
+func (i *index) newStateWrite(encoded []byte) kv.Layer {
+	var state kv.Run
+	state.Add([]byte(i.name), encoded)
+	return kv.Layer{indexStateSpace: {&state}}
+}
+
+func (i *index) refreshInBackground() error {
+	membership, err := i.refresh(i.indexer.lifetime, 0)
+	if err == nil {
+		membership.View.Release()
+	}
+	return err
+}
+
+// refresh makes the index describe the latest view, and returns that. usedAge is the store's age if a node has asked, and else zero.
+func (i *index) refresh(ctx context.Context, usedAge time.Duration) (membership *Membership, err error) {
+	if i.run == 0 {
+		if err := i.load(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if membership, err = i.indexer.acquireMembership(i.name, i.last); err != nil {
+		return nil, err
+	}
+	// The work also serves the scope's other nodes, and an unfinished one would have to be repeated for the whole scope.
+	if err = i.applyMembership(i.indexer.lifetime, membership, usedAge); err != nil {
+		i.run = 0
+		membership.View.Release()
+		return nil, err
+	}
+	return membership, nil
+}
+
+func (i *index) applyMembership(ctx context.Context, membership *Membership, usedAge time.Duration) error {
+	pass := newPass(ctx, i, membership)
+	hasSameRules := i.last != nil && i.last.Rules == membership.Rules && maps.Equal(i.last.values, membership.values)
+	if !hasSameRules {
+		var hashes []keyHash
+		for component := range membership.values {
+			hashes = append(hashes, hashKey(rootValueTable, []byte(component)))
+		}
+		_, i.minGeneration = i.indexer.watcher.addKeys(i.slot, hashes)
+	}
+	dirtyKeys, oldestGeneration := i.indexer.watcher.takeDirtyKeys(i.slot, membership.View.GetCommitCount())
+	if hasSameRules && oldestGeneration >= i.minGeneration {
+		pass.addDirtyKeys(dirtyKeys, i.last.pins)
+		for _, added := range i.additions {
+			if added.generation > oldestGeneration {
+				pass.addWithChildren(added.keys)
+			}
+		}
+	} else {
+		pass.addWholeScope()
+	}
+	pass.addWrittenKeys(i.state.ruleSignature != hashRules(membership.Rules))
+	if err := pass.run(); err != nil {
+		return err
+	}
+	previousGeneration := i.minGeneration
+	if i.addToFilter(pass.watchedKeys); !hasSameRules || i.minGeneration != previousGeneration {
+		// A write that has overlapped this pass needs another of the whole scope, for which no node should wait.
+		i.indexer.runLater(func() error { return i.indexer.useIndex(ctx, i.name, (*index).refreshInBackground) })
+	}
+	i.last, i.indexed = new(*membership), membership.View.SelectCommits()
+	i.last.View = nil // it would keep the conflicts of all later writes in memory
+	return i.writeChanges(pass, usedAge)
+}
+
+// hashRules identifies the tables whose markers the scope's own nodes can own.
+func hashRules(rules *scope.Rules) uint64 {
+	encoded := []byte{0}
+	for _, rule := range rules.Ordered {
+		if rule.Positions != nil {
+			encoded = binary.BigEndian.AppendUint64(encoded, uint64(rule.Table.ID))
+		}
+	}
+	return xxhash.Sum64(encoded)
+}
+
+func (i *index) addToFilter(keys []derive.RowID) {
+	hashes := make([]keyHash, len(keys))
+	for position, key := range keys {
+		hashes[position] = hashKey(key.Table, []byte(key.Key))
+	}
+	positions, generation := i.indexer.watcher.addKeys(i.slot, hashes)
+	if len(positions) == 0 {
+		return
+	}
+	added, keyCount := addition{generation: generation}, 0
+	for _, position := range positions {
+		added.keys = append(added.keys, keys[position])
+	}
+	i.additions = append(i.additions, added)
+	for position, earlier := range slices.Backward(i.additions) {
+		if keyCount += len(earlier.keys); keyCount > maxAdditionKeyCount || len(i.additions)-position > maxRunCount {
+			i.minGeneration, i.additions = max(i.minGeneration, earlier.generation), slices.Delete(i.additions, 0, position+1)
+			break
+		}
+	}
+}
+
+// writeChanges stores the result of done as the next sequence. A cursor is given out only afterwards.
+func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
+	state, isNew := &i.state, len(i.state.runs) == 0
+	isNewRun, signature := isNew || state.runs[len(state.runs)-1].Run != i.run, hashRules(done.Rules)
+	if len(done.changes)+len(done.entries.Entries) == 0 && !isNewRun && signature == state.ruleSignature && usedAge-state.lastUsedAge < 24*time.Hour {
+		return nil
+	} else if isNewRun {
+		state.runs = append(state.runs[max(0, len(state.runs)+1-maxRunCount):], scope.Cursor{Run: i.run})
+	}
+	var parts kv.Run
+	if !isNew && len(done.changes) > 0 {
+		state.lastSequence, state.changeCount = state.lastSequence+1, state.changeCount+uint64(len(done.changes))
+		for changes := range slices.Chunk(done.changes, changesPerPart) {
+			var encoded []byte
+			for index := range changes {
+				encoded = changes[index].appendTo(encoded)
+			}
+			parts.Add(kv.EncodeNumbers(state.lastSequence, uint64(len(parts.Entries))), encoded)
+		}
+	}
+	state.runs[len(state.runs)-1].Sequence, state.lastUsedAge = state.lastSequence, max(state.lastUsedAge, usedAge)
+	state.entryCount, state.ruleSignature = uint64(int64(state.entryCount)+done.addedEntryCount), signature
+	state.vector = done.View.GetVector()
+	if err := i.trimChanges(&parts); err != nil {
+		return err
+	}
+	writes, entries := i.newStateWrite(state.encode()), done.entries.Entries
+	// A crash between two batches leaves the index without a state, and so starts a new one.
+	for ; len(entries) > maxBatchKeyCount; entries = entries[maxBatchKeyCount:] {
+		batch := i.newStateWrite(nil)
+		batch.AddRun(i.entrySpace, &kv.Run{Data: done.entries.Data, Entries: entries[:maxBatchKeyCount]})
+		if err := i.indexer.store.WriteScopeIndex(nil, batch); err != nil {
+			return err
+		}
+	}
+	writes.AddRun(i.entrySpace, &kv.Run{Data: done.entries.Data, Entries: entries})
+	writes.AddRun(i.changeSpace, &parts)
+	return i.indexer.store.WriteScopeIndex(nil, writes)
+}
+
+// trimChanges adds to parts the deletions of the oldest sequences, while the list is too long.
+func (i *index) trimChanges(parts *kv.Run) (err error) {
+	state, maxChangeCount := &i.state, changesPerEntry*i.state.entryCount+minListedChangeCount
+	if state.changeCount <= maxChangeCount {
+		return nil
+	}
+	stored := i.indexer.store.ReadScopeIndex().NewCursor(i.changeSpace)
+	defer kv.CloseCursor(stored, &err)
+	for valid := stored.Seek(kv.EncodeNumbers(state.firstSequence + 1)); valid && err == nil; valid = stored.Next() {
+		sequence := binary.BigEndian.Uint64(stored.GetKey())
+		if sequence > state.firstSequence && state.changeCount <= maxChangeCount {
+			break
+		}
+		parts.Add(stored.GetKey(), nil)
+		state.firstSequence, err = sequence, decodeChanges(stored.GetValue(), func(Change) { state.changeCount-- })
+	}
+	return err
+}
+
+func (i *index) listEntries() (changes []Change, err error) {
+	err = i.indexer.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, _ []byte) error {
+		changes = append(changes, Change{RowID: decodeEntryKey(key)})
+		return nil
+	})
+	return changes, err
+}
+
+// listChanges combines the changes of each record after the given sequence.
+func (i *index) listChanges(sequence uint64) (combined []Change, err error) {
+	stored := i.indexer.store.ReadScopeIndex().NewCursor(i.changeSpace)
+	defer kv.CloseCursor(stored, &err)
+	positions := map[derive.RowID]int{}
+	for valid := stored.Seek(kv.EncodeNumbers(sequence + 1)); valid && err == nil; valid = stored.Next() {
+		err = decodeChanges(stored.GetValue(), func(change Change) {
+			position, isListed := positions[change.RowID]
+			if !isListed {
+				positions[change.RowID], combined = len(combined), append(combined, change)
+			} else if earlier := &combined[position]; len(earlier.Writers) > 0 && len(change.Writers) > 0 {
+				earlier.Writers, earlier.Fingerprint = append(earlier.Writers, change.Writers...), change.Fingerprint
+			} else {
+				earlier.Writers = nil
+			}
+		})
+	}
+	slices.SortFunc(combined, func(left, right Change) int {
+		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
+	})
+	return combined, err
+}

@@ -1,0 +1,140 @@
+package scoping
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+)
+
+// indexState is a value of indexStateSpace.
+type indexState struct {
+	name string
+	// The index has the changes after firstSequence, through lastSequence. changeCount is their number.
+	firstSequence, lastSequence uint64
+	changeCount, entryCount     uint64
+	// ruleSignature is the hashRules of the rules, and vector the commits, for which the entries were written.
+	ruleSignature uint64
+	vector        causal.Vector
+	lastUsedAge   time.Duration
+	// runs has the last cursor of each recent process that used the index.
+	runs []scope.Cursor
+}
+
+func (s *indexState) encode() []byte {
+	encoded := wire.AppendBytes(nil, s.name)
+	for _, number := range []uint64{s.firstSequence, s.lastSequence, s.changeCount, s.entryCount, s.ruleSignature, uint64(s.lastUsedAge)} {
+		encoded = binary.AppendUvarint(encoded, number)
+	}
+	encoded = causal.AppendDots(encoded, s.vector)
+	for _, run := range s.runs {
+		encoded = run.Append(encoded)
+	}
+	return encoded
+}
+
+func decodeIndexState(encoded []byte) (s indexState, _ error) {
+	reader := wire.NewReader(encoded)
+	s.name = reader.ReadString()
+	for _, number := range []*uint64{&s.firstSequence, &s.lastSequence, &s.changeCount, &s.entryCount, &s.ruleSignature} {
+		*number = reader.ReadUvarint()
+	}
+	for s.lastUsedAge, s.vector = time.Duration(reader.ReadUvarint()), causal.ReadDots(&reader); len(reader.Remaining()) > 0; {
+		s.runs = append(s.runs, scope.ReadCursor(&reader))
+	}
+	return s, kv.MarkCorrupt(reader.Finish())
+}
+
+// canContinue reports whether the index has every change after cursor.
+func (s *indexState) canContinue(cursor scope.Cursor) bool {
+	return cursor.Sequence >= s.firstSequence &&
+		slices.ContainsFunc(s.runs, func(run scope.Cursor) bool { return run.Run == cursor.Run && run.Sequence >= cursor.Sequence })
+}
+
+// entry is what an index remembers of the Selection of a held record. The zero entry is that of any other.
+type entry struct {
+	isHeld, hasVerdicts bool
+	fingerprint         uint64
+	parents             []parentKey
+}
+
+func newEntry(table commit.TableID, selection Selection) entry {
+	if selection.Record == nil {
+		return entry{}
+	}
+	return entry{true, selection.Record.Verdicts != nil, GetFingerprint(table, selection.Record), selection.parents}
+}
+
+func encodeEntryKey(id derive.RowID) []byte {
+	return append(kv.EncodeNumbers(uint64(id.Table)), id.Key...)
+}
+
+func decodeEntryKey(key []byte) derive.RowID {
+	return derive.RowID{Table: commit.TableID(binary.BigEndian.Uint64(key)), Key: string(key[8:])}
+}
+
+// encode returns nil for the zero entry. A present key that equals birthKey is empty.
+func (e entry) encode(birthKey string) []byte {
+	if !e.isHeld {
+		return nil
+	}
+	encoded := append(kv.EncodeNumbers(e.fingerprint), 0)
+	if e.hasVerdicts {
+		encoded[len(encoded)-1] = 1
+	}
+	for _, parent := range e.parents {
+		if parent.key == birthKey {
+			parent.key = ""
+		}
+		encoded = binary.AppendUvarint(wire.AppendBytes(encoded, parent.key), parent.fingerprint)
+	}
+	return encoded
+}
+
+func decodeEntry(birthKey string, encoded []byte) (entry, error) {
+	if encoded == nil {
+		return entry{}, nil
+	}
+	reader := wire.NewReader(encoded)
+	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), hasVerdicts: reader.ReadUint8() != 0}
+	for len(reader.Remaining()) > 0 {
+		e.parents = append(e.parents, parentKey{cmp.Or(reader.ReadString(), birthKey), reader.ReadUvarint()})
+	}
+	return e, kv.MarkCorrupt(reader.Finish())
+}
+
+// Change is a record that a scoped node must replace or evict.
+type Change struct {
+	derive.RowID
+	// Writers is not empty if a node that had the record's previous Selection, and has applied these commits, has computed the new one by itself.
+	// Fingerprint is then its GetFingerprint.
+	Writers     []causal.Dot
+	Fingerprint uint64
+}
+
+func (c *Change) appendTo(buffer []byte) []byte {
+	if buffer = causal.AppendDots(wire.AppendBytes(buffer, encodeEntryKey(c.RowID)), c.Writers); len(c.Writers) > 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, c.Fingerprint)
+	}
+	return buffer
+}
+
+func decodeChanges(encoded []byte, visit func(Change)) error {
+	reader := wire.NewReader(encoded)
+	for len(reader.Remaining()) > 0 {
+		key := wire.NewReader(reader.ReadBytes())
+		change := Change{RowID: derive.RowID{Table: commit.TableID(key.ReadUint64()), Key: string(key.Remaining())}, Writers: causal.ReadDots(&reader)}
+		if len(change.Writers) > 0 {
+			change.Fingerprint = reader.ReadUint64()
+		}
+		visit(change)
+	}
+	return kv.MarkCorrupt(reader.Finish())
+}

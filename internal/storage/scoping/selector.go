@@ -1,0 +1,229 @@
+// Package scoping finds the records of a scope in a full node's store, by the rules of package scope.
+//
+// A Selector decides one record from a view alone. An Indexer remembers those decisions for each scope that connects, and repeats only the
+// ones that a write can have changed, so the cost of a download follows the scope's changes and not the fleet's.
+package scoping
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// maxCachedParentCount bounds the memory of a Selector at about 30 MB.
+const maxCachedParentCount = 1 << 18
+
+// Membership is one scope in one view. It is immutable, and valid while the view is held.
+type Membership struct {
+	View    *store.View
+	Rules   *scope.Rules
+	Name    string
+	values  map[string]bool
+	pins    map[merge.RowID]bool
+	authors *authors
+}
+
+// NewMembership returns the named scope of definitions in view. It fails with scope.ErrUnknownScope if there is none.
+func NewMembership(view *store.View, definitions *scope.Definitions, name string) (*Membership, error) {
+	return newMembership(view, scope.NewRules(view.GetCatalog(), definitions), definitions, name, nil)
+}
+
+// newMembership reuses the authors of previous, which can be nil, if no setting has changed.
+func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Definitions, name string, previous *Membership) (m *Membership, err error) {
+	if err := definitions.CheckScope(name); err != nil {
+		return nil, err
+	}
+	m = &Membership{View: view, Rules: rules, Name: name, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]bool{}}
+	for _, pin := range definitions.Pins {
+		if pin.Scope == name && rules.Root != nil && pin.Table == rules.Root.Table.ID {
+			m.pins[merge.RowID{Key: string(pin.Key), Generation: pin.Generation}] = true
+		}
+	}
+	if previous != nil && previous.authors.settingsGeneration == view.GetSettingsGeneration() {
+		m.authors = previous.authors
+	} else {
+		m.authors, err = loadAuthors(view, name)
+	}
+	return m, err
+}
+
+// Selector decides the records of a Membership. It is not safe for concurrent use.
+type Selector struct {
+	*Membership
+	state       derive.State
+	parents     map[derive.RowID]*scope.Parent // by present key; nil if that shows no member
+	epochs      epochScopes
+	constraints map[*schema.Table][]constraint
+	duplicates  map[derive.RowID]bool // caches holdsAllDuplicates
+	projection  merge.Projection
+	checkReads  func() error
+	err         error // the first
+}
+
+// NewSelector returns a selector for one goroutine.
+func (m *Membership) NewSelector() *Selector {
+	return &Selector{
+		Membership: m, state: m.View.GetState(), parents: map[derive.RowID]*scope.Parent{}, epochs: epochScopes{},
+		constraints: map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
+	}
+}
+
+func (s *Selector) recordError(err error) { s.err = cmp.Or(s.err, err) }
+
+// decodeRecord returns a record that aliases its arguments. Unless needsValues is true, it can lack a large value that decides nothing.
+func (s *Selector) decodeRecord(table *schema.Table, key, stored []byte, needsValues bool) *merge.Record {
+	record := new(merge.Record)
+	s.recordError(derive.DecodeRow(record, &s.state, table.ID, key, stored, func(version *merge.Version) bool {
+		return needsValues || !record.IsPlain() || len(record.GetRegister(version.Column)) > 1
+	}))
+	return record
+}
+
+func (s *Selector) loadRecord(table *schema.Table, key string) *merge.Record {
+	stored, err := s.state.Get(kv.GetRowSpace(table.ID), []byte(key))
+	s.recordError(err)
+	return s.decodeRecord(table, []byte(key), stored, false)
+}
+
+func (s *Selector) loadRow(table *schema.Table, id merge.RowID) *merge.Row {
+	return s.loadRecord(table, id.Key).SelectRow(id.Generation)
+}
+
+// loadShownRow returns nil if presentKey shows no row.
+func (s *Selector) loadShownRow(table *schema.Table, presentKey string) *merge.Row {
+	record := s.loadRecord(table, presentKey)
+	if record.Forwarding == nil {
+		return record.SelectResidentRow()
+	}
+	return s.loadRow(table, record.Forwarding.ListHolders()[0])
+}
+
+func (s *Selector) isShown(table *schema.Table, row *merge.Row) bool {
+	isShown, err := s.state.IsRowShown(table.ID, row)
+	s.recordError(err)
+	return isShown && table.Drop == nil
+}
+
+// listRowConflicts returns the conflicts that depend on row alone.
+func (s *Selector) listRowConflicts(table *schema.Table, row *merge.Row) []merge.Conflict {
+	values, err := s.projection.GetValues(table, row.BirthKey, row)
+	s.recordError(kv.MarkCorrupt(err))
+	return row.AppendConflicts(nil, table, values)
+}
+
+// findAccess applies the rules of membership to row.
+func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Access) {
+	if rule.Kind == scope.KindShared {
+		return scope.FullAccess
+	} else if rule.Kind == scope.KindFullOnly {
+		return access
+	}
+	if (rule.Kind == scope.KindDropped || !row.IsVisible()) && len(s.listRowConflicts(rule.Table, row)) == 0 {
+		// A marker shows nothing, but an insert of its key must see it.
+		if rule.Kind != scope.KindDropped && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return s.isAuthor(&version) }) {
+			return scope.PresenceAccess
+		}
+		return access
+	}
+	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] {
+		return scope.FullAccess
+	}
+	for _, reference := range s.listEffectiveReferences(rule, row) {
+		if rule.Kind == scope.KindRoot && s.values[string(reference.Key)] {
+			access.AddGrant(row, reference.Version)
+		} else if parent := s.findParent(rule.Parent, reference.Key); parent != nil && rule.IsChildOf(row, reference, parent) {
+			access.AddGrant(row, reference.Version)
+		}
+	}
+	if !access.IsMember {
+		s.addAuthorGrants(&access, rule, row)
+	}
+	return access
+}
+
+// listEffectiveReferences omits the values that a column's merge policy has discarded without a conflict.
+func (s *Selector) listEffectiveReferences(rule *scope.Rule, row *merge.Row) []scope.Reference {
+	references := rule.AppendReferences(nil, row)
+	if len(references) < 2 || !row.IsVisible() ||
+		slices.ContainsFunc(s.listRowConflicts(rule.Table, row), func(conflict merge.Conflict) bool { return canHideReference(rule, conflict) }) {
+		return references
+	}
+	values, err := s.projection.GetValues(rule.Table, row.BirthKey, row)
+	if err != nil {
+		return nil // listRowConflicts has recorded it
+	}
+	shown := rule.Table.AppendKey(nil, &schema.Index{Positions: rule.Positions}, values)
+	return slices.DeleteFunc(references, func(reference scope.Reference) bool { return !bytes.Equal(reference.Key, shown) })
+}
+
+// canHideReference reports whether a row with conflict can be a member by a reference that no index entry has.
+func canHideReference(rule *scope.Rule, conflict merge.Conflict) bool {
+	switch conflict.Kind {
+	case merge.ConflictUpdate:
+		return slices.Contains(rule.Positions, rule.Table.GetPosition(commit.ColumnID(conflict.Subject)))
+	case merge.ConflictUnique:
+		return conflict.Subject == uint64(rule.Table.Primary.ID)
+	default:
+		return conflict.Kind == merge.ConflictDelete || conflict.Kind == merge.ConflictSchema
+	}
+}
+
+// addAuthorGrants gives a hidden row or an orphan to the scope, if that wrote a surviving version.
+func (s *Selector) addAuthorGrants(access *scope.Access, rule *scope.Rule, row *merge.Row) {
+	var granted scope.Access
+	for index := range row.Versions {
+		if s.isAuthor(&row.Versions[index]) {
+			granted.AddGrant(row, &row.Versions[index])
+		}
+	}
+	isOfOwnerKey := func(open merge.Verdict) bool {
+		return rule.OwnerKey != nil && open.Conflict == derive.GetForeignKeyConflict(rule.OwnerKey)
+	}
+	if granted.IsMember && (!s.isShown(rule.Table, row) || slices.ContainsFunc(s.listEntryConflicts(rule.Table, row), isOfOwnerKey)) {
+		*access = granted
+	}
+}
+
+func (s *Selector) isAuthor(version *merge.Version) bool {
+	return s.authors.hasWritten(s.epochs, version.Dot) || !version.Origin.IsZero() && s.authors.hasWritten(s.epochs, version.Origin)
+}
+
+// findParent returns the member that the table of rule, which can be nil, shows under presentKey, or nil.
+func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent {
+	if rule == nil {
+		return nil
+	}
+	id := derive.RowID{Table: rule.Table.ID, Key: string(presentKey)}
+	parent, isCached := s.parents[id]
+	if isCached {
+		return parent
+	}
+	if row := s.loadShownRow(rule.Table, id.Key); row != nil {
+		parent = newParent(row, s.findAccess(rule, row))
+	}
+	if len(s.parents) >= maxCachedParentCount {
+		clear(s.parents)
+	}
+	s.parents[id] = parent
+	return parent
+}
+
+// newParent returns nil unless row, which is shown, is a member.
+func newParent(row *merge.Row, access scope.Access) *scope.Parent {
+	if !access.IsMember {
+		return nil
+	}
+	parent := &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: access}
+	if row.MayHaveUncertainChildren() {
+		parent.Row = row
+	}
+	return parent
+}

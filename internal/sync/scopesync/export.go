@@ -1,0 +1,195 @@
+package scopesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/scoping"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/snapshot"
+)
+
+// ErrBaseMissing reports a request whose base has a commit that the exporting node lacks, or cannot prove to have.
+var ErrBaseMissing = errors.New("this node lacks commits that the scoped node already shows")
+
+// Exporter makes the downloads of one store. It is safe for concurrent use.
+type Exporter struct {
+	store   *store.Store
+	indexer *scoping.Indexer // nil on a scoped node
+}
+
+// OpenExporter returns the only exporter of source, which must be closed before that.
+func OpenExporter(source *store.Store, getDefinitions func() (*scope.Definitions, error)) *Exporter {
+	if source.GetOptions().IsScoped {
+		return &Exporter{store: source}
+	}
+	return &Exporter{source, scoping.OpenIndexer(source, getDefinitions)}
+}
+
+// Close ends the exporter's background work.
+func (e *Exporter) Close() {
+	if e.indexer != nil {
+		e.indexer.Close()
+	}
+}
+
+// SettingSelector returns all settings of view that the scoped node may hold.
+type SettingSelector = func(view *store.View) ([]snapshot.Setting, error)
+
+// Download is the answer to one request. It holds a view until it is closed.
+type Download struct {
+	view   *store.View
+	header header
+	// keys has the records to send or evict, in order.
+	keys []derive.RowID
+	// newSelector returns the source of those records for one goroutine.
+	newSelector func() recordSelector
+	// known is the part of the base that the receiver's graph has after the install.
+	known *causal.CommitSet
+	// coversTail is true if known has a commit of the receiver's tail.
+	coversTail bool
+}
+
+// Export returns the download of the named scope for request. That of a scoped store is a whole copy of its base.
+func (e *Exporter) Export(ctx context.Context, scopeName string, request Request, selectSettings SettingSelector) (d *Download, err error) {
+	checkReads := e.store.GetGraph().WatchReads()
+	if e.indexer != nil {
+		d, err = e.startFromIndex(ctx, scopeName, request)
+	} else {
+		d, err = startFromBase(e.store, scopeName, request)
+	}
+	if err != nil {
+		return nil, cmp.Or(checkReads(), err)
+	}
+	d.header.previousCursor, d.header.previousDigest, d.header.changeCount = request.Base.Cursor, request.Base.Digest, uint64(len(d.keys))
+	d.header.manifest, d.header.names = &snapshot.Manifest{Clock: d.view.GetClock()}, nodeNames{}
+	if err := errors.Join(d.addEpochs(request), d.addSchema(request), d.addSettings(request, selectSettings), checkReads()); err != nil {
+		d.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request Request) (*Download, error) {
+	graph, cursor := e.store.GetGraph(), request.Base.Cursor
+	for _, head := range request.Base.Heads {
+		if !graph.Covers(head) {
+			return nil, fmt.Errorf("%w, such as %s", ErrBaseMissing, head)
+		}
+	}
+	if request.NeedsWholeCopy {
+		cursor = scope.Cursor{}
+	}
+	delta, err := e.indexer.ListChanges(ctx, scopeName, cursor)
+	if err != nil {
+		return nil, err
+	}
+	d := &Download{view: delta.View, newSelector: func() recordSelector { return newMemberSelector(delta.Membership) }}
+	held := graph.Expand(slices.Concat(request.Base.Vector, request.TailTips))
+	for _, change := range delta.Changes {
+		if len(change.Writers) > 0 && !slices.ContainsFunc(change.Writers, func(writer causal.Dot) bool { return !held.Covers(writer) }) {
+			d.header.omittedChecksum += change.Fingerprint
+		} else {
+			d.keys = append(d.keys, change.RowID)
+		}
+	}
+	// The graph of a scoped node keeps the nodes that it has, whatever they write later.
+	isHeld := map[string]bool{request.Member: true}
+	for _, tip := range slices.Concat(request.Base.Vector, request.TailTips) {
+		isHeld[d.view.GetNodeName(tip)] = true
+	}
+	base := store.ScopeState{Name: scopeName, Cursor: delta.Cursor, Heads: d.view.GetHeads(), CommitCount: d.view.GetCommitCount(), Digest: d.view.GetCommitSet()}
+	for path := range d.view.GetPaths().IterateTips() {
+		if isHeld[path.Last.Node] || delta.IsAuthorNode(path.Last.Node) {
+			base.Vector, base.VectorHashes = append(base.Vector, path.Last.GetTip()), append(base.VectorHashes, path.Last.Hash)
+		}
+	}
+	d.header.base, d.header.isWhole, d.known = base, delta.IsWhole, graph.Expand(base.Vector)
+	return d, nil
+}
+
+func (d *Download) addEpochs(request Request) error {
+	live, graph, base := d.view.Store.GetGraph(), d.view.NewGraph(), &d.header.base
+	checkReads := graph.WatchReads()
+	for _, missing := range d.known.ListMissing(live.Expand(slices.Concat(request.Base.Vector, request.TailTips))) {
+		record, _ := graph.GetRecord(missing.Epoch)
+		record.Last, record.Pruned, record.KeptCount, record.Hash = missing.Last, missing.Last, 0, record.Hash.Abbreviate()
+		if index := slices.Index(base.Vector, record.GetTip()); index >= 0 {
+			record.Hash = base.VectorHashes[index]
+		}
+		d.header.manifest.Epochs = append(d.header.manifest.Epochs, snapshot.Epoch{EpochRecord: record})
+	}
+	previous := live.Expand(request.Base.Vector)
+	d.coversTail = slices.ContainsFunc(request.TailTips, func(tip causal.Dot) bool { return d.known.GetLast(tip.Epoch) > previous.GetLast(tip.Epoch) })
+	return checkReads()
+}
+
+func (d *Download) addSchema(request Request) error {
+	if digest, err := digestSchema(d.view); err != nil || digest == request.schemaDigest {
+		return err
+	}
+	records, err := store.LoadSchemaRecords(d.view.GetState())
+	for _, record := range records {
+		d.addNodeName(d.header.names, record.Dot)
+		d.header.manifest.Schema = append(d.header.manifest.Schema, snapshot.SchemaRecord{Dot: record.Dot, Clock: record.Clock, Changes: schema.EncodeChanges(record.Changes)})
+	}
+	return err
+}
+
+func (d *Download) addSettings(request Request, selectSettings SettingSelector) error {
+	settings, err := selectSettings(d.view)
+	var digests settingDigests
+	for _, setting := range settings {
+		digests.addSetting(setting.Key, setting.Dot, setting.Value)
+	}
+	for bucket := range digests {
+		if digests[bucket] != request.settings[bucket] {
+			d.header.replacedBuckets = append(d.header.replacedBuckets, byte(bucket))
+		}
+	}
+	for _, setting := range settings {
+		if bucket := getSettingBucket(setting.Key); isDownloaded(setting.Key) && digests[bucket] != request.settings[bucket] {
+			d.addNodeName(d.header.names, setting.Dot)
+			d.header.manifest.Settings = append(d.header.manifest.Settings, setting)
+		}
+	}
+	return err
+}
+
+// addNodeName adds the node of dot to names, unless the receiver's graph has it. A branch's commit has none.
+func (d *Download) addNodeName(names nodeNames, dot causal.Dot) {
+	if _, isAdded := names[dot.Epoch]; !isAdded && !d.known.Covers(dot) {
+		if name := d.view.GetNodeName(dot); name != "" {
+			names[dot.Epoch] = name
+		}
+	}
+}
+
+// GetView returns the view that was exported. On a full node, its commits are the download's base.
+func (d *Download) GetView() *store.View { return d.view }
+
+// GetBase returns the base that the receiver has after the install.
+func (d *Download) GetBase() store.ScopeState { return d.header.base }
+
+// IsWhole reports whether the download replaces all of the receiver's rows.
+func (d *Download) IsWhole() bool { return d.header.isWhole }
+
+// HasChanges is false if the install would change only the receiver's base: no record, schema commit, setting or commit of its tail.
+func (d *Download) HasChanges() bool {
+	return d.header.isWhole || d.coversTail || len(d.keys)+len(d.header.manifest.Schema)+len(d.header.replacedBuckets) > 0
+}
+
+// Close releases the view. Closing again does nothing.
+func (d *Download) Close() {
+	if d.view != nil {
+		d.view.Release()
+		d.view = nil
+	}
+}

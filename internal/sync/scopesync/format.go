@@ -1,0 +1,181 @@
+package scopesync
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/commit/entropy"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/snapshot"
+)
+
+// A download is a header, frames of records in table and key order, and an empty frame:
+//
+//	frame = length (4 bytes), payload, CRC-32C of this and all earlier payloads (4 bytes)
+const formatVersion = 1
+
+// ErrInvalidDownload reports a download that is malformed, truncated or inconsistent.
+var ErrInvalidDownload = errors.New("invalid download of a scope")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+type frameWriter struct {
+	target   io.Writer
+	checksum uint32
+}
+
+func (w *frameWriter) writeFrame(payload []byte) error {
+	w.checksum = crc32.Update(w.checksum, checksumTable, payload)
+	frame := append(binary.BigEndian.AppendUint32(make([]byte, 0, len(payload)+8), uint32(len(payload))), payload...)
+	_, err := w.target.Write(binary.BigEndian.AppendUint32(frame, w.checksum))
+	return err
+}
+
+type frameReader struct {
+	source   io.Reader
+	checksum uint32
+}
+
+// readFrame allocates no more than the source delivers.
+func (r *frameReader) readFrame() ([]byte, error) {
+	var length, checksum uint32
+	var payload bytes.Buffer
+	err := binary.Read(r.source, binary.BigEndian, &length)
+	if err == nil {
+		_, err = io.CopyN(&payload, r.source, min(int64(length), snapshot.MaxFrameBytes))
+	}
+	if err == nil {
+		err = binary.Read(r.source, binary.BigEndian, &checksum)
+	}
+	r.checksum = crc32.Update(r.checksum, checksumTable, payload.Bytes())
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || err == nil && checksum != r.checksum {
+		return nil, fmt.Errorf("%w: a frame is truncated or does not match its checksum", ErrInvalidDownload)
+	}
+	return payload.Bytes(), err
+}
+
+// nodeNames has the nodes of epochs that a scoped store's graph lacks.
+type nodeNames map[causal.Epoch]string
+
+func (n nodeNames) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(n)))
+	for _, epoch := range slices.Sorted(maps.Keys(n)) {
+		buffer = wire.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(epoch)), n[epoch])
+	}
+	return buffer
+}
+
+func readNodeNames(reader *wire.Reader) nodeNames {
+	names := nodeNames{}
+	for range reader.ReadCount() {
+		epoch := causal.Epoch(reader.ReadUint64())
+		names[epoch] = reader.ReadString()
+	}
+	return names
+}
+
+// header is the first frame.
+type header struct {
+	base store.ScopeState
+	// previousCursor and previousDigest are those of the request's base.
+	previousCursor scope.Cursor
+	previousDigest causal.Hash
+	// isWhole means that the node evicts every record that the download lacks.
+	isWhole bool
+	// changeCount bounds the records and evictions in the later frames.
+	changeCount uint64
+	// omittedChecksum is the sum of the fingerprints of the records that the node has computed by itself.
+	omittedChecksum uint64
+	// replacedBuckets lists the buckets whose settings are all in manifest.
+	replacedBuckets []byte
+	names           nodeNames
+	// manifest has the clock, the epochs of the scope's nodes that the node lacks, all schema commits if it lacks any, and settings.
+	manifest *snapshot.Manifest
+}
+
+func (h *header) encode() []byte {
+	encoded := appendFlag(append(h.previousCursor.Append(h.base.Append([]byte{formatVersion})), h.previousDigest[:]...), h.isWhole)
+	encoded = binary.BigEndian.AppendUint64(binary.AppendUvarint(encoded, h.changeCount), h.omittedChecksum)
+	return append(h.names.appendTo(wire.AppendBytes(encoded, h.replacedBuckets)), h.manifest.Encode()...)
+}
+
+func decodeHeader(encoded []byte) (h header, err error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.ReadUint8(); version != formatVersion {
+		return h, fmt.Errorf("%w: it has format version %d, and this build reads version %d", ErrInvalidDownload, version, formatVersion)
+	}
+	h.base, h.previousCursor = *store.ReadScopeState(&reader), scope.ReadCursor(&reader)
+	copy(h.previousDigest[:], reader.ReadFixed(len(h.previousDigest)))
+	h.isWhole, h.changeCount, h.omittedChecksum = reader.ReadNumber(1) != 0, reader.ReadUvarint(), reader.ReadUint64()
+	h.replacedBuckets, h.names = reader.ReadBytes(), readNodeNames(&reader)
+	if h.manifest, err = snapshot.DecodeManifest(reader.Remaining()); err != nil || reader.Err() != nil {
+		return h, fmt.Errorf("%w: the header is malformed", ErrInvalidDownload)
+	}
+	return h, nil
+}
+
+// recordFrame is the changes of one table in a range of keys.
+type recordFrame struct {
+	table       commit.TableID
+	evictedKeys []string // sorted
+	verdicts    map[string][]merge.Verdict
+	names       nodeNames
+	blocks      []snapshot.RowBlock
+}
+
+func (f *recordFrame) encode() []byte {
+	encoded := binary.AppendUvarint(f.names.appendTo(kv.EncodeNumbers(uint64(f.table))), uint64(len(f.evictedKeys)))
+	for _, key := range f.evictedKeys {
+		encoded = wire.AppendBytes(encoded, key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(f.verdicts)) {
+		encoded = merge.AppendVerdicts(wire.AppendBytes(encoded, key), f.verdicts[key])
+	}
+	return append(entropy.AppendBlock(nil, encoded), (&snapshot.Frame{Blocks: f.blocks}).Encode()...)
+}
+
+func decodeRecordFrame(encoded []byte) (*recordFrame, error) {
+	outer := wire.NewReader(encoded)
+	reader := wire.NewReader(entropy.ReadBlock(&outer, commit.MaxBodyBytes))
+	f := &recordFrame{table: commit.TableID(reader.ReadUint64()), names: readNodeNames(&reader), verdicts: map[string][]merge.Verdict{}}
+	for range reader.ReadCount() {
+		f.evictedKeys = append(f.evictedKeys, reader.ReadString())
+	}
+	for len(reader.Remaining()) > 0 {
+		key := reader.ReadString()
+		f.verdicts[key] = merge.ReadVerdicts(&reader)
+	}
+	rows, err := snapshot.DecodeFrame(outer.Remaining())
+	isValid := errors.Join(err, reader.Finish(), outer.Err()) == nil && slices.IsSorted(f.evictedKeys) && len(rows.Blocks)+len(f.evictedKeys) > 0
+	for index, block := range rows.Blocks {
+		isValid = isValid && block.Table == f.table && !block.IsHistory && (index == 0 || bytes.Compare(rows.Blocks[index-1].LastKey, block.FirstKey) < 0)
+	}
+	if f.blocks = rows.Blocks; !isValid {
+		return nil, fmt.Errorf("%w: a frame of records is malformed", ErrInvalidDownload)
+	}
+	return f, nil
+}
+
+// getBounds returns the frame's first and last key.
+func (f *recordFrame) getBounds() (first, last string) {
+	var keys []string
+	if len(f.evictedKeys) > 0 {
+		keys = append(keys, f.evictedKeys[0], f.evictedKeys[len(f.evictedKeys)-1])
+	}
+	for _, block := range f.blocks {
+		keys = append(keys, string(block.FirstKey), string(block.LastKey))
+	}
+	return slices.Min(keys), slices.Max(keys)
+}

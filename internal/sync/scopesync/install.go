@@ -1,0 +1,233 @@
+package scopesync
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/scoping"
+	"meshdb/internal/storage/store"
+)
+
+// After any of these errors of Install, nothing is installed.
+var (
+	// ErrStaleDownload reports a download for another base than the node's. A new request succeeds.
+	ErrStaleDownload = errors.New("the download was made for an earlier state of this node")
+	// ErrUploadFirst reports a download that must include the node's tail: it changes the scope, or evicts a row that the tail alone would show.
+	ErrUploadFirst = store.ErrTailRemains
+	// ErrNeedsWholeCopy reports that the records which the download omits are not those that the node has computed.
+	ErrNeedsWholeCopy = errors.New("the download does not account for every row that this node has written")
+)
+
+// InstallOptions configures Install.
+type InstallOptions struct {
+	// PrepareLocalValues, if set, returns values for store.Store.SetLocal that are written atomically with the download. covered has the commits of
+	// the tail of before that the new base includes.
+	PrepareLocalValues func(before *store.View, covered []causal.Range) (map[string][]byte, error)
+}
+
+// InstallResult describes an installed download.
+type InstallResult struct {
+	Base                         store.ScopeState
+	IsWhole                      bool
+	RecordCount, EvictedKeyCount int // in the download
+	// Covered has the commits that have left the tail.
+	Covered []causal.Range
+}
+
+// Install makes the download in source the base of target, atomically and durably. It holds the merge lock while it reads source.
+func Install(ctx context.Context, target *store.Store, source io.Reader, options InstallOptions) (InstallResult, error) {
+	if !target.GetOptions().IsScoped {
+		return InstallResult{}, fmt.Errorf("%w: this node is a full node", ErrInvalidDownload)
+	}
+	job := installation{frames: frameReader{source: source}, options: options}
+	encoded, err := job.frames.readFrame()
+	if err == nil {
+		job.header, err = decodeHeader(encoded)
+	}
+	if err == nil {
+		err = target.Ingest(ctx, &job)
+	}
+	if err != nil {
+		return InstallResult{}, err
+	}
+	// The install stands whatever happens to this, and the next one repeats it.
+	if err := target.Confirm(target.GetGraph().Expand(job.base.Vector)); err != nil {
+		target.GetOptions().Logger.Warn("confirming the commits of a download failed", "error", err)
+	}
+	job.result.Base, job.result.IsWhole = job.base, job.isWhole
+	return job.result, nil
+}
+
+// installation is the store.Source of a download.
+type installation struct {
+	header
+	frames  frameReader
+	options InstallOptions
+	result  InstallResult
+
+	ingestion   *store.Ingestion
+	view        *store.View
+	replacement store.BaseReplacement
+	// tail is what remains of it, and tailOperations its operations in causal order.
+	tail           commitlog.RangeSet
+	tailOperations map[derive.RowID][]tailOperation
+	// coveredKeys has, for each table, the sorted keys that the commits of result.Covered wrote.
+	coveredKeys map[commit.TableID][]string
+	// keptChecksum is to equal omittedChecksum.
+	keptChecksum atomic.Uint64
+}
+
+// AddTo implements store.Source.
+func (j *installation) AddTo(ingestion *store.Ingestion) error {
+	j.ingestion, j.view = ingestion, ingestion.GetBase()
+	previous, checkReads := cmp.Or(j.view.GetScope(), new(store.ScopeState)), j.view.Store.GetGraph().WatchReads()
+	if j.previousCursor != previous.Cursor || j.previousDigest != previous.Digest {
+		return ErrStaleDownload
+	}
+	if err := j.addEpochs(); err != nil {
+		return err
+	}
+	remaining := j.divideTail()
+	if len(remaining) > 0 && previous.Name != j.base.Name {
+		return fmt.Errorf("%w, and it changes the scope from %s to %s", ErrUploadFirst, previous.Name, j.base.Name)
+	}
+	tail, err := j.view.ReadCommits(ingestion.GetPool().Context, remaining)
+	if err != nil {
+		return err
+	}
+	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
+	if j.replacement, err = ingestion.ReplaceBase(j.base, j.manifest.Clock, tail); errors.Is(err, causal.ErrInvalidAncestry) {
+		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
+	}
+	for _, step := range []func() error{j.readCoveredCommits, j.replaceSettings, j.addLocalValues, j.addSchema, j.replaceRecords} {
+		if err == nil {
+			err = step()
+		}
+	}
+	return cmp.Or(checkReads(), err)
+}
+
+func (j *installation) addEpochs() error {
+	for _, remote := range j.manifest.Epochs {
+		held := j.ingestion.GetEpoch(remote.Epoch)
+		if held.Last > 0 && (held.Node != remote.Node || held.Continues != remote.Continues) || remote.Last > held.Last && remote.Epoch == j.view.Store.GetLocalEpoch() {
+			return newHashMismatch(remote.GetTip())
+		} else if remote.Last <= held.Last {
+			continue
+		}
+		if remote.Pruned = remote.Last; held.GetLastExpired() < held.Last {
+			remote.KeptCount = remote.Last - held.GetLastExpired()
+		}
+		j.ingestion.SetEpoch(remote.EpochRecord)
+	}
+	for _, tip := range j.base.Vector {
+		if j.ingestion.GetEpoch(tip.Epoch).Last < tip.Sequence {
+			return fmt.Errorf("%w: it lacks the epoch of commit %s", ErrInvalidDownload, tip)
+		}
+	}
+	return nil
+}
+
+func newHashMismatch(dot causal.Dot) error {
+	return fmt.Errorf("%w: the download holds a different history under commit ID %s", commit.ErrHashMismatch, dot)
+}
+
+// divideTail sets result.Covered, and returns the rest of the tail.
+func (j *installation) divideTail() (remaining []causal.Range) {
+	previous, covered := j.view.SelectBase(), causal.Coverage{}
+	for _, tip := range j.base.Vector {
+		for dot := tip; !previous.Covers(dot) && !covered.Covers(dot); dot = j.ingestion.GetEpoch(dot.Epoch).Continues {
+			covered.Add(dot)
+		}
+	}
+	for _, commits := range j.view.ListTail() {
+		last := min(covered[commits.Epoch], commits.Last)
+		if last >= commits.First {
+			j.result.Covered = append(j.result.Covered, causal.Range{Epoch: commits.Epoch, First: commits.First, Last: last})
+		}
+		if commits.First = max(commits.First, last+1); commits.First <= commits.Last {
+			remaining = append(remaining, commits)
+		}
+	}
+	return remaining
+}
+
+// readCoveredCommits sets coveredKeys, and compares the commits with the sender's.
+func (j *installation) readCoveredCommits() (mismatch error) {
+	j.coveredKeys = map[commit.TableID][]string{}
+	compareHash := func(held *commit.Commit) {
+		if index := slices.Index(j.base.Vector, held.Dot); index >= 0 && !held.Hash.Matches(j.base.VectorHashes[index]) {
+			mismatch = newHashMismatch(held.Dot)
+		}
+	}
+	err := scoping.ScanWrittenKeys(j.view, j.result.Covered, func(held *commit.Commit) bool { compareHash(held); return !j.isWhole },
+		func(table commit.TableID, key []byte) {
+			j.coveredKeys[table] = append(j.coveredKeys[table], string(key))
+		})
+	for table, keys := range j.coveredKeys {
+		slices.Sort(keys)
+		j.coveredKeys[table] = slices.Compact(keys)
+	}
+	return cmp.Or(err, mismatch)
+}
+
+func (j *installation) replaceSettings() error {
+	if len(j.replacedBuckets) == 0 {
+		return nil
+	}
+	isOfTail := map[string]bool{}
+	err := j.view.ScanSettings("", func(key string, version store.SettingVersion) {
+		if j.tail[version.Dot.Epoch].Contains(version.Dot) {
+			isOfTail[key] = true
+		} else if isDownloaded(key) && bytes.IndexByte(j.replacedBuckets, byte(getSettingBucket(key))) >= 0 {
+			j.replacement.ReplaceSetting(key, nil)
+		}
+	})
+	for _, setting := range j.manifest.Settings {
+		if setting.IsEffective() && !isOfTail[setting.Key] {
+			j.replacement.ReplaceSetting(setting.Key, &store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})
+		}
+	}
+	return err
+}
+
+func (j *installation) addLocalValues() error {
+	if j.options.PrepareLocalValues == nil {
+		return nil
+	}
+	values, err := j.options.PrepareLocalValues(j.view, j.result.Covered)
+	for key, value := range values {
+		j.replacement.SetLocal(key, value)
+	}
+	return err
+}
+
+func (j *installation) addSchema() error {
+	var records []schema.Record
+	for _, record := range j.manifest.Schema {
+		held, err := j.view.GetState().Get(kv.SchemaSpace, causal.AppendDot(nil, record.Dot))
+		if err != nil {
+			return err
+		} else if held != nil {
+			continue
+		}
+		changes, err := schema.DecodeChanges(bytes.Clone(record.Changes))
+		if err != nil {
+			return fmt.Errorf("%w: the schema changes of commit %s: %w", ErrInvalidDownload, record.Dot, err)
+		}
+		records = append(records, schema.Record{Clock: record.Clock, Dot: record.Dot, Changes: changes})
+	}
+	return j.ingestion.ApplySchema(records)
+}

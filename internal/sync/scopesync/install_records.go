@@ -1,0 +1,257 @@
+package scopesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/scoping"
+	"meshdb/internal/sync/snapshot"
+)
+
+// maxInMemoryChangeCount is the size of a download from which its rows go to table files, in bounded memory.
+const maxInMemoryChangeCount = 2048
+
+type tailOperation struct {
+	stamp   merge.Stamp
+	encoded []byte
+}
+
+func indexOperations(commits []commit.Commit) map[derive.RowID][]tailOperation {
+	operations := map[derive.RowID][]tailOperation{}
+	for index := range commits {
+		for body := commits[index].Body; len(body) > 0; {
+			table, key, length := commit.MeasureOperation(body)
+			id := derive.RowID{Table: table, Key: string(key)}
+			operations[id], body = append(operations[id], tailOperation{merge.GetStamp(&commits[index].Header), body[:length]}), body[length:]
+		}
+	}
+	return operations
+}
+
+// replaceRecords folds the remaining frames.
+func (j *installation) replaceRecords() error {
+	stepBytes := j.view.Store.GetOptions().StepBytes
+	var fold *derive.SteppedFold
+	var tasks []derive.FoldTask
+	decodedBytes := 0
+	err := j.readIntervals(func(next *interval) error {
+		tasks = append(tasks, derive.FoldTask{Table: next.table, Run: next.run})
+		for _, block := range next.frame.blocks {
+			decodedBytes += block.GetDecodedBytes()
+		}
+		if fold == nil && (j.isWhole || j.changeCount > maxInMemoryChangeCount || decodedBytes > stepBytes/8) {
+			fold = j.ingestion.NewFold(derive.StepSize(stepBytes / 3)) // a scoped laptop has half the memory of a full one
+		}
+		if fold == nil || decodedBytes < stepBytes/32 {
+			return nil
+		}
+		step := derive.NewFoldStep(tasks)
+		tasks, decodedBytes = nil, 0
+		return fold.StartStep(step)
+	})
+	switch {
+	case fold == nil && err == nil:
+		err = j.ingestion.EditRows(tasks)
+	case err == nil:
+		if err = fold.StartStep(derive.NewFoldStep(tasks)); err == nil {
+			err = fold.Finish()
+		}
+	case fold != nil:
+		err = cmp.Or(fold.Wait(), err)
+	}
+	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, kv.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
+	} else if err == nil && j.keptChecksum.Load() != j.omittedChecksum {
+		return ErrNeedsWholeCopy
+	}
+	return err
+}
+
+// interval is the keys of a table from lower up to upper, with the frame that has their changes. An empty upper is no bound.
+type interval struct {
+	*installation
+	table        *schema.Table
+	lower, upper string
+	frame        *recordFrame
+}
+
+// readIntervals visits intervals that cover every key of every table, in order.
+func (j *installation) readIntervals(visit func(*interval) error) error {
+	frame, err := j.readRecordFrame()
+	for _, table := range derive.ListTables(j.ingestion.GetCatalog()) {
+		lower := ""
+		for ; err == nil && frame != nil && frame.table == table.ID; frame, err = j.readRecordFrame() {
+			first, last := frame.getBounds()
+			if first < lower {
+				return fmt.Errorf("%w: the records of table %s are out of order", ErrInvalidDownload, table.Name)
+			} else if err := visit(&interval{j, table, lower, last + "\x00", frame}); err != nil {
+				return err
+			}
+			lower = last + "\x00"
+		}
+		if err == nil && (j.isWhole || len(j.coveredKeys[table.ID]) > 0) {
+			err = visit(&interval{j, table, lower, "", new(recordFrame)})
+		}
+	}
+	if err == nil && frame != nil {
+		return fmt.Errorf("%w: table %016x is unknown or out of order", ErrInvalidDownload, uint64(frame.table))
+	}
+	return err
+}
+
+// readRecordFrame returns nil at the end of the download.
+func (j *installation) readRecordFrame() (*recordFrame, error) {
+	encoded, err := j.frames.readFrame()
+	if len(encoded) == 0 || err != nil {
+		return nil, err
+	}
+	frame, err := decodeRecordFrame(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for epoch, node := range frame.names {
+		j.replacement.SetNodeName(epoch, node)
+	}
+	for _, block := range frame.blocks {
+		j.result.RecordCount += block.RowCount
+	}
+	j.result.EvictedKeyCount += len(frame.evictedKeys)
+	return frame, nil
+}
+
+// keyCursor yields ascending keys. peekKey returns "" at the end.
+type keyCursor struct {
+	peekKey func() string
+	skipKey func()
+}
+
+func newSliceCursor(keys []string) keyCursor {
+	return keyCursor{func() string { return cmp.Or(keys[:min(1, len(keys))]...) }, func() { keys = keys[1:] }}
+}
+
+func (i *interval) run(updater *derive.RowUpdater) (err error) {
+	rows := i.view.GetState().NewCursor(kv.GetRowSpace(i.table.ID))
+	defer kv.CloseCursor(rows, &err)
+	// unlisted has the keys that need an edit or a check even if the frame lacks them.
+	covered := i.coveredKeys[i.table.ID]
+	start, _ := slices.BinarySearch(covered, i.lower)
+	evicted, unlisted := newSliceCursor(slices.Compact(i.frame.evictedKeys)), newSliceCursor(covered[start:])
+	if isValid := i.isWhole && rows.Seek([]byte(i.lower)); isValid {
+		unlisted.skipKey = func() { isValid = rows.Next() }
+		unlisted.peekKey = func() string {
+			if !isValid {
+				return ""
+			}
+			return string(rows.GetKey())
+		}
+	}
+	// advance handles the keys below bound, and skips bound itself.
+	advance := func(bound string) (err error) {
+		for err == nil {
+			evictedKey, unlistedKey := evicted.peekKey(), unlisted.peekKey()
+			key := min(cmp.Or(evictedKey, unlistedKey), cmp.Or(unlistedKey, evictedKey))
+			if key == "" || bound != "" && key > bound {
+				break
+			}
+			if key == evictedKey {
+				evicted.skipKey()
+			}
+			if key == unlistedKey {
+				unlisted.skipKey()
+			}
+			if key != bound && (key == evictedKey || i.isWhole) {
+				err = i.replaceRecord(updater, []byte(key), nil)
+			} else if key != bound {
+				err = i.keepRecord(updater, []byte(key), rows.Lookup([]byte(key)))
+			}
+		}
+		return err
+	}
+	for index := 0; index < len(i.frame.blocks) && err == nil; index++ {
+		err = i.frame.blocks[index].Decode(func(key []byte, delta *merge.RowDelta) error {
+			if err := advance(string(key)); err != nil {
+				return err
+			}
+			return i.replaceRecord(updater, key, &merge.Record{Versions: delta.Versions, Verdicts: i.frame.verdicts[string(key)]})
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return advance(i.upper)
+}
+
+// keepRecord adds a record that the download omits to the checksum.
+func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) error {
+	record, err := undoTail(i.view.GetState(), i.tail, i.table.ID, key, stored)
+	if err != nil || record == nil {
+		return cmp.Or(err, ErrNeedsWholeCopy)
+	}
+	if i.keptChecksum.Add(scoping.GetFingerprint(i.table.ID, record)); merge.IsTombstoneEncoding(stored) {
+		return i.replaceRecord(updater, key, record) // only the tail may leave a tombstone; see derive.checkScopedChild
+	}
+	return nil
+}
+
+// replaceRecord stores received, which is nil for an eviction, with the tail applied.
+func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, received *merge.Record) error {
+	return updater.EditRow(key, func(record *merge.Record) error {
+		operations := i.tailOperations[derive.RowID{Table: i.table.ID, Key: string(key)}]
+		if record.History.HasArchive {
+			if err := updater.DeleteArchive(key); err != nil {
+				return err
+			}
+		}
+		if record.Reset(); received != nil {
+			for _, version := range received.Versions {
+				if record.AddVersion(version); version.Value == nil {
+					return fmt.Errorf("%w: a version lacks its value", ErrInvalidDownload)
+				}
+			}
+			record.Verdicts = received.Verdicts
+		}
+		var operation commit.Operation
+		for _, replayed := range operations {
+			if err := operation.Read(new(wire.NewReader(replayed.encoded))); err != nil {
+				return kv.MarkCorrupt(err)
+			}
+			record.Apply(&operation, replayed.stamp)
+		}
+		if len(operations) == 0 {
+			return nil
+		}
+		return i.checkReplayedRows(record)
+	})
+}
+
+// checkReplayedRows fails if record, the result of replaceRecord, shows a row that only the tail makes live, unless the tail has inserted it and the node
+// showed it. Such a row has lost its deletion, or the values of its insert.
+func (i *interval) checkReplayedRows(record *merge.Record) error {
+	state := i.view.GetState()
+	for row := range record.IterateRows() {
+		if !row.IsShown() || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !i.tail[version.Dot.Epoch].Contains(version.Dot) }) {
+			continue
+		}
+		stored, err := state.Get(kv.GetRowSpace(i.table.ID), record.BirthKey)
+		if err != nil {
+			return err
+		}
+		var before merge.Record
+		earlier, err := undoTail(state, i.tail, i.table.ID, record.BirthKey, stored)
+		if err := errors.Join(err, derive.DecodeRow(&before, &state, i.table.ID, record.BirthKey, stored, derive.SelectNoValues)); err != nil {
+			return err
+		}
+		if !before.SelectRow(row.GetGeneration()).IsShown() || earlier != nil && slices.Contains(earlier.ListGenerations(), row.GetGeneration()) {
+			return fmt.Errorf("%w, and it evicts a row of table %s that they need", ErrUploadFirst, i.table.Name)
+		}
+	}
+	return nil
+}
