@@ -1,14 +1,10 @@
 package history
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/merge"
@@ -83,32 +79,13 @@ func ParseKeyValues(table *schema.Table, text string) ([]value.Value, error) {
 	values := make([]value.Value, len(table.Columns))
 	for index, position := range table.Primary.Positions {
 		column := table.Columns[position]
-		encoded, err := parseKeyValue(column.Type, parts[index])
+		encoded, err := column.Type.ParseKeyValue(parts[index])
 		if err != nil {
 			return nil, NewError(ErrInvalidInput, "invalid row key for column %s.%s: %w", table.Name, column.Name, err)
 		}
 		values[position] = encoded
 	}
 	return values, nil
-}
-
-func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
-	// Results give these types as numbers. As text, BIT would read the digits' bytes, and YEAR would read 0 as 2000.
-	if number, err := strconv.ParseUint(fmt.Sprint(part), 10, 64); err == nil && (types.IsBit(keyType.GetSQLType()) || types.IsYear(keyType.GetSQLType())) {
-		return keyType.Encode(number)
-	}
-	switch typed := part.(type) {
-	case json.Number:
-		return keyType.Encode(typed.String())
-	case string:
-		if digits, isHexadecimal := strings.CutPrefix(typed, "0x"); isHexadecimal && types.IsBinaryType(keyType.GetSQLType()) {
-			if decoded, err := hex.DecodeString(digits); err == nil {
-				return keyType.Encode(decoded)
-			}
-		}
-		return keyType.Encode(typed)
-	}
-	return nil, fmt.Errorf("expected a string or a number, got %v", part)
 }
 
 // NameRow returns the name of row, whose birth key is key.

@@ -230,9 +230,9 @@ func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 			parts.Add(kv.EncodeNumbers(state.lastSequence, uint64(len(parts.Entries))), encoded)
 		}
 	}
-	state.runs[len(state.runs)-1].Sequence, state.lastUsedAge = state.lastSequence, max(state.lastUsedAge, usedAge)
+	state.runs[len(state.runs)-1] = scope.Cursor{Run: i.run, Sequence: state.lastSequence, CommitCount: done.View.GetCommitCount()}
 	state.entryCount, state.ruleSignature = uint64(int64(state.entryCount)+done.addedEntryCount), signature
-	state.vector = done.View.GetVector()
+	state.vector, state.lastUsedAge = done.View.GetVector(), max(state.lastUsedAge, usedAge)
 	if err := i.trimChanges(&parts); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,6 +161,8 @@ func AcquireDefinitions(source *store.Store, getDefinitions func() (*scope.Defin
 type Delta struct {
 	*Membership
 	Cursor scope.Cursor
+	// Earlier has a cursor of each earlier process from that of the requested cursor on. The view includes their bases.
+	Earlier []scope.Cursor
 	// IsWhole is true if Changes has every record that the scope holds, and the node must evict all others.
 	IsWhole bool
 	// Changes is ordered by table and key.
@@ -180,6 +183,8 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 			return err
 		}
 		delta.Cursor = scope.Cursor{Run: used.run, Sequence: used.state.lastSequence, CommitCount: delta.View.GetCommitCount()}
+		runs := used.state.runs
+		delta.Earlier = slices.Clone(runs[max(0, slices.IndexFunc(runs, func(run scope.Cursor) bool { return run.Run == cursor.Run })) : len(runs)-1])
 		if delta.IsWhole = !used.state.canContinue(cursor); delta.IsWhole {
 			delta.Changes, err = used.listEntries()
 		} else {

@@ -121,9 +121,10 @@ func (s *Selector) listRowConflicts(table *schema.Table, row *merge.Row) []merge
 
 // findAccess applies the rules of membership to row.
 func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Access) {
-	if rule.Kind == scope.KindShared {
+	switch rule.Kind {
+	case scope.KindShared:
 		return scope.FullAccess
-	} else if rule.Kind == scope.KindFullOnly {
+	case scope.KindFullOnly:
 		return access
 	}
 	if (rule.Kind == scope.KindDropped || !row.IsVisible()) && len(s.listRowConflicts(rule.Table, row)) == 0 {

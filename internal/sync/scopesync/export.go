@@ -111,7 +111,7 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 			base.Vector, base.VectorHashes = append(base.Vector, path.Last.GetTip()), append(base.VectorHashes, path.Last.Hash)
 		}
 	}
-	d.header.base, d.header.isWhole, d.known = base, delta.IsWhole, graph.Expand(base.Vector)
+	d.header.base, d.header.isWhole, d.header.earlierCursors, d.known = base, delta.IsWhole, delta.Earlier, graph.Expand(base.Vector)
 	return d, nil
 }
 

@@ -92,6 +92,8 @@ type header struct {
 	// previousCursor and previousDigest are those of the request's base.
 	previousCursor scope.Cursor
 	previousDigest causal.Hash
+	// earlierCursors is scoping.Delta.Earlier.
+	earlierCursors []scope.Cursor
 	// isWhole means that the node evicts every record that the download lacks.
 	isWhole bool
 	// changeCount bounds the records and evictions in the later frames.
@@ -108,6 +110,10 @@ type header struct {
 func (h *header) encode() []byte {
 	encoded := appendFlag(append(h.previousCursor.Append(h.base.Append([]byte{formatVersion})), h.previousDigest[:]...), h.isWhole)
 	encoded = binary.BigEndian.AppendUint64(binary.AppendUvarint(encoded, h.changeCount), h.omittedChecksum)
+	encoded = binary.AppendUvarint(encoded, uint64(len(h.earlierCursors)))
+	for _, cursor := range h.earlierCursors {
+		encoded = cursor.Append(encoded)
+	}
 	return append(h.names.appendTo(wire.AppendBytes(encoded, h.replacedBuckets)), h.manifest.Encode()...)
 }
 
@@ -119,6 +125,9 @@ func decodeHeader(encoded []byte) (h header, err error) {
 	h.base, h.previousCursor = *store.ReadScopeState(&reader), scope.ReadCursor(&reader)
 	copy(h.previousDigest[:], reader.ReadFixed(len(h.previousDigest)))
 	h.isWhole, h.changeCount, h.omittedChecksum = reader.ReadNumber(1) != 0, reader.ReadUvarint(), reader.ReadUint64()
+	for range reader.ReadCount() {
+		h.earlierCursors = append(h.earlierCursors, scope.ReadCursor(&reader))
+	}
 	h.replacedBuckets, h.names = reader.ReadBytes(), readNodeNames(&reader)
 	if h.manifest, err = snapshot.DecodeManifest(reader.Remaining()); err != nil || reader.Err() != nil {
 		return h, fmt.Errorf("%w: the header is malformed", ErrInvalidDownload)

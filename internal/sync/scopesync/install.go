@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -24,6 +25,8 @@ import (
 var (
 	// ErrStaleDownload reports a download for another base than the node's. A new request succeeds.
 	ErrStaleDownload = errors.New("the download was made for an earlier state of this node")
+	// ErrAlreadyInstalled is ErrStaleDownload for a download that the node's base includes.
+	ErrAlreadyInstalled = fmt.Errorf("%w, which already has its rows", ErrStaleDownload)
 	// ErrUploadFirst reports a download that must include the node's tail: it changes the scope, or evicts a row that the tail alone would show.
 	ErrUploadFirst = store.ErrTailRemains
 	// ErrNeedsWholeCopy reports that the records which the download omits are not those that the node has computed.
@@ -93,8 +96,8 @@ type installation struct {
 func (j *installation) AddTo(ingestion *store.Ingestion) error {
 	j.ingestion, j.view = ingestion, ingestion.GetBase()
 	previous, checkReads := cmp.Or(j.view.GetScope(), new(store.ScopeState)), j.view.Store.GetGraph().WatchReads()
-	if j.previousCursor != previous.Cursor || j.previousDigest != previous.Digest {
-		return ErrStaleDownload
+	if err := j.checkBase(previous); err != nil {
+		return err
 	}
 	if err := j.addEpochs(); err != nil {
 		return err
@@ -117,6 +120,23 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 		}
 	}
 	return cmp.Or(checkReads(), err)
+}
+
+// checkBase fails unless previous is the base of the download's request, or is between that and the new one.
+func (j *installation) checkBase(previous *store.ScopeState) error {
+	includesPrevious := func(cursor scope.Cursor) bool { return cursor.Includes(previous.Cursor) }
+	switch {
+	case j.previousCursor == previous.Cursor && j.previousDigest == previous.Digest:
+		return nil
+	case previous.Cursor.Includes(j.base.Cursor) || previous.Digest == j.base.Digest && previous.Name == j.base.Name:
+		return ErrAlreadyInstalled
+	case j.isWhole && previous.CommitCount == 0:
+		return nil
+	case (includesPrevious(j.base.Cursor) || slices.ContainsFunc(j.earlierCursors, includesPrevious)) &&
+		(j.isWhole || previous.Cursor.Sequence >= j.previousCursor.Sequence && j.omittedChecksum == 0):
+		return nil
+	}
+	return ErrStaleDownload
 }
 
 func (j *installation) addEpochs() error {
