@@ -5,6 +5,7 @@ package mysql_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"testing"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // testTimeout ends a test that hangs. No result depends on it.
 const testTimeout = 30 * time.Minute
+
+// binaryCollation is that of the fixture's databases, because MariaDB 10.11 lacks meshdb's default.
+const binaryCollation = "utf8mb4_0900_bin"
 
 // binaryPath is the meshdb executable that TestMain builds.
 var binaryPath string
@@ -47,7 +51,8 @@ func newFixture(t *testing.T, flags ...string) *fixture {
 	f := &fixture{t, ctx, nodes, clinic}
 	pool := f.openPool(clinic.GetSQLConfig("main"))
 	require.NoError(t, cluster.WaitUntil(ctx, func() error { return pool.PingContext(ctx) }))
-	require.NoError(t, pool.Close())
+	_, err = pool.ExecContext(ctx, "ALTER DATABASE main COLLATE "+binaryCollation)
+	require.NoError(t, errors.Join(err, pool.Close()))
 	return f
 }
 
@@ -89,6 +94,9 @@ func (f *fixture) connect(server sqlServer, database string) *session {
 	require.NoError(f.t, err)
 	connected := &session{f, pool, connection}
 	f.t.Cleanup(connected.close)
+	if _, isNode := server.(*cluster.Node); isNode {
+		connected.execute("SET collation_server = " + binaryCollation + ", collation_connection = " + binaryCollation)
+	}
 	connected.execute("CREATE DATABASE IF NOT EXISTS "+database, "USE "+database)
 	return connected
 }

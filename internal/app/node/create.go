@@ -42,7 +42,7 @@ func createDefaultDatabase(ctx context.Context, options Options, name string) (e
 	defer func() { err = errors.Join(err, created.Close()) }()
 	transaction := created.Begin()
 	defer transaction.Rollback()
-	if err := transaction.ChangeSchema(schema.CreateDatabase(DefaultDatabase, "")); err != nil {
+	if err := transaction.ChangeSchema(schema.CreateDatabase(DefaultDatabase, schema.NewDatabaseCollation)); err != nil {
 		return err
 	}
 	_, err = transaction.Commit(ctx, store.CommitOptions{Author: engine.RootAccount, Message: "Create the cluster"})

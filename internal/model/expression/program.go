@@ -81,7 +81,7 @@ const (
 )
 
 // programs maps an expression's text and types to its *Program.
-var programs sync.Map
+var programs = newCache[*Program]()
 
 func getInputName(index int) string { return "input_" + strconv.Itoa(index) }
 
@@ -94,14 +94,14 @@ func Compile(template *Template, inputTypes []*value.Type, resultType *value.Typ
 	}
 	program := &Program{text: template.Render(names), inputTypes: inputTypes, resultType: resultType, namesLegacyCollations: isLegacy}
 	cacheKey := fmt.Sprintf("%q %q %v %t", program.text, inputTypes, resultType, isLegacy)
-	if cached, ok := programs.Load(cacheKey); ok {
-		return cached.(*Program), nil
+	if cached, ok := programs.Get(cacheKey); ok {
+		return cached, nil
 	}
 	program.canDivide = divisionPattern.MatchString(program.text)
 	if err := program.validate(); err != nil {
 		return nil, err
 	}
-	programs.Store(cacheKey, program)
+	programs.Add(cacheKey, program)
 	return program, nil
 }
 

@@ -9,12 +9,13 @@ package expression
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"meshdb/internal/model/lexer"
 )
 
 // maxTextLength bounds an expression, because Parse can take time quadratic in it.
@@ -29,19 +30,20 @@ type Template struct {
 }
 
 // templates maps text to its *Template.
-var templates sync.Map
+var templates = newCache[*Template]()
 
-const identifierPattern = "(?:`(?:[^`]|``)*`|[0-9A-Za-z_$@\\x{80}-\\x{10ffff}]+)"
+// maxCachedCount bounds each cache of this package. A catalog holds its own programs, so an eviction costs only a parse.
+const maxCachedCount = 4096
 
-// tokenPattern matches string literals and comments, in order to skip them, and possibly qualified
-// identifiers. Its group is the unqualified identifier.
-var tokenPattern = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|/\*.*?\*/|(?:--\s|#)[^\n]*|` +
-	`(?:` + identifierPattern + `\.)*(` + identifierPattern + `)`)
+func newCache[T any]() *lru.Cache[string, T] {
+	cache, _ := lru.New[string, T](maxCachedCount) // it fails only for a size below 1
+	return cache
+}
 
 // Parse finds the column references of an expression. It keeps the rest of the text as written.
 func Parse(text string) (*Template, error) {
-	if cached, ok := templates.Load(text); ok {
-		return cached.(*Template), nil
+	if cached, ok := templates.Get(text); ok {
+		return cached, nil
 	}
 	if len(text) > maxTextLength {
 		return nil, fmt.Errorf("the expression has %d bytes; the limit is %d", len(text), maxTextLength)
@@ -52,14 +54,7 @@ func Parse(text string) (*Template, error) {
 	}
 	// The parser reports no offsets, so find the tokens that are spelled like a column. Where there are
 	// too many, as in "day + INTERVAL 1 day", ask the parser about each.
-	var tokens []token
-	for _, match := range tokenPattern.FindAllStringSubmatchIndex(text, -1) {
-		if match[2] >= 0 {
-			if name := unquote(text[match[2]:match[3]]); slices.Contains(names, strings.ToLower(name)) {
-				tokens = append(tokens, token{match[0], match[1], name})
-			}
-		}
-	}
+	tokens := slices.DeleteFunc(listNames(text), func(candidate token) bool { return !slices.Contains(names, strings.ToLower(candidate.name)) })
 	if len(tokens) > len(names) {
 		tokens = slices.DeleteFunc(tokens, func(candidate token) bool { return !candidate.isColumnReference(text) })
 	}
@@ -73,13 +68,28 @@ func Parse(text string) (*Template, error) {
 		offset = reference.end
 	}
 	template.fragments = append(template.fragments, text[offset:])
-	templates.Store(text, template)
+	templates.Add(text, template)
 	return template, nil
 }
 
 type token struct {
 	start, end int
 	name       string
+}
+
+// listNames returns the words and quoted names of text. The range of each includes its qualifiers.
+func listNames(text string) (names []token) {
+	for current := range lexer.ScanTokens(text, sqlparser.ParserOptions{}) {
+		if current.Kind != lexer.Word && current.Kind != lexer.QuotedName {
+			continue
+		}
+		name := token{current.Offset, current.GetEnd(), lexer.UnquoteName(current.Text)}
+		if last := len(names) - 1; last >= 0 && text[names[last].end:name.start] == "." {
+			name.start, names = names[last].start, names[:last]
+		}
+		names = append(names, name)
+	}
+	return names
 }
 
 func (t token) isColumnReference(text string) bool {
@@ -159,10 +169,3 @@ func (t *Template) Render(names []string) string {
 
 // QuoteIdentifier returns name in backticks.
 func QuoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
-
-func unquote(identifier string) string {
-	if identifier[0] != '`' {
-		return identifier
-	}
-	return strings.ReplaceAll(identifier[1:len(identifier)-1], "``", "`")
-}

@@ -13,6 +13,10 @@ import (
 // HiddenKeyName names the BINARY(16) primary key of a table declared without one.
 const HiddenKeyName = "mesh_row_id"
 
+// NewDatabaseCollation is MySQL's default collation, which a new database gets unless it names another. The empty name of
+// a collation in the catalog means utf8mb4_0900_bin.
+const NewDatabaseCollation = "utf8mb4_0900_ai_ci"
+
 // PrimaryKeyName is the name of every Table.Primary.
 const PrimaryKeyName = "PRIMARY"
 

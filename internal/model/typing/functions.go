@@ -8,9 +8,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/value"
 )
 
@@ -85,22 +85,22 @@ func init() {
 			}})
 		}
 	}
-	function.BuiltIns = append(slices.DeleteFunc(function.BuiltIns, func(builtIn sql.Function) bool {
-		return slices.ContainsFunc(added, func(other sql.Function) bool { return other.FunctionName() == builtIn.FunctionName() })
-	}), added...)
-	for i, builtIn := range function.BuiltIns {
+	hooks.AddFunctions(added...)
+	hooks.WrapFunctions(func(builtIn sql.Function) sql.CreateFuncNArgs {
+		defined := definitions[builtIn.FunctionName()]
 		if builtIn.FunctionName() == "unix_timestamp" {
-			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: newUnixTimestamp}
-		} else if defined := definitions[builtIn.FunctionName()]; defined != nil && defined.compute != nil {
-			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-				original, err := builtIn.NewInstance(ctx, arguments)
-				if err != nil {
-					return nil, err
-				}
-				return defined.newCall(ctx, original), nil
-			}}
+			return newUnixTimestamp
+		} else if defined == nil || defined.compute == nil {
+			return nil
 		}
-	}
+		return func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+			original, err := builtIn.NewInstance(ctx, arguments)
+			if err != nil {
+				return nil, err
+			}
+			return defined.newCall(ctx, original), nil
+		}
+	})
 }
 
 // alignCall returns nil if call needs no change.

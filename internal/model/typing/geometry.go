@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/value"
 )
 
@@ -15,20 +15,20 @@ import (
 // their input and recurse without a limit, and either would end the process.
 
 func init() {
-	for index, builtIn := range function.BuiltIns {
+	hooks.WrapFunctions(func(builtIn sql.Function) sql.CreateFuncNArgs {
 		name := builtIn.FunctionName()
 		_, format, _ := strings.Cut(name, "from")
 		isValid := map[string]func([]byte) bool{"wkb": isWellFormedWKB, "text": isShallowWKT, "txt": isShallowWKT}[format]
 		if isValid == nil {
-			continue
+			return nil
 		}
-		function.BuiltIns[index] = sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+		return func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 			if arguments = slices.Clone(arguments); len(arguments) > 0 {
 				arguments[0] = &geometryInput{Conversion{arguments[0], types.LongBlob}, name, isValid}
 			}
 			return builtIn.NewInstance(ctx, arguments)
-		}}
-	}
+		}
+	})
 }
 
 func isWellFormedWKB(data []byte) bool {

@@ -8,15 +8,15 @@ import (
 	"crypto/sha1"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"encoding/pem"
 	"net"
-	"reflect"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/model/hooks"
 )
 
 // publicKeyRequest is the packet with which a client without TLS asks for the key that encrypts its password.
@@ -76,13 +76,9 @@ func exchangeAuthenticationData(connection *mysql.Conn, data ...byte) ([]byte, e
 	return connection.ReadPacket(context.Background())
 }
 
-// writeAuthenticationData sends an AuthMoreData packet. The library exports no way to write a packet, so this
-// advances its private sequence number.
+// writeAuthenticationData sends an AuthMoreData packet. The library exports no way to write a packet.
 func writeAuthenticationData(connection *mysql.Conn, data ...byte) error {
-	sequence := (*uint8)(reflect.ValueOf(connection).Elem().FieldByName("sequence").Addr().UnsafePointer())
-	header := binary.LittleEndian.AppendUint32(nil, uint32(*sequence)<<24|uint32(1+len(data)))
-	*sequence++
-	_, err := connection.Conn.Write(append(append(header, mysql.AuthMoreDataPacket), data...))
+	_, err := connection.Conn.Write(encodePacket(hooks.TakeSequenceNumber(connection), append([]byte{mysql.AuthMoreDataPacket}, data...)))
 	return err
 }
 

@@ -28,6 +28,17 @@ func (s *Session) applyHandshakeCharacterSet(connection *mysql.Conn) error {
 		ctx.SetSessionVariable(ctx, resultsCharacterSetVariable, resultsCharacterSet.Name()))
 }
 
+const connectionCollationVariable = "collation_connection"
+
+// applyInitialCollation gives utf8mb4_0900_bin to a connection that starts in a database with that collation, which was the
+// default of both until format 3. Any other connection starts with MySQL's default.
+func (s *Session) applyInitialCollation(ctx *sql.Context, database sql.Database) error {
+	if collated, isCollated := database.(sql.CollatedDatabase); s.state.hasRunStatement || !isCollated || collated.GetCollation(ctx) != sql.Collation_utf8mb4_0900_bin {
+		return nil
+	}
+	return ctx.SetSessionVariable(ctx, connectionCollationVariable, sql.Collation_utf8mb4_0900_bin.Name())
+}
+
 func isReadAsUTF8(characterSet sql.CharacterSetID) bool {
 	switch characterSet {
 	case sql.CharacterSet_utf8mb4, sql.CharacterSet_utf8mb3, sql.CharacterSet_binary, sql.CharacterSet_Unspecified:

@@ -139,7 +139,7 @@ func TestMigrationUnderBothCollationVersionsOpensNoConflict(t *testing.T) {
 }
 
 func TestMovedListKeepsItsSingleElement(t *testing.T) {
-	newTestNode(t).root.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9)); INSERT INTO t VALUES (1, 'a'), (2, 'A');
+	newBinaryTestNode(t).root.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9)); INSERT INTO t VALUES (1, 'a'), (2, 'A');
 		SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci; SELECT id FROM t JOIN (SELECT * FROM t) d USING (id) WHERE t.code IN ('a') AND d.code IN ('a')`, "1")
 }
 

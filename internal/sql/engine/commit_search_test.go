@@ -28,7 +28,7 @@ func TestCommitSearchEqualsFullScan(t *testing.T) {
 		require.NoError(t, err)
 	}
 	node.root.execute(`CREATE TABLE copied (
-		id VARCHAR(255) PRIMARY KEY, node VARCHAR(255), author VARCHAR(255), time DATETIME(3), kind VARCHAR(255), row_count BIGINT)`)
+		id VARCHAR(255) PRIMARY KEY, node VARCHAR(255), author VARCHAR(255), time DATETIME(3), kind VARCHAR(255), row_count BIGINT) COLLATE utf8mb4_0900_bin`)
 	node.root.execute("BEGIN; INSERT INTO copied SELECT id, node, author, time, kind, row_count FROM mesh_commits")
 
 	for _, clauses := range []string{

@@ -16,6 +16,7 @@ var conformanceSkips = map[string][]string{
 		"show full processlist",
 		"enum conversion with system variables",
 	},
+	"as in MySQL, the type of a described column has no COLLATE": {"DESCRIBE enumtest1;"},
 	"a clause of ALTER TABLE can name a column that an earlier clause added": {
 		"Error queries",
 		"multi-alter ddl column errors",

@@ -150,6 +150,7 @@ func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTes
 		client := clientPattern.FindString(assertion.Query)
 		if _, exists := sessions[client]; !exists || assertion.NewSession {
 			sessions[client] = node.openSession(RootAccount, "mydb")
+			sessions[client].execute(useBinaryCollation)
 		}
 		// MySQL shows the index that it adds for a foreign key; meshdb hides it.
 		assertion.SkipResultsCheck = assertion.SkipResultsCheck || foreignKeyPattern.MatchString(fmt.Sprint(assertion.Expected))
@@ -161,6 +162,7 @@ func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTes
 
 func newConformanceNode(t *testing.T, data setupData) *testNode {
 	node := startEngine(t, storetest.NewNode(t, "clinic"))
+	node.root.execute(useBinaryCollation) // it is the library's default
 	var finished []*setup.SetupScript
 	for _, scripts := range data {
 		for i, script := range scripts {

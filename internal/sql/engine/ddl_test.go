@@ -80,7 +80,7 @@ func TestStoredObjectsReplicate(t *testing.T) {
 }
 
 func TestConvertToCharacterSetChangesColumns(t *testing.T) {
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	session.execute("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) UNIQUE, data BLOB); INSERT INTO t VALUES (1, 'ada', 'x'), (2, 'Ada', 'x')")
 	session.requireRows("ALTER TABLE t COLLATE utf8mb4_0900_ai_ci; SELECT id FROM t WHERE name = 'ADA'")
 	const conversion = "ALTER TABLE t CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci"

@@ -11,7 +11,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -21,12 +20,10 @@ import (
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/variables"
-	vitesslog "github.com/dolthub/vitess/go/vt/log"
-	"github.com/sirupsen/logrus"
 
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
@@ -83,12 +80,7 @@ type Engine struct {
 // init sets the process-wide state of go-mysql-server and vitess. Both log SQL text. It cannot wait for the first engine,
 // because a store that evaluates a check reads that state too.
 func init() {
-	logrus.SetOutput(io.Discard)
-	logrus.SetLevel(logrus.PanicLevel)
-	discard, discardFormatted := func(...any) {}, func(string, ...any) {}
-	vitesslog.Info, vitesslog.Warning, vitesslog.Error = discard, discard, discard
-	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = discardFormatted, discardFormatted, discardFormatted
-	variables.InitStatusVariables()
+	hooks.DiscardLogs()
 	registerVariables()
 }
 

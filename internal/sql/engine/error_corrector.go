@@ -1,14 +1,14 @@
 package engine
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
 	"net"
-	"reflect"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/model/hooks"
 )
 
 const packetHeaderBytes = 4
@@ -38,23 +38,18 @@ func (c *errorCorrector) replaceOK(result *sqltypes.Result, statusFlags, warning
 
 // addFinalOK runs after the last batch of rows of a request.
 func (c *errorCorrector) addFinalOK(connection *mysql.Conn, warningCount uint16) error {
-	err := flushLibraryWrites(connection)
+	err := hooks.FlushWrites(connection)
 	c.finalOK = encodeOK(&sqltypes.Result{}, connection.StatusFlags, warningCount)
 	return err
 }
 
 // sendOK calls send, which writes the OK of result for a COM_QUERY. The library gives a summary a wrong length.
 func (c *errorCorrector) sendOK(connection *mysql.Conn, result *sqltypes.Result, statusFlags, warningCount uint16, send func() error) error {
-	if err := flushLibraryWrites(connection); err != nil {
+	if err := hooks.FlushWrites(connection); err != nil {
 		return err
 	}
 	c.replaceOK(result, statusFlags, warningCount)
-	return cmp.Or(send(), flushLibraryWrites(connection))
-}
-
-// flushLibraryWrites makes the library's next packet the start of its next write.
-func flushLibraryWrites(connection *mysql.Conn) error {
-	return (*bufio.Writer)(reflect.ValueOf(connection).Elem().FieldByName("bufferedWriter").UnsafePointer()).Flush() // it is not exported
+	return cmp.Or(send(), hooks.FlushWrites(connection))
 }
 
 func encodeOK(result *sqltypes.Result, statusFlags, warningCount uint16) []byte {

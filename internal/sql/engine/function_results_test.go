@@ -8,7 +8,7 @@ import (
 )
 
 func TestDigestsAreCoercible(t *testing.T) {
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	session.execute(`CREATE TABLE t (digest TEXT COLLATE utf8mb4_unicode_ci, body TEXT, name TEXT COLLATE utf8mb4_general_ci);
 		INSERT INTO t VALUES (UPPER(MD5('x')), 'x', 'x')`)
 	for _, condition := range []string{
@@ -38,7 +38,7 @@ func TestTimeToSecKeepsTheFractionInStoredExpressions(t *testing.T) {
 }
 
 func TestDigestsHaveTheCollationOfTheConnection(t *testing.T) {
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	session.execute(`SET NAMES utf8mb4 COLLATE utf8mb4_general_ci;
 		CREATE TABLE t (name TEXT, digest TEXT COLLATE utf8mb4_unicode_ci, exact TEXT); INSERT INTO t VALUES ('a', UPPER(MD5('a')), UPPER(MD5('a')));
 		CREATE VIEW v AS SELECT MD5(name) AS hashed, LEFT(MD5(name), 4) AS prefix, HEX(digest) AS code FROM t`)

@@ -36,6 +36,15 @@ func newTestNode(t testing.TB) *testNode {
 	return node
 }
 
+const useBinaryCollation = "SET collation_server = utf8mb4_0900_bin, collation_connection = utf8mb4_0900_bin"
+
+// newBinaryTestNode is newTestNode with utf8mb4_0900_bin for main and the root session.
+func newBinaryTestNode(t testing.TB) *testNode {
+	node := newTestNode(t)
+	node.root.execute("ALTER DATABASE main COLLATE utf8mb4_0900_bin; " + useBinaryCollation)
+	return node
+}
+
 func startEngine(t testing.TB, node *storetest.Node) *testNode {
 	branches, err := branch.OpenManager(node.Store, "branches")
 	require.NoError(t, err)

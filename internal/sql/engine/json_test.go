@@ -100,7 +100,7 @@ func TestConflictKeepsLargeJSONIntegers(t *testing.T) {
 
 func TestStringFunctionsReadJSONAsText(t *testing.T) {
 	const document = `{"a": "b c"}`
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	session.execute("CREATE TABLE t (id INT PRIMARY KEY, document JSON, body TEXT); INSERT INTO t VALUES (1, '" + document + "', '" + document + "')")
 	for _, call := range []string{
 		"LEFT(@, 3)", "RIGHT(@, 3)", "SUBSTRING(@, 2, 3)", "SUBSTR(@, 2)", "MID(@, 2, 3)", "SUBSTRING_INDEX(@, ':', 1)",

@@ -5,9 +5,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
-	"reflect"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/model/hooks"
 )
 
 // prepareReader keeps the text of each COM_STMT_PREPARE from the protocol library, which would parse it without the
@@ -53,7 +54,7 @@ func (r *prepareReader) resetOtherStatement(id uint32) bool {
 // attachTo must run when the library has read all that the client has sent.
 func (r *prepareReader) attachTo(connection *mysql.Conn) {
 	r.connection, r.source = connection, bufio.NewReaderSize(connection.Conn, mysql.DefaultConnBufferSize)
-	(*bufio.Reader)(reflect.ValueOf(connection).Elem().FieldByName("bufferedReader").UnsafePointer()).Reset(r) // it is not exported
+	hooks.GetReadBuffer(connection).Reset(r)
 }
 
 // Read returns no more than one request, so that text is not replaced before the library has handled its request.

@@ -7,6 +7,10 @@ import (
 	"io"
 	"iter"
 	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/lexer"
 )
 
 // Statement is one statement of a script.
@@ -51,56 +55,56 @@ type scriptSplitter struct {
 	delimiter             string
 	lineNumber, firstLine int
 	text                  strings.Builder // the unfinished statement
-	// closer ends the open quotation or comment, and is empty outside one.
-	closer string
+	// opener starts the quotation or comment that the previous line left open, and is otherwise empty.
+	opener string
 }
 
 // addLine returns the statements that end on line.
 func (s *scriptSplitter) addLine(line string) (statements []Statement) {
-	if s.text.Len() == 0 && s.closer == "" && len(line) < bufio.MaxScanTokenSize {
+	if s.text.Len() == 0 && s.opener == "" && len(line) < bufio.MaxScanTokenSize {
 		if words := strings.Fields(line); len(words) >= 2 && strings.EqualFold(words[0], "DELIMITER") {
 			s.delimiter = words[1]
 			return nil
 		}
 	}
-	for line != "" {
-		if s.closer == "" && strings.HasPrefix(line, s.delimiter) {
-			statements, line = s.finishStatement(statements), line[len(s.delimiter):]
-			continue
+	for hasDelimiter := true; hasDelimiter; {
+		if line, hasDelimiter = s.addUntilDelimiter(line); hasDelimiter {
+			statements = s.finishStatement(statements)
 		}
-		length, isCode := s.scanToken(line)
-		if isCode && s.text.Len() == 0 {
-			s.firstLine = s.lineNumber
-		}
-		if isCode || s.text.Len() > 0 {
-			s.text.WriteString(line[:length])
-		}
-		line = line[length:]
 	}
 	return statements
 }
 
-// scanToken returns the length of the start of text, and whether that is neither space nor a comment.
-func (s *scriptSplitter) scanToken(text string) (length int, isCode bool) {
-	switch closer := s.closer; {
-	case closer != "" && strings.HasPrefix(text, closer):
-		s.closer = ""
-		return len(closer), closer != "*/"
-	case (closer == "'" || closer == `"`) && text[0] == '\\':
-		return min(2, len(text)), true
-	case closer != "":
-		return 1, closer != "*/"
-	case strings.IndexByte("'\"`", text[0]) >= 0:
-		s.closer = text[:1]
-		return 1, true
-	case strings.HasPrefix(text, "/*") && !strings.HasPrefix(text, "/*!"):
-		s.closer = "*/"
-		return 2, false
-	case text[0] == '#' || strings.HasPrefix(text, "--") && (len(text) == 2 || text[2] <= ' '):
-		return len(text), false
-	default:
-		return 1, text[0] > ' '
+// addUntilDelimiter adds line to the statement, up to the first delimiter outside quotations and comments.
+func (s *scriptSplitter) addUntilDelimiter(line string) (remainder string, hasDelimiter bool) {
+	start, line := len(s.opener), s.opener+line
+	s.opener = ""
+	for current := range lexer.ScanTokens(line, sqlparser.ParserOptions{}) {
+		isComment := strings.HasPrefix(current.Text, "/*")
+		end := current.GetEnd()
+		if current.Kind == lexer.Word || current.Kind == lexer.Symbol && !isComment { // a word can contain a delimiter, as in END$$
+			if index := strings.Index(line[current.Offset:min(len(line), end+len(s.delimiter)-1)], s.delimiter); index >= 0 {
+				end, hasDelimiter = current.Offset+index, true
+			}
+		} else if current.Offset >= start && strings.HasPrefix(line[current.Offset:], s.delimiter) {
+			end, hasDelimiter = current.Offset, true
+		}
+		isCode := current.IsCode() && !isComment || strings.HasPrefix(current.Text, "/*!")
+		if isCode && s.text.Len() == 0 {
+			s.firstLine = s.lineNumber
+		}
+		if isCode || s.text.Len() > 0 {
+			s.text.WriteString(line[max(start, current.Offset):end])
+		}
+		if hasDelimiter {
+			return line[end+len(s.delimiter):], true
+		} else if current.IsUnclosed && isComment {
+			s.opener = "/* "
+		} else if current.IsUnclosed {
+			s.opener = current.Text[:1]
+		}
 	}
+	return "", false
 }
 
 func (s *scriptSplitter) finishStatement(statements []Statement) []Statement {

@@ -73,6 +73,7 @@ type sessionState struct {
 	strictWarning         *sql.Warning
 	warningCounts         warningCounts
 	keptMemory            sessionMemory
+	hasRunStatement       bool
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
@@ -243,10 +244,11 @@ func (s *Session) useDatabase(name string) error {
 	}
 	return s.runCommand(context.Background(), "", func(ctx *sql.Context) error {
 		database, err := s.engine.executor.Analyzer.Catalog.Database(ctx, name)
-		if err == nil {
-			ctx.SetCurrentDatabase(database.Name())
+		if err != nil {
+			return err
 		}
-		return err
+		ctx.SetCurrentDatabase(database.Name())
+		return s.applyInitialCollation(ctx, database)
 	})
 }
 

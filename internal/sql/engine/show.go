@@ -183,8 +183,10 @@ func buildShowColumns(ctx *sql.Context, show *plan.ShowColumns) (sql.RowIter, er
 		if column.Default.IsLiteral() {
 			row[header.IndexOfColName("Default")] = information_schema.GetColumnDefault(ctx, column.Default)
 		}
-		if text, isText := column.Type.(sql.TypeWithCollation); isText && show.Full && !types.IsBinaryType(column.Type) {
-			row[header.IndexOfColName("Collation")] = text.Collation().Name()
+		if text, isText := column.Type.(sql.TypeWithCollation); isText && !types.IsBinaryType(column.Type) {
+			if row[header.IndexOfColName("Type")] = text.StringWithTableCollation(text.Collation()); show.Full {
+				row[header.IndexOfColName("Collation")] = text.Collation().Name()
+			}
 		}
 	}
 	return sql.RowsToRowIter(rows...), err

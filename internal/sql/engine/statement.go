@@ -50,6 +50,7 @@ func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.Ne
 
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	s.state.hasRunStatement = true
 	statement, restoreDatabase, err := s.resolveExecute(ctx, statement)
 	defer restoreDatabase()
 	if err != nil {

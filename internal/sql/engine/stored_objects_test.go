@@ -45,7 +45,7 @@ func TestViewKeepsTheColumnsOfItsStars(t *testing.T) {
 }
 
 func TestShownViewCreatesTheSameView(t *testing.T) {
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	session.execute("CREATE TABLE t (name TEXT, doctor TEXT); INSERT INTO t VALUES ('North', 'Berg')")
 	for _, definition := range []string{
 		"CREATE VIEW v (clinic, name) AS SELECT name, doctor FROM t",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/sql/backend"
 )
 
@@ -64,12 +65,12 @@ func restrictVariables() {
 		if converted, _, err := variable.Type.Convert(context.Background(), initial); err == nil {
 			initial = converted
 		}
-		variable.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
+		hooks.SetVariableValidator(name, func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
 			if fmt.Sprint(setting.Val) == fmt.Sprint(initial) || name == "lc_time_names" && setting.Val == "en_US" {
 				return nil
 			}
 			return backend.NewUnsupportedError("changing the variable "+name, "it would have no effect; leave it at its default")
-		}
+		})
 	}
 	refuseMembers("transaction_isolation", map[string]error{"SERIALIZABLE": errSerializable})
 	refuseMembers("tx_isolation", map[string]error{"SERIALIZABLE": errSerializable})
@@ -78,13 +79,12 @@ func restrictVariables() {
 		modeRefusals[mode] = backend.NewUnsupportedError(mode, alternative)
 	}
 	refuseMembers("sql_mode", modeRefusals)
-	synonym, _, _ := sql.SystemVariables.GetGlobal("tx_read_only")
-	synonym.(*sql.MysqlSystemVariable).NotifyChanged = func(_ *sql.Context, scope sql.SystemVariableScope, setting sql.SystemVarValue) error {
+	hooks.SetVariableValidator("tx_read_only", func(_ *sql.Context, scope sql.SystemVariableScope, setting sql.SystemVarValue) error {
 		if !scope.IsSessionOnly() && setting.Val != int8(0) {
 			return backend.NewUnsupportedError("SET GLOBAL tx_read_only", "set "+readOnlyVariable)
 		}
 		return nil
-	}
+	})
 }
 
 var errSerializable = backend.NewUnsupportedError("the isolation level SERIALIZABLE",
@@ -93,7 +93,7 @@ var errSerializable = backend.NewUnsupportedError("the isolation level SERIALIZA
 // refuseMembers makes an enumeration or set variable refuse the members that go-mysql-server would accept and then ignore.
 func refuseMembers(name string, refusals map[string]error) {
 	variable, _, _ := sql.SystemVariables.GetGlobal(name)
-	variable.(*sql.MysqlSystemVariable).NotifyChanged = func(ctx *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
+	hooks.SetVariableValidator(name, func(ctx *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
 		text, err := variable.GetType().SQL(ctx, nil, setting.Val)
 		for member := range strings.SplitSeq(text.ToString(), ",") {
 			if refusal := refusals[member]; refusal != nil {
@@ -101,5 +101,5 @@ func refuseMembers(name string, refusals map[string]error) {
 			}
 		}
 		return err
-	}
+	})
 }

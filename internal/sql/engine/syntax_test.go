@@ -96,7 +96,7 @@ func TestOnlyKeywordsTakeSnapshot(t *testing.T) {
 }
 
 func TestOnlyKeywordsConvertColumns(t *testing.T) {
-	session := newTestNode(t).root
+	session := newBinaryTestNode(t).root
 	check := func(script, expectedCount string) {
 		session.requireRows("DROP TABLE IF EXISTS drugs; "+drugsTable+"; "+script+"; SELECT COUNT(*) FROM drugs WHERE name = 'TEST_1'", expectedCount)
 	}

@@ -5,6 +5,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/hooks"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
 )
 
@@ -30,30 +32,26 @@ func registerVariables() {
 			Name: name, Type: variableType, Default: defaultValue, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true,
 		}
 	}
-	message := define(messageVariable, types.NewSystemStringType(messageVariable), "")
-	message.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
+	rowLockTimeout := define(backend.RowLockTimeoutVariable, types.NewSystemIntType(backend.RowLockTimeoutVariable, 0, maxRowLockTimeoutSeconds, false),
+		int64(defaultRowLockTimeoutSeconds))
+	rowLockTimeout.Scope = sql.GetMysqlScope(sql.SystemVariableScope_Both)
+	hooks.InitializeVariables([]sql.SystemVariable{
+		rowLockTimeout,
+		define(messageVariable, types.NewSystemStringType(messageVariable), ""),
+		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
+		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
+			float64(defaultReplicaTimeoutSeconds)),
+	}, map[string]any{
+		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
+		"system_time_zone": "UTC", "collation_server": schema.NewDatabaseCollation, connectionCollationVariable: schema.NewDatabaseCollation,
+	})
+	hooks.SetVariableValidator(messageVariable, func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
 		if text, _ := setting.Val.(string); len(text) > maxMessageBytes {
 			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s exceeds the limit of %d bytes",
 				messageVariable, maxMessageBytes)
 		}
 		return nil
-	}
-	rowLockTimeout := define(backend.RowLockTimeoutVariable, types.NewSystemIntType(backend.RowLockTimeoutVariable, 0, maxRowLockTimeoutSeconds, false),
-		int64(defaultRowLockTimeoutSeconds))
-	rowLockTimeout.Scope = sql.GetMysqlScope(sql.SystemVariableScope_Both)
-	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		message, rowLockTimeout,
-		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
-		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
-			float64(defaultReplicaTimeoutSeconds)),
 	})
-	err := sql.SystemVariables.AssignValues(map[string]any{
-		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
-		"system_time_zone": "UTC",
-	})
-	if err != nil {
-		panic(err)
-	}
 	restrictVariables()
 }
 

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	_ "unsafe" // for go:linkname
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/sql/plancache"
 )
 
@@ -22,9 +22,6 @@ const maxLibraryParameterCount = math.MaxUint16 - 7
 const nullBitmapOffset = 10
 
 var errMalformedExecution = mysql.NewSQLError(mysql.CRMalformedPacket, "", "the parameters of COM_STMT_EXECUTE are malformed")
-
-//go:linkname parseParameterValue github.com/dolthub/vitess/go/mysql.(*Conn).parseStmtArgs
-func parseParameterValue(_ *mysql.Conn, payload []byte, valueType query.Type, offset int) (_ sqltypes.Value, end int, isValid bool)
 
 // findWideStatement returns nil unless head, the start of a request, executes such a statement.
 func findWideStatement(connection *mysql.Conn, head []byte) *mysql.PrepareData {
@@ -65,7 +62,7 @@ func bindWideParameters(prepare *mysql.PrepareData, packets []byte) error {
 		if prepare.BindVars[name] != nil { // sent as long data
 			continue
 		} else if nullBitmap[index/8]&(1<<(index%8)) == 0 {
-			parameter, offset, isValid = parseParameterValue(nil, fields.Bytes(), query.Type(valueType), offset)
+			parameter, offset, isValid = hooks.ParseParameterValue(fields.Bytes(), query.Type(valueType), offset)
 		}
 		if !isValid {
 			return errMalformedExecution

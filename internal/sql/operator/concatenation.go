@@ -2,7 +2,6 @@ package operator
 
 import (
 	"cmp"
-	"reflect"
 	"sort"
 	"strings"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/sorters"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/typing"
 )
 
@@ -33,21 +33,18 @@ type concatenation struct {
 }
 
 func newConcatenation(ctx *sql.Context, call *aggregation.GroupConcat) *concatenation {
-	options := reflect.ValueOf(call).Elem() // they are not exported
-	created := &concatenation{
-		separator: options.FieldByName("separator").String(), maxLength: int(options.FieldByName("maxLen").Int()),
-	}
+	options := hooks.GetConcatenationOptions(call)
+	created := &concatenation{separator: options.Separator, maxLength: options.MaxLength}
 	for _, argument := range call.OutputExpressions() {
 		created.arguments = append(created.arguments, typing.CoerceToText(ctx, argument))
 	}
-	if options.FieldByName("distinct").String() != "" {
+	if options.IsDistinct {
 		created.distinctValues = newDistinctCount(ctx, created.arguments)
 	}
-	conditions := options.FieldByName("sortConditions")
-	for i, key := range call.Children()[:conditions.Len()] {
+	for i, key := range call.Children()[:len(options.Order)] {
 		created.keys = append(created.keys, cmp.Or(typing.AlignSortKey(ctx, key), key))
 		key = expression.NewGetField(i, created.keys[i].Type(ctx), "", true)
-		created.order = append(created.order, sql.SortCondition{Expr: key, Order: sql.SortOrder(conditions.Index(i).FieldByName("Order").Uint())})
+		created.order = append(created.order, sql.SortCondition{Expr: key, Order: options.Order[i].Order})
 	}
 	return created
 }

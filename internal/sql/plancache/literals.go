@@ -5,10 +5,12 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/lexer"
 )
 
 // scannedText is a statement with the unsigned numbers and the strings without escapes that it seems to contain.
-// The scan need not understand comments or syntax, because a parse confirms each literal that is replaced.
+// The scan need not understand syntax, because a parse confirms each literal that is replaced.
 type scannedText struct {
 	text     string
 	literals []literalSpan
@@ -32,52 +34,32 @@ func scanLiterals(text string) (scanned scannedText, ok bool) {
 		return scanned, false
 	}
 	scanned.text = text
-	for start, end := 0, 0; start < len(text); start = end {
-		switch first := text[start]; {
-		case first == '?', first == ':':
+	// A run of words, "." and "@" is one number or one name.
+	runStart := 0
+	finishRun := func(end int) {
+		if kind, isNumber := classifyNumber(text[runStart:end]); isNumber {
+			scanned.literals = append(scanned.literals, literalSpan{runStart, end, kind})
+		}
+	}
+	for current := range lexer.ScanTokens(text, sqlparser.ParserOptions{}) {
+		if current.Kind == lexer.Word || current.Text == "." || current.Text == "@" {
+			continue
+		} else if current.Text == "?" || current.Text == ":" || current.IsUnclosed {
 			return scanned, false
-		case first == '\'', first == '"', first == '`':
-			var hasEscape bool
-			if end, hasEscape = skipQuoted(text, start); end < 0 {
-				return scanned, false
-			} else if first == '\'' && !hasEscape {
-				scanned.literals = append(scanned.literals, literalSpan{start, end, sqlparser.StrVal})
-			}
-		case isWordByte(first):
-			for end < len(text) && isWordByte(text[end]) {
-				end++
-			}
-			if kind, isNumber := classifyNumber(text[start:end]); isNumber {
-				scanned.literals = append(scanned.literals, literalSpan{start, end, kind})
-			}
-		default:
-			end++
+		}
+		finishRun(current.Offset)
+		if runStart = current.GetEnd(); current.Text[0] == '\'' && !strings.ContainsAny(current.Text[1:len(current.Text)-1], `'\`) {
+			scanned.literals = append(scanned.literals, literalSpan{current.Offset, current.GetEnd(), sqlparser.StrVal})
 		}
 	}
+	finishRun(len(text))
 	return scanned, true
-}
-
-// skipQuoted returns the end of the string or identifier at start, or -1 if it is not closed.
-func skipQuoted(text string, start int) (end int, hasEscape bool) {
-	quote := text[start]
-	for end = start + 1; end < len(text); end++ {
-		if text[end] == '\\' && quote != '`' || text[end] == quote && end+1 < len(text) && text[end+1] == quote {
-			end, hasEscape = end+1, true
-		} else if text[end] == quote {
-			return end + 1, hasEscape
-		}
-	}
-	return -1, false
-}
-
-func isWordByte(character byte) bool {
-	return isDigit(character) || 'a' <= character|0x20 && character|0x20 <= 'z' || character >= 0x80 || strings.IndexByte("_$@.", character) >= 0
 }
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
 func classifyNumber(word string) (kind sqlparser.ValType, isNumber bool) {
-	if !isDigit(word[0]) {
+	if word == "" || !isDigit(word[0]) {
 		return 0, false
 	}
 	areDigits := func(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }

@@ -1,10 +1,10 @@
 package planner
 
 import (
-	"reflect"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
+
+	"meshdb/internal/model/hooks"
 )
 
 // unsharedDatabase gives each statement its own copy of a table of information_schema. The analyzer stores in such a table the
@@ -13,11 +13,7 @@ type unsharedDatabase struct{ sql.Database }
 
 func (d unsharedDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	table, exists, err := d.Database.GetTableInsensitive(ctx, name)
-	if shared := reflect.ValueOf(table); shared.Kind() == reflect.Pointer {
-		copied := reflect.New(shared.Type().Elem())
-		copied.Elem().Set(shared.Elem())
-		table = copied.Interface().(sql.Table)
-	}
+	table = hooks.CopyTable(table)
 	if generic, isGeneric := table.(*information_schema.InformationSchemaTable); isGeneric && generic.TableName == information_schema.ViewsTableName {
 		generic.Reader = readInEachDatabase(generic.Reader)
 	} else if isGeneric && generic.TableName == information_schema.EventsTableName {

@@ -1,34 +1,22 @@
 package planner
 
 import (
-	"reflect"
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/sql/operator"
 )
 
 // addLimits makes planning end when its statement is cancelled, puts subqueries under the memory budget, and
 // lifts the limits of go-mysql-server that are below meshdb's.
 func addLimits(created *analyzer.Analyzer) {
-	for _, batch := range created.Batches {
-		batch.Rules = slices.Clone(batch.Rules)
-		for index, rule := range batch.Rules {
-			switch rule.Id.String() {
-			case "resolveSubqueries":
-				rule.Apply = allowDeepNesting(rule.Apply)
-			case "finalizeSubqueries":
-				rule.Apply = chargeSubqueries(allowDeepNesting(rule.Apply))
-			case "validateCreateTable", "validateAlterTable", analyzer.ResolveAlterColumnId.String():
-				rule.Apply = allowLongNames(rule.Apply)
-			}
-			batch.Rules[index].Apply = stopIfCancelled(rule.Apply)
-		}
-	}
+	hooks.WrapRules(created, allowDeepNesting, "resolveSubqueries", "finalizeSubqueries")
+	hooks.WrapRules(created, chargeSubqueries, "finalizeSubqueries")
+	hooks.WrapRules(created, allowLongNames, "validateCreateTable", "validateAlterTable", analyzer.ResolveAlterColumnId.String())
+	hooks.WrapRules(created, stopIfCancelled)
 }
 
 func stopIfCancelled(apply analyzer.RuleFunc) analyzer.RuleFunc {
@@ -52,9 +40,7 @@ func allowDeepNesting(apply analyzer.RuleFunc) analyzer.RuleFunc {
 		if scope != nil || !analyzer.ErrMaxAnalysisIters.Is(err) {
 			return analyzed, identity, err
 		}
-		scope = new(plan.Scope)
-		*(*int)(reflect.ValueOf(scope).Elem().FieldByName("recursionDepth").Addr().UnsafePointer()) = -addedDepth // it is not exported
-		return apply(ctx, a, root, scope, selector, flags)
+		return apply(ctx, a, root, hooks.NewScopeAtDepth(-addedDepth), selector, flags)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/operator"
 )
@@ -26,11 +27,9 @@ func analyzeUpsertSubqueries(
 	if insert, isInsert := root.(*plan.InsertInto); !isInsert || !insert.LiteralValueSource || !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
-	for _, batch := range a.Batches {
-		for _, rule := range batch.Rules {
-			if name := rule.Id.String(); err == nil && (name == "resolveSubqueries" || name == "finalizeSubqueries") {
-				root, _, err = rule.Apply(ctx, a, root, scope, selector, flags)
-			}
+	for _, name := range []string{"resolveSubqueries", "finalizeSubqueries"} {
+		if err == nil {
+			root, _, err = hooks.GetRule(a, name).Apply(ctx, a, root, scope, selector, flags)
 		}
 	}
 	return root, transform.NewTree, err

@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/model/hooks"
 )
 
 // This file holds the rules for writes. Most extend to them a rule by which go-mysql-server spares only a SELECT the scan
@@ -32,7 +34,7 @@ func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-var unnestRule, joinOrderRule = getDefaultRule("unnestInSubqueries"), getDefaultRule("optimizeJoins")
+var unnestRule, joinOrderRule = hooks.GetOriginalRule("unnestInSubqueries"), hooks.GetOriginalRule("optimizeJoins")
 
 // isInsertSource recognizes the query of an INSERT, whose selector alone excludes unnestRule but still orders joins.
 func isInsertSource(selector analyzer.RuleSelector) bool {
@@ -49,7 +51,7 @@ func unnestInsertSource(
 	return unnestRule.Apply(ctx, a, root, scope, selector, flags)
 }
 
-var simplifyConditions = protectConditions(getDefaultRule("simplifyFilters").Apply)
+var simplifyConditions = protectConditions(hooks.GetOriginalRule("simplifyFilters").Apply)
 
 // simplifySimpleWrite simplifies the condition of an UPDATE or DELETE that bypasses the analyzer's own batches, so that
 // the prefix of a LIKE pattern becomes a range of an index.

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/lexer"
 )
 
 // This file handles the clauses that vitess accepts and leaves out of the tree. The others that it drops change no
@@ -143,11 +145,11 @@ func checkDroppedClauses(ctx context.Context, tree sqlparser.Statement, text str
 	}
 	// INVISIBLE can also be a name or an option of an index. The grammar allows VISIBLE everywhere but after a column.
 	var probe strings.Builder
-	for current := range scanTokens(text, options) {
-		if strings.EqualFold(current.text, "invisible") {
-			current.text = "visible"
+	for current := range lexer.ScanTokens(text, options) {
+		if strings.EqualFold(current.Text, "invisible") {
+			current.Text = "visible"
 		}
-		probe.WriteString(current.text)
+		probe.WriteString(current.Text)
 	}
 	if probe.Len() < len(text) {
 		if _, _, err := parseExtended(ctx, probe.String(), false, options); err != nil {
@@ -162,21 +164,21 @@ func checkDroppedClauses(ctx context.Context, tree sqlparser.Statement, text str
 func formatOutline(text string, options sqlparser.ParserOptions) string {
 	var outline strings.Builder
 	depth := 0
-	for current := range scanTokens(text, options) {
-		word := strings.ToLower(current.text)
+	for current := range lexer.ScanTokens(text, options) {
+		word := strings.ToLower(current.Text)
 		switch {
-		case current.kind == tokenQuotedName:
+		case current.Kind == lexer.QuotedName:
 			word = "``"
-		case current.kind == tokenString && len(word) == len("'y'"):
+		case current.Kind == lexer.String && len(word) == len("'y'"):
 			word = "'" + word[1:2] + "'"
-		case current.kind == tokenString:
+		case current.Kind == lexer.String:
 			word = "''"
 		case word == "select":
 			word = "; select"
 		case word == ")":
 			depth--
 		}
-		if depth == 0 && current.isCode() {
+		if depth == 0 && current.IsCode() {
 			outline.WriteString(" " + word)
 		}
 		if word == "(" {

@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/model/lexer"
 	"meshdb/internal/model/typing"
 )
 
@@ -50,16 +51,16 @@ var bodyKeywords = []string{"trigger", "procedure", "event"}
 // cutFirstStatement divides text after its first statement that is not empty, unless only a parser can find its end.
 func cutFirstStatement(text string, options sqlparser.ParserOptions) (first, remainder string) {
 	start, verb := 0, ""
-	for current := range scanTokens(text, options) {
+	for current := range lexer.ScanTokens(text, options) {
 		switch {
-		case !current.isCode():
-		case current.text == ";" && !current.isInDirective && verb == "":
-			start = current.getEnd()
-		case current.text == ";" && !current.isInDirective:
-			return text[start:current.offset], text[current.getEnd():]
+		case !current.IsCode():
+		case current.Text == ";" && !current.IsInDirective && verb == "":
+			start = current.GetEnd()
+		case current.Text == ";" && !current.IsInDirective:
+			return text[start:current.Offset], text[current.GetEnd():]
 		case verb == "":
-			verb = strings.ToLower(current.text)
-		case (verb == "create" || verb == "alter") && slices.Contains(bodyKeywords, strings.ToLower(current.text)):
+			verb = strings.ToLower(current.Text)
+		case (verb == "create" || verb == "alter") && slices.Contains(bodyKeywords, strings.ToLower(current.Text)):
 			return text[start:], ""
 		}
 	}
@@ -68,13 +69,13 @@ func cutFirstStatement(text string, options sqlparser.ParserOptions) (first, rem
 
 // skipSemicolons returns the text after the first semicolonCount semicolons that are outside quotations and comments.
 func skipSemicolons(text string, semicolonCount int, options sqlparser.ParserOptions) string {
-	for current := range scanTokens(text, options) {
-		if current.text != ";" {
+	for current := range lexer.ScanTokens(text, options) {
+		if current.Text != ";" {
 			continue
-		} else if semicolonCount--; semicolonCount == 0 && current.isInDirective {
-			return "/*! " + text[current.getEnd():]
+		} else if semicolonCount--; semicolonCount == 0 && current.IsInDirective {
+			return "/*! " + text[current.GetEnd():]
 		} else if semicolonCount == 0 {
-			return text[current.getEnd():]
+			return text[current.GetEnd():]
 		}
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/expression"
+	"meshdb/internal/model/lexer"
 )
 
 // This file edits the text of CREATE VIEW, CREATE TRIGGER and CREATE PROCEDURE, which the catalog stores.
@@ -14,7 +15,7 @@ import (
 // Definition is such a statement, normalized and without final comments. An edit applies when it is formatted.
 type Definition struct {
 	text   string
-	tokens []token // of code
+	tokens []lexer.Token // of code
 	// kind is "view", "trigger" or "procedure", and nameIndex is that of the first token of the object's name.
 	kind      string
 	nameIndex int
@@ -26,11 +27,11 @@ type Definition struct {
 // ReadDefinition takes text that Parse has accepted.
 func ReadDefinition(text string, options sqlparser.ParserOptions) *Definition {
 	d := &Definition{text: NormalizeText(text, options), replacements: map[int]string{}}
-	for current := range scanTokens(d.text, options) {
-		if !current.isCode() {
+	for current := range lexer.ScanTokens(d.text, options) {
+		if !current.IsCode() {
 			continue
 		}
-		word, isAccount := strings.ToLower(current.text), d.hasToken(len(d.tokens)-1, "=") || d.hasToken(len(d.tokens)-1, "@")
+		word, isAccount := strings.ToLower(current.Text), d.hasToken(len(d.tokens)-1, "=") || d.hasToken(len(d.tokens)-1, "@")
 		if d.tokens = append(d.tokens, current); d.kind == "" && !isAccount && (word == "view" || word == "trigger" || word == "procedure") {
 			d.kind, d.nameIndex = word, len(d.tokens)
 		}
@@ -50,14 +51,14 @@ func ConvertSlashComments(stored string, options sqlparser.ParserOptions) string
 	var converted strings.Builder
 	for stored != "" {
 		rest := ""
-		for current := range scanTokens(stored, options) {
-			if comment, isComment := strings.CutPrefix(stored[current.offset:], "//"); isComment {
+		for current := range lexer.ScanTokens(stored, options) {
+			if comment, isComment := strings.CutPrefix(stored[current.Offset:], "//"); isComment {
 				comment, _, _ = strings.Cut(comment, "\n")
 				converted.WriteString("#" + comment)
-				rest = stored[current.offset+len("//")+len(comment):]
+				rest = stored[current.Offset+len("//")+len(comment):]
 				break
 			}
-			converted.WriteString(current.text)
+			converted.WriteString(current.Text)
 		}
 		stored = rest
 	}
@@ -65,7 +66,7 @@ func ConvertSlashComments(stored string, options sqlparser.ParserOptions) string
 }
 
 func (d *Definition) hasToken(index int, text string) bool {
-	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].text, text)
+	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].Text, text)
 }
 
 // skipName returns the index after the name at index, which can be qualified.
@@ -93,8 +94,8 @@ func (d *Definition) Relocate() *Definition {
 		d.removeQualifier(d.findTableName())
 	}
 	for index, current := range d.tokens {
-		if _, isReplaced := d.replacements[index]; d.kind == "view" && current.kind == tokenQuotedName && current.text[0] == '"' && !isReplaced {
-			d.replacements[index] = expression.QuoteIdentifier(unquoteName(current.text))
+		if _, isReplaced := d.replacements[index]; d.kind == "view" && current.Kind == lexer.QuotedName && current.Text[0] == '"' && !isReplaced {
+			d.replacements[index] = expression.QuoteIdentifier(lexer.UnquoteName(current.Text))
 		}
 	}
 	return d
@@ -107,24 +108,24 @@ func (d *Definition) ReplaceAttributes(attributes string) *Definition {
 	for end > 0 && !d.hasToken(end, d.kind) { // IF NOT EXISTS
 		end--
 	}
-	if start := slices.IndexFunc(d.tokens[:max(0, end)], func(current token) bool {
-		return slices.Contains([]string{"algorithm", "definer", "sql"}, strings.ToLower(current.text))
+	if start := slices.IndexFunc(d.tokens[:max(0, end)], func(current lexer.Token) bool {
+		return slices.Contains([]string{"algorithm", "definer", "sql"}, strings.ToLower(current.Text))
 	}); start >= 0 {
 		for index := start; index < end; index++ {
 			d.replacements[index] = ""
 		}
 	}
-	d.replacements[end] = attributes + d.tokens[end].text
+	d.replacements[end] = attributes + d.tokens[end].Text
 	return d
 }
 
 // RemoveBranchQualifiers removes each qualifier database@branch. It returns false if one names another database of branch.
 func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
 	for index, current := range d.tokens {
-		if current.kind != tokenQuotedName || !d.hasToken(index+1, ".") {
+		if current.Kind != lexer.QuotedName || !d.hasToken(index+1, ".") {
 			continue
 		}
-		if name, suffix, _ := strings.Cut(unquoteName(current.text), "@"); strings.EqualFold(suffix, branch) && strings.EqualFold(name, database) {
+		if name, suffix, _ := strings.Cut(lexer.UnquoteName(current.Text), "@"); strings.EqualFold(suffix, branch) && strings.EqualFold(name, database) {
 			d.removeQualifier(index)
 		} else if strings.EqualFold(suffix, branch) {
 			return false
@@ -140,9 +141,9 @@ func (d *Definition) CutTriggerOrder() *sqlparser.TriggerOrder {
 		return nil
 	}
 	d.replacements[index], d.replacements[index+1] = "", ""
-	order := &sqlparser.TriggerOrder{PrecedesOrFollows: strings.ToLower(d.tokens[index].text), OtherTriggerName: d.tokens[index+1].text}
-	if d.tokens[index+1].kind == tokenQuotedName {
-		order.OtherTriggerName = unquoteName(order.OtherTriggerName)
+	order := &sqlparser.TriggerOrder{PrecedesOrFollows: strings.ToLower(d.tokens[index].Text), OtherTriggerName: d.tokens[index+1].Text}
+	if d.tokens[index+1].Kind == lexer.QuotedName {
+		order.OtherTriggerName = lexer.UnquoteName(order.OtherTriggerName)
 	}
 	return order
 }
@@ -163,8 +164,8 @@ func FindTriggerIndex[Trigger any](earlier []Trigger, order *sqlparser.TriggerOr
 
 // HasPipes reports whether the statement has the operator ||.
 func (d *Definition) HasPipes() bool {
-	return slices.ContainsFunc(d.tokens, func(current token) bool {
-		return current.text == "|" && strings.HasPrefix(d.text[current.offset:], "||")
+	return slices.ContainsFunc(d.tokens, func(current lexer.Token) bool {
+		return current.Text == "|" && strings.HasPrefix(d.text[current.Offset:], "||")
 	})
 }
 
@@ -173,11 +174,11 @@ func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) 
 	predecessors := strings.Fields("select all distinct distinctrow straight_join sql_calc_found_rows sql_cache sql_no_cache ,")
 	for index, current := range d.tokens {
 		start := index
-		for current.text == "*" && d.hasToken(start-1, ".") && start >= 2 {
+		for current.Text == "*" && d.hasToken(start-1, ".") && start >= 2 {
 			start -= 2
 		}
-		if current.text == "*" && start > 0 && slices.Contains(predecessors, strings.ToLower(d.tokens[start-1].text)) {
-			replacement := getReplacement(d.text[d.tokens[start].offset:current.offset])
+		if current.Text == "*" && start > 0 && slices.Contains(predecessors, strings.ToLower(d.tokens[start-1].Text)) {
+			replacement := getReplacement(d.text[d.tokens[start].Offset:current.Offset])
 			for ; start < index; start++ {
 				d.replacements[start] = ""
 			}
@@ -200,11 +201,11 @@ func (d *Definition) formatSeparator(separator string) string {
 		return separator
 	}
 	var text strings.Builder
-	for current := range scanTokens(separator, sqlparser.ParserOptions{}) {
-		if comment, isBlock := strings.CutPrefix(current.text, "/*"); isBlock {
-			current.text = "-- " + strings.Join(strings.Fields(strings.TrimSuffix(comment, "*/")), " ") + "\n"
+	for current := range lexer.ScanTokens(separator, sqlparser.ParserOptions{}) {
+		if comment, isBlock := strings.CutPrefix(current.Text, "/*"); isBlock {
+			current.Text = "-- " + strings.Join(strings.Fields(strings.TrimSuffix(comment, "*/")), " ") + "\n"
 		}
-		text.WriteString(current.text)
+		text.WriteString(current.Text)
 	}
 	return text.String()
 }
@@ -214,12 +215,12 @@ func (d *Definition) formatTokens(start, end int) string {
 	var text strings.Builder
 	for index := start; index < min(end, len(d.tokens)); index++ {
 		if index > start {
-			text.WriteString(d.formatSeparator(d.text[d.tokens[index-1].getEnd():d.tokens[index].offset]))
+			text.WriteString(d.formatSeparator(d.text[d.tokens[index-1].GetEnd():d.tokens[index].Offset]))
 		}
 		if replacement, isReplaced := d.replacements[index]; isReplaced {
 			text.WriteString(replacement)
 		} else {
-			text.WriteString(d.tokens[index].text)
+			text.WriteString(d.tokens[index].Text)
 		}
 	}
 	return text.String()
@@ -229,7 +230,7 @@ func (d *Definition) String() string {
 	if len(d.tokens) == 0 {
 		return d.text
 	}
-	return d.text[:d.tokens[0].offset] + d.formatTokens(0, len(d.tokens))
+	return d.text[:d.tokens[0].Offset] + d.formatTokens(0, len(d.tokens))
 }
 
 // findBodyEnd returns the index of a view's WITH CHECK OPTION, or else the number of tokens.
@@ -261,11 +262,6 @@ func trimDefinition(tree sqlparser.Statement, text string, options sqlparser.Par
 		return text
 	}
 	definition := ReadDefinition(text, options)
-	statement.SubStatementPositionEnd, statement.SubStatementStr = definition.tokens[definition.findBodyEnd()-1].getEnd(), ""
-	return text[:definition.tokens[len(definition.tokens)-1].getEnd()]
-}
-
-func unquoteName(quoted string) string {
-	quote := quoted[:1]
-	return strings.ReplaceAll(strings.TrimSuffix(quoted[1:], quote), quote+quote, quote)
+	statement.SubStatementPositionEnd, statement.SubStatementStr = definition.tokens[definition.findBodyEnd()-1].GetEnd(), ""
+	return text[:definition.tokens[len(definition.tokens)-1].GetEnd()]
 }
