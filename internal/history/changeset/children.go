@@ -34,6 +34,8 @@ type removalIndex struct {
 	parents  map[parentName][]rowHandle
 	byParent map[parentName][]removal
 	byChild  map[rowHandle][]removal
+	// copies holds the rows that a branch inserted and deleted, by plannedRow.original.
+	copies map[parentName][]rowHandle
 }
 
 func (x *removalIndex) loadRemovals(ctx context.Context) error {
@@ -103,12 +105,15 @@ func (p *recordPlanner) listParents(key *schema.ForeignKey, birthKey []byte, chi
 }
 
 // listRemovedWith returns the removals of the children that were removed with parent.
-func (x *removalIndex) listRemovedWith(parent rowHandle) (removals []removal) {
-	row := parent.getRow()
-	for _, name := range row.names {
+func (x *removalIndex) listRemovedWith(parent rowHandle) []removal {
+	return x.listRemovals(parent.getRow().names, parent.getRow().causes)
+}
+
+func (x *removalIndex) listRemovals(parentNames []parentName, causes []causal.Dot) (removals []removal) {
+	for _, name := range parentNames {
 		removals = append(removals, x.byParent[name]...)
 	}
-	return slices.DeleteFunc(removals, func(removed removal) bool { return !slices.Contains(row.causes, removed.cause) })
+	return slices.DeleteFunc(removals, func(removed removal) bool { return !slices.Contains(causes, removed.cause) })
 }
 
 // keepChildren makes pending what the withheld deletion of parent did to its children. It returns the changed children.
@@ -118,7 +123,7 @@ func (x *removalIndex) keepChildren(ctx context.Context, parent rowHandle) (chan
 	} else if err := x.loadRemovals(ctx); err != nil {
 		return nil, err
 	}
-	for _, removed := range x.listRemovedWith(parent) {
+	for _, removed := range slices.Concat(x.listRemovedWith(parent), x.listRemovedWithCopies(parent)) {
 		if removed.detachedKey != nil {
 			if err := x.plan.attachChild(removed.child, removed.detachedKey, parent); err != nil {
 				return nil, err

@@ -31,7 +31,7 @@ func (p *Plan) applyForeignKeys(ctx context.Context) error {
 	}
 	needed, err := p.findParentsOfUnplannedChildren(ctx)
 	removals := removalIndex{plan: p, parents: deleted}
-	holders := valueHolders{plan: p}
+	holders, isReplaced := valueHolders{plan: p}, p.findReplacedRows(deleted)
 	for pending := p.selectRows(func(row *plannedRow) bool { return row.isLive || row.isWithheld }); err == nil && len(pending)+len(needed) > 0; {
 		var changed []rowHandle
 		if len(needed) > 0 {
@@ -41,7 +41,7 @@ func (p *Plan) applyForeignKeys(ctx context.Context) error {
 			row := pending[0].getRow()
 			for _, name := range row.parents {
 				if len(deleted[name]) > 0 && !holders.hasOtherHolder(name, &err) {
-					needed = append(needed, deleted[name]...)
+					needed = append(needed, slices.DeleteFunc(slices.Clone(deleted[name]), func(parent rowHandle) bool { return isReplaced[parent] })...)
 				}
 			}
 			if pending = pending[1:]; err == nil && row.isWithheld {

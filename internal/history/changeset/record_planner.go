@@ -58,6 +58,10 @@ type plannedRow struct {
 	parents []parentName
 	// names holds those by which children can refer to the row, if the change deletes it.
 	names []parentName
+	// identity is that of a live row with children, and original names the row that it is a copy of. Both are zero unless the record has a
+	// trace of a key update of formats 2 and 3.
+	identity uint32
+	original parentName
 	keyClaim
 }
 
@@ -136,6 +140,9 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 	}
 	if err == nil && len(p.childKeys) > 0 && (row.wasLive && !row.isLive || len(row.causes) > 0) {
 		row.names, err = p.listNames(drafted)
+	}
+	if len(p.childKeys) > 0 && p.draft.HasMoveData() {
+		row.identity, row.original = drafted.after.GetIdentity(drafted.record.Key), p.findOriginalName(drafted)
 	}
 	drafted.record.rows = append(drafted.record.rows, row)
 	return err

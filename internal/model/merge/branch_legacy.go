@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge/legacymove"
 )
 
 // This file adapts the commits and merges of a branch of formats 1 to 3. Those merges delivered net changes: they recorded no origins,
@@ -50,6 +51,8 @@ func (c *BranchChange) addLegacyDeletions(written, superseded *Record) {
 		})
 		deletion.Stamp, deletion.Origin = c.Timeline.records[index].By, c.Timeline.records[index].By.Dot
 	}
+	// Without the record of the branch's key update, a concurrent deletion of the moved row would not compete with it.
+	deletion.Value = replaceMoveRecord(deletion.Value, legacymove.ReadRecord(written.GetPresence()[0].Value))
 	written.AddVersion(deletion.WithRange(deletion.Generation, end))
 }
 

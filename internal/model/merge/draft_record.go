@@ -97,7 +97,9 @@ func (d *Draft) ReleaseRow(isUndone func(deletion *Version) bool) {
 	d.editRecord(func(record *Record) {
 		before := &Record{Versions: record.Versions}
 		for _, version := range record.removeVersions(func(version *Version) bool { return before.isHiddenBy(d.generation, version) && isUndone(version) }) {
-			d.releasedGenerations = append(d.releasedGenerations, d.generation)
+			if version.IsFoldedFor(d.generation) {
+				d.releasedGenerations = append(d.releasedGenerations, d.generation)
+			}
 			if version.Generation > d.generation { // see hidesEarlierRows
 				d.addToRecord(record, version, version.Priority)
 				continue

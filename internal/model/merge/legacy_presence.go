@@ -34,7 +34,7 @@ func (r *Record) isExemptArrival(generation uint32, deletion *Version) bool {
 	return start >= 0 && !presence[start].Marks.IsEmpty() && deletion.Generation < (&Row{Versions: presence[start:]}).ReadMoves().GetFirstGeneration()
 }
 
-// carryLegacyDeletions writes a marker for the rows that only a superseded version with hidesEarlierRows has hidden.
+// carryLegacyDeletions writes a marker for the rows that a superseded version with hidesEarlierRows has hidden.
 func (d *Draft) carryLegacyDeletions(record *Record) {
 	end := d.storedRecord.getLegacyGeneration()
 	start := record.getLegacyGeneration()
@@ -43,13 +43,18 @@ func (d *Draft) carryLegacyDeletions(record *Record) {
 	}
 	source := d.storedRecord.Versions[slices.IndexFunc(d.storedRecord.Versions, func(version Version) bool { return version.hidesEarlierRows() })]
 	for generation := start; generation <= end; generation++ {
-		if generation < end && !slices.Contains(d.releasedGenerations, generation) && len(record.ListDeletionsOf(generation)) == 0 {
+		if generation < end && !slices.Contains(d.releasedGenerations, generation) && !record.hasFoldedDeletion(generation) {
 			continue
 		} else if start < generation {
 			record.AddVersion(d.stampVersion(source.WithRange(start, generation).WithFlag(FlagFolded, true), commit.Derived, record.Versions))
 		}
 		start = generation + 1
 	}
+}
+
+// hasFoldedDeletion reports whether the row of the given generation is hidden by a version that stands for its earlier deletions.
+func (r *Record) hasFoldedDeletion(generation uint32) bool {
+	return slices.ContainsFunc(r.ListDeletionsOf(generation), func(deletion Version) bool { return deletion.IsFoldedFor(generation) })
 }
 
 // HasLegacyGeneration reports whether the row has a generation above zero that a commit of formats 1 to 3 gave it.

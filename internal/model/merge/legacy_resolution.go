@@ -13,7 +13,10 @@ import (
 
 // settleMoves ends a step that decides the presence of the selected row. It gives all presence versions one record of moves, which closes the
 // conflict between such key updates.
-func (d *Draft) settleMoves() {
+func (d *Draft) settleMoves() { d.settleMovesFrom(0) }
+
+// settleMovesFrom is settleMoves for a step that leaves open the conflicts of the rows before firstGeneration.
+func (d *Draft) settleMovesFrom(firstGeneration uint32) {
 	if !slices.ContainsFunc(d.storedRecord.GetPresence(), func(version Version) bool { return legacymove.ReadRecord(version.Value) != nil }) {
 		return
 	}
@@ -23,7 +26,7 @@ func (d *Draft) settleMoves() {
 	}
 	d.editRecord(func(record *Record) {
 		for _, version := range record.removeVersions(func(version *Version) bool {
-			return !isColumn(version.Column) && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
+			return !isColumn(version.Column) && version.Generation >= firstGeneration && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
 		}) {
 			version.Value = replaceMoveRecord(version.Value, move)
 			d.addToRecord(record, version, version.Priority)

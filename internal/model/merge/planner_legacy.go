@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -22,7 +23,11 @@ func (p *Planner) hasMovedAway() bool {
 // A pending one without the record of the move competes with that move.
 func (p *Planner) contestMove(deletions []Version) {
 	for _, deletion := range deletions {
-		pending := Version{Value: presenceValue{flags: flagDeleted, spelling: getSpelling(deletion.Value)}.encode()}
+		presence := presenceValue{flags: flagDeleted, spelling: getSpelling(deletion.Value)}
+		if record := legacymove.ReadRecord(deletion.Value); isMoveOfEarlierRow(record, p.generation) { // see repeatMoveRecord
+			presence.move = record
+		}
+		pending := Version{Value: presence.encode()}
 		pending.Origin = deletion.GetOrigin()
 		p.writePresenceVersion(pending)
 	}
@@ -36,9 +41,36 @@ func (p *Planner) repeatMoveRecord(presence Version) Version {
 		return presence
 	}
 	repeated := p.newPresence(decodePresence(presence.Value), presence.Generation)
-	record := legacymove.ReadRecord(repeated.Value)
-	if generation, destination := (&legacymove.Version{Record: record}).GetMovedGeneration(); destination != nil && generation < presence.Generation {
+	if isMoveOfEarlierRow(legacymove.ReadRecord(repeated.Value), presence.Generation) {
 		presence.Value, presence.Marks = repeated.Value, commit.NewMarks(presence.getMarks().OverrideMarks(repeated.getMarks()))
 	}
 	return presence
+}
+
+func isMoveOfEarlierRow(record legacymove.Record, generation uint32) bool {
+	movedGeneration, destination := (&legacymove.Version{Record: record}).GetMovedGeneration()
+	return destination != nil && movedGeneration < generation
+}
+
+// revertSettledMoves gives each presence version the record that it had before Draft.settleMoves in target, which reopens their conflict.
+func (p *Planner) revertSettledMoves(target *RevertTarget) {
+	if target.Kind == commit.KindWrite || !target.Superseded.HasCompetingMoves() && target.Written.ReadMoves() == nil {
+		return
+	}
+	p.editRecord(func(record *Record) {
+		for _, prior := range target.Superseded.GetPresence() {
+			move := legacymove.ReadRecord(prior.Value)
+			for _, settled := range record.removeVersions(func(version *Version) bool {
+				return version.Dot == target.Dot && version.isCopyOf(&prior) && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
+			}) {
+				settled.Value = replaceMoveRecord(settled.Value, move)
+				p.addToRecord(record, settled, settled.Priority)
+			}
+		}
+	})
+}
+
+// HasMoveData reports whether a key update of formats 2 and 3 has left a trace in the record, before or after the steps so far.
+func (p *Planner) HasMoveData() bool {
+	return p.storedRecord.ReadMoves() != nil || p.row.ReadMoves() != nil || (&Row{Versions: p.otherRows}).ReadMoves() != nil
 }

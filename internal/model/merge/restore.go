@@ -16,8 +16,9 @@ import (
 // Unless showsEdits is true, the row shows what it showed before its deletion, and each surviving edit is in an update conflict.
 // Every column is written, so that the outcome is whole even if a concurrent resolution discards the edits.
 func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
-	// A row that was inserted concurrently with the deletion of another has no other values than its own.
-	isInserted := len(tombstone.Last.Versions) == 0 && len(d.row.GetTags()) > 0
+	// A row that was inserted concurrently with the deletion of another has no other values than its own. Nor has one that a revert of
+	// formats 1 to 3 wrote, without its insert, beside a deletion that removed nothing.
+	isInserted := len(tombstone.Last.Versions) == 0 && (len(d.row.GetTags()) > 0 || tombstone.IsComplete && len(tombstone.inserts) == 0)
 	if !d.canRestore(tombstone, showsEdits || isInserted) {
 		return ErrContentCollected
 	}
@@ -48,7 +49,11 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], slices.Concat(tombstone.writers, tombstone.Causes)...)
 	d.AcceptParents(tombstone.accepted...)
 	d.markDiscardedInserts(tombstone)
-	d.settleMoves()
+	if showsEdits {
+		d.settleMoves()
+	} else {
+		d.settleMovesFrom(d.generation)
+	}
 	return nil
 }
 

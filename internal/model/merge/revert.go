@@ -61,6 +61,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		}
 		p.alignGroupWrites()
 	}
+	p.revertSettledMoves(target)
 	return nil
 }
 

@@ -75,6 +75,9 @@ func (d *Draft) RestoreSuppressed() {
 		return
 	}
 	d.beginStep()
+	if live := d.row.findLiveVersion(); live != nil && d.row.HasPreviousKey() {
+		d.promoteVersion(*live) // the revert of the key update cannot return the row to its previous key, and must keep this one
+	}
 	for _, column := range d.table.Columns {
 		d.writeValues(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), commit.Pending)
 	}

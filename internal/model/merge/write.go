@@ -110,7 +110,8 @@ func (d *Draft) replacePresence(operation *commit.Operation) {
 	deletion := d.NewDeletion(d.row.BirthKey)
 	moves := d.row.ReadMoves()
 	for _, version := range d.row.GetPresence() {
-		if !version.isAffirmationBefore(d.generation) && (moves == nil || !moves.IsLastingRemoval(version.readMove())) { // SQL does not show its delete conflict
+		isOfEarlierRow := version.isAffirmationBefore(d.generation) || version.Generation < d.generation && version.IsDeletion() && version.Priority == commit.Pending
+		if !isOfEarlierRow && (moves == nil || !moves.IsLastingRemoval(version.readMove())) { // SQL does not show its delete conflict
 			operation.Supersedes = append(operation.Supersedes, version.GetReference())
 		}
 	}
@@ -161,7 +162,7 @@ func (d *Draft) ApplyOperation(operation *commit.Operation) {
 	d.editRecord(func(record *Record) {
 		record.Apply(operation, d.stamp)
 		for generation := range d.storedRecord.getLegacyGeneration() { // operation has the markers that it needs
-			if len(record.ListDeletionsOf(generation)) == 0 {
+			if !record.hasFoldedDeletion(generation) {
 				d.releasedGenerations = append(d.releasedGenerations, generation)
 			}
 		}

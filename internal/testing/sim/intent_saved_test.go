@@ -23,9 +23,11 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
+const sampleDirectory = "../../../test/compatibility/testdata/histories3"
+
 var (
 	savingDirectory = flag.String("save-stores", "", "the `directory` to which TestSaveStores writes")
-	savedDirectory  = flag.String("saved-stores", "../../../test/compatibility/testdata/histories3", "the `directory` that TestSavedStores reads")
+	savedDirectory  = flag.String("saved-stores", sampleDirectory, "the `directory` that TestSavedStores reads")
 )
 
 // The kinds of failure of an upgrade.
@@ -99,11 +101,34 @@ func TestSavedStores(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, names, "-saved-stores %s holds no history", *savedDirectory)
 	runSurvey(t, cmp.Or(*seedCount, len(names)), func(seed uint64, omittedSteps []int) historyResult {
-		return recordHistory(t, seed, func(h *intentHistory) {
-			continued := newSurveyedHistory(h, "mixed", omittedSteps)
-			h.loadHistory(getSavedPath(*savedDirectory, seed))
-			continued.continueHistory()
+		return continueSavedHistory(t, *savedDirectory, seed, omittedSteps)
+	})
+}
+
+// TestSavedStoreRegressions continues the histories that showed a bug in a reader of format 3.
+func TestSavedStoreRegressions(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"pending deletion of a moved row outlasts the key's next row":   227,
+		"undoing one deletion of a replaced row leaves the replacement": 269,
+		"pending deletion hides no earlier moved row":                   329,
+		"merged key swap competes with a concurrent deletion":           703,
+		"kept parent keeps the children of its deleted copy":            777,
+		"restore shows the values of a row without an insert":           1114,
+		"revert of a key update keeps its restored row":                 1448,
+		"revert of a resolution hides the moved row again":              1463,
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), seed, nil))
 		})
+	}
+}
+
+func continueSavedHistory(t testing.TB, directory string, seed uint64, omittedSteps []int) historyResult {
+	return recordHistory(t, seed, func(h *intentHistory) {
+		continued := newSurveyedHistory(h, "mixed", omittedSteps)
+		h.loadHistory(getSavedPath(directory, seed))
+		continued.continueHistory()
 	})
 }
 
