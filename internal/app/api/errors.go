@@ -8,7 +8,6 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
-	"meshdb/internal/app/node"
 	"meshdb/internal/app/tabular"
 	"meshdb/internal/history"
 	"meshdb/internal/sql/engine"
@@ -20,6 +19,7 @@ import (
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // Error is the content of every 4xx and 5xx response.
@@ -77,7 +77,7 @@ var sentinelClasses = []struct {
 	{classForbidden, []error{membership.ErrNotAdministrator}},
 	{classNotFound, []error{history.ErrNotFound, membership.ErrUnknownMember}},
 	{classRefused, []error{history.ErrRefused, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
-	{classUnavailable, []error{node.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
+	{classUnavailable, []error{readiness.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
 }
 
 // classifyError returns the response for err. An error of no known class gets fallback.
@@ -121,5 +121,5 @@ func convertSQLError(sqlError *mysql.SQLError) *Error {
 
 // WriteNotOpen answers a request to a node that is still being opened.
 func WriteNotOpen(writer http.ResponseWriter) {
-	(&call{ResponseWriter: writer}).writeError(classUnavailable.newError("%v: it is opening or migrating its store; its log shows the progress", node.ErrNotReady))
+	(&call{ResponseWriter: writer}).writeError(classUnavailable.newError("%v: it is opening or migrating its store; its log shows the progress", readiness.ErrNotReady))
 }

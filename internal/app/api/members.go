@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // SyncRequest is the body of POST /sync.
@@ -104,7 +105,7 @@ func (s *Server) applyBundle(c *call) (bundle.Report, error) {
 
 // AcceptedLoss is the response of POST /accept-loss. Loss is nil if the node knew of none.
 type AcceptedLoss struct {
-	Loss *peer.Loss `json:"lost_commits"`
+	Loss *readiness.Loss `json:"lost_commits"`
 }
 
 func (s *Server) acceptLoss(*call) (AcceptedLoss, error) {

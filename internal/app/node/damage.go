@@ -19,7 +19,7 @@ import (
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // DiskStatus describes the damage that a node knows of.
@@ -59,7 +59,7 @@ func (n *Node) CheckHealth() error {
 	case len(status.Damage) > 0:
 		return status.Damage[0]
 	case status.IsDiskStalled:
-		return fmt.Errorf("%w: its disk has stalled", ErrNotReady)
+		return fmt.Errorf("%w: its disk has stalled", readiness.ErrNotReady)
 	}
 	return n.CheckReady()
 }
@@ -181,7 +181,7 @@ func (n *Node) recordLostCommits() error {
 	}
 	err := n.checkRestore()
 	if _, isRolledBack := n.Store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && err == nil {
-		return peer.RecordLostCommits(n.Store, damagedLogReason)
+		return readiness.RecordLostCommits(n.Store, damagedLogReason)
 	}
 	return err
 }

@@ -27,6 +27,7 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // DefaultDatabase is the database that Init creates.
@@ -63,8 +64,8 @@ type Node struct {
 	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
 	unreadable     *damage.Finding
 	repairFindings []damage.Finding
-	// restoreProgress is set while a command has a backup open; see checkRestore.
-	restoreProgress *peer.RestoreProgress
+	// restoreProgress is what the mark held when a command opened a backup; see checkRestore.
+	restoreProgress *readiness.RestoreProgress
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.
@@ -199,22 +200,9 @@ func closeParts(closers []func() error) error {
 // GetLogger returns the node's logger.
 func (n *Node) GetLogger() *slog.Logger { return n.options.Logger }
 
-// ErrNotReady reports a node that may not answer SQL yet.
-var ErrNotReady = errors.New("the node is not ready")
-
-// CheckReady returns nil if the node may answer SQL, and otherwise ErrNotReady with the reason.
+// CheckReady returns nil if the node may answer SQL; see readiness.State.Check.
 func (n *Node) CheckReady() error {
-	if err := n.checkOwnCommits(); err != nil {
-		return err
-	}
-	// Init commits a database, so even the first node is empty only if its store was lost.
-	if n.isEmpty() {
-		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
-	}
-	if err := n.Network.CheckReady(); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotReady, err)
-	}
-	return nil
+	return n.Network.CheckReady(readiness.StoreCondition{Damage: n.checkOwnCommits(), IsEmpty: n.isEmpty()})
 }
 
 // WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.

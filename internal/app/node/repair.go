@@ -17,6 +17,7 @@ import (
 	"meshdb/internal/sync/accounts"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // keptDirectoryName is the entry of a data directory that holds the stores which Repair has replaced.
@@ -133,9 +134,9 @@ func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 		for _, commits := range report.HeldElsewhere {
 			missing = append(missing, commits.Last)
 		}
-		err = peer.RecordLostCommits(target, "its files were damaged", missing...)
+		err = readiness.RecordLostCommits(target, "its files were damaged", missing...)
 	default:
-		err = peer.WithdrawLostCommits(target, damagedLogReason)
+		err = readiness.WithdrawLostCommits(target, damagedLogReason)
 	}
 	// The salvaged cursors can be older than the keys in use.
 	if err := errors.Join(err, autoincrement.AbandonRanges(target)); err != nil {

@@ -11,11 +11,11 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/sync/membership"
-	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // backupFileName marks a directory that Backup wrote, and that has neither been served nor caught up. It is empty, or holds
-// the StartedAt and AskedMembers of a peer.RestoreProgress, one value on each line.
+// the StartedAt and AskedMembers of a readiness.RestoreProgress, one value on each line.
 const backupFileName = "backup"
 
 const backupReason = "it started from a backup"
@@ -45,15 +45,14 @@ func (n *Node) checkRestore() error {
 	if n.options.SyncListener == nil {
 		lines := strings.Split(string(encoded), "\n")
 		startedAt, _ := time.Parse(time.RFC3339Nano, lines[0]) // zero for an empty or damaged mark
-		loaded := peer.RestoreProgress{StartedAt: startedAt, AskedMembers: lines[1:]}
-		n.restoreProgress = new(loaded)
-		n.closers = append(n.closers, func() error { return n.saveRestoreProgress(loaded) })
+		n.restoreProgress = &readiness.RestoreProgress{StartedAt: startedAt, AskedMembers: lines[1:]}
+		n.closers = append(n.closers, n.saveRestoreProgress)
 		return nil
 	}
 	hasOtherMembers, err := membership.HasOtherMembers(n.Store)
 	// A backup from before the first enrolment knows of no other member.
 	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
-		err = peer.RecordRestore(n.Store, backupReason)
+		err = readiness.RecordRestore(n.Store, backupReason)
 	}
 	if err != nil {
 		return err
@@ -61,10 +60,12 @@ func (n *Node) checkRestore() error {
 	return n.removeBackupMark()
 }
 
-// saveRestoreProgress removes the mark of a backup that has caught up, or replaces loaded in it. The network is closed.
-func (n *Node) saveRestoreProgress(loaded peer.RestoreProgress) error {
-	switch progress := n.restoreProgress; {
-	case n.Network == nil || !hasBackupMark(n.options.Directory):
+// saveRestoreProgress removes the mark of a backup that has caught up, or updates it. The network is closed.
+func (n *Node) saveRestoreProgress() error {
+	if n.Network == nil || !hasBackupMark(n.options.Directory) {
+		return nil
+	}
+	switch loaded, progress := n.restoreProgress, n.Network.GetReadiness().Restore; {
 	case progress.HasCaughtUp:
 		return n.removeBackupMark()
 	case !progress.StartedAt.Equal(loaded.StartedAt) || len(progress.AskedMembers) > len(loaded.AskedMembers):
@@ -80,12 +81,12 @@ func (n *Node) removeBackupMark() error {
 }
 
 // AcceptLoss is peer.Network.AcceptLoss. On a backup that has not been served, it accepts the loss that serving would record.
-func (n *Node) AcceptLoss() (*peer.Loss, error) {
+func (n *Node) AcceptLoss() (*readiness.Loss, error) {
 	loss, err := n.Network.AcceptLoss()
 	if err != nil || !hasBackupMark(n.options.Directory) {
 		return loss, err
 	}
-	return cmp.Or(loss, &peer.Loss{Reason: backupReason, NeedsSync: true}), n.removeBackupMark()
+	return cmp.Or(loss, &readiness.Loss{Reason: backupReason, NeedsSync: true}), n.removeBackupMark()
 }
 
 // markFormat1Backup marks a backup of format 1 that nothing has opened. That format wrote no mark, but only a checkpoint

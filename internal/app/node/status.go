@@ -10,20 +10,21 @@ import (
 	"meshdb/internal/history/conflict"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/peer"
+	"meshdb/internal/sync/readiness"
 )
 
 // Status describes a node. Traffic counts from the start of its process.
 type Status struct {
-	Node            string     `json:"node"`
-	Cluster         string     `json:"cluster"`
-	Version         string     `json:"version"`
-	IsAdministrator bool       `json:"administrator"`
-	IsServing       bool       `json:"serving"`
-	IsReady         bool       `json:"ready"`
-	NotReadyReason  string     `json:"not_ready_reason,omitempty"`
-	LostCommits     *peer.Loss `json:"lost_commits,omitempty"`
-	CommitCount     uint64     `json:"commit_count"`
-	CommitSet       string     `json:"commit_set"`
+	Node            string          `json:"node"`
+	Cluster         string          `json:"cluster"`
+	Version         string          `json:"version"`
+	IsAdministrator bool            `json:"administrator"`
+	IsServing       bool            `json:"serving"`
+	IsReady         bool            `json:"ready"`
+	NotReadyReason  string          `json:"not_ready_reason,omitempty"`
+	LostCommits     *readiness.Loss `json:"lost_commits,omitempty"`
+	CommitCount     uint64          `json:"commit_count"`
+	CommitSet       string          `json:"commit_set"`
 	// UnconfirmedCommitCount counts the commits written here that no other node is known to hold.
 	UnconfirmedCommitCount uint64 `json:"unconfirmed_commit_count"`
 	// PendingHistoryCommitCount counts the commits whose rows are shown, and whose history has not arrived.

@@ -32,7 +32,7 @@ func (n *Network) maintainAddress() {
 			continue
 		}
 		isRunning = n.waitUntil(n.lifetime, func() bool {
-			return n.enforced.SettingsGeneration > members.SettingsGeneration && n.loss.Load() == nil
+			return n.enforced.SettingsGeneration > members.SettingsGeneration && n.GetLoss() == nil
 		}) == nil
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/readiness"
 )
 
 // byteCounter is a writer that only counts.
@@ -40,7 +41,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 		return bundle.Report{}, err
 	}
 	n.publishInheritedAccounts()
-	n.recordRestoreStart()
+	n.step(func(time.Duration) { n.applyReadinessEventLocked(readiness.BundleWritten{At: n.getWallTime()}) })
 	graph := n.store.GetGraph()
 	checkReads := graph.WatchReads()
 	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
@@ -109,7 +110,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	}
 	header, graph := reader.Header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.Writer.GetLeaf().Name, header.Recipient, header.IsSnapshot
-	loss, checkReads := n.loss.Load(), graph.WatchReads()
+	loss, checkReads := n.GetLoss(), graph.WatchReads()
 	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
 	case !n.holdsAll(header.Base):
@@ -151,7 +152,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 			n.recordConfirmedLocked(report.Writer, now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
 		}
 		if isNewLoss {
-			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))
+			n.applyReadinessEventLocked(readiness.LossReported{Member: report.Writer, Commits: slices.DeleteFunc(header.Base, graph.Covers), At: n.getWallTime()})
 		}
 		// A bundle from before the loss says nothing of what its writer has received from this node since.
 		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
@@ -159,12 +160,13 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
 		}
 		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
-		source := catchUpSource{member: report.Writer, hasLostCommits: header.HasLostCommits, hasReturnedCommits: !slices.Equal(ownTips, n.listOwnTips())}
-		if err == nil && n.restore != nil && !n.restore.StartedAt.IsZero() && isWrittenSince(n.restore.StartedAt) {
-			n.recordRestoreCatchUpLocked(source)
-		}
-		if err == nil && isAfterLoss {
-			n.recordCatchUpLocked(source)
+		restore := n.GetReadiness().Restore
+		isAfterRestore := restore != nil && !restore.StartedAt.IsZero() && isWrittenSince(restore.StartedAt)
+		if err == nil {
+			n.recordCatchUpLocked(readiness.CaughtUp{
+				Member: report.Writer, PrecedesLoss: !isAfterLoss, PrecedesRestore: !isAfterRestore,
+				HasLostCommits: header.HasLostCommits, HasReturnedCommits: !slices.Equal(ownTips, n.listOwnTips()),
+			})
 		}
 	})
 	concurrent.Signal(n.stateChanged)

@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/localstate"
+	"meshdb/internal/sync/readiness"
 )
 
 // This file tells whether a bundle states what its writer holds now. A bundle can be repeated or overtaken, and its writer's
@@ -51,12 +52,12 @@ func (n *Network) recordRefusal(writer string, header bundle.Header) (isNewLoss 
 	if err != nil {
 		return true, err
 	}
-	isAccepted, err := n.isLossAccepted(header.Base)
+	isAccepted, err := readiness.IsLossAccepted(n.store.Store, header.Base)
 	if latest := record.Refused; header.UnixMicros >= latest.UnixMicros || header.AnsweredMicros > latest.AnsweredMicros {
 		record.Refused = refusedBundle{header.Base, header.UnixMicros, header.AnsweredMicros}
 		err = cmp.Or(err, localstate.Save(n.store.Store, bundleWriterKeyPrefix+writer, record))
 	} else if !isAccepted && err == nil && !n.holdsAll(latest.Base) {
-		isAccepted, err = n.isLossAccepted(latest.Base)
+		isAccepted, err = readiness.IsLossAccepted(n.store.Store, latest.Base)
 	}
 	return !isAccepted, err
 }

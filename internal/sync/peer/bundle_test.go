@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/readiness"
 )
 
 func (n *testNode) writeBundle(recipient string) ([]byte, bundle.Report) {
@@ -158,7 +159,7 @@ func TestOnlyABundleFromAfterALossEndsIt(t *testing.T) {
 		repeated := office.sendBundle(site)
 		site.stop()
 		site.clockOffset.Store(int64(time.Hour))
-		require.NoError(t, RecordLostCommits(site.Store, "it started from a backup"))
+		require.NoError(t, readiness.RecordLostCommits(site.Store, "it started from a backup"))
 		site.start(Options{})
 		site.applyBundle(repeated)
 		if officeClockOffset == 0 {
@@ -176,7 +177,7 @@ func TestAnswerEndsALossWhateverItsWritersClock(t *testing.T) {
 	office := createFounder(t, "office")
 	site := office.addMember("site")
 	site.stop()
-	require.NoError(t, RecordLostCommits(site.Store, "it started from a backup"))
+	require.NoError(t, readiness.RecordLostCommits(site.Store, "it started from a backup"))
 	site.start(Options{})
 	office.clockOffset.Store(int64(-10 * time.Minute))
 	site.sendBundle(office)
@@ -190,7 +191,7 @@ func TestLossWithNamedCommitsOutlastsASyncWithAStalePeer(t *testing.T) {
 	stale, site := office.addMember("stale"), office.addMember("site")
 	missing := office.writeNote(1)
 	site.stop()
-	require.NoError(t, RecordLostCommits(site.Store, "its files were damaged", missing))
+	require.NoError(t, readiness.RecordLostCommits(site.Store, "its files were damaged", missing))
 	site.start(Options{})
 	site.syncWith(stale)
 	require.NotNil(t, site.network.GetLoss())

@@ -22,6 +22,7 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/readiness"
 )
 
 const (
@@ -189,7 +190,7 @@ func (n *testNode) waitForLog(text string) {
 	waitUntil(n.t, n.name+" logs "+text, func() bool { return strings.Contains(n.log.String(), text) })
 }
 
-func (n *testNode) isReady() bool { return n.network.CheckReady() == nil }
+func (n *testNode) isReady() bool { return n.network.CheckReady(readiness.StoreCondition{}) == nil }
 
 func (n *testNode) listLinkedMembers() (members []string) {
 	for _, link := range n.network.ListLinks() {

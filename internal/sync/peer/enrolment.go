@@ -86,7 +86,7 @@ func (n *Network) recordEnrolment(accepted *membership.Chain) error {
 		return err
 	}
 	// A new member would serve this node's incomplete data as its first copy.
-	if n.loss.Load() != nil || !n.hasFirstCopy() || len(n.store.GetGraph().GetVector()) == 0 {
+	if n.GetLoss() != nil || !n.hasFirstCopy() || len(n.store.GetGraph().GetVector()) == 0 {
 		return fmt.Errorf("%w: the first copy of %s is incomplete, or it has lost commits", errNotRecorded, n.identity.GetName())
 	}
 	leaf := accepted.GetLeaf()

@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/readiness"
 )
 
 func TestEnrolmentThroughFullDiskNamesCause(t *testing.T) {
@@ -55,7 +56,7 @@ func TestMemberWithIncompleteDataEnrolsNobody(t *testing.T) {
 
 	clinic.syncWith(founder)
 	clinic.stop()
-	require.NoError(t, RecordLostCommits(clinic.Store, "it started from a backup"))
+	require.NoError(t, readiness.RecordLostCommits(clinic.Store, "it started from a backup"))
 	clinic.start(Options{})
 	require.ErrorContains(t, laptop.join(invitation, clinic.address), "has lost commits")
 	clinic.syncWith(founder)

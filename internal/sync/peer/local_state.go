@@ -7,21 +7,23 @@ import (
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/sync/localstate"
+	"meshdb/internal/sync/readiness"
 )
 
 // loadState reads what saveState wrote.
-func (n *Network) loadState() (err error) {
-	var loss *Loss
+func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
+	loss, lossErr := readiness.LoadLoss(n.store.Store)
 	var reports []*contactReport
 	source := n.store.Store
 	n.contacts, err = loadContacts(source)
 	err = errors.Join(err, n.recordPastDisconnects())
-	err = errors.Join(err, localstate.Load(source, lossKey, &loss), localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
+	err = errors.Join(err, lossErr, localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
 	err = errors.Join(err, localstate.Load(source, reachabilityKey, &n.reachability), localstate.Load(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
-	if n.loss.Store(loss); loss != nil {
+	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: len(source.GetGraph().GetVector()) == 0})
+	if loss != nil {
 		n.reportLoss(loss)
 	}
 	n.savedLoss.Store(loss)

@@ -1,96 +1,56 @@
 package peer
 
 import (
-	"cmp"
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/readiness"
 )
 
-// This file decides when a Loss ends; see journal/restore-witness.md.
+// This file derives the events of package readiness from the links.
 
 // updateLossLocked starts or ends the Loss according to the links.
 func (n *Network) updateLossLocked() {
-	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.acceptedCommits, dot) }
+	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.GetReadiness().AcceptedCommits, dot) }
 	for link, c := range n.connections {
 		if !c.isLossRecorded && slices.ContainsFunc(link.ListLost(), isUnaccepted) {
 			c.isLossRecorded = true
-			n.addLossLocked(c.member+lostToPeerReason, link.ListLost())
+			n.applyReadinessEventLocked(readiness.LossReported{Member: c.member, Commits: link.ListLost(), At: n.getWallTime()})
 		}
 	}
 	for link, c := range n.connections {
 		if link.HasCaughtUp() && link.IsCompared() {
-			source := catchUpSource{member: c.member, hasLostCommits: c.hasPeerLostCommits}
-			n.recordRestoreCatchUpLocked(source)
-			n.recordCatchUpLocked(source)
+			n.recordCatchUpLocked(readiness.CaughtUp{Member: c.member, HasLostCommits: c.hasPeerLostCommits})
 		}
 	}
 	n.endLossIfRecoveredLocked()
 }
 
-// catchUpSource is a member whose commits this node shows.
-type catchUpSource struct {
-	member         string
-	hasLostCommits bool
-	// hasReturnedCommits means that it has delivered commits of this node without naming them first, as a bundle does.
-	hasReturnedCommits bool
-}
-
-// recordCatchUpLocked records that this node shows all that source did at some time since the Loss.
-func (n *Network) recordCatchUpLocked(source catchUpSource) {
-	loss := n.loss.Load()
-	if loss == nil || !loss.NeedsSync {
+// recordCatchUpLocked applies event with the current membership. While that is unreadable, no member is a witness.
+func (n *Network) recordCatchUpLocked(event readiness.CaughtUp) {
+	if !n.GetReadiness().NeedsCatchUp() {
 		return
 	}
-	updated := *loss
-	updated.AskedMembers = addMember(loss.AskedMembers, source.member)
-	updated.NeedsSync = loss.NeedsWitness && !n.isWitnessLocked(source, updated.AskedMembers)
-	if !updated.NeedsSync || len(updated.AskedMembers) > len(loss.AskedMembers) {
-		n.loss.Store(&updated)
-	}
-}
-
-// addMember returns members with member. It does not modify the array of members.
-func addMember(members []string, member string) []string {
-	if slices.Contains(members, member) {
-		return members
-	}
-	return append(slices.Clip(members), member)
-}
-
-// isWitnessLocked reports whether a member can tell this node what it did before a loss of unknown extent: it holds commits from
-// after the backup, it is a server that has lost none itself, or askedMembers are all members. Any other can have been offline meanwhile.
-func (n *Network) isWitnessLocked(source catchUpSource, askedMembers []string) bool {
 	members, err := n.members.GetRoster()
 	if err != nil {
-		return false
+		return
 	}
-	self, loss := n.identity.GetName(), cmp.Or(n.loss.Load(), &Loss{})
-	hasAskedAll, hasOtherServer := true, false
+	self := n.identity.GetName()
+	event.Cluster = readiness.Cluster{IsServer: members.Addresses[self] != "", OtherMembers: map[string]bool{}}
 	for name := range members.Newest {
 		if name != self && !members.IsRevoked(name) {
-			hasAskedAll = hasAskedAll && slices.Contains(askedMembers, name)
-			hasOtherServer = hasOtherServer || members.Addresses[name] != ""
+			event.Cluster.OtherMembers[name] = members.Addresses[name] != ""
 		}
 	}
-	switch {
-	case hasAskedAll || source.member != self && members.Addresses[source.member] != "" && !source.hasLostCommits:
-		return true
-	case loss.WasEmpty:
-		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
-		return members.Addresses[self] == "" || !hasOtherServer
-	default:
-		return source.hasReturnedCommits || len(loss.Commits) > 0
-	}
+	n.applyReadinessEventLocked(event)
 }
 
-// hasLostCommitsLocked reports whether this node has a Loss, is empty, or is a backup that has not caught up.
 func (n *Network) hasLostCommitsLocked() bool {
-	return n.loss.Load() != nil || n.hasStartedEmpty && len(n.store.GetGraph().GetVector()) == 0 || n.restore != nil && !n.restore.HasCaughtUp
+	return n.GetReadiness().HasLostCommits(func() bool { return len(n.store.GetGraph().GetVector()) == 0 })
 }
 
 func (n *Network) endLossIfRecoveredLocked() {
-	loss := n.loss.Load()
+	loss := n.GetLoss()
 	if loss == nil || loss.NeedsSync || !n.holdsAll(loss.Commits) {
 		return
 	}
@@ -101,20 +61,8 @@ func (n *Network) endLossIfRecoveredLocked() {
 	}
 	if n.hasAskedServersLocked() {
 		n.logger.Info("this node has its lost commits back")
-		n.endLossLocked()
+		n.applyReadinessEventLocked(readiness.CommitsReturned{})
 	}
-}
-
-// endLossLocked returns the Loss that it ends, or nil. A peer that waits for a witness learns of the end from the greeting of a new link.
-func (n *Network) endLossLocked() *Loss {
-	ended := n.loss.Swap(nil)
-	for link, c := range n.connections {
-		if ended != nil && c.hasPeerLostCommits && !c.isOneShot {
-			n.machine.Abort(link, errLinkReplaced)
-		}
-	}
-	n.updateDialersLocked()
-	return ended
 }
 
 // hasAskedServersLocked reports whether each server and configured peer has named the lost commits that it holds, or is out of reach.

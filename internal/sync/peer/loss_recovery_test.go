@@ -3,6 +3,8 @@ package peer
 import (
 	"testing"
 
+	"meshdb/internal/sync/readiness"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -13,7 +15,7 @@ func serveBackup(original, source *testNode, options Options) *testNode {
 	restored := newTestNode(original.t, original.name)
 	restored.directory = original.directory
 	restored.Pull(source.Node)
-	require.NoError(original.t, RecordRestore(restored.Store, "it started from a backup"))
+	require.NoError(original.t, readiness.RecordRestore(restored.Store, "it started from a backup"))
 	restored.start(options)
 	return restored
 }
@@ -102,7 +104,7 @@ func TestEmptiedServerWaitsForAServerThatHasLostNothing(t *testing.T) {
 	emptied := newTestNode(t, "clinic")
 	emptied.directory, emptied.address = clinic.directory, clinic.address
 	emptied.start(advertised)
-	require.NoError(t, RecordRestore(restored.Store, "it started from a backup"))
+	require.NoError(t, readiness.RecordRestore(restored.Store, "it started from a backup"))
 	restored.start(advertised)
 
 	emptied.syncWith(stale)
@@ -119,12 +121,12 @@ func TestEndOfALossIsDurableOnceTheNodeIsReady(t *testing.T) {
 	t.Parallel()
 	clinic := createFounder(t, "clinic")
 	clinic.stop()
-	require.NoError(t, RecordRestore(clinic.Store, "it started from a backup"))
+	require.NoError(t, readiness.RecordRestore(clinic.Store, "it started from a backup"))
 	clinic.start(Options{})
 	clinic.network.WaitUntilReady(clinic.getContext())
 	clinic.stop() // so that no background save follows
-	clinic.network.loss.Store(nil)
-	require.NoError(t, clinic.network.CheckReady())
+	clinic.network.readiness.Store(&readiness.State{HasAskedPeers: true})
+	require.NoError(t, clinic.network.CheckReady(readiness.StoreCondition{}))
 	clinic.CutPower()
 	clinic.start(Options{})
 	require.Nil(t, clinic.network.GetLoss())

@@ -31,6 +31,7 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/accounts"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/readiness"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/snapshot"
 	"meshdb/internal/sync/statesync"
@@ -52,8 +53,8 @@ type Options struct {
 	Version string
 	// IsTemporary tells the peers that Store can be discarded, so that they count it as no copy of a commit.
 	IsTemporary bool
-	// Restore is set if Store is a backup that has not been served. The network updates it until Close.
-	Restore *RestoreProgress
+	// Restore is set if Store is a backup that has not been served.
+	Restore *readiness.RestoreProgress
 	// HandleLoss, if set, is called when a Loss begins or Start finds one. It must not call the Network.
 	HandleLoss func()
 }
@@ -80,13 +81,12 @@ type Network struct {
 	stateChanged chan struct{}
 	byteTotals   transport.ByteCounts
 	wasDialled   atomic.Bool // see dialledKey
-	hasStarted   atomic.Bool // see guardStartup
-	// loss changes under mutex. It is nil unless the node has lost commits.
-	loss atomic.Pointer[Loss]
+	// readiness changes under mutex.
+	readiness atomic.Pointer[readiness.State]
 
 	// saveMutex orders the writes of local state, and guards the record of what they wrote.
 	saveMutex         sync.Mutex
-	savedLoss         atomic.Pointer[Loss]
+	savedLoss         atomic.Pointer[readiness.Loss]
 	savedSyncStatus   SyncStatus
 	savedAwaited      map[string][]causal.Dot
 	savedReportNumber uint64
@@ -109,12 +109,6 @@ type Network struct {
 	isReachabilityUnsaved bool
 	lastConnectionID      uint64
 	relayFault            string // see sendRelayStatusLocked
-	// restore is Options.Restore.
-	restore *RestoreProgress
-	// hasStartedEmpty becomes the WasEmpty of the first Loss.
-	hasStartedEmpty bool
-	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
-	acceptedCommits []causal.Dot
 	// storedFirstCopy is the value of initialSyncHeadsKey. It does not change after Start.
 	storedFirstCopy []causal.Dot
 	// startupHandshakeCount counts the inbound handshakes that guardStartup waits for.
@@ -137,7 +131,7 @@ func Start(options Options) (*Network, error) {
 		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
 		version: options.Version, handleLoss: options.HandleLoss,
-		isTemporary: options.IsTemporary, restore: options.Restore, stateChanged: make(chan struct{}, 1),
+		isTemporary: options.IsTemporary, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
@@ -145,11 +139,10 @@ func Start(options Options) (*Network, error) {
 	n.members = membership.NewRegistry(options.Store, options.Identity)
 	n.accounts = accounts.NewRegistry(options.Store, n.members)
 	n.awaited = map[string][]causal.Dot{}
-	n.hasStartedEmpty = len(replica.GetGraph().GetVector()) == 0
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = transport.NewTLSConfig(n.identity.GetPrivateKey(), n.identity.GetChain())
-	stateErr = errors.Join(n.loadState(), n.loadFirstCopy())
+	stateErr = errors.Join(n.loadState(options.Restore), n.loadFirstCopy())
 	members, membershipErr := n.members.GetRoster()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
 	if err := errors.Join(n.accounts.InheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {
@@ -199,9 +192,9 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	for _, envelope := range output.Messages {
 		n.connections[envelope.Link].enqueue(envelope.Message)
 	}
-	if output.HasLinkChanged || n.loss.Load() != nil {
+	if output.HasLinkChanged || n.GetLoss() != nil {
 		n.updateLossLocked()
-		if n.loss.Load() != n.savedLoss.Load() && output.HasLinkChanged {
+		if n.GetLoss() != n.savedLoss.Load() && output.HasLinkChanged {
 			concurrent.Signal(n.stateChanged)
 		}
 	}

@@ -3,35 +3,22 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/localstate"
+	"meshdb/internal/sync/readiness"
 	"meshdb/internal/sync/replication"
 )
 
 // dialledKey is a local key that is set once a member has kept a lasting link to this node.
 const dialledKey = "peer/dialled"
 
-// CheckReady returns nil if the node may answer SQL, and otherwise the reason.
-func (n *Network) CheckReady() error {
-	if loss := n.loss.Load(); loss != nil {
-		return fmt.Errorf("it has lost commits (%s); sync it with a server or a member that holds them, or run `meshdb accept-loss` to serve without them", loss.Reason)
-	}
-	if !n.hasStarted.Load() {
-		return errors.New("it is catching up with its peers; retry shortly")
-	}
-	// A node that has answered must not find the Loss again after a crash. After a failure, saveStateInBackground retries.
-	_ = n.saveLoss()
-	return nil
-}
-
 // WaitUntilReady returns when CheckReady returns nil, no link can make it so, or ctx ends.
 func (n *Network) WaitUntilReady(ctx context.Context) {
-	_ = n.waitUntil(ctx, func() bool { return n.hasStarted.Load() && (n.loss.Load() == nil || len(n.connections) == 0) })
+	_ = n.waitUntil(ctx, func() bool { return n.GetReadiness().HasAskedPeers && (n.GetLoss() == nil || len(n.connections) == 0) })
 }
 
 // recordInboundLink lets the next start know that peers dial this node.
@@ -44,7 +31,7 @@ func (n *Network) recordInboundLink() {
 	}
 }
 
-// guardStartup sets n.hasStarted once every peer in reach has said whether this node has lost commits. A peer is in
+// guardStartup applies readiness.PeersAsked once every peer in reach has said whether this node has lost commits. A peer is in
 // reach if a TCP connection with it opens within startupConnectTimeout. If expectsInboundLink is set and no dialled
 // peer answers, it waits that long for a peer to dial.
 func (n *Network) guardStartup(expectsInboundLink bool) {
@@ -61,8 +48,8 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 	if n.waitUntil(n.lifetime, func() bool { return !n.isAwaitingAnswerLocked() && n.hasFirstCopy() }) != nil {
 		return
 	}
-	markStarted := func(time.Duration) { n.hasStarted.Store(true) }
-	if n.loss.Load() != nil {
+	markStarted := func(time.Duration) { n.applyReadinessEventLocked(readiness.PeersAsked{}) }
+	if n.GetLoss() != nil {
 		n.step(markStarted)
 	}
 	// A founder has no first copy to wait for. If its store was lost, a commit of its address would make it appear complete.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/readiness"
 )
 
 func TestRestoredNodeIsNotReadyUntilItHasItsCommits(t *testing.T) {
@@ -107,7 +108,7 @@ func TestLossOutlastsItsLinkAndTheProcess(t *testing.T) {
 		proxy := startProxy(t, server.address)
 		proxy.cutAfterBytes.Store(50_000)
 		require.Error(t, laptop.trySync(proxy.address))
-		require.ErrorContains(t, laptop.network.CheckReady(), "server holds commits that this node once had")
+		require.ErrorContains(t, laptop.network.CheckReady(readiness.StoreCondition{}), "server holds commits that this node once had")
 
 		crashed := laptop.CopyDisk()
 		laptop.stop()
@@ -121,7 +122,7 @@ func TestLossOutlastsItsLinkAndTheProcess(t *testing.T) {
 		} else {
 			server.syncWith(laptop)
 		}
-		require.NoError(t, laptop.network.CheckReady())
+		require.NoError(t, laptop.network.CheckReady(readiness.StoreCondition{}))
 		laptop.start(Options{})
 		require.Nil(t, laptop.network.GetLoss())
 	}
@@ -132,9 +133,9 @@ func TestRecordedLossEndsOnlyByALaterSync(t *testing.T) {
 	server := createFounder(t, "server")
 	laptop := server.addMember("laptop")
 	laptop.stop()
-	require.NoError(t, RecordLostCommits(laptop.Store, "a file is damaged"))
+	require.NoError(t, readiness.RecordLostCommits(laptop.Store, "a file is damaged"))
 	laptop.start(Options{})
-	require.ErrorContains(t, laptop.network.CheckReady(), "a file is damaged")
+	require.ErrorContains(t, laptop.network.CheckReady(readiness.StoreCondition{}), "a file is damaged")
 	laptop.syncWith(server)
 	require.Nil(t, laptop.network.GetLoss())
 }

@@ -71,7 +71,7 @@ func (n *Network) updateDialersLocked() {
 	} else if !n.followReferralLocked(kept) {
 		n.linkServersLocked(n.randomOrder, 1, visited, kept)
 	}
-	if n.loss.Load() != nil {
+	if n.GetLoss() != nil {
 		n.linkServersLocked(n.randomOrder, len(n.randomOrder), visited, kept)
 	}
 	for address, unneeded := range n.dialers {

@@ -1,0 +1,53 @@
+package readiness
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/causal"
+)
+
+func TestRestoredServerNeedsWitness(t *testing.T) {
+	cluster := Cluster{IsServer: true, OtherMembers: map[string]bool{"clinic": true, "laptop": false}}
+	laptop, lost := CaughtUp{Member: "laptop", Cluster: cluster}, []causal.Dot{{Epoch: 7, Sequence: 2}}
+	restoredClinic := CaughtUp{Member: "clinic", HasLostCommits: true, Cluster: cluster}
+	for name, test := range map[string]struct {
+		events  []Event
+		isReady bool
+	}{
+		"no peer":                   {nil, false},
+		"stale laptop":              {[]Event{laptop}, false},
+		"restored server":           {[]Event{restoredClinic}, false},
+		"old bundle of a server":    {[]Event{CaughtUp{Member: "clinic", PrecedesLoss: true, Cluster: cluster}}, false},
+		"report after the catch-up": {[]Event{CaughtUp{Member: "clinic", Cluster: cluster}, LossReported{Member: "laptop", Commits: lost}}, false},
+		"server":                    {[]Event{CaughtUp{Member: "clinic", Cluster: cluster}}, true},
+		"laptop with later commits": {[]Event{LossReported{Member: "laptop", Commits: lost}, laptop}, true},
+		"every member":              {[]Event{laptop, restoredClinic}, true},
+		"operator":                  {[]Event{LossAccepted{}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loss := Loss{Reason: "it started from a backup", NeedsSync: true, NeedsWitness: true}
+			initial := State{Loss: new(loss)}
+			state := initial.Apply(PeersAsked{})
+			for _, event := range test.events {
+				state = state.Apply(event)
+			}
+			if err := state.Apply(CommitsReturned{}).Check(StoreCondition{}); test.isReady {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, loss.Reason)
+			}
+			require.Equal(t, loss, *initial.Loss, "Apply changed its receiver")
+		})
+	}
+}
+
+func TestCheckNamesTheFirstObstacle(t *testing.T) {
+	state, damage := State{Loss: &Loss{Reason: "a file is damaged"}}, errors.New("the manifest is unreadable")
+	require.Equal(t, damage, state.Check(StoreCondition{Damage: damage, IsEmpty: true}))
+	require.ErrorContains(t, state.Check(StoreCondition{IsEmpty: true}), "first copy")
+	require.ErrorContains(t, state.Check(StoreCondition{}), "accept-loss")
+	require.ErrorContains(t, State{}.Check(StoreCondition{}), "catching up")
+}
