@@ -52,7 +52,7 @@ Run "meshdb demo" for a tour.`,
 		newSyncCommand(), newMembersCommand(), newBundleCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
-		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newBranchCommand(), newMergeCommand())
+		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
 	addGroup(root, "Maintenance", newBackupCommand(), newVerifyCommand(), newRepairCommand(), newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())
 	root.AddCommand(newVersionCommand())

@@ -129,7 +129,7 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 		if change.Action == ActionInsert {
 			before = nil
 		}
-		if len(before) > 1 && column.MergesByMax {
+		if len(before) > 1 && column.Policy == schema.PolicyMax {
 			cell.Before = encodeValue(column, merge.GetShownValue(column, before))
 		} else if len(before) > 0 {
 			cell.Before = encodeValue(column, before[0].Value)

@@ -68,6 +68,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/members", allowAccount, respond(s.listMembers)},
 
 		// The SQL engine enforces privileges on these.
+		{"GET", "/policies", allowAccount, s.requireReady(respond(s.listPolicies))},
 		{"GET", "/tables", allowAccount, s.requireReady(respond(s.listTables))},
 		{"POST", "/query", allowAccount, s.requireReady(s.answerQuery)},
 		{"POST", "/session", allowAccount, s.requireReady(s.runSession)},
@@ -86,6 +87,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/branches", allowAccount, s.requireReady(respond(s.listBranches))},
 		{"GET", "/branches/{name}/diff", s.allowReader, s.requireReady(respond(s.diffBranch))},
 
+		{"POST", "/policies", allowCaller("mesh_set_policy"), s.requireReady(respondToBody(s.setPolicy))},
 		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
 		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // the privilege depends on the body
 		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},

@@ -29,9 +29,10 @@ type Table struct {
 
 // TableColumn describes a column of a table.
 type TableColumn struct {
-	Name    string `json:"name"`
-	Type    string `json:"type"`
-	NotNull bool   `json:"not_null"`
+	Name    string        `json:"name"`
+	Type    string        `json:"type"`
+	NotNull bool          `json:"not_null"`
+	Policy  schema.Policy `json:"policy"`
 }
 
 // Reference describes a foreign key whose columns hold the primary key of a table.
@@ -67,7 +68,7 @@ func describeTable(table *schema.Table, counts store.TableCounts) Table {
 	}
 	for _, column := range table.Columns {
 		if !column.Hidden {
-			described.Columns = append(described.Columns, TableColumn{Name: column.Name, Type: column.Type.String(), NotNull: column.NotNull})
+			described.Columns = append(described.Columns, TableColumn{Name: column.Name, Type: column.Type.String(), NotNull: column.NotNull, Policy: column.Policy})
 		}
 	}
 	for _, position := range table.Primary.Positions {

@@ -295,7 +295,7 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
 			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]) &&
 				!b.row.IsLosing(b.table, column, version),
-			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && !column.MergesByMax,
+			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && column.Policy != schema.PolicyMax,
 			IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
 		})
 	}

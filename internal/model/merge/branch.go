@@ -176,7 +176,7 @@ func (p *Planner) recordLastValues(last *Row) {
 	}
 	p.visitCells(last, new(Row), func(column *schema.Column) {
 		values := last.GetRegister(column.ID)
-		if column.MergesByMax {
+		if column.Policy == schema.PolicyMax {
 			values = []Version{*findGreatest(column, values)}
 		}
 		if values, keepsVersions := p.applyReferences(column, values); !keepsVersions {

@@ -159,10 +159,10 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	register := versions
 	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 &&
 		(d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
-	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && !column.MergesByMax {
+	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && column.Policy != schema.PolicyMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
-	} else if isAgreed && column.MergesByMax {
+	} else if isAgreed && column.Policy == schema.PolicyMax {
 		versions = []Version{*findGreatest(column, versions)}
 	} else if isAgreed {
 		versions = versions[:1]
@@ -178,7 +178,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[content] = true
 		}
-		if column.MergesByMax && version.isRestoredGreatest() {
+		if column.Policy == schema.PolicyMax && version.isRestoredGreatest() {
 			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
 		}
 		if version.Column = column.ID; isAgreed || index == 0 && d.stamp.Kind != commit.KindResolution {

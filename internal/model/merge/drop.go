@@ -48,7 +48,7 @@ func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
 		return false
 	}
 	hasUnfit := isUnfit(column, register[0].Value) ||
-		column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool { return isUnfit(column, version.Value) })
+		column.Policy == schema.PolicyMax && slices.ContainsFunc(register, func(version Version) bool { return isUnfit(column, version.Value) })
 	_, showsImplied := r.findImpliedVersion(column)
 	return hasUnfit || showsImplied || r.IsDeleted() || r.IsSuppressed || r.isUpdateConflict(column, register)
 }

@@ -15,7 +15,7 @@ import (
 
 // mayHaveImpliedVersion is a fast test that findImpliedVersion can find one.
 func (r *Row) mayHaveImpliedVersion(column *schema.Column) bool {
-	return column.IsAdded && !column.MergesByMax && (column.IsAddedToGroup || len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn)
+	return column.IsAdded && column.HasUpdateConflicts() && (column.IsAddedToGroup || len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn)
 }
 
 // findImpliedVersion returns the version that competes with all stored ones of column, or nil. isShown is true if it outranks them.
@@ -168,7 +168,7 @@ func (v *Version) belongsToInsert(insert Version) bool {
 // markSeenInsert applies to the last write, an update of column. If that replaces what the row's only insert wrote, it must
 // compete with the same implied versions.
 func (b *writeBuilder) markSeenInsert(column *schema.Column) {
-	if !column.IsAdded || column.MergesByMax {
+	if !column.IsAdded || !column.HasUpdateConflicts() {
 		return
 	}
 	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(b.row.GetPresence(), b.row.GetGeneration())), func(version Version) bool {

@@ -71,7 +71,7 @@ func (d *Draft) showsInsert(source *Row, implied *Version, isHighest bool) bool 
 	for _, column := range d.table.Columns {
 		register, shown := source.GetRegister(column.ID), d.row.FindShown(d.table, column)
 		index := slices.IndexFunc(register, func(version Version) bool { return version.Dot == implied.Dot })
-		if shown != nil && index >= 0 && !column.MergesByMax && hasCompetingValues(column, register) {
+		if shown != nil && index >= 0 && column.HasUpdateConflicts() && hasCompetingValues(column, register) {
 			return HaveSameValue(column, shown.Value, register[index].Value)
 		}
 	}

@@ -117,7 +117,7 @@ func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 	switch shown := p.before.FindShown(p.table, column); {
 	case shown == nil:
 		return true
-	case column.MergesByMax:
+	case column.Policy == schema.PolicyMax:
 		return !HaveSameValue(column, version.Value, shown.Value)
 	default:
 		return version.GetID() != shown.GetID() && (version.competesWith(column, shown) || p.before.losesInGroup(p.table, column.Group, version.GetID()))
@@ -157,7 +157,7 @@ func (p *Planner) writeAboveLosers(column *schema.Column, values []Version, isLo
 	demoted := p.removeHighest(column, loserCount, func(loser Version) bool {
 		return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value)
 	})
-	if all := append(slices.Clip(values), demoted...); column.MergesByMax || column.Group != "" || hasCompetingValues(column, all) {
+	if all := append(slices.Clip(values), demoted...); column.Policy == schema.PolicyMax || column.Group != "" || hasCompetingValues(column, all) {
 		values, demoted = all, nil // or else writeValues would write them as one
 	}
 	p.writeValues(column, values, priority)

@@ -97,7 +97,7 @@ func GetShownValue(column *schema.Column, register []Version) value.Value {
 	switch {
 	case len(register) == 0:
 		return column.Fill
-	case column.MergesByMax:
+	case column.Policy == schema.PolicyMax:
 		return coerce(column, findGreatest(column, selectGeneration(register, register[0].Generation)).Value)
 	}
 	return coerce(column, register[0].Value)

@@ -128,7 +128,7 @@ func (p *Planner) revertEdits(target *rowEffect) {
 	isDeletedSince := p.row.IsDeleted() && !wasDeleted
 	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
 		prior := p.listPriorValues(target, column)
-		if !isDeletedSince && column.MergesByMax && len(prior) > 0 {
+		if !isDeletedSince && !column.HasUpdateConflicts() && len(prior) > 0 {
 			p.supersedeExpected(column.ID)
 			prior = p.skipRevertedValues(column, prior)
 		}

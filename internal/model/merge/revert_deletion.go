@@ -234,7 +234,7 @@ func (p *Planner) restoreDroppedCell(column *schema.Column, removed *Row, delete
 func (p *Planner) hadLostTo(column *schema.Column, version, prior *Version) bool {
 	if version.Priority == commit.Pending {
 		return !version.ReplacesDeleted
-	} else if column.MergesByMax || compareVersions(version, prior) < 0 {
+	} else if column.Policy == schema.PolicyMax || compareVersions(version, prior) < 0 {
 		return false
 	}
 	return !slices.ContainsFunc(p.getTimeline().records, func(record Supersession) bool {

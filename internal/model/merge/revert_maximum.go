@@ -7,17 +7,21 @@ import (
 	"meshdb/internal/model/schema"
 )
 
-// This file holds the rules for reverts in a column that merges by maximum, which has no conflict to hold a value.
+// This file holds the rules for reverts in a column with the policy max or latest, which has no conflict to hold a value.
 
 // skipRevertedValues returns the versions to put back in place of prior. If the commit that wrote them was reverted while a
 // later edit hid it, that revert left its own prior value as a pending version, which now takes effect.
 func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []Version {
 	register := selectGeneration(p.row.GetRegister(column.ID), p.generation)
-	if !column.MergesByMax || len(prior) == 0 || len(register) == 0 || register[0].Priority != commit.Pending {
+	if column.HasUpdateConflicts() || len(prior) == 0 || len(register) == 0 || register[0].Priority != commit.Pending {
 		return prior
 	}
 	for range register { // each version replaces prior at most once
-		replaced, _ := p.getTimeline().readSuperseded(findGreatest(column, prior).GetOrigin())
+		shown := &prior[0]
+		if column.Policy == schema.PolicyMax {
+			shown = findGreatest(column, prior)
+		}
+		replaced, _ := p.getTimeline().readSuperseded(shown.GetOrigin())
 		index := slices.IndexFunc(register, func(pending Version) bool {
 			return pending.Kind == commit.KindRevert && !pending.isRestoredGreatest() &&
 				slices.ContainsFunc(replaced.GetRegister(column.ID), func(version Version) bool { return version.GetOrigin() == pending.GetOrigin() })
@@ -33,7 +37,7 @@ func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []V
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions
 // before the row's removal. The greatest then keeps competing with concurrent edits; see findGreatest.
 func (p *Planner) isGreatestToRestore(column *schema.Column, prior []Version) bool {
-	if !column.MergesByMax || len(prior) == 0 {
+	if column.Policy != schema.PolicyMax || len(prior) == 0 {
 		return false
 	}
 	greatest, supersessionCount := findGreatest(column, prior), 0

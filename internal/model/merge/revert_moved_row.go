@@ -51,7 +51,7 @@ func (p *Planner) followsNewParent(version *Version, target *rowEffect) bool {
 // as an upsert does, so each such edit is a conflict, even if it arrives later.
 func (p *Planner) contestEditsUnderNewParent(target *rowEffect) {
 	for _, column := range p.table.Columns {
-		if target.changedParent != nil && p.row.IsShown() && column.IsStored && !column.MergesByMax && len(target.Written.GetRegister(column.ID)) == 0 {
+		if target.changedParent != nil && p.row.IsShown() && column.IsStored && column.HasUpdateConflicts() && len(target.Written.GetRegister(column.ID)) == 0 {
 			p.proposeEarlierValue(column, target)
 		}
 	}

@@ -19,7 +19,7 @@ func (r *Row) findShownIn(table *schema.Table, column *schema.Column, register [
 	case len(register) == 0 || showsImplied:
 		return nil
 	case len(register) == 1:
-	case column.MergesByMax:
+	case column.Policy == schema.PolicyMax:
 		return findGreatest(column, register)
 	case column.Group != "":
 		if split := r.findSplitWrite(column); split != nil {
@@ -90,7 +90,7 @@ func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Vers
 // competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
 // different rows, or if one was computed from the cell's previous value: two decrements must not count once.
 func (v *Version) competesWith(column *schema.Column, other *Version) bool {
-	if column.MergesByMax && v.Generation == other.Generation {
+	if !column.HasUpdateConflicts() && v.Generation == other.Generation {
 		return v.isOfOtherRow() != other.isOfOtherRow() && !HaveSameValue(column, v.Value, other.Value)
 	}
 	return v.Generation != other.Generation ||

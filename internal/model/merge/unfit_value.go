@@ -21,7 +21,7 @@ func isUnfit(column *schema.Column, stored value.Value) bool {
 
 // wasUnfitAtDrop reports whether an author of drop saw column under a type that the value to show of register does not fit.
 func wasUnfitAtDrop(drop *schema.Drop, column *schema.Column, register []Version) bool {
-	if !column.MergesByMax {
+	if column.Policy != schema.PolicyMax {
 		register = register[:min(1, len(register))]
 	}
 	return slices.ContainsFunc(drop.SeenTypes, func(seen schema.SeenType) bool {
@@ -41,7 +41,7 @@ func IsUnfitKey(column *schema.Column, shown value.Value) bool {
 
 // ListUnfitVersions returns the versions of column that the row could show if they fitted its type.
 func (r *Row) ListUnfitVersions(table *schema.Table, column *schema.Column) []Version {
-	if column.MergesByMax {
+	if column.Policy == schema.PolicyMax {
 		return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetRegister(column.ID), r.GetGeneration())), func(version Version) bool {
 			return !isUnfit(column, version.Value)
 		})

@@ -120,7 +120,7 @@ func (r *ValueReader) readRegisters(encoded []byte) (presence value.Value, gener
 				return nil, generation, true, nil
 			case id != previous:
 				values[position] = coerce(column, stored)
-			case column.MergesByMax || column.Group != "":
+			case column.Policy == schema.PolicyMax || column.Group != "":
 				return nil, generation, true, nil
 			}
 		}

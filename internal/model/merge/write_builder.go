@@ -50,7 +50,7 @@ func (b *writeBuilder) supersede(version *Version) {
 }
 
 func (b *writeBuilder) isComputed(position int) bool {
-	return slices.Contains(b.ComputedPositions, position) && !b.table.Columns[position].MergesByMax
+	return slices.Contains(b.ComputedPositions, position) && b.table.Columns[position].Policy != schema.PolicyMax
 }
 
 func (b *writeBuilder) addInsertedValues(values []value.Value) {
@@ -214,7 +214,7 @@ func (b *writeBuilder) supersedeAdopted(column *schema.Column, after []value.Val
 // supersedeGreater applies to a row with a collision. It adds references to the versions of a column that merges by maximum which
 // would hide written.
 func (b *writeBuilder) supersedeGreater(column *schema.Column, written value.Value) {
-	if b.requiredTags == nil || !column.MergesByMax {
+	if b.requiredTags == nil || column.Policy != schema.PolicyMax {
 		return
 	}
 	for _, version := range b.row.getCurrentRegister(column) {

@@ -40,7 +40,7 @@ func (t *tableState) compareColumnCreation(column *columnState, definition *Colu
 
 func (d *ColumnDefinition) isEquivalent(other *ColumnDefinition) bool {
 	return d.Name == other.Name && d.Type.Equals(other.Type) && d.NotNull == other.NotNull &&
-		d.AutoIncrement == other.AutoIncrement && d.Virtual == other.Virtual && d.Comment == other.Comment &&
+		d.AutoIncrement == other.AutoIncrement && d.Virtual == other.Virtual && d.Comment == other.Comment && d.getDeclaredPolicy() == other.getDeclaredPolicy() &&
 		d.Default.isEquivalent(other.Default) && d.OnUpdate.isEquivalent(other.OnUpdate) && d.Generated.isEquivalent(other.Generated)
 }
 
@@ -57,6 +57,7 @@ func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) 
 	mergeAttributeFunc(&merge, "ON UPDATE", &d.OnUpdate, expected.OnUpdate, desired.OnUpdate, Expression.isEquivalent)
 	mergeAttributeFunc(&merge, "expression", &d.Generated, expected.Generated, desired.Generated, Expression.isEquivalent)
 	mergeAttribute(&merge, "storage", &d.Virtual, expected.Virtual, desired.Virtual)
+	d.mergePolicy(&merge, expected, desired)
 	mergeAttribute(&merge, "comment", &d.Comment, expected.Comment, desired.Comment)
 	for _, attribute := range automaticAttributes {
 		if !attribute.fitsType(d, &previous) && !attribute.fitsType(d, desired) {

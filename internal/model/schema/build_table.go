@@ -94,8 +94,6 @@ func (b *builtTable) buildColumns() {
 		if match := groupPattern.FindStringSubmatch(column.Comment); match != nil && column.IsStored {
 			column.Group = match[1]
 			column.IsAddedToGroup = column.IsAdded && groupPattern.FindString(source.created.Comment) == match[0]
-		} else if column.IsStored && column.Type.HasOrderedKey() {
-			column.MergesByMax = column.OnUpdate.IsSet() || mergeByMaxPattern.MatchString(column.Comment)
 		}
 		if column.Drop != nil {
 			b.DroppedColumns = append(b.DroppedColumns, column)
@@ -112,6 +110,7 @@ func (b *builtTable) buildColumns() {
 		b.Columns = append(b.Columns, column)
 	}
 	b.groupReferenceColumns()
+	b.setPolicies()
 	inProgress := make([]bool, len(b.Columns))
 	for position, column := range b.Columns {
 		for topic, e := range map[string]*Expression{"default": &column.Default, "ON UPDATE": &column.OnUpdate} {
@@ -143,7 +142,7 @@ func (b *builtTable) groupReferenceColumns() {
 		group := append(groups, "foreign key "+foreignKey.definition.Name)[0]
 		for _, column := range b.Columns {
 			if slices.Contains(members, column) || slices.Contains(groups, column.Group) {
-				column.Group, column.MergesByMax = group, false
+				column.Group = group
 			}
 		}
 	}
@@ -212,7 +211,7 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 	parts := []any{subject}
 	for _, position := range positions {
 		column := t.Columns[position]
-		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.MergesByMax, column.generator.fingerprint)
+		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.Policy == PolicyMax, column.generator.fingerprint)
 		if column.IsAddedToGroup {
 			parts = append(parts, "added to group")
 		}

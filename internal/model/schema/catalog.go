@@ -116,7 +116,7 @@ type Column struct {
 	// stored values need Type.Coerce.
 	MayHoldOtherTypes bool
 	Group             string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
-	MergesByMax       bool   // from COMMENT 'mesh:merge=max' or ON UPDATE CURRENT_TIMESTAMP
+	Policy            Policy // the one in effect: the declared one, or else the default
 	Hidden            bool   // the primary key of a table declared without one
 	Drop              *Drop
 	// GroupMembers lists the live columns of Group, also for a dropped column.

@@ -48,6 +48,8 @@ type ColumnDefinition struct {
 	Generated     Expression `json:",omitzero"`
 	Virtual       bool       `json:",omitzero"` // only for display: no generated column is stored
 	Comment       string     `json:",omitzero"`
+	// DeclaredPolicy outranks an option in Comment; see policy.go.
+	DeclaredPolicy Policy `json:",omitzero"`
 }
 
 // ColumnOrder is the FIRST or AFTER clause of a column. The zero value puts a new column last and

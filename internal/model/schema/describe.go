@@ -142,7 +142,7 @@ func (d *ColumnDefinition) describe() string {
 	return quoteName(d.Name) + " " + d.Type.String() +
 		formatFlag(d.Generated.IsSet(), " AS ("+d.Generated.Text+")"+formatFlag(!d.Virtual, " STORED")) +
 		formatFlag(d.NotNull, " NOT NULL") + formatClause(" DEFAULT ", d.Default.Text) + formatClause(" ON UPDATE ", d.OnUpdate.Text) +
-		formatFlag(d.AutoIncrement, " AUTO_INCREMENT") + describeComment(d.Comment)
+		formatFlag(d.AutoIncrement, " AUTO_INCREMENT") + describeComment(d.FormatComment())
 }
 
 func (d *IndexDefinition) describe() string {

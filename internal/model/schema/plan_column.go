@@ -21,17 +21,17 @@ func (t *tableState) completeColumn(column *ColumnDefinition, previous *ColumnDe
 			return err
 		}
 	}
-	if column.Type != nil && !column.Type.HasOrderedKey() && mergeByMaxPattern.MatchString(column.Comment) &&
-		(column.Comment != previous.Comment || previous.Type.HasOrderedKey()) {
+	if column.Type != nil && !column.Type.HasOrderedKey() && column.getDeclaredPolicy() == PolicyMax &&
+		(previous.getDeclaredPolicy() != PolicyMax || previous.Type.HasOrderedKey()) {
 		return newError(ErrInvalidDefinition, "column %s cannot have mesh:merge=max, because values of the type %s have no order", column.Name, column.Type)
 	} else if column.Comment == previous.Comment {
 		return nil
 	}
 	// A misspelled option would otherwise go unnoticed until a merge did what it was meant to prevent.
 	options := optionPattern.FindAllString(column.Comment, -1)
-	if len(options) > 1 || len(options) == 1 && !groupPattern.MatchString(options[0]) && !mergeByMaxPattern.MatchString(options[0]) {
-		return newError(ErrInvalidDefinition, "the comment of column %s has %s; expected one of mesh:group=NAME and mesh:merge=max",
-			column.Name, strings.Join(options, " and "))
+	if len(options) > 1 || len(options) == 1 && !groupPattern.MatchString(options[0]) && !policyPattern.MatchString(options[0]) {
+		return newError(ErrInvalidDefinition, "the comment of column %s has %s; expected one of mesh:group=NAME and mesh:merge=%s",
+			column.Name, strings.Join(options, " and "), joinPolicies("|"))
 	}
 	return nil
 }
@@ -136,6 +136,7 @@ func (p *planner) completeColumnChange(table *tableState) error {
 func (p *planner) completeModifyColumn(table *tableState, column *columnState) error {
 	change, desired, expected := p.change, *p.change.NewColumn, table.showColumn(column.ColumnDefinition)
 	change.NewColumn, change.Expected.Column = &desired, &expected
+	desired.DeclaredPolicy, expected.DeclaredPolicy = desired.getDeclaredPolicy(), expected.getDeclaredPolicy()
 	desired.NotNull = desired.NotNull || table.isKeyColumn(column.id)
 	p.widenColumn(table.name.name, &desired, p.getModifiedWidth(table, column, &desired))
 	if err := getFirstError(table.completeColumn(&desired, &expected), table.bindOrder(&change.Order)); err != nil {

@@ -95,7 +95,7 @@ func TestColumnAttributes(t *testing.T) {
 	require.Equal(t, "a drug b seen changed twice once c mesh_row_id", strings.Join(names, " "))
 	require.Equal(t, "0 NULL x NULL NULL NULL NULL NULL NULL", strings.Join(fills, " "))
 	require.Equal(t, "order", table.GetColumn("drug").Group)
-	require.True(t, table.GetColumn("seen").MergesByMax && table.GetColumn("changed").MergesByMax)
+	require.True(t, table.GetColumn("seen").Policy == schema.PolicyMax && table.GetColumn("changed").Policy == schema.PolicyMax)
 	require.False(t, table.GetColumn("once").IsStored || table.Columns[8].IsStored)
 	require.True(t, table.Columns[8].Hidden)
 	require.Equal(t, []int{8}, table.Primary.Positions)

@@ -27,7 +27,7 @@ func isSameDrop(a, b *Drop) bool {
 
 func hasSameDroppedColumns(before, after *Table) bool {
 	return slices.EqualFunc(before.DroppedColumns, after.DroppedColumns, func(a, b *Column) bool {
-		return a.ID == b.ID && isSameDrop(a.Drop, b.Drop) && a.Type.Equals(b.Type) && a.MergesByMax == b.MergesByMax &&
+		return a.ID == b.ID && isSameDrop(a.Drop, b.Drop) && a.Type.Equals(b.Type) && a.Policy == b.Policy &&
 			slices.EqualFunc(a.GroupMembers, b.GroupMembers, func(left, right *Column) bool { return left.ID == right.ID })
 	})
 }
@@ -64,7 +64,7 @@ func needsColumnRebuild(before *Table, column *Column) bool {
 	old := before.Columns[position]
 	// Widening changes nothing, unless some value did not fit before.
 	isRetyped := !column.Type.Equals(old.Type) && (old.MayHoldOtherTypes || !column.Type.Contains(old.Type))
-	return isRetyped || column.NotNull != old.NotNull || column.Group != old.Group || column.MergesByMax != old.MergesByMax ||
+	return isRetyped || column.NotNull != old.NotNull || column.Group != old.Group || column.Policy != old.Policy ||
 		!bytes.Equal(column.WrittenFill, old.WrittenFill) || column.HasFillConflict != old.HasFillConflict || column.IsAddedToGroup != old.IsAddedToGroup ||
 		column.Generated.IsSet() && (column.generator.fingerprint != old.generator.fingerprint || !column.Type.Equals(old.Type))
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -135,7 +136,7 @@ func (d *ColumnDefinition) validate() error {
 	if d.AutoIncrement && getBigint(d.Type) == nil {
 		return newError(ErrInvalidDefinition, "AUTO_INCREMENT column %s must have an integer type", d.Name)
 	}
-	return getFirstError(validateName(d.Name), d.Default.validate(), d.OnUpdate.validate(), d.Generated.validate())
+	return getFirstError(validateName(d.Name), d.Default.validate(), d.OnUpdate.validate(), d.Generated.validate(), cmp.Or(d.DeclaredPolicy, PolicyConflict).validate())
 }
 
 func (d *IndexDefinition) validate() error {

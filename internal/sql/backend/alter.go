@@ -212,6 +212,7 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 		return err
 	}
 	a.keepKeyCollation(column, &definition)
+	definition.InheritPolicy(&column.ColumnDefinition)
 	err = a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, defineOrder(node.Order(a.ctx))))
 	if errors.Is(err, schema.ErrPrimaryKeyChange) {
 		return a.replacePrimaryKey(func(table *schema.TableDefinition) {

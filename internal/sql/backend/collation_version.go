@@ -20,9 +20,9 @@ const legacyCollationOption = "mesh:collation_version=1"
 
 func formatColumnComment(column *schema.Column) string {
 	if !column.Type.HasLegacyCollation() {
-		return column.Comment
+		return column.FormatComment()
 	}
-	return appendCommentOption(column.Comment, legacyCollationOption)
+	return appendCommentOption(column.FormatComment(), legacyCollationOption)
 }
 
 func appendCommentOption(comment, option string) string {

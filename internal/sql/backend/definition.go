@@ -98,6 +98,7 @@ func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.Colla
 		return definition, err
 	}
 	applyCollationOption(&definition)
+	definition.ApplyPolicyOption()
 	if definition.Default, err = defineExpression(ctx, column.Default); err != nil {
 		return definition, err
 	}

@@ -48,6 +48,11 @@ var systemTables = map[string]systemTableDefinition{
 		countRows: func(view *store.View) uint64 { return uint64(view.GetTotalCounts().Conflicts) },
 		readRows:  conflictSearch{}.readRows,
 	},
+	"mesh_policies": {
+		columns:   sql.Schema{{Name: "id", Type: nameType}, {Name: "table_name", Type: nameType}, {Name: "column_name", Type: nameType}, {Name: "policy", Type: nameType}},
+		countRows: func(view *store.View) uint64 { return uint64(len(history.ListPolicies(view.GetCatalog()))) },
+		readRows:  readPolicies,
+	},
 }
 
 // yieldOne returns the result of a lookup by ID as a sequence, which is empty if there is no such ID.
@@ -91,6 +96,19 @@ func convertCommit(commit history.Commit) (sql.Row, error) {
 		commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
 		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
 	}, nil
+}
+
+// readPolicies leaves out the tables that the account cannot read. An ID has the form database.table.column.
+func readPolicies(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
+	return func(yield func(sql.Row, error) bool) {
+		for _, listed := range history.ListPolicies(view.GetCatalog()) {
+			name := listed.Database + "." + listed.Table + "." + listed.Column
+			if (id == nil || strings.EqualFold(*id, name)) && ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(listed.Database, branchName), listed.Table) &&
+				!yield(sql.Row{name, listed.Table, listed.Column, string(listed.Policy)}, nil) {
+				return
+			}
+		}
+	}
 }
 
 // conflictSearch says which rows and columns of mesh_conflicts a plan needs.

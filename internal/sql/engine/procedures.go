@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/storage/store"
 )
@@ -68,6 +69,7 @@ var procedures = map[string]procedure{
 		1, 2, resolutionColumns, (*procedureCall).resolveAll,
 	},
 	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
+	"mesh_set_policy":     {"table, column, policy", 3, 3, defineCommitColumns(), (*procedureCall).setPolicy},
 	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
 	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
 	"mesh_branch_delete":  {"name [, '--force']", 1, 1, branchColumns, (*procedureCall).deleteBranch},
@@ -227,6 +229,20 @@ func (c *procedureCall) eraseDropped() ([]sql.Row, error) {
 	}
 	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
 		return history.EraseDropped(c.ctx, target, tableName, c.options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result, c.branchName)
+}
+
+func (c *procedureCall) setPolicy() ([]sql.Row, error) {
+	desired := history.ColumnPolicy{Database: c.databaseName, Table: c.arguments[0], Column: c.arguments[1], Policy: schema.Policy(c.arguments[2])}
+	if databaseName, tableName, isQualified := strings.Cut(desired.Table, "."); isQualified {
+		desired.Database, desired.Table = databaseName, tableName
+	}
+	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
+		return history.SetPolicy(c.ctx, target, desired, c.options)
 	})
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/statesync"
@@ -140,7 +141,7 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 				base.Versions[id].IsShown() && slices.Equal(base.Versions[id].GetValue(work.Catalog.Tables[id.Table], column), values[position]) {
 				continue
 			}
-			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax,
+			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.Policy == schema.PolicyMax,
 				"%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
 		}
 	}

@@ -79,7 +79,7 @@ func (r *replica) checkPriorValues(target *commit.Commit, revert causal.Dot) {
 		id := original.Holders[key][0]
 		for _, column := range reverted.Catalog.Tables[id.Table].Columns {
 			prior := original.Versions[id][column.ID]
-			if len(prior) == 0 || column.MergesByMax ||
+			if len(prior) == 0 || column.Policy == schema.PolicyMax ||
 				slices.ContainsFunc(changed.Versions[id][column.ID], func(kept reference.Version) bool { return kept.ID == prior[0].ID }) {
 				continue
 			}
@@ -123,7 +123,7 @@ func isHiddenAndHeld(table *schema.Table, column *schema.Column, version referen
 	if before.IsShown() && shown != nil && shown.ID == version.ID {
 		return false
 	}
-	return column.MergesByMax && !isOfPreviousRow || slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
+	return column.Policy == schema.PolicyMax && !isOfPreviousRow || slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
 		// A row that gets its key back has a new generation, and shows its edits again.
 		isResumed := isOfPreviousRow && held.Generation > before[commit.PresenceColumn][0].Generation
 		isCopy := held.Origin == cmp.Or(version.Origin, version.ID.Dot) && slices.Equal(held.Value, version.Value) && (isResumed || held.Priority == commit.Pending)

@@ -66,6 +66,7 @@ func convertColumn(parsed *sqlparser.ColumnDefinition) (schema.ColumnDefinition,
 	}
 	if parsed.Type.Comment != nil {
 		column.Comment = string(parsed.Type.Comment.Val)
+		column.ApplyPolicyOption()
 	}
 	sqlType, err := types.ColumnTypeToType(&parsed.Type)
 	if err == nil {

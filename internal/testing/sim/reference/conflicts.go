@@ -67,7 +67,7 @@ func withoutImpliedFill(column *schema.Column) *schema.Column {
 func (r Row) hidesValue(column *schema.Column) bool {
 	_, showsFill := r.findImpliedFill(&schema.Table{Columns: column.GroupMembers}, column)
 	return showsFill || slices.ContainsFunc(r[column.ID], func(version Version) bool {
-		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.MergesByMax && isUnfit(column, version) || r.isLosing(new(schema.Table), withoutImpliedFill(column), version)
+		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.Policy == schema.PolicyMax && isUnfit(column, version) || r.isLosing(new(schema.Table), withoutImpliedFill(column), version)
 	})
 }
 
@@ -80,7 +80,7 @@ func (r Row) isUndecided(drop *schema.Drop, column *schema.Column) bool {
 	isHidden := r.hidesValue(column)
 	for _, seen := range drop.SeenTypes {
 		for index, version := range r[column.ID] {
-			if seen.Column == column.ID && (index == 0 || column.MergesByMax) {
+			if seen.Column == column.ID && (index == 0 || column.Policy == schema.PolicyMax) {
 				_, fits := seen.Type.Coerce(version.Value)
 				isHidden = isHidden || !fits
 			}
@@ -159,7 +159,7 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 		_, fits := column.Type.Coerce(values[position])
 		isUnfitKey := slices.Contains(table.Primary.Positions, position) && !column.Type.IsString() && !fits
 		if isUnfitKey || shown == nil && column.HasFillConflict || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
-			return isUnfit(column, version) && (column.MergesByMax || shown != nil && shown.ID == version.ID)
+			return isUnfit(column, version) && (column.Policy == schema.PolicyMax || shown != nil && shown.ID == version.ID)
 		}) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
 		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {

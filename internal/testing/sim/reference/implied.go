@@ -25,7 +25,7 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 }
 
 func (r Row) canHaveImpliedFill(column *schema.Column) bool {
-	return column.IsAdded && !column.MergesByMax &&
+	return column.IsAdded && column.HasUpdateConflicts() &&
 		slices.ContainsFunc(r.listCurrent(column), func(version Version) bool { return !haveSameValue(column, version.Value, column.WrittenFill) })
 }
 

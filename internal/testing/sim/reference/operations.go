@@ -142,7 +142,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
 				})
 				shown, _ := column.Type.Coerce(version.Value)
-				isGreater := column.MergesByMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
+				isGreater := column.Policy == schema.PolicyMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
 				return (isGreater || b.mayReplace(version)) && (b.isShown(column, version) || !isNullReference && b.isRepeatedBy(column, version, after))
 			})
 			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.

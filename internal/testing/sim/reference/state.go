@@ -202,7 +202,7 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	if len(candidates) == 0 {
 		return nil
 	}
-	if highest := candidates[0]; column.MergesByMax {
+	if highest := candidates[0]; column.Policy == schema.PolicyMax {
 		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
 			isBelowEdit := version.Priority < highest.Priority || version.IsPriorValue && highest.Writer.Kind == commit.KindMerge
 			return version.Writer.Kind == commit.KindSchema && isBelowEdit ||
@@ -264,7 +264,7 @@ func (r Row) isLosing(table *schema.Table, column *schema.Column, version Versio
 }
 
 func competes(column *schema.Column, left, right Version) bool {
-	return !column.MergesByMax && (!haveSameValue(column, left.Value, right.Value) ||
+	return column.HasUpdateConflicts() && (!haveSameValue(column, left.Value, right.Value) ||
 		(left.IsComputed || right.IsComputed) && cmp.Or(left.Origin, left.ID.Dot) != cmp.Or(right.Origin, right.ID.Dot))
 }
 

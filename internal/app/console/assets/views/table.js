@@ -13,6 +13,7 @@ import { buildURL } from '../navigation.js';
 import { getRowParameters, renderResultSet } from '../records.js';
 import { findTable } from '../row-loader.js';
 import { buildSearchCondition, quoteIdentifier } from '../sql.js';
+import { renderPolicies } from './policies.js';
 import { buildPageClauses, buildPageURL, buildPositionCondition, listPageLinks, pageSize } from './table-pages.js';
 
 const maxSearchLength = 200;
@@ -96,5 +97,6 @@ export async function renderTableView({ parameters, signal }) {
       renderPagination(search ? `Matches ${range}` : `${range} of ${table.row_count.toLocaleString()}`,
         listPageLinks(table, parameters, rows, result.truncated ?? false, offset)),
     ],
+    renderPolicies(table, !branch && canCall('mesh_set_policy')),
   ];
 }
