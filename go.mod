@@ -33,6 +33,8 @@ require (
 	gopkg.in/src-d/go-errors.v1 v1.0.0
 )
 
+require github.com/sergi/go-diff v1.4.0
+
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -24,6 +24,7 @@ A conflict that has changed since this account last listed it is refused.
 Actions:
   keep      what the tables show stands
   choose    VERSION wins: an ID from "meshdb conflicts", or in bulk a commit ID, by default that of --commit
+  combine   a JSON or text value gets the changes of all versions, by object key or by line, unless they overlap
   restore   bring back the deleted row or the missing parent
   delete    delete the listed row
   separate  the concurrent insert that wrote VERSION becomes a row of its own, with its children. KEY is its new primary

@@ -17,6 +17,11 @@ func IsKnownAncestor(ctx context.Context, view *store.View, earlier, later causa
 	return ancestors.Covers(earlier), err
 }
 
+// FindAncestors returns the commits on which the retained headers show that later depends.
+func FindAncestors(ctx context.Context, view *store.View, later causal.Dot) (*causal.CommitSet, error) {
+	return findAncestors(ctx, view, later, causal.Dot{Epoch: later.Epoch, Sequence: later.Sequence + 1})
+}
+
 // findAncestors returns the commits on which the retained headers show that later depends. It stops once those include earlier.
 func findAncestors(ctx context.Context, view *store.View, later, earlier causal.Dot) (*causal.CommitSet, error) {
 	graph := view.Store.GetGraph()

@@ -103,7 +103,7 @@ interface RowHistory extends RowName {
   versions: (RowEffect & { commit: Commit })[];
 }
 
-type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete' | 'separate';
+type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete' | 'separate' | 'combine';
 interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean; rewritten_by?: string }
 
 interface Version extends Origin {
@@ -148,7 +148,7 @@ interface ConflictListing { conflicts: Conflict[]; conflict_count: number }
 
 interface Branch { name: string; creator?: string; base_time: string; unmerged_commit_count: number; can_merge: boolean; can_replace: boolean }
 
-interface TableColumn { name: string; type: string }
+interface TableColumn { name: string; type: string; policy: string }
 
 interface Table {
   database: string;

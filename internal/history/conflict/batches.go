@@ -92,8 +92,8 @@ const jointBatchIndex = -1
 func resolveSelected(
 	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]selectedConflict, error),
 ) (result Result, err error) {
-	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate}, request.Action) {
-		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore, delete or separate", request.Action)
+	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate, ActionCombine}, request.Action) {
+		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore, delete, separate or combine", request.Action)
 	}
 	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, hasChanged: true}
 	for plan.hasChanged && err == nil {

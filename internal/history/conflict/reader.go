@@ -60,6 +60,8 @@ func (c *openConflict) listActions() []Action {
 		return []Action{ActionKeep, ActionSeparate, ActionDelete}
 	case c.Kind == merge.ConflictDelete && c.Table.Drop != nil:
 		return []Action{ActionKeep}
+	case c.Kind == merge.ConflictUpdate && merge.CanCombine(c.getColumn()):
+		return []Action{ActionKeep, ActionChoose, ActionCombine, ActionDelete}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}
 	case c.detail != nil && c.detail.hasOtherParent:

@@ -45,6 +45,8 @@ type resolution struct {
 	dropObservers map[causal.Dot]func(causal.Dot) bool
 	// ancestry holds the results of history.IsKnownAncestor.
 	ancestry map[[2]causal.Dot]bool
+	// baseAncestors holds the results of history.FindAncestors.
+	baseAncestors map[causal.Dot]*causal.CommitSet
 	// arrivals is nil until it is needed.
 	arrivals *retentionclock.ArrivalOrder
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
@@ -83,7 +85,7 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		records: map[derive.RowID]*draftRecord{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
-		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{},
+		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{}, baseAncestors: map[causal.Dot]*causal.CommitSet{},
 		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverer{}, inferred: map[string]causal.Coverer{}},
 	}
 	r.memory = history.NewMemoryCharge(r.view, fewerConflictsAdvice)

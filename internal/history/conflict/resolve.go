@@ -27,6 +27,8 @@ const (
 	ActionDelete  Action = "delete"  // the listed row is deleted
 	// ActionSeparate makes the insert that wrote Request.Version a row of its own, under Request.Key.
 	ActionSeparate Action = "separate"
+	// ActionCombine gives a JSON or text cell the changes of all its versions.
+	ActionCombine Action = "combine"
 )
 
 // Request says how to resolve conflicts.
@@ -167,7 +169,7 @@ func (r *resolution) checkAction(open *openConflict) error {
 		if err := r.loadDetailUnlessOrphaned(open); err != nil {
 			return err
 		}
-	} else if r.request.Action == ActionSeparate {
+	} else if r.request.Action == ActionSeparate || r.request.Action == ActionCombine {
 		if err := r.loadDetail(open); err != nil {
 			return err
 		}
@@ -179,6 +181,8 @@ func (r *resolution) checkAction(open *openConflict) error {
 	reason := "does not fit its kind"
 	if r.request.Action == ActionKeep {
 		reason = "would leave the constraint broken"
+	} else if r.request.Action == ActionCombine {
+		reason = "needs edits of one JSON or text value that is in no key or group"
 	}
 	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",
 		open.getID(), open.Kind, r.request.Action, reason, strings.Trim(strings.ReplaceAll(fmt.Sprint(actions), " ", " or "), "[]"))
@@ -208,6 +212,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return err
 	case action == ActionSeparate:
 		return r.separate(open, row)
+	case action == ActionCombine:
+		return r.combineVersions(open, row)
 	case open.Kind == merge.ConflictForeignKey && action == ActionRestore:
 		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), row.id)
 	case action == ActionDelete && open.Table.Drop != nil:

@@ -3,6 +3,7 @@
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
 import { renderRowLink, renderValue, renderValues } from '../records.js';
+import { combination } from './resolution.js';
 
 /** @import { DescribedRow } from '../row-loader.js' */
 /** @import { Resolution } from './resolution.js' */
@@ -145,7 +146,9 @@ function describeUpdate(conflict) {
   const explanation = versions.some(({ computed }) => computed)
     ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits. If none is right, correct it in your application first.`
     : `Separate edits gave ${conflict.column_name} different values. Choose the right one.`;
-  return { explanation, sides, resolutions: [] };
+  // Edits of a value that has one line, and is no object, always overlap.
+  const isCombinable = conflict.actions.includes('combine') && versions.some(({ value }) => /^\{|\n/.test(String(value)));
+  return { explanation, sides, resolutions: isCombinable ? [combination] : [] };
 }
 
 /**

@@ -7,10 +7,16 @@ import { formatCount, formatRowName } from '../format.js';
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
 /** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
 
+/** @type {Resolution} */
+export const combination = {
+  action: 'combine', label: 'Combine the edits', effect: 'The value will have the changes of every edit. That is possible if they changed different lines, or different keys of a JSON object.',
+};
+
 /** @type {Resolution[]} */
 export const bulkResolutions = [
   { action: 'keep', label: 'Keep what is shown', effect: 'The tables will stay as they are, and the competing edits will be discarded.' },
   { action: 'choose', label: 'Use this commit’s values', effect: 'Each cell will take the value that the commit wrote.' },
+  combination,
   { action: 'restore', label: 'Restore deleted data', effect: 'The deleted rows, missing parent rows or dropped columns will return.' },
   { action: 'delete', label: 'Delete the rows', effect: 'The row of each conflict will be deleted, with any rows that are set to be deleted along with it.' },
 ];

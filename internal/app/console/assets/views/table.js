@@ -1,6 +1,6 @@
 // One page of a table's rows. It reads with SQL, so the account's privileges apply.
 
-import { account } from '../account.js';
+import { account, canCall } from '../account.js';
 import { callAPI, listTables, parseJSON } from '../api.js';
 import {
   parseOffset, renderDownloadButton, renderEmptyState, renderField, renderFilterForm, renderHeader, renderLink,
