@@ -148,7 +148,7 @@ interface ConflictListing { conflicts: Conflict[]; conflict_count: number }
 
 interface Branch { name: string; creator?: string; base_time: string; unmerged_commit_count: number; can_merge: boolean; can_replace: boolean }
 
-interface TableColumn { name: string; type: string; policy: string }
+interface TableColumn { name: string; type: string; policy?: string }
 
 interface Table {
   database: string;

@@ -179,9 +179,10 @@ func (r *resolution) checkAction(open *openConflict) error {
 		return nil
 	}
 	reason := "does not fit its kind"
-	if r.request.Action == ActionKeep {
+	switch r.request.Action {
+	case ActionKeep:
 		reason = "would leave the constraint broken"
-	} else if r.request.Action == ActionCombine {
+	case ActionCombine:
 		reason = "needs edits of one JSON or text value that is in no key or group"
 	}
 	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",

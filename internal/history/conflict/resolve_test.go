@@ -36,7 +36,7 @@ func findVersion(t *testing.T, open conflict.Conflict, expected any) string {
 // Every action either closes a conflict, and then its revert reopens it, or is refused without a commit.
 func TestEveryActionOnEveryKind(t *testing.T) {
 	allowed := map[string][]conflict.Action{
-		"update": {"keep", "choose", "delete"}, "delete": {"keep", "restore", "delete"}, "foreign_key": {"restore", "delete"},
+		"update": {"keep", "choose", "combine", "delete"}, "delete": {"keep", "restore", "delete"}, "foreign_key": {"restore", "delete"},
 		"unique": {"delete"}, "check": {"delete"}, "schema": {"keep", "restore", "delete"},
 	}
 	for kind, actions := range allowed {

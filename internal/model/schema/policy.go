@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/model/value"
 )
 
 // Policy says how concurrent edits of a column merge. The strings are part of the disk and wire formats.
@@ -73,10 +75,23 @@ func (d *ColumnDefinition) ApplyPolicyOption() {
 }
 
 // InheritPolicy gives d, which replaces previous, the policy of previous, unless its comment declares a policy or a group.
-func (d *ColumnDefinition) InheritPolicy(previous *ColumnDefinition) {
-	if parseCommentPolicy(d.Comment) == "" && !groupPattern.MatchString(d.Comment) {
-		d.DeclaredPolicy = previous.getDeclaredPolicy()
+// If that policy does not fit the type of d, it is returned instead.
+func (d *ColumnDefinition) InheritPolicy(previous *ColumnDefinition) (removed Policy) {
+	switch policy := previous.getDeclaredPolicy(); {
+	case parseCommentPolicy(d.Comment) != "" || groupPattern.MatchString(d.Comment):
+	case !policy.fitsType(d.Type):
+		return policy
+	default:
+		d.DeclaredPolicy = policy
 	}
+	return ""
+}
+
+func (p Policy) fitsType(columnType *value.Type) bool {
+	if p == PolicySum {
+		return getBigint(columnType) != nil || types.IsDecimal(columnType.GetSQLType())
+	}
+	return p != PolicyMax || columnType.HasOrderedKey()
 }
 
 // FormatComment returns the comment that declares d with its policy, as a dump needs it.
@@ -121,9 +136,9 @@ func (c *Column) checkPolicy(policy Policy) error {
 		return c.newPolicyError(policy, "it is in the primary key")
 	case c.Group != "":
 		return c.newPolicyError(policy, "it is in the group "+c.Group)
-	case policy == PolicyMax && !c.Type.HasOrderedKey():
+	case policy == PolicyMax && !policy.fitsType(c.Type):
 		return c.newPolicyError(policy, "values of the type "+c.Type.String()+" have no order")
-	case policy == PolicySum && getBigint(c.Type) == nil && !types.IsDecimal(c.Type.GetSQLType()):
+	case !policy.fitsType(c.Type):
 		return c.newPolicyError(policy, "its type "+c.Type.String()+" is no integer or DECIMAL type")
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
@@ -212,7 +213,9 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 		return err
 	}
 	a.keepKeyCollation(column, &definition)
-	definition.InheritPolicy(&column.ColumnDefinition)
+	if removed := definition.InheritPolicy(&column.ColumnDefinition); removed != "" {
+		a.ctx.Warn(mysql.ERUnknownError, "column %s loses the policy %s, which does not fit the type %s", column.Name, removed, definition.Type)
+	}
 	err = a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, defineOrder(node.Order(a.ctx))))
 	if errors.Is(err, schema.ErrPrimaryKeyChange) {
 		return a.replacePrimaryKey(func(table *schema.TableDefinition) {

@@ -27,7 +27,7 @@ function confirmPolicy(table, column, policy) {
 
 /** @param {Table} table @param {boolean} isEditable */
 export function renderPolicies(table, isEditable) {
-  const fields = table.columns.filter(({ name }) => !table.primary_key.includes(name)).map(({ name, policy }) => {
+  const fields = table.columns.filter(({ name }) => !table.primary_key.includes(name)).map(({ name, policy = 'conflict' }) => {
     const select = renderSelect(`policy-${name}`, Object.entries(policyEffects).map(([option, effect]) => [option, `${option}: ${effect}`]), policy);
     select.disabled = !isEditable;
     select.addEventListener('change', () => {
