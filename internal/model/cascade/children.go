@@ -124,30 +124,6 @@ func (c *childIndex) addDeletedChild(key *schema.ForeignKey, last *merge.Row, to
 	return err
 }
 
-// addLegacyDetachment adds child under the reference that null, which names no parent, replaced. Formats 1 to 3 wrote each NULL like that.
-func (r *Restoration) addLegacyDetachment(key *schema.ForeignKey, record *merge.Record, null *merge.Version, child removedChild, found *childIndex) error {
-	history, err := r.source.GetHistory(key.Child.ID, record.BirthKey, record)
-	if err != nil {
-		return err
-	}
-	timeline, cause := merge.NewTimeline(record, history), null.GetNullOrigin()
-	if replaced := timeline.ReadReplacedRow(null); len(replaced.GetRegister(null.Column)) > 0 {
-		slices.Reverse(replaced.Versions)
-		prior := record.SelectRow(null.Generation).WithLastValues(replaced.Versions)
-		values, err := new(merge.Projection).GetHiddenValues(key.Child, record.BirthKey, prior)
-		found.addChild(key, cause, EncodeReference(key, values), prior.GetReferenceMarks(key.Child, key.ChildIndex, record.BirthKey), child)
-		return err
-	}
-	subjects := null.ListClearedSubjects(key)
-	for _, subject := range subjects {
-		found.addRemoval(removal{cause: cause, identity: subject}, child)
-	}
-	if subjects == nil && (timeline.HasRecord(cause) || r.source.IsPruned(cause)) {
-		found.unknownCauses[cause] = found.unknownCauses[cause] || timeline.HasRecord(cause)
-	}
-	return nil
-}
-
 func (r *Restoration) addKeyReuses(key *schema.ForeignKey, timeline *merge.Timeline, found *childIndex) error {
 	record := timeline.GetRow()
 	for _, reuse := range record.GetPresence() {

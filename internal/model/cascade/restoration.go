@@ -122,21 +122,6 @@ func (r *Restoration) addRow(table *schema.Table, id merge.RowID, isMissingParen
 	}
 }
 
-// AddMovedChildren adds the children that were removed with a row of the record at sourceKey. A key update of format 3 has copied that
-// row to moved, whose merge.Row.ListSources is sources.
-func (r *Restoration) AddMovedChildren(table *schema.Table, sourceKey []byte, sources []uint32, moved *Parent) {
-	r.steps = append(r.steps, func() error {
-		timeline, err := r.readTimeline(table, sourceKey)
-		if err != nil {
-			return err
-		}
-		return r.visitChildren(table, &removedParent{
-			Parent: moved, identities: timeline.IdentifyMovedRow(sources), contents: [][]value.Value{moved.Values},
-			tombstone: &merge.Tombstone{Causes: timeline.ListRemovalsOfMovedRows()},
-		})
-	})
-}
-
 // Run visits the rows that were added, and all that follow from them.
 func (r *Restoration) Run() (err error) {
 	for len(r.steps)+len(r.lastSteps) > 0 && err == nil {

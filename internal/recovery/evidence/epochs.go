@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/migration"
 	"meshdb/internal/storage/store"
 )
 
@@ -98,8 +99,8 @@ func (e *Evidence) ScanEpochs(ctx context.Context, directory damage.Directory) (
 		}
 		value := entry.Value
 		if target.Kind == kv.FormatKey[0] && bytes.Equal(target.GetKey(key), kv.FormatKey) {
-			e.InitialFormatVersion = store.DecodeInitialFormatVersion(value)
-			e.FormatVersion = max(e.FormatVersion, store.DecodeFormatVersion(value))
+			format, _ := migration.DecodeFormat(value) // a newer format can have further fields
+			e.InitialFormatVersion, e.FormatVersion = format.InitialVersion, max(e.FormatVersion, format.Version)
 		}
 		switch target {
 		case kv.EpochSpace:

@@ -2,7 +2,6 @@ package derive
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -98,14 +97,4 @@ func (f *RowUpdater) collectRow(key []byte, row *merge.Record, expired causal.Co
 		}
 		return nil
 	})
-}
-
-// SplitArchivePart returns the keys and values that replace a part of format 1, which has no bound on its size.
-func SplitArchivePart(key, encoded []byte) *kv.Run {
-	var split kv.Run
-	rowKey := slices.Clip(GetArchivedRowKey(key))
-	for index, part := range merge.SplitHistory(encoded, ArchivePartBytes) {
-		split.Add(binary.BigEndian.AppendUint64(rowKey, binary.BigEndian.Uint64(key[len(rowKey):])+uint64(index)), part)
-	}
-	return &split
 }

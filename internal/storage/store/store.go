@@ -24,6 +24,7 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/migration"
 	"meshdb/internal/storage/retentionclock"
 )
 
@@ -33,7 +34,7 @@ type Store struct {
 	database *kv.DB
 	epochs   *epochstore.Live
 	graph    *causal.Graph // of epochs
-	format   formatRecord
+	format   migration.Format
 	// migratedFormatVersion is the result of GetMigratedFormatVersion.
 	migratedFormatVersion uint64
 

@@ -1,9 +1,12 @@
-package store
+package migration
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -14,19 +17,26 @@ import (
 
 func TestMigrationSplitsALongArchivePartOnce(t *testing.T) {
 	t.Parallel()
-	opened, err := Open(Options{Directory: "store", Node: "server", FileSystem: vfs.NewMem()})
+	database, err := kv.Open(kv.Options{Directory: "store", FileSystem: vfs.NewMem(), Logger: slog.Default()}, nil)
 	require.NoError(t, err)
-	defer opened.Close()
+	defer database.Close()
+	opened := &Target{Database: database, CommitDurably: func(writes ...func(*pebble.Batch) error) error {
+		batch := database.NewBatch()
+		for _, write := range writes {
+			require.NoError(t, write(batch))
+		}
+		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	}}
 	var history merge.History
 	for index := range 10 {
 		history.Add(merge.Supersession{Versions: []merge.Version{{Value: value.FromBytes(bytes.Repeat([]byte{byte(index)}, 10<<10))}}})
 	}
 	target := kv.GetArchiveSpace(7)
-	require.NoError(t, opened.database.Set(target.GetKey([]byte("row12345678")), history.Append(nil), nil))
+	require.NoError(t, database.Set(target.GetKey([]byte("row12345678")), history.Append(nil), nil))
 	for range 2 {
 		require.NoError(t, splitLongArchiveParts(opened, nil))
 		var parts [][]byte
-		require.NoError(t, kv.State{Snapshot: opened.database}.ScanPrefix(target, []byte("row"), func(_, part []byte) error {
+		require.NoError(t, kv.State{Snapshot: database}.ScanPrefix(target, []byte("row"), func(_, part []byte) error {
 			parts = append(parts, bytes.Clone(part))
 			return nil
 		}))

@@ -1,8 +1,9 @@
-package store
+package migration
 
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"unique"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,8 +14,8 @@ import (
 )
 
 // locateEpochs gives each epoch its path and position. It ignores the locations that an interrupted run wrote, and computes the same again.
-func locateEpochs(s *Store, completion *pebble.Batch) error {
-	source, recordCount := kv.State{Snapshot: s.database}, 0
+func locateEpochs(t *Target, completion *pebble.Batch) error {
+	source, recordCount := kv.State{Snapshot: t.Database}, 0
 	if err := source.ScanPrefix(kv.EpochSpace, nil, func(_, _ []byte) error { recordCount++; return nil }); err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func locateEpochs(s *Store, completion *pebble.Batch) error {
 	if err != nil {
 		return kv.MarkCorrupt(err)
 	}
-	err = s.writeInBatches(func(set epochstore.Setter) error {
+	err = t.writeInBatches(func(set epochstore.Setter) error {
 		return errors.Join(epochstore.WriteRecords(extension, set), epochstore.WriteBlocks(extension, set))
 	})
 	// The list of all epochs under kv.CollectedKey only lets a collection skip rows, and the next one writes a commit set.
@@ -38,16 +39,16 @@ func locateEpochs(s *Store, completion *pebble.Batch) error {
 }
 
 // writeInBatches durably commits the keys that write sets, in batches of bounded size.
-func (s *Store) writeInBatches(write func(epochstore.Setter) error) error {
+func (t *Target) writeInBatches(write func(epochstore.Setter) error) error {
 	const maxBatchBytes = 4 << 20
-	pending := s.database.NewBatch()
+	pending := t.Database.NewBatch()
 	defer pending.Close()
 	commitPending := func() error {
 		defer pending.Reset()
-		return s.commitDurably(func(batch *pebble.Batch) error { return batch.Apply(pending, nil) })
+		return t.CommitDurably(func(batch *pebble.Batch) error { return batch.Apply(pending, nil) })
 	}
 	err := write(func(target kv.Space, key, value []byte) error {
-		if err := pending.Set(target.GetKey(key), value, nil); err != nil || pending.Len() < min(maxBatchBytes, s.options.StepBytes) {
+		if err := pending.Set(target.GetKey(key), value, nil); err != nil || pending.Len() < min(maxBatchBytes, t.MaxBatchBytes) {
 			return err
 		}
 		return commitPending()
@@ -59,11 +60,11 @@ func (s *Store) writeInBatches(write func(epochstore.Setter) error) error {
 }
 
 // moveConfirmedEpochs moves the wholly confirmed epochs out of kv.UnconfirmedSpace, which each start reads.
-func moveConfirmedEpochs(s *Store, batch *pebble.Batch) error {
-	return kv.State{Snapshot: s.database}.ScanPrefix(kv.UnconfirmedSpace, nil, func(key, confirmed []byte) error {
-		if binary.BigEndian.Uint64(confirmed) != whollyConfirmed {
+func moveConfirmedEpochs(t *Target, batch *pebble.Batch) error {
+	return kv.State{Snapshot: t.Database}.ScanPrefix(kv.UnconfirmedSpace, nil, func(key, confirmed []byte) error {
+		if binary.BigEndian.Uint64(confirmed) != math.MaxUint64 {
 			return nil
 		}
-		return writeConfirmation(batch, causal.Epoch(binary.BigEndian.Uint64(key)), whollyConfirmed)
+		return errors.Join(batch.Delete(kv.UnconfirmedSpace.GetKey(key), nil), batch.Set(kv.ConfirmedSpace.GetKey(key), confirmed, nil))
 	})
 }
