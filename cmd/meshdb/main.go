@@ -50,7 +50,7 @@ Run "meshdb demo" for a tour.`,
 	cobra.EnableCommandSorting = false
 	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newStatusCommand(),
 		newSyncCommand(), newMembersCommand(), newBundleCommand())
-	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand())
+	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
 		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
 	addGroup(root, "Maintenance", newBackupCommand(), newVerifyCommand(), newRepairCommand(), newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())

@@ -98,6 +98,9 @@ func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Re
 	if count := report.UnnamedReceivedCommitCount; count > 0 {
 		i.printLine("Missing until a sync brings them back: %s from other nodes, with unreadable IDs.", terminal.FormatCount(count, "commit"))
 	}
+	for _, name := range report.SalvagedLocalTables {
+		i.printLine("The node-local table %s has its readable rows, and can lack changes. The following concerns only replicated tables.", name)
+	}
 	if report.MayOmitLostCommits {
 		i.printLine("The records of which commits existed are damaged too, so other unsent commits may be lost.")
 	} else if report.IsLossless() && report.IsIncomplete() {

@@ -45,6 +45,11 @@ func commitErasure(ctx context.Context, transaction *store.Transaction, tableNam
 	if err := transaction.AddOperations(erased.body, erased.operationCount); errors.Is(err, store.ErrTransactionTooLarge) {
 		return CommitResult{}, NewError(ErrRefused, "%w; revert the drop, and delete the rows in parts", err)
 	}
+	for _, table := range tables {
+		if err := eraseLocalRows(transaction, table); err != nil {
+			return CommitResult{}, err
+		}
+	}
 	options.Message = cmp.Or(options.Message, "Erase the dropped data of "+tableName)
 	return options.Commit(ctx, transaction, commit.KindWrite, nil, nil)
 }

@@ -164,6 +164,9 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
 			continue
 		}
+		if table.IsLocal && c.view.GetTableCounts(table.ID).Rows > 0 {
+			return NewError(ErrRefused, "the revert would drop the node-local table %s or a column of it, and it has rows; delete those first", table.Name)
+		}
 		// Older data in a created object comes from the same migration on another node, and counts too.
 		var droppedColumn commit.ColumnID
 		if !isDropped {

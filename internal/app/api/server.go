@@ -88,6 +88,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/branches/{name}/diff", s.allowReader, s.requireReady(respond(s.diffBranch))},
 
 		{"POST", "/policies", allowCaller("mesh_set_policy"), s.requireReady(respondToBody(s.setPolicy))},
+		{"POST", "/local-tables", allowCaller("mesh_set_local"), s.requireReady(respondToBody(s.setLocalTables))},
 		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
 		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // the privilege depends on the body
 		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},

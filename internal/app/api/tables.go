@@ -23,6 +23,7 @@ type Table struct {
 	References    []Reference   `json:"references"`
 	RowCount      int64         `json:"row_count"`
 	ConflictCount int64         `json:"conflict_count"`
+	IsLocal       bool          `json:"local"`
 	// CanUpdate is true if the account has UPDATE on the table.
 	CanUpdate bool `json:"can_update"`
 }
@@ -64,7 +65,10 @@ func (s *Server) listTables(c *call) (TableList, error) {
 func describeTable(table *schema.Table, counts store.TableCounts) Table {
 	described := Table{
 		Database: table.DatabaseName, Name: table.Name, PrimaryKey: []string{}, References: []Reference{},
-		RowCount: counts.Rows, ConflictCount: counts.Conflicts,
+		RowCount: counts.Rows, IsLocal: table.IsLocal,
+	}
+	if !table.IsLocal {
+		described.ConflictCount = counts.Conflicts
 	}
 	for _, column := range table.Columns {
 		if !column.Hidden {

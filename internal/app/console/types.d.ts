@@ -158,6 +158,7 @@ interface Table {
   references: (TableName & { columns: string[] })[];
   row_count: number;
   conflict_count: number;
+  local: boolean;
   can_update: boolean;
 }
 

@@ -60,7 +60,7 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 		}
 	}
 	visitStored := func(stored store.Conflict) error { return visitCandidate(&openConflict{Conflict: stored}) }
-	for _, table := range derive.ListTables(r.view.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(r.view.GetCatalog()) {
 		if selected.includesTable(table) {
 			if err := r.scanCandidates(ctx, table, &selected, cursor, visitStored); err != nil {
 				return err

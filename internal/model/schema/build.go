@@ -109,6 +109,9 @@ func (c *Catalog) buildForeignKey(child *Table, definition ForeignKeyDefinition)
 		if !slices.Contains(c.state.tables[parent.ID].knownDependents, definition.ID) {
 			err = newError(ErrConcurrentChange, "table %s was dropped", parent.Name)
 		}
+	case parent.IsLocal != child.IsLocal:
+		return nil, newError(ErrInvalidForeignKey, "%s connects the tables %s and %s, of which only one is node-local; make both node-local, or drop it",
+			definition.Name, child.Name, parent.Name)
 	default:
 		parentPositions, err := parent.findPositions(definition.ParentColumns, "foreign key "+definition.Name)
 		if err != nil {

@@ -120,6 +120,8 @@ type CheckDefinition struct {
 type TableOptions struct {
 	Collation string `json:",omitzero"` // the default for new columns
 	Comment   string `json:",omitzero"`
+	// IsLocal is true if the rows stay on the node that wrote them. It is part of the table's ID, so it never changes.
+	IsLocal bool `json:",omitzero"`
 }
 
 // TableDefinition is a CREATE TABLE statement.

@@ -103,7 +103,13 @@ func describeComment(comment string) string {
 	return formatFlag(comment != "", " COMMENT "+quoteString(comment))
 }
 
+// LocalOption ends the comment with which SQL shows and creates a node-local table.
+const LocalOption = "mesh:local"
+
 func (o TableOptions) describe() string {
+	if o.IsLocal {
+		o.Comment = strings.TrimPrefix(o.Comment+" "+LocalOption, " ")
+	}
 	return formatClause(" COLLATE ", o.Collation) + describeComment(o.Comment)
 }
 

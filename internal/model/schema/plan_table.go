@@ -29,6 +29,9 @@ func (p *planner) completeCreateTable() error {
 		definition.Columns[position].NotNull = true
 		identity = append(identity, position, definition.Columns[position].getFormat3Type(hasAutoIncrement))
 	}
+	if definition.IsLocal {
+		identity = append(identity, "local")
+	}
 	name := tableName{p.change.Database, definition.Name}
 	toTableID := func(id ID) commit.TableID { return commit.TableID(id &^ indexStorageBit) }
 	p.change.Table = toTableID(findUnusedID(func(id ID) bool { return p.tables[toTableID(id)] != nil },

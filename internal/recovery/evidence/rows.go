@@ -15,8 +15,13 @@ import (
 // The large values of a state are nil.
 type RowVisitor func(row derive.RowID, state *merge.Record, versions []merge.Version, records []merge.Supersession)
 
-// ScanRows reads all that the damaged files hold of rows and, unless visitSchemaRecord is nil, of the schema.
-func ScanRows(ctx context.Context, directory damage.Directory, visit RowVisitor, visitSchemaRecord func(key, value []byte)) error {
+// ScanRows reads all that the damaged files hold of replicated rows and, unless visitSchemaRecord is nil, of the schema.
+func ScanRows(ctx context.Context, directory damage.Directory, visitReplicated RowVisitor, visitSchemaRecord func(key, value []byte)) error {
+	visit := func(row derive.RowID, state *merge.Record, versions []merge.Version, records []merge.Supersession) {
+		if len(versions) == 0 || versions[0].Dot.Epoch != derive.LocalTableEpoch {
+			visitReplicated(row, state, versions, records)
+		}
+	}
 	var decoded merge.Record
 	omitValue := func(version *merge.Version) error {
 		version.Value = nil

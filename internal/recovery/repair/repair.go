@@ -115,7 +115,7 @@ func (r *storeRepair) buildReplacement() (err error) {
 	if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
-	steps := []func() error{r.scanEpochs, r.syncWithPeer, r.restoreLogAndHistory, r.salvageCommits, r.saveHistory, r.finishTarget}
+	steps := []func() error{r.scanEpochs, r.syncWithPeer, r.restoreLogAndHistory, r.salvageCommits, r.restoreLocalTables, r.saveHistory, r.finishTarget}
 	if r.evidence.HasNewBase = !isUsable; !isUsable {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}

@@ -29,6 +29,8 @@ type Report struct {
 	HeldElsewhere []CommitRange `json:"commits_held_elsewhere"`
 	// UnnamedReceivedCommitCount counts further such commits, whose IDs are unreadable.
 	UnnamedReceivedCommitCount uint64 `json:"unnamed_received_commit_count"`
+	// SalvagedLocalTables lists the node-local tables whose rows were copied from the damaged files. Each can lack changes.
+	SalvagedLocalTables []string `json:"salvaged_local_tables,omitempty"`
 	// MigratedFromFormat is the store's format version before the repair, or zero if that was the current one or is unreadable.
 	MigratedFromFormat uint64 `json:"migrated_from_format,omitempty"`
 }

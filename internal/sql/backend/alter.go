@@ -71,6 +71,10 @@ func alterTable(ctx *sql.Context, node sql.Node) (bool, error) {
 	case *plan.AlterTableComment:
 		return runOn(node.Table, func(a alteration) error {
 			comment, _ := splitTableComment(node.Comment)
+			comment, isLocal := cutLocalOption(comment)
+			if isLocal && !a.table.IsLocal {
+				return NewUnsupportedError(schema.LocalOption+" in ALTER TABLE", "CALL mesh_set_local(table)")
+			}
 			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: comment}))
 		})
 	default:

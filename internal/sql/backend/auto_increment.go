@@ -47,7 +47,7 @@ func (a keyAllocator) close() {
 // generateKeys returns the first of count consecutive keys.
 func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStatement bool) (uint64, error) {
 	table, position := a.written.table, a.written.position
-	keys, err := a.generator.GenerateKeys(autoincrement.Request{
+	request := autoincrement.Request{
 		Table: table.ID, IsBigint: a.isBigint, Count: count, ContinuesStatement: continuesStatement,
 		IsTaken: func(key uint64) (isTaken bool, err error) {
 			if isTaken, err = a.written.isKeyTaken(key); !isTaken && err == nil && a.onNode != nil {
@@ -61,7 +61,11 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 		FindHighestKey: func(start, end uint64) (uint64, error) {
 			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(start), Upper: a.written.encodeKey(end), Reverse: true})
 		},
-	})
+	}
+	if table.IsLocal {
+		return a.generator.GenerateLocalKeys(request)
+	}
+	keys, err := a.generator.GenerateKeys(request)
 	if keys.Warning != "" {
 		ctx.Warn(mysql.ERUnknownError, "table %s: %s", table.Name, keys.Warning)
 	}
@@ -131,11 +135,19 @@ func (t *Transaction) recordWrittenKey(table *schema.Table, before, after []valu
 		ids.next = key + 1
 		return nil
 	}
-	isAdvanced, err := t.provider.keys.AdvancePast(table.ID, table.Columns[position].GeneratesBigintKeys(), key)
+	isAdvanced, err := t.provider.advanceKeysPast(table, key)
 	if isAdvanced && key >= ids.end {
 		ids.next = ids.end
 	}
 	return err
+}
+
+// advanceKeysPast is autoincrement.Generator.AdvancePast for any table.
+func (p *Provider) advanceKeysPast(table *schema.Table, key uint64) (isAdvanced bool, _ error) {
+	if table.IsLocal {
+		return true, p.keys.AdvanceLocalPast(table.ID, key)
+	}
+	return p.keys.AdvancePast(table.ID, table.Columns[findAutoIncrementPosition(table)].GeneratesBigintKeys(), key)
 }
 
 // setNextKey applies the table option AUTO_INCREMENT = nextKey.
@@ -144,7 +156,7 @@ func setNextKey(ctx *sql.Context, table *schema.Table, branchName string, nextKe
 	if _, err := transaction.openForWrite(ctx, branchName); err != nil || position < 0 || nextKey <= 1 {
 		return err
 	}
-	isAdvanced, err := transaction.provider.keys.AdvancePast(table.ID, table.Columns[position].GeneratesBigintKeys(), nextKey-1)
+	isAdvanced, err := transaction.provider.advanceKeysPast(table, nextKey-1)
 	if !isAdvanced {
 		ctx.Warn(mysql.ERUnknownError, "AUTO_INCREMENT = %d has no effect on table %s: it applies only to the founder's keys, below %d",
 			nextKey, table.Name, autoincrement.FounderRangeEnd)

@@ -57,10 +57,14 @@ func formatTableComment(table *schema.Table) string {
 	for _, check := range table.Checks {
 		addIfLegacy("check", check.Name, check.Expression)
 	}
-	if len(names) == 0 {
-		return table.Comment
+	comment := table.Comment
+	if table.IsLocal {
+		comment = appendCommentOption(comment, schema.LocalOption)
 	}
-	return appendCommentOption(table.Comment, legacyExpressionsOption+names.Encode())
+	if len(names) == 0 {
+		return comment
+	}
+	return appendCommentOption(comment, legacyExpressionsOption+names.Encode())
 }
 
 // splitTableComment returns a declared comment without legacyExpressionsOption, and the names that it lists.
@@ -73,10 +77,16 @@ func splitTableComment(declared string) (comment string, names url.Values) {
 	return declared, nil
 }
 
+func cutLocalOption(declared string) (comment string, isLocal bool) {
+	comment, isLocal = strings.CutSuffix(" "+declared, " "+schema.LocalOption)
+	return strings.TrimPrefix(comment, " "), isLocal
+}
+
 // applyExpressionsOption is the inverse of formatTableComment.
 func applyExpressionsOption(table *schema.TableDefinition) {
 	var names url.Values
 	table.Comment, names = splitTableComment(table.Comment)
+	table.Comment, table.IsLocal = cutLocalOption(table.Comment)
 	setVersion := func(kind, name string, declared *schema.Expression) {
 		declared.NamesCurrentCollation = declared.NamesCurrentCollation && !slices.Contains(names[kind], name)
 	}

@@ -32,7 +32,7 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 			isCopiedColumn := func(column *schema.Column) bool {
 				return slices.ContainsFunc(origins, func(origin *sql.Column) bool { return showsColumn(origin, column) })
 			}
-			if source.branchName != target.branchName {
+			if source.branchName != target.branchName || source.definition.IsLocal || target.definition.IsLocal {
 				continue
 			}
 			opened, err := transaction.open(ctx, target.branchName)

@@ -206,7 +206,7 @@ func (l *Load) recordExplicitKey(key uint64) error {
 	if key >= autoincrement.MinBigintKey || !isBigint && key >= autoincrement.FounderRangeEnd {
 		l.explicitIDs[key] = true
 	}
-	_, err := l.provider.keys.AdvancePast(l.table.definition.ID, isBigint, key)
+	_, err := l.provider.advanceKeysPast(l.table.definition, key)
 	return err
 }
 

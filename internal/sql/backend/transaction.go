@@ -383,6 +383,9 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 	for _, id := range written.ListWrittenTables() {
 		tables = append(tables, TableIdentity{written.branchName, id})
 	}
+	if len(tables) > 0 && !slices.ContainsFunc(tables, func(name TableIdentity) bool { return !written.GetCatalog().Tables[name.id].IsLocal }) {
+		seenCommits = nil
+	}
 	shared, err := t.acquireLocks(ctx, tables, store.SharedWeight)
 	if err != nil {
 		staysOpen = !errors.Is(err, store.ErrSerialization)

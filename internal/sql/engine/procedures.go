@@ -70,6 +70,7 @@ var procedures = map[string]procedure{
 	},
 	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_set_policy":     {"table, column, policy", 3, 3, defineCommitColumns(), (*procedureCall).setPolicy},
+	"mesh_set_local":      {"table [, table ...]" + commitUsage, 1, 0, defineCommitColumns(), (*procedureCall).setLocal},
 	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
 	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
 	"mesh_branch_delete":  {"name [, '--force']", 1, 1, branchColumns, (*procedureCall).deleteBranch},
@@ -243,6 +244,16 @@ func (c *procedureCall) setPolicy() ([]sql.Row, error) {
 	}
 	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
 		return history.SetPolicy(c.ctx, target, desired, c.options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result, c.branchName)
+}
+
+func (c *procedureCall) setLocal() ([]sql.Row, error) {
+	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
+		return history.SetLocal(c.ctx, target, c.databaseName, c.arguments, c.options)
 	})
 	if err != nil {
 		return nil, err

@@ -122,6 +122,9 @@ func (w *conflictWrites) compareConflicts(base State, tableID commit.TableID, ch
 	writeID := func(key, encoded, written []byte) Conflict {
 		conflict := DecodeConflict(base.Catalog.Tables[tableID], key, encoded)
 		idKey = append(binary.BigEndian.AppendUint64(append(idKey[:0], conflict.ID[:]...), uint64(tableID)), key...)
+		if conflict.Table.IsLocal {
+			return conflict
+		}
 		if w.byID.Add(idKey, written); base.Observer != nil {
 			base.Observer.ObserveConflict(conflict)
 		}

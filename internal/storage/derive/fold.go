@@ -172,7 +172,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	if f.reportClaims(key); f.base.IsScoped {
 		f.reportTombstoneChange(key, stored, encoded)
 	}
-	if f.base.Observer != nil {
+	if f.base.Observer != nil && !f.Table.IsLocal {
 		f.base.Observer.ObserveRecord(f.Table, &f.row)
 	}
 	return nil

@@ -118,7 +118,11 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			if err := updater.operation.Read(&reader); err != nil {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
-			row.Apply(&updater.operation, pending[0].stamp)
+			if !updater.Table.IsLocal {
+				row.Apply(&updater.operation, pending[0].stamp)
+			} else if err := updater.replaceLocalRow(row, pending[0]); err != nil {
+				return err
+			}
 			applied := pending[0].stamp.Dot
 			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), updater.operation.Key) {
 				return nil

@@ -26,7 +26,7 @@ func (e CommitEffect) NewRowCursor(table commit.TableID) kv.Cursor {
 // ScanClosedConflicts calls visit for each conflict of a row that is open in Before and not after the commit, until
 // visit returns an error.
 func (e CommitEffect) ScanClosedConflicts(visit func(Conflict) error) error {
-	for _, table := range derive.ListTables(e.Before.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(e.Before.GetCatalog()) {
 		remaining := e.After.NewCursor(kv.GetConflictSpace(table.ID))
 		err := e.Before.ScanConflicts(table, func(open Conflict) error {
 			if remaining.Lookup(open.StorageKey) != nil {

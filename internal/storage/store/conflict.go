@@ -25,7 +25,7 @@ func ParseConflictID(text string) (ConflictID, error) {
 // ScanConflicts calls visit for each open conflict of table, until visit returns an error. The order, by
 // kind, subject, constraint value and row key, is equal on every node.
 func (v *View) ScanConflicts(table *schema.Table, visit func(Conflict) error) error {
-	if v.state.Counts[table.ID].Conflicts == 0 {
+	if v.state.Counts[table.ID].Conflicts == 0 || table.IsLocal {
 		return nil
 	}
 	return v.state.ScanPrefix(kv.GetConflictSpace(table.ID), nil, func(key, value []byte) error {

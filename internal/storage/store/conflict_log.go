@@ -47,7 +47,7 @@ func (v *View) scanOpenedConflicts(first *conflictLogEntry, visit func(Conflict)
 		for _, layer := range entry.layers {
 			for target, runs := range layer {
 				for key, value := range runs.Iterate() {
-					if value == nil {
+					if value == nil || v.isLocalTable(commit.TableID(target.ID)) {
 						continue
 					}
 					if err := v.visitConflict(v.state.Catalog.Tables[commit.TableID(target.ID)], key, value, visit); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/wire"
@@ -12,7 +13,7 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// DigestTables returns a digest of the names, columns and shown rows of all live tables.
+// DigestTables returns a digest of the names, columns and shown rows of all live replicated tables.
 func (v *View) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
 	return v.DigestRows(ctx, v.scanShownValues)
 }
@@ -26,6 +27,7 @@ func (v *View) DigestRows(ctx context.Context, scanRows RowScan) ([sha256.Size]b
 	for _, database := range v.state.Catalog.Databases {
 		tables = append(tables, database.Tables...)
 	}
+	tables = slices.DeleteFunc(tables, func(table *schema.Table) bool { return table.IsLocal })
 	digests := make([]byte, len(tables)*sha256.Size)
 	err := concurrent.Pool{Context: ctx, Size: v.Store.options.WorkerCount}.Run(len(tables), func(index int) error {
 		digest, err := digestTable(tables[index], scanRows)

@@ -99,6 +99,9 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	}
 	admitted := NewAdmission(writtenGraph{s})
 	for _, local := range group {
+		if !local.isReplicated() {
+			continue
+		}
 		local.commit.Dot = causal.Dot{Epoch: epoch, Sequence: admitted.GetRecord(epoch).Last + 1}
 		s.setTime(local)
 		if err := s.admitLocalLocked(admitted, local, current); err != nil {
@@ -106,7 +109,8 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 		}
 	}
 	pool := concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}
-	applied, err := derive.ApplyCommits(pool, s.observeState(current.state), admitted.Commits, maxGroupedRowBytes)
+	folded := appendUnreplicated(admitted.Commits, group...)
+	applied, err := derive.ApplyCommits(pool, s.observeState(current.state), folded, maxGroupedRowBytes)
 	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0) {
 		return true, nil
 	} else if err != nil {
@@ -115,13 +119,15 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	if err := group[0].validateConstraints(current.state, &applied); err != nil {
 		return false, err
 	}
-	admitted.LogEntries = []commitlog.Entry{s.log.NewRecentEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}
+	if len(admitted.Commits) > 0 {
+		admitted.LogEntries = []commitlog.Entry{s.log.NewRecentEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}
+	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if err := applied.Writes.WriteTo(batch); err != nil {
 		return false, err
 	}
-	if err := s.commitLocked(batch, nil, admitted, applied.After, &localGroup{admitted.Commits, applied}); err != nil {
+	if err := s.commitLocked(batch, nil, admitted, applied.After, &localGroup{folded, applied}); err != nil {
 		return false, err
 	}
 	for _, local := range group {

@@ -23,23 +23,30 @@ const maxLargeCommitWorkerCount = 6
 // take much memory, they go to spilled, to which the log's encoder adds tables until waitForEncoder returns.
 func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
 	stepBytes := j.Store.options.StepBytes
-	if local.spilled == nil && len(local.commit.Body) <= stepBytes && local.rowBytes <= stepBytes {
-		if err := j.applyOperations([]*commit.Commit{&local.commit}); !errors.Is(err, derive.ErrRowsExceedMemory) {
+	isLarge := func(part *localCommit) bool {
+		return part.spilled != nil || max(len(part.commit.Body), part.rowBytes) > stepBytes
+	}
+	if !slices.ContainsFunc(local.listParts(), isLarge) {
+		if err := j.applyOperations(appendUnreplicated([]*commit.Commit{&local.commit}, local)); !errors.Is(err, derive.ErrRowsExceedMemory) {
 			return err
 		}
 	}
 	j.ClaimResources()
 	j.Pool.Size = min(j.Pool.Size, maxLargeCommitWorkerCount)
-	steps, err := j.planLocalSteps(local)
-	if err != nil {
-		return err
+	var steps []derive.FoldStep
+	for _, part := range local.listParts() {
+		partSteps, err := j.planLocalSteps(part)
+		if err != nil {
+			return err
+		}
+		steps = append(steps, partSteps...)
 	}
 	j.hasLargeCommit = true
 	fold := j.NewSteppedFold(spilled)
 	if err := cmp.Or(fold.RunSteps(steps), waitForEncoder()); err != nil {
 		return cmp.Or(fold.Wait(), err)
 	}
-	err = fold.Finish()
+	err := fold.Finish()
 	j.SpilledPaths = spilled.ListPaths()
 	return err
 }

@@ -32,6 +32,8 @@ type localCommit struct {
 	// spilled, unless it is nil, replaces commit.Body.
 	spilled  *spilledBody
 	expected expectedRows
+	// unreplicated, unless it is nil, has the operations on node-local tables.
+	unreplicated *localCommit
 	// rowBytes is the size of the values that the written rows show in base.
 	rowBytes int
 	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
@@ -198,7 +200,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	var encoding errgroup.Group
 	defer func() { _ = encoding.Wait() }()
 	encoding.Go(func() (err error) {
-		if !local.options.DryRun {
+		if !local.options.DryRun && local.isReplicated() {
 			entry, err = local.encodeLogEntry(ctx, s.log, spilled)
 		}
 		return err
@@ -232,7 +234,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		return nil
 	}
 	job.finalize = func(current *View, _ *pebble.Batch) error {
-		if err := local.validateReplayedConflicts(job, current); err != nil {
+		if err := local.validateReplayedConflicts(job, current); err != nil || !local.isReplicated() {
 			return err
 		}
 		if err := s.admitLocalLocked(job.Admission, local, current); err != nil {
@@ -242,7 +244,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		job.Admission.LogEntries = []commitlog.Entry{entry}
 		return nil
 	}
-	if err := job.Install(); err != nil {
+	if err := job.Install(); err != nil || !local.isReplicated() {
 		return err
 	}
 	local.result.Commit = header.Dot

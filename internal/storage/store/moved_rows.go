@@ -25,7 +25,7 @@ func isDirectWrite(record *merge.Record, intent keyIntent) bool {
 func (b *operationBuilder) draftMovedRows() error {
 	pending := &b.transaction.pending
 	b.movedOperations, b.movedKeys = nil, nil
-	if !pending.hasKeyUpdates && b.local.base.GetTableCounts(b.table.ID).Forwarded == 0 {
+	if b.table.IsLocal || !pending.hasKeyUpdates && b.local.base.GetTableCounts(b.table.ID).Forwarded == 0 {
 		return nil
 	}
 	b.movedOperations = map[string][]byte{}

@@ -107,6 +107,9 @@ func (b *operationBuilder) addRow(target kv.Space, key, written []byte) error {
 	if err != nil || target.Kind == kindLock {
 		return err
 	}
+	if b.table.IsLocal {
+		return b.addLocalRow(record, key, written)
+	}
 	if hasChanges, err := b.buildDirectWrite(record, key, written); err != nil || !hasChanges {
 		return err
 	}

@@ -192,7 +192,7 @@ func (r *RowReaders) Close() {
 }
 
 // ScanRows calls visit for every record of a table, in the order of their birth keys, until visit returns an error. Its arguments
-// are valid during the call.
+// are valid during the call. A node-local table has no replicated versions, and so no such record.
 func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
 	return v.scanRowsExcept(table, func([]byte) bool { return false }, visit)
 }
@@ -208,6 +208,9 @@ func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte,
 }
 
 func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Record) error) error {
+	if v.isLocalTable(table) {
+		return nil
+	}
 	var row merge.Record
 	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
 		if _, record := merge.SplitForwarding(stored); len(record) == 0 || isSkipped(record) {

@@ -40,8 +40,10 @@ type Transaction struct {
 	readers   map[*schema.Table]*Iterator
 	readCount int
 	// sharedTables lists the tables whose locks the transaction shares or, after ErrTableLocked, needs.
-	sharedTables  []commit.TableID
-	generatedKeys map[commit.TableID]generatedKeys
+	sharedTables []commit.TableID
+	// writesLocalTables is true once an operation on a node-local table was built.
+	writesLocalTables bool
+	generatedKeys     map[commit.TableID]generatedKeys
 }
 
 type lockMode int

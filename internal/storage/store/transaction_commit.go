@@ -44,7 +44,7 @@ var AllConstraintConflicts = []merge.ConflictKind{merge.ConflictSchema, merge.Co
 
 // CommitResult describes a finished transaction.
 type CommitResult struct {
-	Commit        causal.Dot // zero after a dry run, or if the transaction had no net effect
+	Commit        causal.Dot // zero after a dry run, or if the transaction had no net effect on replicated data
 	RowCount      int
 	ConflictCount int // conflicts opened
 }
@@ -66,6 +66,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	}
 	local, err := t.buildCommit(options)
 	if err == nil {
+		err = t.separateLocalTables(local)
+	}
+	if err == nil {
 		err = t.markOperations(local)
 	}
 	if options.Kind != commit.KindWrite {
@@ -75,18 +78,21 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		return CommitResult{}, err
 	}
 	t.contendedRows = new(local.expected)
-	header, s := &local.commit.Header, t.store
-	local.result.RowCount = header.OperationCount
+	s := t.store
+	weight, isSpilled := 0, local.expected.spilled != nil
+	for _, part := range local.listParts() {
+		local.result.RowCount += part.commit.OperationCount
+		weight, isSpilled = weight+commitlog.GetWeight([]commit.Commit{part.commit}), isSpilled || part.spilled != nil
+	}
 	switch {
-	case header.OperationCount == 0 && len(local.changes) == 0 && len(header.Settings) == 0:
+	case !local.isReplicated() && local.unreplicated == nil:
 		// A write of the values that the snapshot showed is still a write: it must not be acknowledged if
 		// the row has other values by now.
 		current := s.AcquireView()
 		defer current.Release()
 		err = local.validateRows(current)
-	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 ||
-		local.spilled != nil || local.expected.spilled != nil ||
-		options.DryRun || options.Inspect != nil || header.OperationCount > 1 && local.rowBytes > maxGroupedRowBytes:
+	case weight > s.options.MaxGroupedRowCount || len(local.changes) > 0 || isSpilled ||
+		options.DryRun || options.Inspect != nil || local.result.RowCount > 1 && local.rowBytes > maxGroupedRowBytes:
 		err = t.commitLarge(ctx, local)
 	default:
 		// Only the fold knows the size of the rows of AddOperations.

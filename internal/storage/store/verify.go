@@ -129,6 +129,9 @@ func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *Ve
 	if stored := v.state.Counts[table.ID]; err == nil && counts != stored {
 		report.addProblem("table %s: the stored counts %+v differ from the actual %+v", table.Name, stored, counts)
 	}
+	if table.IsLocal {
+		counts.Conflicts = 0
+	}
 	report.RowCount, report.ConflictCount = report.RowCount+counts.Rows, report.ConflictCount+counts.Conflicts
 	return err
 }

@@ -108,14 +108,16 @@ func (v *View) GetNodeName(dot causal.Dot) string {
 // GetTableCounts returns the sizes of one table.
 func (v *View) GetTableCounts(table commit.TableID) TableCounts { return v.state.Counts[table] }
 
-// GetTotalCounts returns the sizes of all tables together. Conflicts includes those of the catalog.
+// GetTotalCounts returns the sizes of all replicated tables together. Conflicts includes those of the catalog.
 func (v *View) GetTotalCounts() TableCounts {
 	total := TableCounts{Conflicts: int64(len(v.state.Catalog.Conflicts))}
 	for tableID, counts := range v.state.Counts {
 		if v.state.Catalog.Tables[tableID].Drop != nil {
 			counts.Rows = 0
 		}
-		total.Add(counts)
+		if !v.isLocalTable(tableID) {
+			total.Add(counts)
+		}
 	}
 	return total
 }

@@ -123,7 +123,7 @@ type frameEncoder func() ([]byte, error)
 // newExporter takes over the reference to view.
 func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) {
 	graph := view.Store.GetGraph()
-	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: graph.NewSet(request.Base), checkReads: graph.WatchReads()}
+	e := &Exporter{view: view, tables: derive.ListReplicatedTables(view.GetCatalog()), base: graph.NewSet(request.Base), checkReads: graph.WatchReads()}
 	e.maxFrameBytes = min(view.Store.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
 	if err := errors.Join(view.Store.ReadRandom(e.id[:]), e.buildManifest()); err != nil {
 		view.Release()

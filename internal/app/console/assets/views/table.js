@@ -13,6 +13,7 @@ import { buildURL } from '../navigation.js';
 import { getRowParameters, renderResultSet } from '../records.js';
 import { findTable } from '../row-loader.js';
 import { buildSearchCondition, quoteIdentifier } from '../sql.js';
+import { renderLocalButton } from './local-table.js';
 import { renderPolicies } from './policies.js';
 import { buildPageClauses, buildPageURL, buildPositionCondition, listPageLinks, pageSize } from './table-pages.js';
 
@@ -83,7 +84,8 @@ export async function renderTableView({ parameters, signal }) {
   const columnCount = table.columns.length;
   const range = `${(offset + 1).toLocaleString()}–${(offset + rows.length).toLocaleString()}`;
   return [
-    renderHeader(formatTableName(database, name), [formatCount(table.row_count, 'row'), branch && ` on branch ${branch}`],
+    renderHeader(formatTableName(database, name), [formatCount(table.row_count, 'row'), branch && ` on branch ${branch}`, table.local && ', node-local'],
+      !branch && !table.local && table.row_count === 0 && canCall('mesh_set_local') && renderLocalButton(table),
       account.reader && renderLink(buildURL('history', { table: formatTableName(database, name), branch }), 'View its history', 'button'),
       search
         ? renderDownloadButton(`${name}-matches.csv`, { database, branch, sql }, 'Download CSV of the matches')

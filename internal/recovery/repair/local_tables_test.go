@@ -1,0 +1,44 @@
+package repair_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history"
+	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/store/storetest"
+)
+
+func TestBackupAndRepairKeepLocalRows(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.ChangeSchema("CREATE TABLE cache (id INT PRIMARY KEY, body LONGTEXT)")
+	_, err := history.SetLocal(t.Context(), f.laptop.Store, "main", []string{"cache"}, history.CommitOptions{})
+	require.NoError(t, err)
+	f.laptop.Write(func(writer *storetest.Writer) {
+		for id := range 300 {
+			writer.Insert("cache", id, "first")
+		}
+	})
+	f.laptop.Write(func(writer *storetest.Writer) {
+		writer.Remove("cache", 1)
+		writer.Update("cache", 2, "body", strings.Repeat("x", 20_000))
+	})
+	expected := f.laptop.ListRows("cache")
+	require.Equal(t, expected, storetest.OpenNode(t, "restored", f.getBackupDisk(t)).ListRows("cache"))
+	disk := f.getStoppedDisk()
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.Contains(path, "MANIFEST") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.Empty(t, report.Rewritten)
+	require.Empty(t, report.Lost)
+	require.Equal(t, []string{"main.cache"}, report.SalvagedLocalTables)
+	repaired := storetest.OpenNode(t, "repaired", disk)
+	require.Equal(t, expected, repaired.ListRows("cache"))
+	storetest.RequireConverged(f.laptop, repaired)
+}

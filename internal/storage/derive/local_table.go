@@ -1,0 +1,35 @@
+package derive
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+)
+
+// LocalTableEpoch is in the stamp of each version of a node-local table, and of no commit.
+const LocalTableEpoch = causal.Epoch(math.MaxUint64)
+
+// ListReplicatedTables is ListTables without the node-local tables.
+func ListReplicatedTables(catalog *schema.Catalog) []*schema.Table {
+	return slices.DeleteFunc(ListTables(catalog), func(table *schema.Table) bool { return table.IsLocal })
+}
+
+// replaceLocalRow applies f.operation to a row of a node-local table. That is an insert which replaces the record, or a NULL presence
+// which removes it, so such a table has neither history nor deletion markers.
+func (f *RowUpdater) replaceLocalRow(record *merge.Record, applied stampedOperation) error {
+	if applied.stamp.Dot.Epoch != LocalTableEpoch {
+		return fmt.Errorf("%w: commit %s writes to a node-local table", ErrInvalidCommit, applied.stamp.Dot)
+	}
+	if record.Reset(); !f.operation.Writes[0].Value.IsNull() {
+		// A row's fingerprint and the keys of its large values derive from the dot, of whose sequence number 61 bits are stored.
+		applied.stamp.Dot.Sequence = xxhash.Sum64(applied.encoded)>>3 | 1
+		record.Apply(&f.operation, applied.stamp)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
+)
+
+// The writes of node-local tables are operations that the pipeline folds together with those of their transaction's commit, and that
+// nothing else sees. Their conflicts are stored for the validation of commits and for the planner, but have no ID and are never listed.
+
+func (v *View) isLocalTable(id commit.TableID) bool {
+	table := v.GetCatalog().Tables[id]
+	return table != nil && table.IsLocal
+}
+
+// addLocalRow is addRow for a node-local table.
+func (b *operationBuilder) addLocalRow(record *merge.Record, key, written []byte) error {
+	if b.isInsertOnly && len(record.Versions) > 0 {
+		return errRowIsShown
+	} else if written == nil && len(record.Versions) == 0 {
+		return nil
+	}
+	values, err := b.local.base.decodeWrittenRow(nil, b.table, key, written)
+	if values != nil {
+		merge.Intent{}.BuildInsert(&b.operation, b.table, values)
+	} else {
+		b.operation = commit.Operation{Writes: append(b.operation.Writes[:0], commit.Write{Column: commit.PresenceColumn, Value: value.Null})}
+	}
+	b.operation.Table, b.operation.Key = b.table.ID, key
+	b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
+	b.local.commit.OperationCount++
+	b.transaction.writesLocalTables = true
+	return err
+}
+
+// separateLocalTables moves the operations on node-local tables from c to c.unreplicated.
+func (t *Transaction) separateLocalTables(c *localCommit) error {
+	if !t.writesLocalTables {
+		return nil
+	}
+	mixed := &localCommit{commit: c.commit, spilled: c.spilled}
+	c.commit.Body, c.commit.OperationCount, c.commit.Omitted, c.spilled = nil, 0, nil, nil
+	c.unreplicated = &localCommit{base: c.base, file: c.file}
+	c.unreplicated.commit.Dot = causal.Dot{Epoch: derive.LocalTableEpoch, Sequence: 1}
+	t.store.setTime(c.unreplicated)
+	return mixed.scanBody(func(part *commit.Commit) error {
+		for body := part.Body; len(body) > 0; {
+			table, _, length := commit.MeasureOperation(body)
+			target := &c.commit
+			if t.GetCatalog().Tables[table].IsLocal {
+				target = &c.unreplicated.commit
+			}
+			target.Body, target.OperationCount, body = append(target.Body, body[:length]...), target.OperationCount+1, body[length:]
+		}
+		for _, target := range c.listParts() {
+			if mixed.spilled == nil || len(target.commit.Body) == 0 {
+				continue
+			} else if err := target.spillBody(); err != nil {
+				return err
+			}
+			target.commit.Body, target.commit.Omitted = nil, &target.spilled.OmittedBody
+		}
+		return nil
+	})
+}
+
+// listParts returns c and, if it has one, c.unreplicated.
+func (c *localCommit) listParts() []*localCommit {
+	if c.unreplicated == nil {
+		return []*localCommit{c}
+	}
+	return []*localCommit{c, c.unreplicated}
+}
+
+// isReplicated is false if c changes only node-local tables, or nothing. It then makes no commit.
+func (c *localCommit) isReplicated() bool {
+	return c.commit.OperationCount > 0 || len(c.changes) > 0 || len(c.commit.Settings) > 0
+}
+
+// appendUnreplicated returns commits, followed by the writes of group to node-local tables.
+func appendUnreplicated(commits []*commit.Commit, group ...*localCommit) []*commit.Commit {
+	commits = slices.Clip(commits)
+	for _, local := range group {
+		if local.unreplicated != nil {
+			commits = append(commits, &local.unreplicated.commit)
+		}
+	}
+	return commits
+}
