@@ -4,9 +4,16 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [errorlint, misspell, unconvert, copyloopvar, nilerr]
+  enable: [errorlint, misspell, unconvert, copyloopvar, nilerr, forbidigo]
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^pebble\.(Sync|WriteOptions)$
+          msg: Pebble's syncs do not reach the disk; use kv.DB.CommitDurably or SyncLog
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - { path: _test\.go, linters: [forbidigo] }
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

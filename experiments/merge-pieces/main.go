@@ -83,6 +83,10 @@ func main() {
 	profilePath := flag.String("cpu-profile", os.DevNull, "file for the processor profile")
 	flag.Parse()
 	memory.TuneCollector()
+	if *cacheMebibytes > 48 {
+		_, err := memory.ConfigureServer()
+		exitOnError(err)
+	}
 	target, closeTarget := openCopy(flag.Arg(1))
 	defer closeTarget()
 	pieces, totalCount := readPieces(flag.Arg(0), target.GetGraph().SelectAll().ToCoverage(), *operationCount)
@@ -101,4 +105,7 @@ func main() {
 	fmt.Printf("pieces of %d, per million operations: %.2f s, %.1f CPU s, %.0f MB written; then %d MB in %d levels\n",
 		*operationCount, duration.Seconds()/millions, (after.CPUSeconds-before.CPUSeconds)/millions,
 		(after.WrittenMegabytes-before.WrittenMegabytes)/millions, metrics.Total().TablesSize/1e6, metrics.ReadAmp())
+	total := metrics.Total()
+	fmt.Printf("  peak memory %.0f MB; logged %d MB, flushed %d, ingested %d, compacted %d\n", after.PeakMegabytes,
+		metrics.WAL.BytesIn/1e6, metrics.Levels[0].TableBytesFlushed/1e6, total.TableBytesIngested/1e6, total.TableBytesCompacted/1e6)
 }

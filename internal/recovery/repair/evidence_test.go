@@ -48,7 +48,7 @@ func TestUpgradeOfDamagedRowsIsCorrectedOrRepairable(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			f := newFixture(t)
 			expectedRows := f.laptop.ListRows("notes")
-			require.NoError(t, f.laptop.GetDatabase().Set(kv.SemanticsKey, []byte{1}, pebble.Sync))
+			require.NoError(t, f.laptop.GetDatabase().WriteDurably(kv.SemanticsKey, []byte{1}))
 			disk := damagetest.CloneDisk(f.laptop.Disk)
 			levels, err := f.laptop.GetDatabase().SSTables()
 			require.NoError(t, err)
@@ -158,6 +158,7 @@ func TestLostCommitOfAnotherNodeIsCounted(t *testing.T) {
 	f := newFixture(t)
 	historytest.Update(f.server, "notes", 0, "body", "received last")
 	f.laptop.Pull(f.server)
+	f.laptop.GetDatabase().SyncLog() // replaces the copy in the watermark
 	for peer, expectedCount := range map[*storetest.Node]uint64{nil: 1, f.server: 0} {
 		disk := damagetest.CloneDisk(f.laptop.Disk)
 		damageLog(t, disk, damagetest.Truncate, "received last")

@@ -41,17 +41,25 @@ func TestManifestIsRestoredAfterAPowerLoss(t *testing.T) {
 	storetest.RequireConverged(f.laptop, storetest.OpenNode(t, "restarted", disk))
 }
 
-func TestLossOfTheLastAcknowledgedRecordIsReportedAfterAPowerLoss(t *testing.T) {
+func TestLossOfTheLastAcknowledgedRecordIsRepairedOrReportedAfterAPowerLoss(t *testing.T) {
 	for _, kind := range []damagetest.Kind{damagetest.ZeroSector, damagetest.Truncate} {
 		t.Run(string(kind), func(t *testing.T) {
 			f := newFixture(t)
+			require.NoError(t, f.laptop.SetLocal("sector", make([]byte, 512), false)) // no earlier write shares the damaged sector
 			f.insertNotes(2000, 1, "last")
 			disk := f.laptop.CopyDisk()
-			damagetest.DamageText(t, disk, "store", kind, "last-2000-")
+			damageLog(t, disk, kind, "last-2000-")
+			require.True(t, openAndCheckRows(t, disk, f.laptop.ListRows("notes")))
+
+			// The watermark holds no copy of a larger write.
+			require.NoError(t, f.laptop.SetLocal("large", make([]byte, 128<<10), false))
+			f.insertNotes(2001, 1, "last")
+			disk = f.laptop.CopyDisk()
+			damagetest.DamageText(t, disk, "store", kind, "last-2001-")
 			require.False(t, openAndCheckRows(t, disk, nil))
 			report, err := repairDisk(t, disk, f.server)
 			require.NoError(t, err)
-			require.True(t, isReportedMissing(report, f.writers["2000"][0]))
+			require.True(t, isReportedMissing(report, f.writers["2001"][0]))
 		})
 	}
 }

@@ -5,8 +5,8 @@
 // that seem unused. Recover therefore runs before Pebble opens a directory.
 //
 // Invariants:
-//   - The watermark and the manifest's mirror describe only bytes whose fsync has returned. They can lag, but a
-//     crash never makes them report damage.
+//   - The watermark and the manifest's mirror describe only bytes whose fsync has returned, or of which they hold
+//     a copy. A crash never makes them report damage.
 //   - A bit is corrected only if a Fingerprint confirms the result.
 //   - A file loses content only after PreserveFiles has kept it.
 package damage
@@ -52,6 +52,9 @@ func (d Directory) getPreserved() Directory {
 
 // IsTable reports whether path names a sorted table.
 func IsTable(path string) bool { return strings.HasSuffix(path, tableSuffix) }
+
+// IsLog reports whether path names a file of the write-ahead log.
+func IsLog(path string) bool { return strings.HasSuffix(path, logSuffix) }
 
 // listFiles returns the sorted names of the files. A directory that does not exist has none.
 func (d Directory) listFiles() ([]string, error) {

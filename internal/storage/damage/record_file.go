@@ -38,7 +38,7 @@ type chunk struct {
 	isFirst, isLast bool
 	// next is the offset after the chunk and its padding.
 	next int
-	// syncedBytes is how much of the file was durable when the chunk was written, at least.
+	// syncedBytes is how much of the file Pebble had synced when it wrote the chunk.
 	syncedBytes int
 }
 
@@ -129,6 +129,8 @@ func (f recordFile) listRecords() (records [][]byte) {
 type inspection struct {
 	// validBytes is the length of the leading intact chunks, and syncedBytes what is known to have been durable.
 	validBytes, syncedBytes int
+	// claimedBytes is the highest syncedBytes of a chunk.
+	claimedBytes int
 	// recordBytes is the part of validBytes that holds whole records.
 	recordBytes int
 	isCorrected bool
@@ -138,13 +140,13 @@ type inspection struct {
 func (f recordFile) measure(syncedBytes int) inspection {
 	result := inspection{syncedBytes: syncedBytes}
 	for _, found := range f.scanChunks(0) {
-		result.syncedBytes = max(result.syncedBytes, found.syncedBytes)
+		result.claimedBytes = max(result.claimedBytes, found.syncedBytes)
 	}
 	for found, isValid := f.readChunk(0); isValid; found, isValid = f.readChunk(result.validBytes) {
 		if result.validBytes = min(found.next, len(f.data)); found.isLast {
 			result.recordBytes = result.validBytes
 		}
-		if padding := f.data[found.end:result.validBytes]; found.end < result.syncedBytes && !isZero(padding) {
+		if padding := f.data[found.end:result.validBytes]; found.end < max(syncedBytes, result.claimedBytes) && !isZero(padding) {
 			clear(padding)
 			result.isCorrected = true
 		}

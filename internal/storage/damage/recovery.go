@@ -94,7 +94,7 @@ type fileRewrite struct {
 }
 
 func isDataFile(name string) bool {
-	return strings.HasSuffix(name, logSuffix) || IsTable(name)
+	return IsLog(name) || IsTable(name)
 }
 
 // hasDatabaseFile ignores manifests: a crash while Pebble creates a database can leave its first one, which holds nothing.
@@ -169,7 +169,7 @@ func (p *recoveryPlan) checkManifest() error {
 	p.manifest = recordFile{id, slices.Concat(mirror, stored[min(len(mirror), len(stored)):])}
 	result := p.manifest.inspect(p.watermark.synced[id])
 	// A marker names a manifest only after its first record is durable.
-	if result.validBytes < max(1, result.syncedBytes) {
+	if result.validBytes < max(1, result.syncedBytes, result.claimedBytes) {
 		p.setLoss(p.manifest, result, EffectUnreadable)
 	} else if !bytes.Equal(p.manifest.data, stored) {
 		p.addRewrite(name, p.manifest.data, "restored the manifest from its mirror and checksums")
@@ -200,6 +200,9 @@ func (p *recoveryPlan) listUnflushedLogs() []fileID {
 	ids := map[fileID]bool{}
 	for id, synced := range p.watermark.synced {
 		ids[id] = synced.length > logTrailerBytes
+	}
+	if len(p.watermark.tail) > logTrailerBytes {
+		ids[p.watermark.tailID] = true
 	}
 	for _, name := range p.names {
 		if id, isNamed := parseFileID(name); isNamed {
@@ -243,7 +246,12 @@ func (p *recoveryPlan) isUnchangedCheckpoint() bool {
 
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.
 func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
-	result := file.inspect(p.watermark.synced[file.id])
+	expected, isRestored := p.watermark.restoreTail(&file)
+	result := file.inspect(expected)
+	// From format 4 on, Pebble's syncs return before the disk's, so the chunks can claim too much.
+	if p.watermark.serialNumber == 0 {
+		result.syncedBytes = max(result.syncedBytes, result.claimedBytes)
+	}
 	if len(p.watermark.synced) == 0 && file.hasLaterWrites(result.validBytes) {
 		result.syncedBytes = len(file.data)
 	}
@@ -258,6 +266,10 @@ func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
 	case result.isCorrected:
 		action = "corrected a flipped bit"
 	case !hasInvalidEnd:
+		// A restored tail is not reported, because a torn write needs the same. Pebble would believe the claims.
+		if isRestored || result.claimedBytes > result.validBytes {
+			p.addRewrite(file.id.getName(), file.data[:min(len(file.data), max(result.validBytes, result.syncedBytes))], "")
+		}
 		return
 	}
 	p.addRewrite(file.id.getName(), file.data[:result.recordBytes], action)

@@ -16,8 +16,8 @@ import (
 // Tracker maintains the watermark, the manifest's mirror and the tables' fingerprints of an open database. It is
 // safe for concurrent use.
 //
-// It writes and syncs the watermark after each fsync of the log or the manifest, before that fsync returns to Pebble. So
-// no acknowledged write can pass for a torn one. A failure must not fail a commit that is durable, so the tracker ignores it.
+// A write is acknowledged only after a SyncWatermark that covers it, so none can pass for a torn one. A failure
+// must not fail a commit that is durable, so the tracker ignores it.
 type Tracker struct {
 	directory Directory
 
@@ -28,8 +28,11 @@ type Tracker struct {
 	mutex         sync.Mutex
 	watermark     watermark
 	writtenCommit causal.Dot // the last argument of SetLastCommit
-	sector        [sectorBytes]byte
-	watermarkFile vfs.File
+
+	// Calls of CreateWatermark and SyncWatermark do not overlap, so these need no mutex.
+	watermarkFile    vfs.File
+	longestTailBytes int
+	slot             []byte
 
 	// fingerprintMutex is separate from mutex, so that no commit waits for an append to fingerprintFile.
 	fingerprintMutex sync.Mutex
@@ -39,7 +42,7 @@ type Tracker struct {
 	hasUnsyncedFingerprints bool
 }
 
-// NewTracker returns a tracker, which replaces the stored watermark at the first RecordSync.
+// NewTracker returns a tracker, which replaces the stored watermark at the first write.
 func NewTracker(directory Directory) (*Tracker, error) {
 	stored, watermarkErr := directory.readWatermark()
 	clear(stored.synced)
@@ -87,23 +90,61 @@ func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
 		t.writeMirror(id, offset, data)
 		t.syncFingerprints()
 	}
-	// Writers wait for the mutex, so it is not held during the fsync.
-	_ = applyToFiles(vfs.File.SyncData, t.writeWatermark(id, data))
-}
-
-// writeWatermark returns the file that it has written, or nil.
-func (t *Tracker) writeWatermark(id fileID, data []byte) vfs.File {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.watermark.synced[id] = t.watermark.synced[id].Extend(data)
+}
+
+// CreateWatermark replaces the stored watermark, unless it has. It precedes each write to the log.
+func (t *Tracker) CreateWatermark() {
 	if t.watermarkFile == nil {
 		t.watermarkFile = t.createFile(watermarkFileName)
+		t.resetSlots()
 		_ = atomicfile.SyncDirectory(t.directory.FileSystem, t.directory.Path)
 	}
-	if t.watermarkFile != nil {
-		_, _ = t.watermarkFile.WriteAt(t.watermark.encode(&t.sector), 0)
+}
+
+// resetSlots writes both headers without a tail, and zeros over the earlier tails.
+func (t *Tracker) resetSlots() {
+	if t.watermarkFile == nil {
+		return
 	}
-	return t.watermarkFile
+	for range 2 {
+		offset := t.encodeNextSlot(0, nil)
+		_, _ = t.watermarkFile.WriteAt(append(t.slot, make([]byte, t.longestTailBytes)...), offset)
+	}
+	_ = t.watermarkFile.SyncData()
+}
+
+// encodeNextSlot sets t.slot, and returns its offset in the file.
+func (t *Tracker) encodeNextSlot(tailID fileID, tail []byte) (offset int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.serialNumber++
+	next := t.watermark
+	next.tailID, next.tail = tailID, tail
+	t.slot = next.appendSlot(t.slot[:0])
+	return int64(next.serialNumber%2) * watermarkSlotBytes
+}
+
+// SyncWatermark makes the watermark cover all that RecordSync has recorded. tail is what follows that in the log file at
+// path, and need not be durable yet. If it fits a slot, the watermark covers it by holding a copy.
+func (t *Tracker) SyncWatermark(path string, tail []byte) (isTailCovered bool) {
+	if t.watermarkFile == nil && len(t.getSynced()) > 0 {
+		t.CreateWatermark()
+	}
+	if t.watermarkFile == nil {
+		return true
+	}
+	id, _ := t.parsePath(path)
+	isTailCovered = len(tail) <= maxTailBytes
+	if !isTailCovered {
+		tail = nil
+	}
+	t.longestTailBytes = max(t.longestTailBytes, len(tail))
+	offset := t.encodeNextSlot(id, tail)
+	_, err := t.watermarkFile.WriteAt(t.slot, offset)
+	return cmp.Or(err, t.watermarkFile.SyncData()) == nil && isTailCovered || path == ""
 }
 
 // RecordTable records the fingerprint of a complete table.
@@ -224,6 +265,7 @@ func (t *Tracker) HasSyncedManifest() bool {
 // Close syncs and closes the files, after the database is closed.
 func (t *Tracker) Close() {
 	t.syncFingerprints()
+	t.resetSlots() // the tails hold rows
 	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile, t.fingerprintFile)
 }
 
@@ -240,7 +282,9 @@ func applyToFiles(operation func(vfs.File) error, files ...vfs.File) (err error)
 // mirror and fingerprints. It fails with ErrDamaged if the checkpoint lacks a record that was durable before the call.
 func (t *Tracker) WriteCheckpoint(path string, write func() error) error {
 	t.mutex.Lock()
-	encoded := t.watermark.encode(new([sectorBytes]byte))
+	header := t.watermark
+	header.serialNumber = 0
+	encoded := header.appendSlot(nil)
 	t.mutex.Unlock()
 	if err := write(); err != nil {
 		return err

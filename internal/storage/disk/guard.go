@@ -1,4 +1,4 @@
-// Package disk is the file system under Pebble: it keeps a reserve of free space, pads the write-ahead log, orders
+// Package disk is the file system under Pebble: it keeps a reserve of free space, writes the write-ahead log, orders
 // changes of the manifest, detects stalls, and decides when compactions run.
 package disk
 
@@ -70,6 +70,7 @@ type Guard struct {
 	Tracker        *damage.Tracker
 	Compactions    *CompactionScheduler
 	options        Options
+	log            writeAheadLog
 	database       atomic.Pointer[pebble.DB] // nil until it is open
 	baseLevelBytes int64
 	reserveBytes   uint64
@@ -90,6 +91,7 @@ type Guard struct {
 // NewGuard guards the disk of options.Directory, and adapts pebbleOptions to its size. The guard must be closed.
 func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 	g := &Guard{options: options, BackgroundWriteFailed: make(chan struct{}, 1)}
+	g.log.guard, g.log.roundEnded.L = g, &g.log.mutex
 	// Pebble adds this wrapper only to its default file system.
 	g.FS, g.stallDetector = vfs.WithDiskHealthChecks(markerOrderFS{options.Directory.FileSystem}, stallThreshold, nil, g.recordStall)
 	usage, err := g.getUsage()
@@ -126,6 +128,9 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 // Close releases the guard, after Pebble is closed.
 func (g *Guard) Close() error {
 	g.Tracker.Close()
+	if directory := g.log.directory.Load(); directory != nil {
+		_ = directory.Close() // it has nothing to write
+	}
 	return g.stallDetector.Close()
 }
 
@@ -152,7 +157,7 @@ func (g *Guard) CheckSpace(writer Writer, byteCount int) error {
 }
 
 func (g *Guard) getRequiredBytes(writer Writer, byteCount int) uint64 {
-	required := g.reserveBytes/16*uint64(writer) + uint64(byteCount)
+	required := g.reserveBytes/16*uint64(writer) + uint64(byteCount) + uint64(g.log.queuedBytes.Load())
 	if writer == WriterCommit {
 		required += uint64(g.unflushedBytes.Load())
 	}
@@ -189,13 +194,40 @@ func (g *Guard) Unwrap() vfs.FS { return g.FS }
 
 // Create implements vfs.FS.
 func (g *Guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openFile(name, category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	open := func() (vfs.File, error) { return g.FS.Create(name, category) }
+	writer := writerIngestion
+	switch category {
+	case vfs.WriteCategoryUnspecified:
+		return open()
+	case "pebble-wal":
+		return g.log.addFile(name, nil, open)
+	case "pebble-manifest":
+		writer = writerLog
+	case "pebble-memtable-flush":
+		writer = writerFlush
+	case "pebble-compaction":
+		writer = writerCompaction
+	}
+	file, err := g.openGuarded(writer, open)
+	switch {
+	case err != nil:
+		return nil, err
+	case writer == writerLog:
+		return &manifestFile{guardedFile: file, name: name}, nil
+	case damage.IsTable(name):
+		return &fingerprintedTable{guardedFile: file}, nil
+	}
+	return file, nil
 }
 
-// ReuseForWrite implements vfs.FS.
+// ReuseForWrite implements vfs.FS. Pebble reuses only the files of its write-ahead log.
 func (g *Guard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	g.Tracker.RecordRemoval(oldName)
-	return g.openFile(newName, category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+	recycled, err := g.Stat(oldName)
+	if err != nil {
+		return nil, err
+	}
+	return g.log.addFile(newName, recycled, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 // Remove implements vfs.FS.
@@ -204,21 +236,8 @@ func (g *Guard) Remove(name string) error {
 	return g.FS.Remove(name)
 }
 
-func (g *Guard) openFile(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
-	file := &guardedFile{guard: g, writer: writerIngestion}
-	switch category {
-	case "pebble-wal":
-		openUnpadded := open
-		file.writer, open = writerLog, func() (vfs.File, error) { return g.openLogFile(name, openUnpadded) }
-	case "pebble-manifest":
-		file.writer = writerLog
-	case "pebble-memtable-flush":
-		file.writer = writerFlush
-	case "pebble-compaction":
-		file.writer = writerCompaction
-	case vfs.WriteCategoryUnspecified:
-		return open()
-	}
+func (g *Guard) openGuarded(writer Writer, open func() (vfs.File, error)) (_ *guardedFile, err error) {
+	file := &guardedFile{guard: g, writer: writer}
 	if file.isBackground() && g.hasFailed.Swap(false) {
 		g.waitToRetry()
 	}
@@ -227,11 +246,6 @@ func (g *Guard) openFile(name string, category vfs.DiskWriteCategory, open func(
 	}
 	if err != nil {
 		return nil, MarkFull(err)
-	}
-	if file.writer == writerLog {
-		return &syncedLogFile{guardedFile: file, name: name}, nil
-	} else if damage.IsTable(name) {
-		return &fingerprintedTable{guardedFile: file}, nil
 	}
 	return file, nil
 }
@@ -264,9 +278,6 @@ func (f *guardedFile) handleError(err error) (shouldRetry bool) {
 
 // Write implements vfs.File.
 func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
-	if f.writer == writerLog {
-		f.guard.unflushedBytes.Add(int64(len(data)))
-	}
 	for {
 		count := 0
 		if err = f.reserveSpace(len(data) - writtenCount); err == nil {

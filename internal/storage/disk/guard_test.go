@@ -128,8 +128,8 @@ func TestWriteThatIsAbandonedAtCloseIsNotRecordedAsSynced(t *testing.T) {
 	fileSystem.availableBytes = 0
 	close(closed)
 	_, err = file.Write([]byte("record"))
-	require.ErrorIs(t, err, ErrFull)
-	require.NoError(t, file.SyncData())
+	require.NoError(t, err)
+	require.ErrorIs(t, file.SyncData(), ErrFull)
 	damagedNames, err := guard.Tracker.FindDamagedLogs()
 	require.NoError(t, err)
 	require.Empty(t, damagedNames)

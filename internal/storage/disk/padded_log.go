@@ -27,14 +27,15 @@ var zeroPadding [paddingWriteBytes]byte
 // files for this reason, but only after several memtables, and it reads zeros as the end of the log.
 type paddedLogFile struct {
 	vfs.File
-	guard  *Guard
-	name   string
-	offset atomic.Int64
-	size   int64
+	guard       *Guard
+	name        string
+	offset      atomic.Int64
+	size        int64
+	syncedBytes int64
 }
 
-// openLogFile makes the file that open creates or recycles the active one.
-func (g *Guard) openLogFile(name string, open func() (vfs.File, error)) (vfs.File, error) {
+// openPadded makes the file that open creates or recycles the active one.
+func (g *Guard) openPadded(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	file, err := open()
 	if err != nil {
 		return nil, err
@@ -53,6 +54,11 @@ func (g *Guard) openLogFile(name string, open func() (vfs.File, error)) (vfs.Fil
 // A checkpoint copies that file while it is written. If it read padding or recycled bytes, and then records that
 // were written after those had been overwritten, Pebble would refuse the copy as corrupt.
 func (g *Guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if damage.IsLog(name) {
+		if err := g.SyncLog(); err != nil {
+			return nil, err
+		}
+	}
 	file, err := g.FS.Open(name, options...)
 	if active := g.activeLog.Load(); err == nil && active != nil && active.name == name {
 		return filePrefix{file, io.LimitReader(file, active.offset.Load())}, nil
@@ -79,14 +85,12 @@ func (f *paddedLogFile) Write(data []byte) (int, error) {
 	return writtenCount, err
 }
 
-// Preallocate implements vfs.File, and does nothing. Pebble would reserve more than a memtable for each file, and
-// an ingestion creates two under the write lock.
-func (*paddedLogFile) Preallocate(_, _ int64) error { return nil }
-
 // SyncData implements vfs.File. The padding grows with the file, because an ingestion leaves files of one record.
 func (f *paddedLogFile) SyncData() error {
 	offset := f.offset.Load()
-	if paddingBytes := min(offset, maxPaddingBytes); offset > f.size && f.guard.CheckSpace(WriterCommit, int(paddingBytes)) == nil {
+	isSmallWrite := offset-f.syncedBytes <= maxSmallWriteBytes
+	f.syncedBytes = offset
+	if paddingBytes := min(offset, maxPaddingBytes); isSmallWrite && offset > f.size && f.guard.CheckSpace(WriterCommit, int(paddingBytes)) == nil {
 		// The records are complete without their padding.
 		f.size = offset
 		for end, err := offset+paddingBytes, error(nil); f.size < end && err == nil; {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -251,7 +250,7 @@ func ScanCorrected(ctx context.Context, directory damage.Directory, visit func(t
 		case entry.Kind == pebble.InternalKeyKindDelete:
 			entry.Value = nil
 			visit(target, key, entry)
-		case entry.HasValue() && bytes.Equal(entry.Key, redoKey):
+		case entry.HasValue() && target == redoSpace:
 			damage.ScanBatch(entry.Value, entry.IsUnconfirmed, visitEntry)
 		case entry.HasValue() && len(entry.Value) > 0:
 			visit(target, key, entry)

@@ -86,7 +86,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	}
 	d.Disk.SetDatabase(d.DB)
 	d.writerOptions = pebbleOptions.MakeWriterOptions(0, d.TableFormat())
-	if err := d.checkOpenedFiles(); err != nil {
+	if err := errors.Join(d.checkOpenedFiles(), d.Disk.DeferLogSyncs()); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
@@ -114,5 +114,6 @@ func (d *DB) Close() error {
 		defer cancel()
 		_ = d.flushMemTable(ctx) // the log still holds what is not flushed
 	}
+	d.Disk.ResumeLogSyncs()
 	return errors.Join(d.DB.Close(), d.Disk.Close())
 }

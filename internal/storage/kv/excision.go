@@ -61,7 +61,7 @@ func getRebuildKey(group Group) []byte {
 // StartRebuild durably makes every snapshot refuse to read group, until FinishRebuild.
 func (d *DB) StartRebuild(group Group) error {
 	d.firstCompleteSnapshots[group].Store(math.MaxUint64)
-	return d.Set(getRebuildKey(group), EmptyValue, pebble.Sync)
+	return d.WriteDurably(getRebuildKey(group), EmptyValue)
 }
 
 // RemoveFaults deletes the keys of faults without reading them, and starts the rebuild of their groups. The caller
@@ -118,7 +118,7 @@ func (d *DB) NeedsRebuild(group Group) bool {
 
 // FinishRebuild lets later snapshots read group.
 func (d *DB) FinishRebuild(group Group) error {
-	err := d.Delete(getRebuildKey(group), pebble.Sync)
+	err := d.WriteDurably(getRebuildKey(group), nil)
 	if err == nil {
 		d.emptyRanges.discardRanges(d.snapshotCount.Load() + 1)
 		d.firstCompleteSnapshots[group].Store(d.snapshotCount.Load() + 1)

@@ -22,14 +22,15 @@ const (
 
 // Ingestion is a set of sorted tables that Pebble adds in one atomic step.
 //
-// Pebble cannot commit a batch in the same step. The batch therefore travels in a table of its own, under
-// redoKey, and is committed right after the ingestion, or by Open after a crash. No view is published
-// in between.
+// Pebble cannot commit a batch in the same step. One of the tables therefore sets redoKey to the batch, or to one zero byte
+// if the batch is already under redoBatchKey. The batch is committed right after the ingestion, or by an Open that finds
+// redoKey. No view is published in between.
 type Ingestion struct {
 	// IsUncompressed leaves the compression of the tables to a later compaction.
 	IsUncompressed bool
 	Database       *DB
 	Paths          []string
+	avoidsSyncs    bool
 }
 
 // WriteLayer writes a layer as tables with disjoint key ranges, in parallel. The tables that g already has hold
@@ -89,18 +90,43 @@ func (g *Ingestion) addPath() string {
 	return path
 }
 
-// Commit makes the tables and then batch durable, both or neither. The caller holds the write lock.
-func (g *Ingestion) Commit(batch *pebble.Batch) error {
+// AvoidSyncs makes Commit wait for no fsync, and so precedes the write lock. The price is a flush of the memtable, whose
+// table can keep the ingested ones in L0.
+func (g *Ingestion) AvoidSyncs() error {
+	if len(g.Paths) == 0 {
+		return nil
+	}
+	g.avoidsSyncs = true
+	return g.addRedoTable([]byte{0})
+}
+
+func (g *Ingestion) addRedoTable(value []byte) error {
 	redo := new(Run)
-	redo.Add(nil, batch.Repr())
-	if _, err := g.writeTable(g.addPath(), []TablePart{{redoSpace, redo, redo.Entries}}); err != nil {
+	redo.Add(nil, value)
+	_, err := g.writeTable(g.addPath(), []TablePart{{redoSpace, redo, redo.Entries}})
+	return err
+}
+
+func (g *Ingestion) storeRedoBatch(batch *pebble.Batch) error {
+	if !g.avoidsSyncs {
+		return g.addRedoTable(batch.Repr())
+	}
+	// The deletion makes the tables overlap the memtable. Pebble then only logs their names, and leaves the manifest to the flush.
+	return errors.Join(g.Database.Delete(redoKey, pebble.NoSync), g.Database.Set(redoBatchKey, batch.Repr(), pebble.NoSync))
+}
+
+// Commit writes the tables and then batch. A crash keeps both or neither, and SyncLog makes them durable. The caller holds the write lock.
+func (g *Ingestion) Commit(batch *pebble.Batch) error {
+	d := g.Database
+	// The guard syncs the queued log before the manifest, so the tables are not durable before the writes that they build on.
+	if err := errors.Join(g.storeRedoBatch(batch), d.queueLog()); err != nil {
 		return err
 	}
-	err := g.Database.Ingest(context.Background(), g.Paths)
+	err := d.Ingest(context.Background(), g.Paths)
 	if err == nil {
 		g.Paths = nil
-	} else if stored, readErr := GetValue(g.Database, redoKey); stored == nil && readErr == nil {
-		return err
+	} else if stored, readErr := GetValue(d, redoKey); stored == nil && readErr == nil {
+		return errors.Join(err, d.Delete(redoBatchKey, pebble.NoSync))
 	}
 	if err := completeIngestion(batch); err != nil {
 		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
@@ -109,20 +135,24 @@ func (g *Ingestion) Commit(batch *pebble.Batch) error {
 	return nil
 }
 
-// completeIngestion needs no fsync: until the batch is durable, so is its copy under redoKey, and the
-// write-ahead log makes no later write durable before it.
 func completeIngestion(batch *pebble.Batch) error {
-	if err := batch.Delete(redoKey, nil); err != nil {
+	if err := errors.Join(batch.Delete(redoKey, nil), batch.Delete(redoBatchKey, nil)); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
 }
 
-// recoverIngestion completes an ingestion that a crash interrupted.
+// recoverIngestion completes an ingestion that a crash interrupted, or deletes its batch if it has added no table.
 func recoverIngestion(database *pebble.DB) error {
-	redo, err := GetValue(database, redoKey)
-	if redo == nil {
+	marker, markerErr := GetValue(database, redoKey)
+	redo, redoErr := GetValue(database, redoBatchKey)
+	switch err := errors.Join(markerErr, redoErr); {
+	case err != nil || marker == nil && redo == nil:
 		return err
+	case marker == nil:
+		return database.Delete(redoBatchKey, pebble.NoSync)
+	case len(marker) > 1:
+		redo = marker
 	}
 	batch := database.NewBatch()
 	defer batch.Close()

@@ -53,7 +53,7 @@ var (
 	LogSummarySpace  = Space{Kind: 'Y'} // position -> commitlog.Summary of a log entry
 	ConflictIDSpace  = Space{Kind: 'd'} // conflict ID, table ID, conflict key -> like KindConflict
 	// redoSpace sorts last, so that its table never overlaps the others of an ingestion.
-	redoSpace = Space{Kind: 'z'} // empty key -> the batch that completes an ingestion
+	redoSpace = Space{Kind: 'z'} // see Ingestion
 )
 
 var (
@@ -67,6 +67,7 @@ var (
 	// UntrimmedKey exists while the log can hold expired commits.
 	UntrimmedKey = metadataSpace.GetKey([]byte("untrimmed"))
 	redoKey      = redoSpace.GetKey(nil)
+	redoBatchKey = redoSpace.GetKey([]byte("batch"))
 )
 
 func GetRowSpace(table commit.TableID) Space        { return Space{KindRow, uint64(table)} }

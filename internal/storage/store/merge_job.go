@@ -185,6 +185,11 @@ func (j *MergeJob) Install() error {
 	} else if err := j.Result.Writes.WriteTo(batch); err != nil {
 		return err
 	}
+	if concurrent.IsCoreReserved() { // for local commits
+		if err := tables.AvoidSyncs(); err != nil {
+			return err
+		}
+	}
 	s.options.BeforeInstall()
 
 	for range maxUnlockedReplayCount {

@@ -66,7 +66,7 @@ func (s *Store) commitDurably(writes ...func(*pebble.Batch) error) error {
 	if err := s.database.Disk.CheckBatch(disk.WriterMaintenance, batch); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return s.database.CommitDurably(batch)
 }
 
 // logProgress logs a warning, because commands other than serve show no lower level.

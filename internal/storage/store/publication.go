@@ -95,11 +95,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 	if ingested == nil {
 		err = batch.Commit(pebble.NoSync)
 	} else {
-		// An ingestion can bypass the write-ahead log, and must not be durable before the writes that it builds on.
-		s.publish(s.written)
-		if err = s.SyncLocal(); err == nil {
-			err = disk.MarkFull(tables.Commit(batch))
-		}
+		err = disk.MarkFull(tables.Commit(batch))
 	}
 	if err != nil {
 		s.database.CancelWrites()
@@ -146,9 +142,7 @@ func (s *Store) publish(target *View) {
 	if isPublished {
 		return
 	}
-	if err := s.database.LogData(nil, pebble.Sync); err != nil {
-		disk.StopProcess(fmt.Errorf("syncing the write-ahead log: %w", err))
-	}
+	s.database.SyncLog()
 	for _, superseded := range s.advanceView(target) {
 		close(superseded.superseded)
 		superseded.Release()

@@ -20,8 +20,8 @@ import (
 type syncBlocker struct {
 	isArmed          atomic.Bool
 	blocked, resumed chan struct{}
-	// isBlocking is set during that fsync, and hasLinkedTable if an ingestion began meanwhile.
-	isBlocking, hasLinkedTable atomic.Bool
+	// isBlocking is set during that fsync, and hasOvertaken if a manifest or a log file was written meanwhile.
+	isBlocking, hasOvertaken atomic.Bool
 }
 
 func newSyncBlocker() *syncBlocker {
@@ -35,8 +35,8 @@ func (b *syncBlocker) configure(options *store.Options) {
 			close(b.blocked)
 			<-b.resumed
 			b.isBlocking.Store(false)
-		} else if step.Kind == errorfs.OpLink && b.isBlocking.Load() {
-			b.hasLinkedTable.Store(true)
+		} else if step.Kind == errorfs.OpFileWrite && b.isBlocking.Load() && (strings.Contains(step.Path, "MANIFEST") || strings.HasSuffix(step.Path, ".log")) {
+			b.hasOvertaken.Store(true)
 		}
 		return nil
 	}))
@@ -102,7 +102,7 @@ func TestMergeReplaysCommitThatWasUnsyncedAtItsStart(t *testing.T) {
 			_, err := clinic.Apply(context.Background(), laptop.ReadMissing(clinic.GetCoverage()))
 			require.NoError(t, err)
 			require.NoError(t, group.Wait())
-			require.False(t, blocker.hasLinkedTable.Load(), "an ingestion must not overtake the commit that it replayed")
+			require.False(t, blocker.hasOvertaken.Load(), "an ingestion must not overtake the commit that it replayed")
 
 			clinic.CutPower()
 			require.Equal(t, []string{"1|201|local", "2|102|two"}, clinic.ListRows("patients"))

@@ -95,7 +95,10 @@ func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
 	if err := kv.WriteOrDelete(batch, kv.LocalSpace.GetKey([]byte(key)), value); err != nil {
 		return err
 	}
-	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
+	if isDurable {
+		return s.database.CommitDurably(batch)
+	}
+	return batch.Commit(pebble.NoSync)
 }
 
 // SetLocalBeforeCommit is SetLocal for a value that must be durable no later than the store's next commit. It takes no fsync.
@@ -109,9 +112,8 @@ func (s *Store) SyncLocal() error {
 	writeCount := s.localWriteCount.Load()
 	if writeCount == s.syncedLocalWriteCount.Load() {
 		return nil
-	} else if err := s.database.LogData(nil, pebble.Sync); err != nil {
-		return err
 	}
+	s.database.SyncLog()
 	s.syncedLocalWriteCount.Store(writeCount)
 	return nil
 }
