@@ -1,7 +1,6 @@
 package atomicfile
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 
@@ -21,22 +20,5 @@ func (windowsFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	return readOnlyFile{os.NewFile(uintptr(handle), path)}, nil
+	return plainFile{os.NewFile(uintptr(handle), path)}, nil
 }
-
-// readOnlyFile implements vfs.File, whose wrapper of os.File Pebble does not export.
-type readOnlyFile struct{ *os.File }
-
-func (readOnlyFile) Prefetch(_, _ int64) error    { return nil }
-func (readOnlyFile) Preallocate(_, _ int64) error { return errors.ErrUnsupported }
-func (readOnlyFile) SyncTo(int64) (bool, error)   { return false, nil }
-func (f readOnlyFile) SyncData() error            { return f.Sync() }
-
-func (f readOnlyFile) Stat() (vfs.FileInfo, error) {
-	info, err := f.File.Stat()
-	return fileInfo{info}, err
-}
-
-type fileInfo struct{ fs.FileInfo }
-
-func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
