@@ -35,6 +35,7 @@ type DB struct {
 	writerOptions       sstable.WriterOptions
 	rows                rowCache
 	emptyRanges         EmptyRanges
+	releasedSnapshots   snapshotCloser
 	nextStagingID       atomic.Uint64
 	// writeSetBytes is the memory of the SpillingMaps that are not small.
 	writeSetBytes    atomic.Int64
@@ -109,6 +110,7 @@ func (d *DB) hasDiskRoom() bool { return d.Disk.CheckSpace(disk.WriterCommit, 0)
 func (d *DB) Close() error {
 	const flushTimeout = 5 * time.Second
 	d.Disk.Compactions.Unregister()
+	d.releasedSnapshots.closeSnapshots()
 	if d.hasDiskRoom() && d.Metrics().WAL.BytesIn > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 		defer cancel()
