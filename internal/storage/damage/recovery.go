@@ -202,7 +202,7 @@ func (p *recoveryPlan) listUnflushedLogs() []fileID {
 		ids[id] = synced.length > logTrailerBytes
 	}
 	if len(p.watermark.tail) > logTrailerBytes {
-		ids[p.watermark.tailID] = true
+		ids[p.watermark.location.logID] = true
 	}
 	for _, name := range p.names {
 		if id, isNamed := parseFileID(name); isNamed {
@@ -249,7 +249,7 @@ func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
 	expected, isRestored := p.watermark.restoreTail(&file)
 	result := file.inspect(expected)
 	// From format 4 on, Pebble's syncs return before the disk's, so the chunks can claim too much.
-	if p.watermark.serialNumber == 0 {
+	if p.watermark.location.copyOffset == 0 {
 		result.syncedBytes = max(result.syncedBytes, result.claimedBytes)
 	}
 	if len(p.watermark.synced) == 0 && file.hasLaterWrites(result.validBytes) {
@@ -266,9 +266,13 @@ func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
 	case result.isCorrected:
 		action = "corrected a flipped bit"
 	case !hasInvalidEnd:
-		// A restored tail is not reported, because a torn write needs the same. Pebble would believe the claims.
+		// A torn write needs its tail too.
+		if isRestored && expected == p.watermark.synced[file.id] {
+			action = "restored the last write from the watermark"
+		}
+		// Pebble would believe the claims.
 		if isRestored || result.claimedBytes > result.validBytes {
-			p.addRewrite(file.id.getName(), file.data[:min(len(file.data), max(result.validBytes, result.syncedBytes))], "")
+			p.addRewrite(file.id.getName(), file.data[:min(len(file.data), max(result.validBytes, result.syncedBytes))], action)
 		}
 		return
 	}

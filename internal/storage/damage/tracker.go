@@ -29,10 +29,10 @@ type Tracker struct {
 	watermark     watermark
 	writtenCommit causal.Dot // the last argument of SetLastCommit
 
-	// Calls of CreateWatermark and SyncWatermark do not overlap, so these need no mutex.
-	watermarkFile    vfs.File
-	longestTailBytes int
-	slot             []byte
+	// Calls that write the watermark do not overlap, so these need no mutex.
+	watermarkFile  vfs.File
+	watermarkBytes int
+	sector         [sectorBytes]byte
 
 	// fingerprintMutex is separate from mutex, so that no commit waits for an append to fingerprintFile.
 	fingerprintMutex sync.Mutex
@@ -46,6 +46,7 @@ type Tracker struct {
 func NewTracker(directory Directory) (*Tracker, error) {
 	stored, watermarkErr := directory.readWatermark()
 	clear(stored.synced)
+	stored.location, stored.tail = tailLocation{copyOffset: sectorBytes}, nil
 	fingerprints, readErr := directory.readTableFingerprints()
 	live, listErr := directory.encodeLiveFingerprints(fingerprints)
 	tracker := &Tracker{directory: directory, watermark: stored, unwrittenFingerprints: live}
@@ -91,60 +92,61 @@ func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
 		t.syncFingerprints()
 	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.watermark.synced[id] = t.watermark.synced[id].Extend(data)
+	t.mutex.Unlock()
+	if !id.isManifest() && t.watermarkFile != nil {
+		_ = t.writeHeader() // unless the power fails, this reveals damage to both the write and its copy
+	}
 }
 
 // CreateWatermark replaces the stored watermark, unless it has. It precedes each write to the log.
 func (t *Tracker) CreateWatermark() {
-	if t.watermarkFile == nil {
-		t.watermarkFile = t.createFile(watermarkFileName)
-		t.resetSlots()
-		_ = atomicfile.SyncDirectory(t.directory.FileSystem, t.directory.Path)
-	}
-}
-
-// resetSlots writes both headers without a tail, and zeros over the earlier tails.
-func (t *Tracker) resetSlots() {
-	if t.watermarkFile == nil {
+	if t.watermarkFile != nil {
 		return
 	}
-	for range 2 {
-		offset := t.encodeNextSlot(0, nil)
-		_, _ = t.watermarkFile.WriteAt(append(t.slot, make([]byte, t.longestTailBytes)...), offset)
+	if t.watermarkFile = t.createFile(watermarkFileName); t.watermarkFile != nil {
+		_ = errors.Join(t.writeHeader(), t.watermarkFile.SyncData(), atomicfile.SyncDirectory(t.directory.FileSystem, t.directory.Path))
 	}
-	_ = t.watermarkFile.SyncData()
 }
 
-// encodeNextSlot sets t.slot, and returns its offset in the file.
-func (t *Tracker) encodeNextSlot(tailID fileID, tail []byte) (offset int64) {
+func (t *Tracker) writeHeader() error {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.watermark.serialNumber++
-	next := t.watermark
-	next.tailID, next.tail = tailID, tail
-	t.slot = next.appendSlot(t.slot[:0])
-	return int64(next.serialNumber%2) * watermarkSlotBytes
+	header := t.watermark.encodeHeader(&t.sector)
+	t.mutex.Unlock()
+	_, err := t.watermarkFile.WriteAt(header, 0)
+	return err
 }
 
-// SyncWatermark makes the watermark cover all that RecordSync has recorded. tail is what follows that in the log file at
-// path, and need not be durable yet. If it fits a slot, the watermark covers it by holding a copy.
-func (t *Tracker) SyncWatermark(path string, tail []byte) (isTailCovered bool) {
-	if t.watermarkFile == nil && len(t.getSynced()) > 0 {
+// SyncWatermark makes the watermark cover all that RecordSync has recorded.
+func (t *Tracker) SyncWatermark() {
+	if t.watermarkFile != nil {
+		_ = errors.Join(t.writeHeader(), t.watermarkFile.SyncData())
+	} else if len(t.getSynced()) > 0 {
 		t.CreateWatermark()
 	}
-	if t.watermarkFile == nil {
-		return true
+}
+
+// CopyTail makes the next SyncWatermark also cover tail, unless it is too large or its write fails. tail follows the
+// synced part of the log file at path, and need not be durable yet.
+func (t *Tracker) CopyTail(path string, tail []byte) (isCopied bool) {
+	id, isTracked := t.parsePath(path)
+	if !isTracked || t.watermarkFile == nil || len(tail) > maxTailBytes {
+		return false
 	}
-	id, _ := t.parsePath(path)
-	isTailCovered = len(tail) <= maxTailBytes
-	if !isTailCovered {
-		tail = nil
+	// The durable header refers to the previous copy, whose sectors therefore stay as they are.
+	previous, offset := t.watermark.location, sectorBytes
+	if offset+len(tail) > previous.copyOffset {
+		offset = previous.getEnd()
 	}
-	t.longestTailBytes = max(t.longestTailBytes, len(tail))
-	offset := t.encodeNextSlot(id, tail)
-	_, err := t.watermarkFile.WriteAt(t.slot, offset)
-	return cmp.Or(err, t.watermarkFile.SyncData()) == nil && isTailCovered || path == ""
+	t.watermarkBytes = max(t.watermarkBytes, offset+len(tail))
+	if _, err := t.watermarkFile.WriteAt(tail, int64(offset)); err != nil {
+		return false
+	}
+	content := Fingerprint{}.Extend(tail)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.location = tailLocation{offset, id, t.watermark.synced[id].length, content}
+	return true
 }
 
 // RecordTable records the fingerprint of a complete table.
@@ -265,7 +267,9 @@ func (t *Tracker) HasSyncedManifest() bool {
 // Close syncs and closes the files, after the database is closed.
 func (t *Tracker) Close() {
 	t.syncFingerprints()
-	t.resetSlots() // the tails hold rows
+	if t.watermarkBytes > 0 {
+		_, _ = t.watermarkFile.WriteAt(make([]byte, t.watermarkBytes-sectorBytes), sectorBytes) // the copies hold rows
+	}
 	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile, t.fingerprintFile)
 }
 
@@ -282,9 +286,7 @@ func applyToFiles(operation func(vfs.File) error, files ...vfs.File) (err error)
 // mirror and fingerprints. It fails with ErrDamaged if the checkpoint lacks a record that was durable before the call.
 func (t *Tracker) WriteCheckpoint(path string, write func() error) error {
 	t.mutex.Lock()
-	header := t.watermark
-	header.serialNumber = 0
-	encoded := header.appendSlot(nil)
+	encoded := t.watermark.encodeHeader(new([sectorBytes]byte))
 	t.mutex.Unlock()
 	if err := write(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -142,7 +143,8 @@ type logRound struct {
 func (r logRound) run() (isConfirmed bool, err error) {
 	tracker, file := r.guard.Tracker, r.file
 	if file == nil {
-		return tracker.SyncWatermark("", nil), nil
+		tracker.SyncWatermark()
+		return true, nil
 	}
 	isNew := file.stored == nil
 	if isNew {
@@ -152,7 +154,8 @@ func (r logRound) run() (isConfirmed bool, err error) {
 	}
 	if len(r.data) > 0 {
 		tracker.CreateWatermark()
-		if _, err := file.stored.Write(r.data); err != nil {
+		// vfs.File.Write may modify its argument.
+		if _, err := file.stored.Write(bytes.Clone(r.data)); err != nil {
 			return false, err
 		}
 	}
@@ -162,16 +165,13 @@ func (r logRound) run() (isConfirmed bool, err error) {
 	if directory := r.guard.log.directory.Load(); directory != nil && (isNew || r.isClosing) {
 		others.Go(func() { directoryErr = directory.syncEntries() })
 	}
-	if len(r.data) == 0 {
-		isConfirmed = tracker.SyncWatermark("", nil)
+	if isConfirmed = len(r.data) == 0; isConfirmed {
+		tracker.SyncWatermark()
 	} else {
-		others.Go(func() {
-			if len(r.data) <= maxSmallWriteBytes || r.isDiskSlow {
-				isConfirmed = tracker.SyncWatermark(file.name, r.data)
-			} else if r.hasUnconfirmedRound {
-				tracker.SyncWatermark("", nil)
-			}
-		})
+		isConfirmed = (len(r.data) <= maxSmallWriteBytes || r.isDiskSlow) && tracker.CopyTail(file.name, r.data)
+		if isConfirmed || r.hasUnconfirmedRound {
+			others.Go(tracker.SyncWatermark)
+		}
 		err = file.stored.syncRange(file.stored.File.SyncData, file.syncedBytes, r.data)
 	}
 	others.Wait()

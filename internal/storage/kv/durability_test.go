@@ -31,7 +31,7 @@ func openDatabase(t *testing.T, fileSystem vfs.FS) *kv.DB {
 
 var stepSpace, stepCountKey = kv.GetRowSpace(1), kv.LocalSpace.GetKey([]byte("step count"))
 
-// getStepValue returns values that fit a sector, a slot of the watermark, or neither.
+// getStepValue returns values that fit a sector, the watermark, or neither.
 func getStepValue(step uint64) []byte {
 	return bytes.Repeat([]byte{byte(1 + step)}, []int{20, 9000, 20000, 50000}[step%4])
 }
