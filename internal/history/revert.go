@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -96,7 +97,9 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 		if err != nil {
 			return nil, err
 		}
-		if _, err := view.FindLogBlock(dot); err != nil {
+		if !view.IsInTail(dot) {
+			return nil, view.CheckFullNode(fmt.Sprintf("reverting commit %s, which is not one of this node's since its last sync,", dot))
+		} else if _, err := view.FindLogBlock(dot); err != nil {
 			return nil, classifyLogError(err, ErrRefused)
 		}
 		isTarget[dot] = true

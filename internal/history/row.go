@@ -42,6 +42,9 @@ type RowEvent struct {
 // events at a time.
 func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey, conflictID string) error {
 	return readRowIndex(ctx, view, tableName, rowKey, conflictID, func(index *rowIndex) (err error) {
+		if view.GetScope() != nil && !slices.ContainsFunc(index.entries, func(entry indexEntry) bool { return view.IsInTail(entry.dot) }) {
+			return view.CheckFullNode("the history of a row before the last sync")
+		}
 		result := RowHistory{Events: []RowEvent{}}
 		if result.RowName, err = NameRow(index.table, index.key, index.namedRow); err != nil {
 			return err

@@ -70,7 +70,8 @@ func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conf
 	if err != nil {
 		return err
 	} else if id.Key == "" {
-		return NewError(ErrNotFound, "table %s has never had a row with the key %s, or that row has another key now", index.table.Name, rowKey)
+		return cmp.Or(view.CheckFullNode("the history of a row outside the scope"),
+			NewError(ErrNotFound, "table %s has never had a row with the key %s, or that row has another key now", index.table.Name, rowKey))
 	}
 	index.key = []byte(id.Key)
 	if index.row, err = index.rows.GetRow(index.key); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/app/tabular"
 	"meshdb/internal/history"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/damage"
@@ -75,8 +76,8 @@ var sentinelClasses = []struct {
 	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, bundle.ErrInvalid, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{engine.ErrAccessDenied}},
 	{classForbidden, []error{membership.ErrNotAdministrator}},
-	{classNotFound, []error{history.ErrNotFound, membership.ErrUnknownMember}},
-	{classRefused, []error{history.ErrRefused, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
+	{classNotFound, []error{history.ErrNotFound, scope.ErrUnknownScope, membership.ErrUnknownMember}},
+	{classRefused, []error{history.ErrRefused, store.ErrNeedsFullNode, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
 	{classUnavailable, []error{readiness.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},
 }
 

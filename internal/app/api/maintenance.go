@@ -53,7 +53,9 @@ func (s *Server) getStatus(*call) (Status, error) {
 	return Status{Status: s.node.GetStatus(), Verification: s.verification.Load()}, nil
 }
 
-func (s *Server) computeDigest(c *call) (Digest, error) { return s.node.ComputeDigest(c.getContext()) }
+func (s *Server) computeDigest(c *call) (Digest, error) {
+	return s.node.ComputeScopeDigest(c.getContext(), c.readParameters().getText("scope"))
+}
 
 func (s *Server) collectGarbage(c *call, request CollectionRequest) (store.CollectionResult, error) {
 	olderThan, err := s.node.GetRetention()

@@ -1,13 +1,9 @@
 package node
 
 import (
-	"context"
 	"encoding/hex"
 	"runtime/debug"
 
-	"golang.org/x/sync/errgroup"
-
-	"meshdb/internal/history/conflict"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/peer"
 	"meshdb/internal/sync/readiness"
@@ -70,32 +66,6 @@ func (n *Node) GetStatus() Status {
 		status.UnconfirmedCommitCount += unconfirmed.Last - unconfirmed.First + 1
 	}
 	return status
-}
-
-// Digest holds digests of one snapshot. Nodes with an equal CommitSet have equal Tables and Conflicts.
-type Digest struct {
-	CommitSet string `json:"commit_set"`
-	Tables    string `json:"tables"`
-	Conflicts string `json:"conflicts"`
-}
-
-// ComputeDigest reads every row and conflict of the latest snapshot.
-func (n *Node) ComputeDigest(ctx context.Context) (Digest, error) {
-	view := n.Store.AcquireView()
-	defer view.Release()
-	digest := Digest{CommitSet: formatCommitSet(view)}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		tables, err := view.DigestTables(ctx)
-		digest.Tables = hex.EncodeToString(tables[:])
-		return err
-	})
-	group.Go(func() (err error) {
-		digest.Conflicts, err = conflict.ComputeDigest(ctx, view)
-		return err
-	})
-	err := group.Wait()
-	return digest, err
 }
 
 func formatCommitSet(view *store.View) string {

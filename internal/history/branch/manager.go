@@ -121,6 +121,9 @@ func (m *Manager) Create(ctx context.Context, name string) (Info, error) {
 
 // CreateAs is Create on behalf of the account named creator; see ListCreatedBy.
 func (m *Manager) CreateAs(ctx context.Context, name, creator string) (Info, error) {
+	if err := m.node.CheckFullNode("a branch"); err != nil {
+		return Info{}, err
+	}
 	created, err := m.reserveName(name)
 	if err != nil {
 		return Info{}, err

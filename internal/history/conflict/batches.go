@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -95,6 +96,14 @@ func resolveSelected(
 	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate, ActionCombine}, request.Action) {
 		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore, delete, separate or combine", request.Action)
 	}
+	if err := target.CheckFullNode("the action " + string(request.Action)); err != nil && request.Action == ActionSeparate {
+		return result, err
+	}
+	defer func() {
+		if request.Action == ActionRestore && errors.Is(err, history.ErrRefused) && target.GetOptions().IsScoped {
+			err = fmt.Errorf("%w; %w", err, target.CheckFullNode("restoring a row that was deleted before the last sync"))
+		}
+	}()
 	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, hasChanged: true}
 	for plan.hasChanged && err == nil {
 		err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {

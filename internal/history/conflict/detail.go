@@ -129,6 +129,9 @@ type detailBuilder struct {
 
 func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	b.Versions = []versionDetail{}
+	if b.row.HasVerdict(merge.VerdictPartial) {
+		b.Cause, b.Reason = causeConcurrentInserts, "a row outside this node's scope has the same key; a full node lists its versions, and resolves the conflict"
+	}
 	column := merge.FindColumn(b.table, commit.ColumnID(open.Subject))
 	switch open.Kind {
 	case merge.ConflictUpdate:

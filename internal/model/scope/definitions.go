@@ -148,11 +148,13 @@ type Definitions struct {
 	Assignments map[string]string   // scope by member
 	Pins        []Pin               // not released
 	Accounts    map[string][]string // by scope; a scope without an entry allows all
+
+	changes []Change
 }
 
 // NewDefinitions returns the result of changes, which are in any order.
 func NewDefinitions(changes []Change) *Definitions {
-	d := &Definitions{Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{}}
+	d := &Definitions{changes: slices.Clip(changes), Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{}}
 	latest := map[string]Change{}
 	for _, change := range changes {
 		if previous, isFound := latest[change.GetKey()]; !isFound || compareChanges(previous, change) < 0 {
@@ -168,6 +170,11 @@ func NewDefinitions(changes []Change) *Definitions {
 		}
 	}
 	return d
+}
+
+// WithChange returns the definitions after one more change.
+func (d *Definitions) WithChange(change Change) *Definitions {
+	return NewDefinitions(append(d.changes, change))
 }
 
 func compareChanges(left, right Change) int {

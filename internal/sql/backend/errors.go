@@ -46,9 +46,9 @@ func newDuplicateError(table *schema.Table, index *schema.Index, values []value.
 	return sql.NewUniqueKeyErr(message, index == table.Primary, existing)
 }
 
-func newMissingParentError(key *schema.ForeignKey, childValues []value.Value) error {
+func newMissingParentError(key *schema.ForeignKey, childValues []value.Value, suffix string) error {
 	return sql.ErrForeignKeyChildViolation.New(key.Name, key.Child.Name, key.ParentTable,
-		"["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]")
+		"["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]"+suffix)
 }
 
 func newLostParentError(key *schema.ForeignKey, childValues []value.Value) error {

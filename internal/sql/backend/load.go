@@ -177,12 +177,14 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 // addRecord returns the column that an error is about, if there is one.
 func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName string, err error) {
 	definition, values := l.table.definition, record.values
+	write := scopedWrite{table: definition, after: values, hasGeneratedNumber: true}
 	for position, column := range definition.Columns {
 		if values[position] == nil {
 			if values[position], err = l.generateValue(ctx, column); err != nil {
 				return column.Name, err
 			}
 		} else if column.AutoIncrement {
+			write.hasGeneratedNumber = false
 			if err := l.recordExplicitKey(getPositiveKey(values[position])); err != nil {
 				return column.Name, err
 			}
@@ -197,6 +199,9 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 		if column.NotNull && values[position].IsNull() && !column.Generated.IsSet() {
 			return column.Name, errors.New("the column is NOT NULL, and the record has no value for it")
 		}
+	}
+	if _, err := l.provider.checkScopedWrite(l.source, write); err != nil {
+		return "", err
 	}
 	return "", l.inserted.Add(record.number, values)
 }

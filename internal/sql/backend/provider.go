@@ -19,6 +19,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
@@ -35,7 +36,11 @@ type Provider struct {
 	rowIDs   rowIDGenerator
 	tables   sync.Map // tableKey to *table
 
-	rowLocks   rowlock.Manager
+	rowLocks       rowlock.Manager
+	isScoped       bool
+	scopeAuthority scope.Authority
+	heldScope      atomic.Pointer[heldScope]
+
 	tableLocks sync.Map // TableIdentity to *tableLock
 	// unlockCount counts the releases of WRITE locks, and hiddenTables has a key for each table that is under one.
 	unlockCount  atomic.Uint64
@@ -46,7 +51,7 @@ var _ sql.CollatedDatabaseProvider = (*Provider)(nil)
 
 // NewProvider returns the provider of a node's store and branches.
 func NewProvider(node *store.Store, branches *branch.Manager, keys *autoincrement.Generator) *Provider {
-	return &Provider{store: node, branches: branches, keys: keys}
+	return &Provider{store: node, branches: branches, keys: keys, isScoped: node.GetOptions().IsScoped}
 }
 
 // SplitDatabaseName splits "main@NAME". branchName is empty for a database of the node.

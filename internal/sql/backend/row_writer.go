@@ -34,6 +34,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 	if table.ComputeGeneratedContext(w.ctx, after); w.ctx.Err() != nil {
 		return w.ctx.Err()
 	}
+	if err := w.checkScope(table, before, after); err != nil {
+		return err
+	}
 	hasNewKey := before == nil || !hasSameKey(table, table.Primary, before, after)
 	if err := checkValues(w.ctx, table, before, after); w.ctx.Err() != nil || err != nil && !w.allowsInvalidRows {
 		return cmp.Or(w.ctx.Err(), err)
@@ -197,7 +200,7 @@ func (w rowWriter) checkParents(table *schema.Table, previous, after []value.Val
 		if exists, err := w.hasParent(key, []byte(reference)); err != nil {
 			return err
 		} else if !exists {
-			return newMissingParentError(key, after)
+			return newMissingParentError(key, after, w.describeAbsentParent(key))
 		}
 	}
 	return nil

@@ -17,6 +17,9 @@ import (
 // first row and no later ones, so an UPDATE does not meet a row again in a range into which it has moved the row.
 func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIter, err error) {
 	scan := &Scan{table: t, index: t.definition.Primary, transaction: getTransaction(ctx)}
+	if err := scan.transaction.checkInScope(t); err != nil {
+		return nil, err
+	}
 	if scan.transaction.Statement.LocksRows {
 		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
 	} else {

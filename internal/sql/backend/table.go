@@ -309,7 +309,8 @@ func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err erro
 	if err != nil {
 		return 0, false, err
 	}
-	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil
+	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil &&
+		transaction.checkInScope(t) == nil
 	return uint64(source.GetView().GetTableCounts(t.definition.ID).Rows), isExact, nil
 }
 

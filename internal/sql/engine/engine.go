@@ -25,6 +25,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 	"meshdb/internal/sql/planner"
@@ -52,6 +53,10 @@ type Options struct {
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
 	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
 	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
+	// Scopes is required on a scoped node, and by the procedures that change scopes.
+	Scopes scope.Authority
+	// FetchRow implements mesh_fetch_row on a scoped node. An empty databaseName is that of the root table.
+	FetchRow func(ctx context.Context, databaseName, tableName, columnName, value string) error
 	// CheckReady, if set, is called before each command and each commit, which fails with its error.
 	CheckReady func() error
 	Logger     *slog.Logger
@@ -99,6 +104,7 @@ func New(options Options) (_ *Engine, err error) {
 	}
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches, options.Keys), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
+	e.provider.SetScopeAuthority(options.Scopes)
 	e.memory.MaxSpilledBytes, e.memory.NewSorter = maxSpilledBytes, options.Store.GetDatabase().NewRecordSorter
 	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration

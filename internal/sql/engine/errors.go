@@ -14,6 +14,7 @@ import (
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 	"meshdb/internal/sql/backend"
@@ -21,6 +22,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 )
@@ -38,6 +40,10 @@ type errorCode struct {
 
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:            {1213, "40001"},
+	store.ErrNeedsFullNode:            {1290, "HY000"},
+	scope.ErrUnknownScope:             {1210, "HY000"},
+	scoping.ErrInvalidPin:             {1210, "HY000"},
+	scoping.ErrRowNotFound:            {1032, "HY000"},
 	damage.ErrDamaged:                 {1194, "HY000"},
 	disk.ErrFull:                      {1021, "HY000"},
 	autoincrement.ErrNoKeys:           {1467, "HY000"},

@@ -59,7 +59,7 @@ func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, ma
 	switch {
 	case verdict == nil || isAccepted && !isPartial && !p.hasVerdicts:
 		isParentKnown := isAccepted || p.reader == nil ||
-			p.reader.isWholeKey && (len(p.identities) > 0 || merge.IsTombstoneEncoding(p.reader.Cursor.Lookup(p.reference)))
+			p.reader.isWholeKey && len(p.identities) == 0 && merge.IsTombstoneEncoding(p.reader.Cursor.Lookup(p.reference))
 		return isPartial || !isParentKnown
 	case verdict.Kind == merge.VerdictUncertainParent:
 		report(key.Child).require(conflict, p.reference, childKey, suffixUncertainParent)

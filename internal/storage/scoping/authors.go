@@ -62,5 +62,10 @@ func (a *authors) hasWritten(cache epochScopes, dot causal.Dot) bool {
 	return false
 }
 
-// IsAuthorNode reports whether the named node has written a commit in the scope.
-func (m *Membership) IsAuthorNode(node string) bool { return m.authors.byNode[node] != nil }
+// isAuthorNode reports whether the named node has written a commit in the scope.
+func (m *Membership) isAuthorNode(node string) bool { return m.authors.byNode[node] != nil }
+
+// IsScopeNode reports whether the named node has written in the scope, or is assigned to it.
+func (m *Membership) IsScopeNode(node string) bool {
+	return m.isAuthorNode(node) || m.assignments[node] == m.Name
+}

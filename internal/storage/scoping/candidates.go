@@ -145,7 +145,7 @@ func mayHaveMarker(stored []byte) bool {
 // addWrittenKeys adds the records that the scope's nodes have written since the previous pass. If the log lacks those commits, or earlier
 // ones matter too, it scans for their deletion markers, which nothing else leads to.
 func (p *pass) addWrittenKeys(needsEarlierCommits bool) {
-	written := p.View.SelectCommits().SelectNodes(p.IsAuthorNode)
+	written := p.View.SelectCommits().SelectNodes(p.isAuthorNode)
 	if written.IsEmpty() {
 		return
 	}
@@ -155,7 +155,7 @@ func (p *pass) addWrittenKeys(needsEarlierCommits bool) {
 		p.addKey(table, string(key))
 		p.tables[table].isWritten[string(key)] = true
 	}) == nil
-	if isLogged && !needsEarlierCommits {
+	if isLogged && !needsEarlierCommits && (!p.isWhole || p.addRevertedKeys() == nil) {
 		return
 	}
 	for _, rule := range p.Rules.Ordered {
@@ -169,6 +169,21 @@ func (p *pass) addWrittenKeys(needsEarlierCommits bool) {
 	if p.recordError(selector.err); !p.isWhole {
 		p.addWholeScope()
 	}
+}
+
+// addRevertedKeys adds the records of the reverts since the previous pass, which can have written a marker of the scope again.
+func (p *pass) addRevertedKeys() error {
+	reverts := map[causal.Dot]bool{}
+	err := p.View.ScanSettings(store.RevertKeyPrefix, func(_ string, version store.SettingVersion) {
+		if !p.index.indexed.Covers(version.Dot) {
+			reverts[version.Dot] = true
+		}
+	})
+	for dot := range reverts {
+		err = cmp.Or(err, ScanWrittenKeys(p.View, []causal.Range{{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}},
+			func(*commit.Commit) bool { return true }, func(table commit.TableID, key []byte) { p.addKey(table, string(key)) }))
+	}
+	return err
 }
 
 // ScanWrittenKeys calls visitKey for each operation of the commits in ranges that isSelected selects.

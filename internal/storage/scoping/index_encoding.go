@@ -60,16 +60,17 @@ func (s *indexState) canContinue(cursor scope.Cursor) bool {
 
 // entry is what an index remembers of the Selection of a held record. The zero entry is that of any other.
 type entry struct {
-	isHeld, hasVerdicts bool
-	fingerprint         uint64
-	parents             []parentKey
+	// isAltered is true if the record has verdicts, or lacks versions.
+	isHeld, isAltered bool
+	fingerprint       uint64
+	parents           []parentKey
 }
 
 func newEntry(table commit.TableID, selection Selection) entry {
 	if selection.Record == nil {
 		return entry{}
 	}
-	return entry{true, selection.Record.Verdicts != nil, GetFingerprint(table, selection.Record), selection.parents}
+	return entry{true, selection.Record.Verdicts != nil || selection.isAbridged, GetFingerprint(table, selection.Record), selection.parents}
 }
 
 func encodeEntryKey(id derive.RowID) []byte {
@@ -86,7 +87,7 @@ func (e entry) encode(birthKey string) []byte {
 		return nil
 	}
 	encoded := append(kv.EncodeNumbers(e.fingerprint), 0)
-	if e.hasVerdicts {
+	if e.isAltered {
 		encoded[len(encoded)-1] = 1
 	}
 	for _, parent := range e.parents {
@@ -103,7 +104,7 @@ func decodeEntry(birthKey string, encoded []byte) (entry, error) {
 		return entry{}, nil
 	}
 	reader := wire.NewReader(encoded)
-	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), hasVerdicts: reader.ReadUint8() != 0}
+	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), isAltered: reader.ReadUint8() != 0}
 	for len(reader.Remaining()) > 0 {
 		e.parents = append(e.parents, parentKey{cmp.Or(reader.ReadString(), birthKey), reader.ReadUvarint()})
 	}

@@ -145,14 +145,14 @@ func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision
 
 // findWriters sets the writers and isNew of result, whose entry after is that of record.
 func (p *pass) findWriters(result *decision, record *merge.Record) {
-	hasOldVersion, isDerivable := false, !result.before.hasVerdicts && !result.after.hasVerdicts
+	hasOldVersion, isDerivable := false, !result.before.isAltered && !result.after.isAltered
 	for index := range record.Versions {
 		dot := record.Versions[index].Dot
 		if index > 0 && dot == record.Versions[index-1].Dot || slices.Contains(result.writers, dot) {
 			continue
 		} else if p.index.indexed.Covers(dot) {
 			hasOldVersion = true
-		} else if result.writers = append(result.writers, dot); !p.IsAuthorNode(p.View.GetNodeName(dot)) {
+		} else if result.writers = append(result.writers, dot); !p.isAuthorNode(p.View.GetNodeName(dot)) {
 			isDerivable = false
 		}
 	}

@@ -24,6 +24,8 @@ type Selection struct {
 	Record *merge.Record
 	// Members lists generations.
 	Members []uint32
+	// isAbridged is true if Record lacks a version.
+	isAbridged bool
 	// parents has the shown members, if their table has children.
 	parents []parentKey
 	// linkedKeys has the other records that share a primary key with a row of this one.
@@ -77,6 +79,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	}
 	if isHeld && len(record.Versions) > 0 {
 		if selection.Record = (&merge.Record{BirthKey: key, Versions: record.Versions}); len(withheld) > 0 {
+			selection.isAbridged = true
 			selection.Record.Versions = slices.DeleteFunc(slices.Clone(record.Versions), func(version merge.Version) bool {
 				return slices.Contains(withheld, version.GetReference())
 			})

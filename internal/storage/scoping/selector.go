@@ -23,12 +23,13 @@ const maxCachedParentCount = 1 << 18
 
 // Membership is one scope in one view. It is immutable, and valid while the view is held.
 type Membership struct {
-	View    *store.View
-	Rules   *scope.Rules
-	Name    string
-	values  map[string]bool
-	pins    map[merge.RowID]bool
-	authors *authors
+	View        *store.View
+	Rules       *scope.Rules
+	Name        string
+	values      map[string]bool
+	pins        map[merge.RowID]bool
+	authors     *authors
+	assignments map[string]string
 }
 
 // NewMembership returns the named scope of definitions in view. It fails with scope.ErrUnknownScope if there is none.
@@ -41,7 +42,7 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 	if err := definitions.CheckScope(name); err != nil {
 		return nil, err
 	}
-	m = &Membership{View: view, Rules: rules, Name: name, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]bool{}}
+	m = &Membership{View: view, Rules: rules, Name: name, assignments: definitions.Assignments, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]bool{}}
 	for _, pin := range definitions.Pins {
 		if pin.Scope == name && rules.Root != nil && pin.Table == rules.Root.Table.ID {
 			m.pins[merge.RowID{Key: string(pin.Key), Generation: pin.Generation}] = true
@@ -181,7 +182,7 @@ func canHideReference(rule *scope.Rule, conflict merge.Conflict) bool {
 func (s *Selector) addAuthorGrants(access *scope.Access, rule *scope.Rule, row *merge.Row) {
 	var granted scope.Access
 	for index := range row.Versions {
-		if s.isAuthor(&row.Versions[index]) {
+		if !row.Versions[index].HasFlag(merge.FlagRowless) && s.isAuthor(&row.Versions[index]) {
 			granted.AddGrant(row, &row.Versions[index])
 		}
 	}

@@ -218,11 +218,13 @@ func (o *writeObserver) visitOwners(watched watchedTable, record *merge.Record, 
 		o.filter.visitSlots(hashKey(watched.parent, watched.ExtractReference(record.BirthKey)), visit)
 	}
 	for row := range record.IterateRows() {
-		if len(row.Versions) == 1 && !row.IsShown() {
+		if !slices.ContainsFunc(row.Versions, func(version merge.Version) bool {
+			return version.Column != commit.PresenceColumn || !version.IsDeletion()
+		}) && !row.IsShown() {
 			continue // a marker
 		}
 		references := watched.AppendReferences(nil, row)
-		if len(references) > 1 || len(references) == 1 && (!row.IsVisible() || record.Forwarding != nil || row.HasKeyVersion()) {
+		if len(references) > 1 || !row.IsVisible() || len(references) == 1 && (record.Forwarding != nil || row.HasKeyVersion()) {
 			return false
 		} else if len(references) == 1 {
 			o.filter.visitSlots(hashKey(watched.parent, references[0].Key), visit)

@@ -78,7 +78,7 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 		if parent == predecessor {
 			continue
 		}
-		if a.isInBase(parent) {
+		if a.trustsParents() {
 			a.Referenced.Add(parent)
 		} else if err := a.addDependency(dot, parent); err != nil {
 			return false, err
@@ -104,10 +104,10 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 	return true, nil
 }
 
-// isInBase reports whether a scoped store must assume that it has parent: a head of its own, or a commit of a node outside its scope.
-func (a *Admission) isInBase(parent causal.Dot) bool {
+// trustsParents reports whether the store is scoped. It then cannot test a commit against its base, so the sender of a tail must.
+func (a *Admission) trustsParents() bool {
 	graph, _ := a.graph.(writtenGraph)
-	return graph.store != nil && graph.store.options.IsScoped && (!a.lastLocal.IsZero() || a.GetRecord(parent.Epoch).Last == 0)
+	return graph.store != nil && graph.store.options.IsScoped
 }
 
 func (a *Admission) addDependency(dependent, dependency causal.Dot) error {

@@ -3,6 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 )
 
 // ErrNeedsFullNode reports a request that a scoped node refuses, because it lacks rows or history that the request can need.
@@ -30,4 +36,52 @@ func (s *Store) CheckFullNode(request string) error {
 	view := s.AcquireView()
 	defer view.Release()
 	return view.CheckFullNode(request)
+}
+
+// IsInTail reports whether a scoped node has the history of dot. It is true on a full node.
+func (v *View) IsInTail(dot causal.Dot) bool {
+	return !v.state.IsScoped || v.SelectCommits().Covers(dot) && !v.SelectBase().Covers(dot)
+}
+
+// checkScope refuses a commit that a scoped node has planned without the rows or history that it needs.
+func (c *localCommit) checkScope() error {
+	view, kind := c.base, c.commit.Kind
+	if !view.state.IsScoped {
+		return nil
+	} else if kind == commit.KindAccount {
+		return view.CheckFullNode("a change of accounts")
+	} else if len(c.changes) > 0 {
+		return view.CheckFullNode("a schema change")
+	} else if kind != commit.KindRevert && kind != commit.KindResolution {
+		return nil
+	}
+	var operation commit.Operation
+	for reader := wire.NewReader(c.commit.Body); len(reader.Remaining()) > 0; {
+		var before, after merge.Record
+		if err := operation.Read(&reader); err != nil {
+			return err
+		} else if err := view.state.ReadPresence(&before, operation.Table, operation.Key); err != nil {
+			return err
+		}
+		after.Versions = slices.Clone(before.Versions)
+		after.Apply(&operation, merge.Stamp{Clock: causal.MaxClock, Kind: kind})
+		for _, write := range operation.Writes {
+			if reason := view.explainUnknownRow(before.SelectRow(write.Generation), after.SelectRow(write.Generation)); reason != "" {
+				return view.CheckFullNode(fmt.Sprintf("a %s that %s", kind, fmt.Sprintf(reason, view.GetCatalog().Tables[operation.Table].Name)))
+			}
+		}
+	}
+	return nil
+}
+
+// explainUnknownRow returns a format for the table's name, or "" if the node can turn the row before into after.
+func (v *View) explainUnknownRow(before, after *merge.Row) string {
+	switch {
+	case slices.ContainsFunc([]merge.VerdictKind{merge.VerdictOutside, merge.VerdictDisplaced, merge.VerdictPartial, merge.VerdictSuppressed}, before.HasVerdict),
+		len(after.GetPresence()) == 0:
+		return "involves a row of table %s outside the scope"
+	case !before.IsShown() && after.IsShown() && (!before.IsDeleted() || slices.ContainsFunc(before.ListDeletions(), func(dot causal.Dot) bool { return !v.IsInTail(dot) })):
+		return "returns a row of table %s that was deleted before the last sync"
+	}
+	return ""
 }

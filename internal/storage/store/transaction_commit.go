@@ -69,6 +69,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		err = t.separateLocalTables(local)
 	}
 	if err == nil {
+		err = local.checkScope()
+	}
+	if err == nil {
 		err = t.markOperations(local)
 	}
 	if options.Kind != commit.KindWrite {

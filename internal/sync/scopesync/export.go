@@ -107,7 +107,7 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 	}
 	base := store.ScopeState{Name: scopeName, Cursor: delta.Cursor, Heads: d.view.GetHeads(), CommitCount: d.view.GetCommitCount(), Digest: d.view.GetCommitSet()}
 	for path := range d.view.GetPaths().IterateTips() {
-		if isHeld[path.Last.Node] || delta.IsAuthorNode(path.Last.Node) {
+		if isHeld[path.Last.Node] || delta.IsScopeNode(path.Last.Node) {
 			base.Vector, base.VectorHashes = append(base.Vector, path.Last.GetTip()), append(base.VectorHashes, path.Last.Hash)
 		}
 	}

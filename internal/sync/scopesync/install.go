@@ -102,7 +102,7 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 	if err := j.addEpochs(); err != nil {
 		return err
 	}
-	remaining := j.divideTail()
+	remaining := j.divideTail(previous)
 	if len(remaining) > 0 && previous.Name != j.base.Name {
 		return fmt.Errorf("%w, and it changes the scope from %s to %s", ErrUploadFirst, previous.Name, j.base.Name)
 	}
@@ -164,12 +164,19 @@ func newHashMismatch(dot causal.Dot) error {
 	return fmt.Errorf("%w: the download holds a different history under commit ID %s", commit.ErrHashMismatch, dot)
 }
 
-// divideTail sets result.Covered, and returns the rest of the tail.
-func (j *installation) divideTail() (remaining []causal.Range) {
+// divideTail completes the vector of the new base, sets result.Covered, and returns the rest of the tail.
+func (j *installation) divideTail(earlier *store.ScopeState) (remaining []causal.Range) {
 	previous, covered := j.view.SelectBase(), causal.Coverage{}
 	for _, tip := range j.base.Vector {
-		for dot := tip; !previous.Covers(dot) && !covered.Covers(dot); dot = j.ingestion.GetEpoch(dot.Epoch).Continues {
+		dot := tip
+		for ; !previous.Covers(dot) && !covered.Covers(dot); dot = j.ingestion.GetEpoch(dot.Epoch).Continues {
 			covered.Add(dot)
+		}
+		covered.Add(dot)
+	}
+	for index, tip := range earlier.Vector {
+		if !covered.Covers(tip) { // the sender does not know that this node has that one's epochs
+			j.base.Vector, j.base.VectorHashes = append(j.base.Vector, tip), append(j.base.VectorHashes, earlier.VectorHashes[index])
 		}
 	}
 	for _, commits := range j.view.ListTail() {

@@ -1,0 +1,136 @@
+package backend
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/model/value"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// This file refuses the statements that a scoped node would answer wrongly, because it lacks rows.
+
+// heldScope is the scope of a node, for one catalog.
+type heldScope struct {
+	*scope.Rules
+	name   string
+	values map[string]bool
+}
+
+// SetScopeAuthority gives the provider of a scoped node its definitions. It precedes the first statement.
+func (p *Provider) SetScopeAuthority(authority scope.Authority) { p.scopeAuthority = authority }
+
+// findScopeRule returns nil if the node holds every row of table.
+func (p *Provider) findScopeRule(view *store.View, table *schema.Table) (*heldScope, *scope.Rule, error) {
+	base := view.GetScope()
+	if base == nil {
+		return nil, nil, nil
+	}
+	definitions, err := p.scopeAuthority.GetScopeDefinitions()
+	if err != nil {
+		return nil, nil, err
+	}
+	held := p.heldScope.Load()
+	if held == nil || held.Catalog != view.GetCatalog() || held.Definitions != definitions || held.name != base.Name {
+		rules := scope.NewRules(view.GetCatalog(), definitions)
+		held = &heldScope{rules, base.Name, rules.EncodeValues(definitions.Scopes[base.Name])}
+		p.heldScope.Store(held)
+	}
+	if rule := held.ByTable[table.ID]; rule != nil && rule.Kind != scope.KindShared {
+		return held, rule, nil
+	}
+	return nil, nil, nil
+}
+
+// checkInScope fails if the node holds no row of table.
+func (t *Transaction) checkInScope(read *table) error {
+	if !t.provider.isScoped {
+		return nil
+	}
+	view := t.provider.store.AcquireView()
+	defer view.Release()
+	_, rule, err := t.provider.findScopeRule(view, read.definition)
+	if rule == nil || rule.Kind != scope.KindFullOnly {
+		return err
+	}
+	return view.CheckFullNode(fmt.Sprintf("reading the full_only table %s", read.Name()))
+}
+
+// scopedWrite is a row that a statement writes on a scoped node. before is nil for an insert.
+type scopedWrite struct {
+	table         *schema.Table
+	before, after []value.Value
+	// hasGeneratedNumber is true if the statement has generated the value of the AUTO_INCREMENT column.
+	hasGeneratedNumber bool
+}
+
+// checkScopedWrite refuses write, or returns a warning if the row leaves the scope.
+func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning string, _ error) {
+	if !p.isScoped {
+		return "", nil
+	}
+	view, table := target.GetView(), write.table
+	held, rule, err := p.findScopeRule(view, table)
+	if rule == nil {
+		return "", err
+	}
+	number := findAutoIncrementPosition(table)
+	switch hasNumberInKey := slices.Contains(table.Primary.Positions, number); {
+	case rule.Kind == scope.KindFullOnly && write.before == nil && (hasNumberInKey && write.hasGeneratedNumber || hasRandomKey(table, write.after)):
+		return "", nil
+	case rule.Kind == scope.KindFullOnly:
+		return "", view.CheckFullNode(fmt.Sprintf("a write to the full_only table %s, except an insert with a generated key,", table.Name))
+	case write.before != nil && !hasSameKey(table, table.Primary, write.before, write.after) && (rule.Kind != scope.KindOwned || !rule.IsInPrimaryKey()):
+		return "", view.CheckFullNode(fmt.Sprintf("changing a primary key of table %s", table.Name))
+	case write.before == nil && hasNumberInKey && !write.hasGeneratedNumber && !rule.IsInPrimaryKey():
+		// The key can be that of an outside row, and such inserts have no tags that would keep the two apart.
+		if stored, err := view.GetState().Get(kv.GetRowSpace(table.ID), table.AppendKey(nil, table.Primary, write.after)); stored == nil {
+			return "", cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a new explicit value for the AUTO_INCREMENT column %s.%s", table.Name, table.Columns[number].Name)))
+		}
+	}
+	columns := &schema.Index{Positions: rule.Positions}
+	if write.before != nil && hasSameKey(table, columns, write.before, write.after) ||
+		!hasNull(write.after, rule.Positions) && (rule.Kind != scope.KindRoot || held.values[string(table.AppendKey(nil, columns, write.after))]) {
+		return "", nil
+	}
+	return fmt.Sprintf("a row of table %s is outside the scope %s; unless it is pinned, it leaves this node once a server has it", table.Name, held.name), nil
+}
+
+// hasRandomKey reports whether the primary key in values is hidden or has a UUID.
+func hasRandomKey(table *schema.Table, values []value.Value) bool {
+	return slices.ContainsFunc(table.Primary.Positions, func(position int) bool {
+		return values[position][0] == value.TagUUID || scope.HasRandomDefault(table.Columns[position])
+	})
+}
+
+// checkScope is checkScopedWrite for a row of the writer's statement, or of a cascade.
+func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) error {
+	transaction, write := getTransaction(w.ctx), scopedWrite{table: table, before: before, after: after}
+	if !transaction.provider.isScoped {
+		return nil
+	}
+	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
+		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next
+	}
+	warning, err := transaction.provider.checkScopedWrite(w.source, write)
+	if warning != "" {
+		w.ctx.Warn(mysql.ERUnknownError, "%s", warning)
+	}
+	return err
+}
+
+// describeAbsentParent returns what an error adds about a parent that the node lacks, or "".
+func (w rowWriter) describeAbsentParent(key *schema.ForeignKey) string {
+	if key.Parent != nil {
+		if _, rule, _ := getTransaction(w.ctx).provider.findScopeRule(w.source.GetView(), key.Parent); rule != nil {
+			return "; " + w.source.GetView().CheckFullNode("a reference to a row outside the scope").Error()
+		}
+	}
+	return ""
+}

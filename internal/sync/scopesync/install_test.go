@@ -1,0 +1,182 @@
+package scopesync_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history/historytest"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/scopesync"
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+func export(t *testing.T, source *scopetest.Node, request scopesync.Request) []byte {
+	t.Helper()
+	download, err := source.Export(request)
+	require.NoError(t, err)
+	return download
+}
+
+func TestTailIsReplayedOnDownloadedRows(t *testing.T) {
+	server, laptop := newClinic(t)
+	for index := range 40 { // enough for an archived history
+		laptop.Run(fmt.Sprintf("UPDATE patients SET name = 'a long name, number %d' WHERE id = 1", index))
+	}
+	server.Run("UPDATE patients SET name = 'Eve', chart = 'N9' WHERE id = 1")
+	laptop.Download(server)
+	assert.Equal(t, []string{"N9"}, laptop.Run("SELECT chart FROM patients"))
+	require.NoError(t, laptop.Upload(server))
+	assert.Equal(t, server.Run("SELECT * FROM mesh_conflicts"), laptop.Run("SELECT * FROM mesh_conflicts"))
+	expected, actual := server.GetDigest(), laptop.GetDigest()
+	assert.Equal(t, []any{expected.CommitSet, expected.Heads}, []any{actual.CommitSet, actual.Heads}, "of the base with the tail")
+	laptop.Sync(server)
+	assert.Empty(t, laptop.ListUnconfirmed())
+}
+
+func TestDownloadOmitsRowsThatOnlyTheLaptopChanged(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("UPDATE visits SET note = 'own';\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem'), (4, 2, NULL, 'leaves');\nDELETE FROM allergies")
+	server.Run("UPDATE patients SET name = 'changed'")
+	require.NoError(t, laptop.Upload(server))
+	laptop.Run("UPDATE visits SET note = 'not uploaded'")
+	result, _ := laptop.Download(server)
+	assert.Equal(t, []int{1, 1}, []int{result.RecordCount, result.EvictedKeyCount})
+	assert.Equal(t, []string{"changed", "Cem", "not uploaded"}, laptop.Run(listNotes))
+	assert.Zero(t, laptop.Sync(server).RecordCount)
+}
+
+func TestCursorSurvivesRestartButNotRestore(t *testing.T) {
+	server, laptop := newClinic(t)
+	other, backup := scopetest.NewServer(t, "other"), server.CopyDisk()
+	server.Run("UPDATE patients SET name = 'changed'")
+	server.CutPower()
+	result := laptop.Sync(server)
+	assert.Equal(t, []any{false, 1}, []any{result.IsWhole, result.RecordCount})
+
+	other.Pull(server.Node)
+	server.Restore(backup)
+	_, err := server.Export(laptop.NewRequest())
+	require.ErrorIs(t, err, scopesync.ErrBaseMissing)
+	server.Run("UPDATE visits SET note = 'after the restore'")
+	scopetest.NewLaptop(server, "second", "north") // takes the sequence that the laptop's cursor has
+	server.Pull(other.Node)
+	assert.True(t, laptop.Sync(server).IsWhole)
+}
+
+func TestInstallWaitsForUpload(t *testing.T) {
+	t.Run("reassignment", func(t *testing.T) {
+		server, laptop := newClinic(t)
+		laptop.Run("UPDATE patients SET name = 'Eve'")
+		server.Run("CALL mesh_assign_scope('laptop', 'south')")
+		_, err := laptop.Install(export(t, server, laptop.NewRequest()))
+		require.ErrorIs(t, err, scopesync.ErrUploadFirst)
+		assert.Equal(t, "south", laptop.Sync(server).Base.Name)
+	})
+	t.Run("evicted deletion", func(t *testing.T) {
+		server, laptop := newClinic(t)
+		laptop.Run("INSERT INTO allergies VALUES (1, 'nuts')")
+		server.Run("INSERT INTO allergies VALUES (1, 'nuts');\nDELETE FROM allergies WHERE patient = 1")
+		laptop.Download(server)
+		server.Run("UPDATE patients SET clinic = 2")
+		_, err := laptop.Install(export(t, server, laptop.NewRequest()))
+		require.ErrorIs(t, err, scopesync.ErrUploadFirst)
+		assert.Empty(t, laptop.Run("SELECT * FROM allergies"))
+		laptop.Sync(server)
+	})
+}
+
+func TestLaterDownloadForOneRequestInstalls(t *testing.T) {
+	server, laptop := newClinic(t)
+	request := laptop.NewRequest()
+	server.Run("UPDATE patients SET name = 'first'")
+	first := export(t, server, request)
+	server.CutPower()
+	server.Run("UPDATE visits SET note = 'second'")
+	second := export(t, server, request)
+	for _, download := range [][]byte{first, second} {
+		_, err := laptop.Install(download)
+		require.NoError(t, err)
+	}
+	_, err := laptop.Install(second)
+	require.ErrorIs(t, err, scopesync.ErrAlreadyInstalled)
+	_, err = laptop.Install(first)
+	require.ErrorIs(t, err, scopesync.ErrStaleDownload)
+	laptop.RequireScopeOf(server)
+}
+
+func TestLaptopCopiesItsBaseToAnother(t *testing.T) {
+	server, laptop := newClinic(t)
+	newer := scopetest.NewLaptop(server, "second", "north")
+	server.Run("UPDATE visits SET note = 'from the server'")
+	newer.Sync(server)
+	newer.Run("DELETE FROM patients")
+	laptop.Download(newer)
+	laptop.RequireScopeOf(server)
+	require.NoError(t, newer.Upload(laptop))
+	assert.Equal(t, newer.GetDigest(), laptop.GetDigest())
+}
+
+func TestPowerLossInstallsAllOrNothing(t *testing.T) {
+	server := scopetest.NewServer(t, "server")
+	server.Run(clinicSchema)
+	var recorder historytest.CrashRecorder
+	laptop := scopetest.NewLaptop(server, "laptop", "north", recorder.Configure)
+	laptop.Run("INSERT INTO drugs VALUES (2, 'tail')")
+	server.Run("UPDATE patients SET clinic = 3 - clinic")
+	request, before := laptop.NewRequest(), laptop.GetDigest()
+	request.NeedsWholeCopy = true
+	download := export(t, server, request)
+	disks := recorder.Record(laptop.Node, func() {
+		_, err := scopesync.Install(t.Context(), laptop.Store, bytes.NewReader(download), scopesync.InstallOptions{
+			PrepareLocalValues: func(*store.View, []causal.Range) (map[string][]byte, error) {
+				return map[string][]byte{"sealed": {1}}, nil
+			},
+		})
+		require.NoError(t, err)
+	})
+	after, installedCount := laptop.GetDigest(), 0
+	for _, disk := range disks {
+		laptop.Restore(disk)
+		sealed, err := laptop.GetLocal("sealed")
+		require.NoError(t, err)
+		installedCount += len(sealed)
+		require.Equal(t, []storetest.Digest{before, after}[len(sealed)], laptop.GetDigest())
+	}
+	assert.True(t, 0 < installedCount && installedCount < len(disks))
+	laptop.Sync(server)
+}
+
+func TestDamagedDownloadInstallsNothing(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("UPDATE patients SET clinic = 3 - clinic")
+	download, before := export(t, server, laptop.NewRequest()), laptop.GetDigest()
+	for index := range download {
+		flipped := slices.Clone(download)
+		flipped[index] ^= 0x10
+		for _, damaged := range [][]byte{flipped, download[:index]} {
+			_, err := laptop.Install(damaged)
+			require.ErrorIs(t, err, scopesync.ErrInvalidDownload)
+		}
+	}
+	_, err := server.Install(download)
+	require.ErrorContains(t, err, "this node is a full node")
+	assert.Equal(t, before, laptop.GetDigest())
+}
+
+func TestCollectionSparesTheTail(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("UPDATE patients SET name = 'covered'")
+	laptop.Sync(server)
+	laptop.Run("DELETE FROM visits")
+	require.NoError(t, laptop.Confirm(laptop.GetCoverage()))
+	assert.Equal(t, store.CollectionResult{CommitsPruned: 1}, laptop.CollectAll())
+	laptop.Sync(server)
+	assert.Equal(t, []string{"20"}, server.Run("SELECT id FROM visits"))
+}

@@ -1,0 +1,147 @@
+// Package scopetest runs full and scoped nodes with SQL engines on in-memory disks, and syncs them without a network or certificates.
+package scopetest
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history/branch"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/sql/engine"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/scopesync"
+)
+
+const changeCategory = "unsigned-scope"
+
+// Node is a store with an engine. It is closed when the test ends.
+type Node struct {
+	*storetest.Node
+	t           testing.TB
+	Exporter    *scopesync.Exporter
+	session     *engine.Session
+	hasDatabase bool // the session has selected main
+	stop        func()
+
+	mutex       sync.Mutex
+	definitions *scope.Definitions
+	generation  uint64
+}
+
+// NewServer returns an empty full node.
+func NewServer(t testing.TB, name string, configure ...func(*store.Options)) *Node {
+	node := &Node{Node: storetest.NewNode(t, name, configure...), t: t}
+	node.start()
+	t.Cleanup(func() { node.stop() })
+	return node
+}
+
+// NewLaptop assigns a new scoped node to the named scope, and gives it its first copy from server.
+func NewLaptop(server *Node, name, scopeName string, configure ...func(*store.Options)) *Node {
+	server.Run(fmt.Sprintf("CALL mesh_assign_scope('%s', '%s')", name, scopeName))
+	laptop := NewServer(server.t, name, append(configure, func(options *store.Options) {
+		options.IsScoped, options.GetFullNodeName = true, func() string { return server.GetOptions().Node }
+	})...)
+	laptop.Sync(server)
+	return laptop
+}
+
+func (n *Node) start() {
+	options := n.GetOptions()
+	branches, err := branch.OpenManager(n.Store, options.Directory+"-branches")
+	require.NoError(n.t, err)
+	n.hasDatabase, n.definitions, n.Exporter = false, nil, scopesync.OpenExporter(n.Store, n.GetScopeDefinitions)
+	started, err := engine.New(engine.Options{Store: n.Store, Accounts: storetest.UnsignedAccounts{Store: n.Store}, Branches: branches, RootPassword: "test", Scopes: n})
+	require.NoError(n.t, err)
+	n.session, err = started.NewSession(engine.RootAccount, "")
+	require.NoError(n.t, err)
+	n.stop = func() {
+		n.session.Close()
+		n.Exporter.Close()
+		require.NoError(n.t, errors.Join(started.Close(), branches.Close()))
+	}
+}
+
+// Restore restarts the node on disk, a result of CopyDisk.
+func (n *Node) Restore(disk *vfs.MemFS) {
+	n.stop()
+	n.Node.Restore(disk)
+	n.start()
+}
+
+// CutPower restarts the node with only the synced data.
+func (n *Node) CutPower() { n.Restore(n.CopyDisk()) }
+
+// TryRun runs one statement in the database main, if that exists. It returns rows like "1|text|NULL".
+func (n *Node) TryRun(statement string) (rows []string, _ error) {
+	if !n.hasDatabase {
+		_, err := n.session.Execute(context.Background(), "USE main", engine.RowHandler{})
+		n.hasDatabase = err == nil
+	}
+	_, err := n.session.Execute(context.Background(), statement, engine.RowHandler{HandleRow: func(row []sqltypes.Value) error {
+		var fields []string
+		for _, field := range row {
+			if fields = append(fields, field.ToString()); field.IsNull() {
+				fields[len(fields)-1] = "NULL"
+			}
+		}
+		rows = append(rows, strings.Join(fields, "|"))
+		return nil
+	}})
+	return rows, err
+}
+
+// Run is TryRun for statements that are separated by ";\n" and must succeed. It returns the rows of the last.
+func (n *Node) Run(script string) (rows []string) {
+	n.t.Helper()
+	for statement := range strings.SplitSeq(script, ";\n") {
+		var err error
+		rows, err = n.TryRun(statement)
+		require.NoError(n.t, err, statement)
+	}
+	return rows
+}
+
+// GetScopeDefinitions implements scope.Authority.
+func (n *Node) GetScopeDefinitions() (*scope.Definitions, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	view := n.AcquireView()
+	defer view.Release()
+	if n.definitions != nil && n.generation == view.GetSettingsGeneration() {
+		return n.definitions, nil
+	}
+	var changes []scope.Change
+	err := view.ScanSettings(commit.GetImmutablePrefix(changeCategory), func(_ string, version store.SettingVersion) {
+		changes = append(changes, n.decodeChange(version.Value))
+	})
+	n.definitions, n.generation = scope.NewDefinitions(changes), view.GetSettingsGeneration()
+	return n.definitions, err
+}
+
+func (n *Node) decodeChange(encoded []byte) (change scope.Change) {
+	require.NoError(n.t, json.Unmarshal(encoded, &change))
+	return change
+}
+
+// CommitScopeChange implements scope.Authority.
+func (n *Node) CommitScopeChange(ctx context.Context, change scope.Change, author, message string) (causal.Dot, error) {
+	encoded, err := json.Marshal(change)
+	require.NoError(n.t, err)
+	result, err := n.Begin().Commit(ctx, store.CommitOptions{
+		Kind: commit.KindMembership, Author: author, Message: message, Settings: []commit.Setting{commit.NewImmutableSetting(changeCategory, encoded)},
+	})
+	return result.Commit, err
+}
