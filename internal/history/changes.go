@@ -37,6 +37,9 @@ func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeF
 	if err != nil {
 		return detail, err
 	}
+	if err := checkRetainedInScope(view, dot); err != nil {
+		return detail, err
+	}
 	shown, err := view.GetCommit(dot)
 	if err != nil {
 		return detail, classifyLogError(err, ErrNotFound)
@@ -137,6 +140,9 @@ func (c *Changes) addPage(ctx context.Context, view *store.View, catalog *schema
 // DiffCommits returns the net change of what the tables showed on this node between two commits of its
 // log: after from, through to. An empty to means the latest commit.
 func DiffCommits(ctx context.Context, view *store.View, from, to string, filter ChangeFilter) (Changes, error) {
+	if err := view.CheckFullNode("a diff"); err != nil {
+		return Changes{}, err
+	}
 	var suffixes [2]logSuffix
 	var dots [2]causal.Dot
 	for index, id := range []string{from, to} {

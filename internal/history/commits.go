@@ -33,13 +33,23 @@ func classifyLogError(err, prunedClass error) error {
 	return err
 }
 
+// checkRetainedInScope refuses, on a scoped node, a request for a commit that its log lacks.
+func checkRetainedInScope(view *store.View, dot causal.Dot) error {
+	if view.GetScope() == nil || view.Store.GetGraph().Covers(dot) && !view.IsPruned(dot) {
+		return nil
+	}
+	return view.CheckFullNode("the history of commit " + dot.String())
+}
+
 // GetCommit describes a retained commit. It returns ErrNotFound for an unknown or pruned one.
 func GetCommit(view *store.View, id string) (Commit, error) {
 	dot, err := ParseCommitID(id)
 	if err != nil {
 		return Commit{}, err
 	}
-	if view.GetGaps().Contains(dot) {
+	if err := checkRetainedInScope(view, dot); err != nil {
+		return Commit{}, err
+	} else if view.GetGaps().Contains(dot) {
 		return Commit{}, NewError(ErrRefused, "commit %s: %w", dot, commitlog.ErrHistoryPending)
 	}
 	described, err := DescribeCommits(context.Background(), view, []causal.Dot{dot})
@@ -78,7 +88,7 @@ func findBlocks(view *store.View, dots []causal.Dot) (blocks []*commitlog.Block,
 	isFound := map[causal.Range]bool{} // by a block's first range
 	var current []causal.Range
 	for _, dot := range dots {
-		if containsDot(current, dot) {
+		if containsDot(current, dot) || view.IsOutsideCommit(dot) {
 			continue
 		}
 		block, err := view.FindLogBlock(dot)

@@ -57,7 +57,7 @@ func NewOriginResolver(view *store.View) *OriginResolver { return &OriginResolve
 
 // Resolve returns the merge that delivered origin, if that is a private commit of a branch, or else origin.
 func (r *OriginResolver) Resolve(origin causal.Dot) (_ causal.Dot, err error) {
-	if origin.IsZero() || r.view.Store.GetGraph().Covers(origin) {
+	if origin.IsZero() || r.view.Store.GetGraph().Covers(origin) || r.view.IsOutsideCommit(origin) {
 		return origin, nil
 	}
 	if r.mergesByEpoch == nil {

@@ -25,7 +25,7 @@ func mayLackWrites(table *schema.Table, effect *merge.Effect) bool {
 // loadWrites sets the written versions of effect from its commit, unless that is pruned.
 func (r *rowIndex) loadWrites(effect *merge.Effect) error {
 	made, err := r.view.GetCommit(effect.Dot)
-	if errors.Is(err, commitlog.ErrPruned) {
+	if errors.Is(err, commitlog.ErrPruned) || r.view.IsOutsideCommit(effect.Dot) {
 		return nil
 	} else if err != nil {
 		return classifyLogError(err, ErrRefused)

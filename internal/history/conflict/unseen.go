@@ -88,7 +88,7 @@ func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 // expandListing returns the commits that the node held at a listing.
 func (r *resolution) expandListing(record *listingRecord) causal.Coverer {
 	if r.coverages[record] == nil {
-		r.coverages[record] = r.view.Store.GetGraph().Expand(record.vector)
+		r.coverages[record] = r.view.ExpandShownCommits(record.vector)
 	}
 	return r.coverages[record]
 }

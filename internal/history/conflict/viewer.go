@@ -62,7 +62,7 @@ func (v Viewer) RecordShown(view *store.View, ids []string) error {
 
 // recordListing is RecordShown for a listing that has also counted the conflicts which pass countedFilter, unless that is nil.
 func (v Viewer) recordListing(view *store.View, shownIDs []string, countedFilter *Filter) error {
-	vector := view.GetVector()
+	vector := view.DescribeShownCommits()
 	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
 	openCount := view.GetTotalCounts().Conflicts
 	count := &listingRecord{vector: vector, count: listingCount{OpenCount: openCount, Filter: countedFilter, AreAllShown: int64(len(shown.conflicts)) == openCount}}

@@ -187,6 +187,9 @@ func (t declaredTable) convertForeignKeys(keys []*schema.ForeignKey) (converted 
 // Truncate deletes the rows that the transaction sees. Rows that other nodes add meanwhile stay.
 // As in MySQL, it reports 0 affected rows.
 func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
+	if err := getTransaction(ctx).checkInScope(t.table); err != nil {
+		return 0, err
+	}
 	source, err := getTransaction(ctx).openForWrite(ctx, t.branchName)
 	if err != nil {
 		return 0, err

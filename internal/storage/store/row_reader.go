@@ -173,7 +173,7 @@ func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Rec
 func (v *View) IsPruned(dot causal.Dot) bool {
 	record, _ := v.Store.graph.GetRecord(dot.Epoch)
 	if dot.Sequence > record.Pruned || v.GetGaps().Contains(dot) {
-		return false
+		return v.IsOutsideCommit(dot)
 	}
 	keptCount, _ := v.CountRetained(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}) // zero after an error
 	return keptCount == 0

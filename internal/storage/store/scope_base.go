@@ -17,11 +17,8 @@ import (
 // A scoped store shows the rows of its scope at its base, the commit set of its last download, with its tail applied: the whole commits that it holds
 // beyond that. Its graph has only the epochs of the scope's own nodes, so that its size does not depend on the fleet.
 
-// The keys of kv.LocalSpace that hold the ScopeState, and the node of each epoch outside the graph.
-const (
-	scopeStateKey     = "scope/base"
-	outsideNodePrefix = "scope/node/"
-)
+// scopeStateKey is the key of the ScopeState in kv.LocalSpace.
+const scopeStateKey = "scope/base"
 
 // ErrTailRemains reports a change of scope that a local commit has overlapped. Nothing was installed.
 var ErrTailRemains = errors.New("the node has commits that the download does not include")
@@ -40,6 +37,8 @@ type ScopeState struct {
 	// outsideCommitCount and digestOffset turn the count and digest of the graph into those of the base and the tail.
 	outsideCommitCount uint64
 	digestOffset       causal.Hash
+	// recentCommits has the last commits of the outside epochs that have grown last.
+	recentCommits []causal.Dot
 }
 
 // Append appends the encoding of the exported fields.
@@ -74,12 +73,12 @@ func loadScopeState(reader pebble.Reader) (*ScopeState, error) {
 	}
 	decoder := wire.NewReader(encoded)
 	state := ReadScopeState(&decoder)
-	state.outsideCommitCount, state.digestOffset = decoder.ReadUvarint(), readHash(&decoder)
+	state.outsideCommitCount, state.digestOffset, state.recentCommits = decoder.ReadUvarint(), readHash(&decoder), causal.ReadDots(&decoder)
 	return state, kv.MarkCorrupt(decoder.Finish())
 }
 
 func (s *ScopeState) encodeStored() []byte {
-	return append(binary.AppendUvarint(s.Append(nil), s.outsideCommitCount), s.digestOffset[:]...)
+	return causal.AppendDots(append(binary.AppendUvarint(s.Append(nil), s.outsideCommitCount), s.digestOffset[:]...), s.recentCommits)
 }
 
 // GetScope returns nil on a full node, and before a scoped node's first download.
@@ -101,10 +100,6 @@ func (v *View) ListTail() []causal.Range {
 	return v.SelectCommits().ListMissing(v.SelectBase())
 }
 
-func getOutsideNodeKey(epoch causal.Epoch) string {
-	return outsideNodePrefix + string(kv.EncodeNumbers(uint64(epoch)))
-}
-
 // baseChange is the part of an Admission that only a scope's download has.
 type baseChange struct {
 	state                    *ScopeState
@@ -114,15 +109,14 @@ type baseChange struct {
 }
 
 // BaseReplacement receives what accompanies the new base of a scoped store.
-type BaseReplacement struct{ change *baseChange }
+type BaseReplacement struct {
+	change  *baseChange
+	view    *View
+	outside causal.Coverage // of AddOutsideCommit
+}
 
 // SetLocal is Store.SetLocal within the ingestion.
 func (r BaseReplacement) SetLocal(key string, value []byte) { r.change.localValues[key] = value }
-
-// SetNodeName records the result of View.GetNodeName for an epoch outside the graph.
-func (r BaseReplacement) SetNodeName(epoch causal.Epoch, node string) {
-	r.SetLocal(getOutsideNodeKey(epoch), []byte(node))
-}
 
 // ReplaceSetting stores version whatever the store has. Nil removes the setting without a trace.
 func (r BaseReplacement) ReplaceSetting(key string, version *SettingVersion) {
@@ -144,7 +138,7 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 	state.outsideCommitCount = state.CommitCount + uint64(len(tail)) - paths.CountCommits()
 	state.digestOffset = state.digestWithTail(tail).Xor(digestCommitSet(view.summary.commitSet.Xor(trial.extension.HashChange), paths))
 
-	change := &baseChange{state: &state, localValues: map[string][]byte{scopeStateKey: state.encodeStored()}, settings: map[string][]byte{}}
+	change := &baseChange{state: &state, localValues: map[string][]byte{}, settings: map[string][]byte{}}
 	referenced, isInTail := causal.Coverage{}, map[causal.Dot]bool{}
 	for index := range tail {
 		isInTail[tail[index].Dot] = true
@@ -156,11 +150,13 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 		return referenced.Covers(head) || slices.Contains(view.GetHeads(), head)
 	})
 	change.removedHeads = slices.DeleteFunc(slices.Clone(view.GetHeads()), func(head causal.Dot) bool { return isInTail[head] || slices.Contains(state.Heads, head) })
-	if previous := view.GetScope(); previous != nil && previous.Name != state.Name {
-		i.job.validateReplay = func(*localGroup) error { return ErrTailRemains }
+	if previous := view.GetScope(); previous != nil {
+		if state.recentCommits = slices.Clone(previous.recentCommits); previous.Name != state.Name {
+			i.job.validateReplay = func(*localGroup) error { return ErrTailRemains }
+		}
 	}
 	admitted.base, admitted.Clock = change, clock
-	return BaseReplacement{change}, nil
+	return BaseReplacement{change, view, causal.Coverage{}}, nil
 }
 
 // digestWithTail returns the digestCommitSet of a full node that has the base and tail.
@@ -188,6 +184,7 @@ func (c *baseChange) write(batch *pebble.Batch, previous, next *summary) (err er
 	next.scope, next.heads = c.state, slices.Concat(previous.heads, c.addedHeads)
 	next.heads = slices.DeleteFunc(next.heads, func(head causal.Dot) bool { return slices.Contains(c.removedHeads, head) })
 	slices.SortFunc(next.heads, causal.Dot.Compare)
+	c.localValues[scopeStateKey] = c.state.encodeStored()
 	for key, value := range c.localValues {
 		err = errors.Join(err, kv.WriteOrDelete(batch, kv.LocalSpace.GetKey([]byte(key)), value))
 	}

@@ -98,9 +98,8 @@ func (v *View) GetHeads() []causal.Dot { return v.summary.heads }
 // GetNodeName returns the name of the node that wrote an applied commit, pruned or not.
 func (v *View) GetNodeName(dot causal.Dot) string {
 	record, isKnown := v.Store.graph.GetRecord(dot.Epoch)
-	if !isKnown && v.state.IsScoped {
-		name, _ := v.state.Get(kv.LocalSpace, []byte(getOutsideNodeKey(dot.Epoch))) // an unreadable name is unknown, as in the graph
-		return string(name)
+	if !isKnown {
+		return v.findOutsideEpoch(dot.Epoch).node
 	}
 	return record.Node
 }

@@ -165,10 +165,12 @@ func (d *Download) addSettings(request Request, selectSettings SettingSelector) 
 
 // addNodeName adds the node of dot to names, unless the receiver's graph has it. A branch's commit has none.
 func (d *Download) addNodeName(names nodeNames, dot causal.Dot) {
-	if _, isAdded := names[dot.Epoch]; !isAdded && !d.known.Covers(dot) {
-		if name := d.view.GetNodeName(dot); name != "" {
-			names[dot.Epoch] = name
-		}
+	named, isAdded := names[dot.Epoch]
+	if !isAdded && !d.known.Covers(dot) {
+		named.node = d.view.GetNodeName(dot)
+	}
+	if named.node != "" && dot.Sequence > named.last {
+		names[dot.Epoch] = namedEpoch{named.node, dot.Sequence}
 	}
 }
 

@@ -66,13 +66,25 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	return payload.Bytes(), err
 }
 
-// nodeNames has the nodes of epochs that a scoped store's graph lacks.
-type nodeNames map[causal.Epoch]string
+// nodeNames describes the epochs that a frame names and a scoped store's graph lacks.
+type nodeNames map[causal.Epoch]namedEpoch
+
+// namedEpoch has the last sequence number that the frame names.
+type namedEpoch struct {
+	node string
+	last uint64
+}
+
+func (n nodeNames) addTo(replacement store.BaseReplacement) {
+	for _, epoch := range slices.Sorted(maps.Keys(n)) {
+		replacement.AddOutsideCommit(causal.Dot{Epoch: epoch, Sequence: n[epoch].last}, n[epoch].node)
+	}
+}
 
 func (n nodeNames) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(n)))
 	for _, epoch := range slices.Sorted(maps.Keys(n)) {
-		buffer = wire.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(epoch)), n[epoch])
+		buffer = binary.AppendUvarint(wire.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(epoch)), n[epoch].node), n[epoch].last)
 	}
 	return buffer
 }
@@ -81,7 +93,7 @@ func readNodeNames(reader *wire.Reader) nodeNames {
 	names := nodeNames{}
 	for range reader.ReadCount() {
 		epoch := causal.Epoch(reader.ReadUint64())
-		names[epoch] = reader.ReadString()
+		names[epoch] = namedEpoch{reader.ReadString(), reader.ReadUvarint()}
 	}
 	return names
 }

@@ -38,6 +38,7 @@ func indexOperations(commits []commit.Commit) map[derive.RowID][]tailOperation {
 
 // replaceRecords folds the remaining frames.
 func (j *installation) replaceRecords() error {
+	j.names.addTo(j.replacement)
 	stepBytes := j.view.Store.GetOptions().StepBytes
 	var fold *derive.SteppedFold
 	var tasks []derive.FoldTask
@@ -117,9 +118,7 @@ func (j *installation) readRecordFrame() (*recordFrame, error) {
 	if err != nil {
 		return nil, err
 	}
-	for epoch, node := range frame.names {
-		j.replacement.SetNodeName(epoch, node)
-	}
+	frame.names.addTo(j.replacement)
 	for _, block := range frame.blocks {
 		j.result.RecordCount += block.RowCount
 	}

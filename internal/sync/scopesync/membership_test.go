@@ -104,6 +104,7 @@ func TestCollidingInsertBringsOnlyConflict(t *testing.T) {
 	_, err := laptop.TryRun("CALL mesh_resolve('" + id + "', 'keep')")
 	require.ErrorContains(t, err, "run it on a server, such as server")
 	version := laptop.Run("SELECT detail->>'$.versions[0].id' FROM mesh_conflicts WHERE id = '" + id + "'")[0]
+	server.Run("SELECT * FROM mesh_conflicts")
 	server.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[3]')", id, version))
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
@@ -183,7 +184,7 @@ func TestMigrationsEvictNothing(t *testing.T) {
 		"ALTER TABLE visits DROP FOREIGN KEY visit_patient",
 		"ALTER TABLE visits ADD CONSTRAINT again FOREIGN KEY (patient) REFERENCES patients (id)",
 		"ALTER TABLE patients RENAME COLUMN clinic TO site, MODIFY site BIGINT",
-		"CREATE TABLE copied LIKE drugs;\nINSERT INTO copied SELECT * FROM drugs;\nSET foreign_key_checks = 0;\nDROP TABLE drugs;\nRENAME TABLE copied TO drugs",
+		"SET foreign_key_checks = 0;\nDROP TABLE drugs;\nCREATE TABLE drugs (id INT PRIMARY KEY, name TEXT);\nINSERT INTO drugs VALUES (1, 'aspirin')",
 	} {
 		server.Run(migration)
 		assert.False(t, laptop.Sync(server).IsWhole)

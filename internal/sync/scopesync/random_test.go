@@ -126,7 +126,7 @@ func (h *randomHistory) runTemplate(node *scopetest.Node, template string) []str
 	statement := placeholderPattern.ReplaceAllStringFunc(template, expand)
 	rows, err := node.TryRun(statement)
 	if err != nil {
-		require.NotRegexp(h.t, "internal error|corrupt|malformed|does not match the table", err.Error(), statement)
+		require.NotRegexp(h.t, "internal error|unknown to this node|corrupt|malformed|does not match the table", err.Error(), statement)
 	} else if !strings.HasPrefix(statement, "SELECT") {
 		h.logStep(node, "%s", statement)
 		h.count(fmt.Sprint(strings.FieldsFunc(strings.TrimPrefix(statement, "CALL "), func(r rune) bool { return r == ' ' || r == '(' })[0], " scoped=", node.GetOptions().IsScoped))
@@ -307,7 +307,7 @@ func TestRandomHistories(t *testing.T) {
 		for _, event := range slices.Sorted(maps.Keys(eventCounts)) {
 			t.Logf("%6d %s", eventCounts[event], event)
 		}
-		for _, event := range []string{"install whole=false tail=true", "copy from a laptop", "foreign_key conflict", "verdict of kind 2", "mesh_revert scoped=false"} {
+		for _, event := range []string{"install whole=false tail=true", "copy from a laptop", "foreign_key conflict", "verdict of kind 2", "mesh_revert scoped=false", "mesh_resolve scoped=true"} {
 			assert.True(t, eventCounts[event] > 0 || *historyCount < 12, "no history has reached: %s", event)
 		}
 	})

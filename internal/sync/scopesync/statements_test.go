@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history"
 	"meshdb/internal/storage/store"
@@ -106,4 +107,21 @@ func TestProceduresDescribeRules(t *testing.T) {
 	assert.Equal(t, before, server.GetDigest())
 	assert.Contains(t, server.Run("CALL mesh_set_scope_table('referrals', 'to_visit')")[4], "referrals|owned|to_visit")
 	server.Run("CALL mesh_pin_row('north', 'patients', 'id', 2)")
+}
+
+func TestResolutionNoticesVersionFromLaterDownload(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("UPDATE visits SET note = 'first'")
+	laptop.Run("UPDATE visits SET note = 'laptop'")
+	laptop.Sync(server)
+	resolve := "CALL mesh_resolve('" + laptop.Run("SELECT id, detail FROM mesh_conflicts")[0][:24] + "', 'delete')"
+	server.Run("UPDATE visits SET note = 'second'")
+	laptop.Sync(server)
+	_, err := laptop.TryRun(resolve)
+	require.ErrorContains(t, err, "of node server arrived later")
+
+	laptop.Run("SELECT id, detail FROM mesh_conflicts")
+	server.Run("UPDATE patients SET name = 'unrelated'")
+	laptop.Sync(server)
+	laptop.Run(resolve)
 }
