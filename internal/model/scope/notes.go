@@ -17,7 +17,7 @@ func (r *Rules) ListNotes(rule *Rule) (notes []string) {
 	if names != nil {
 		notes = append(notes, fmt.Sprintf("the foreign keys %s lead to the root, so it is full_only until mesh_set_scope_table names one", strings.Join(names, ", ")))
 	}
-	if rule.Kind == KindFullOnly {
+	if !rule.HasMembers() {
 		return notes
 	}
 	for _, key := range rule.Table.ForeignKeys {

@@ -14,13 +14,14 @@ import (
 // Kind says how the rows of a table are assigned to scopes.
 type Kind string
 
-// The kinds of rule. Only conflicting rows of a table of KindDropped can be in a scope.
+// The kinds of rule. Only conflicting rows of a table of KindDropped can be in a scope. One of KindLocal has each node's own rows.
 const (
 	KindFullOnly Kind = "full_only"
 	KindShared   Kind = "shared"
 	KindRoot     Kind = "root"
 	KindOwned    Kind = "owned"
 	KindDropped  Kind = "dropped"
+	KindLocal    Kind = "local"
 )
 
 // Rule is the rule of one table.
@@ -36,6 +37,9 @@ type Rule struct {
 	// Candidates lists the foreign keys towards the root, if the table is full_only because it has several.
 	Candidates []*schema.ForeignKey
 }
+
+// HasMembers reports whether a scope can have rows of the table.
+func (r *Rule) HasMembers() bool { return r.Kind != KindFullOnly && r.Kind != KindLocal }
 
 // IsInPrimaryKey reports whether the primary key contains all of Positions.
 func (r *Rule) IsInPrimaryKey() bool {
@@ -74,7 +78,9 @@ func NewRules(catalog *schema.Catalog, definitions *Definitions) *Rules {
 	var all []*Rule
 	for _, id := range slices.Sorted(maps.Keys(catalog.Tables)) {
 		rule := &Rule{Table: catalog.Tables[id], Kind: KindFullOnly}
-		if r.ByTable[id], all = rule, append(all, rule); rule.Table.Drop != nil {
+		if r.ByTable[id], all = rule, append(all, rule); rule.Table.IsLocal {
+			rule.Kind = KindLocal
+		} else if rule.Table.Drop != nil {
 			rule.Kind = KindDropped
 		}
 	}
@@ -167,12 +173,14 @@ func CanOwnRows(key *schema.ForeignKey) bool {
 		!slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !CanAssignRows(key.Child.Columns[position]) })
 }
 
-// findTable returns the live table that t means, or nil.
+// findTable returns the live, replicated table that t means, or nil.
 func (t TableReference) findTable(catalog *schema.Catalog) *schema.Table {
-	if table := catalog.Tables[t.ID]; table != nil && table.Drop == nil {
+	if table := catalog.Tables[t.ID]; table != nil && table.Drop == nil && !table.IsLocal {
 		return table
 	} else if database := catalog.GetDatabase(t.Database); database != nil {
-		return database.GetTable(t.Name)
+		if table = database.GetTable(t.Name); table != nil && !table.IsLocal {
+			return table
+		}
 	}
 	return nil
 }

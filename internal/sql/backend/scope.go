@@ -42,7 +42,7 @@ func (p *Provider) findScopeRule(view *store.View, table *schema.Table) (*heldSc
 		held = &heldScope{rules, base.Name, rules.EncodeValues(definitions.Scopes[base.Name])}
 		p.heldScope.Store(held)
 	}
-	if rule := held.ByTable[table.ID]; rule != nil && rule.Kind != scope.KindShared {
+	if rule := held.ByTable[table.ID]; rule != nil && rule.Kind != scope.KindShared && rule.Kind != scope.KindLocal {
 		return held, rule, nil
 	}
 	return nil, nil, nil

@@ -103,6 +103,8 @@ func (c *scopeCall) findTable(name string) (*schema.Table, error) {
 	database := c.view.GetCatalog().GetDatabase(cmp.Or(databaseName, history.DefaultDatabase))
 	if database == nil || database.GetTable(tableName) == nil {
 		return nil, sql.ErrTableNotFound.New(name)
+	} else if database.GetTable(tableName).IsLocal {
+		return nil, newArgumentError("table %s is local, so its rows are in no scope", name)
 	}
 	return database.GetTable(tableName), nil
 }

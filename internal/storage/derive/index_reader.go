@@ -129,7 +129,7 @@ func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, r
 		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
 	}
 	childKey := GetRowKey(key.Child, key.ChildIndex, entryKey)
-	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); p.source.IsScoped && p.checkScopedChild(key, childKey, marks, report) {
+	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); p.source.IsScoped && !key.Child.IsLocal && p.checkScopedChild(key, childKey, marks, report) {
 		return
 	} else if !marks.AcceptsParent(key, p.reference, p.identities) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey)

@@ -56,7 +56,7 @@ func (p *pass) addWholeScope() {
 	for _, rule := range p.Rules.Ordered {
 		if rule.Kind == scope.KindShared {
 			p.recordError(p.addScannedKeys(rule, func(_, _ []byte) bool { return true }))
-		} else if rule.Kind != scope.KindFullOnly {
+		} else if rule.HasMembers() {
 			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
 		}
 		if rule.OwnerKey != nil {

@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -21,7 +20,7 @@ import (
 
 // ScanRows calls visit, in the order of the primary key, with the values of each row of table that the scope shows.
 func (m *Membership) ScanRows(ctx context.Context, table *schema.Table, visit func([]value.Value)) error {
-	if m.Rules.ByTable[table.ID].Kind == scope.KindFullOnly {
+	if !m.Rules.ByTable[table.ID].HasMembers() {
 		return nil
 	}
 	selector, rows := m.NewSelector(), kv.GetRowSpace(table.ID)

@@ -44,7 +44,7 @@ func (s *Selector) SelectRecord(table commit.TableID, key, stored []byte) (Selec
 }
 
 func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValues bool) (selection Selection, _ error) {
-	if rule.Kind == scope.KindFullOnly || stored == nil {
+	if !rule.HasMembers() || stored == nil {
 		return selection, nil
 	}
 	record := s.decodeRecord(rule.Table, key, stored, needsValues)

@@ -125,7 +125,7 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	switch rule.Kind {
 	case scope.KindShared:
 		return scope.FullAccess
-	case scope.KindFullOnly:
+	case scope.KindFullOnly, scope.KindLocal:
 		return access
 	}
 	if (rule.Kind == scope.KindDropped || !row.IsVisible()) && len(s.listRowConflicts(rule.Table, row)) == 0 {

@@ -55,7 +55,7 @@ type markedWrite struct {
 // unobservedGeneration is that of a write whose keys are unknown.
 const unobservedGeneration = 0
 
-// watchPlan has the rules that are not of scope.KindFullOnly.
+// watchPlan has the rules of the tables that can have members.
 type watchPlan map[*schema.Table]watchedTable
 
 type watchedTable struct {
@@ -77,7 +77,7 @@ func (w *watcher) setRules(rules *scope.Rules) {
 		if rule.Parent != nil {
 			watched.parent = rule.Parent.Table.ID
 		}
-		if rule.Kind != scope.KindFullOnly {
+		if rule.HasMembers() {
 			plan[rule.Table] = watched
 		}
 	}

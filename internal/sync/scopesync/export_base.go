@@ -30,7 +30,7 @@ func startFromBase(source *store.Store, scopeName string, request Request) (_ *D
 		return undoTail(state, tail, table, key, stored)
 	}
 	d := &Download{header: header{base: *base, isWhole: true}, known: view.SelectBase(), newSelector: func() recordSelector { return selectRecord }}
-	for _, table := range derive.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
 		err := state.ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, _ []byte) error {
 			d.keys = append(d.keys, derive.RowID{Table: table.ID, Key: string(key)})
 			return nil

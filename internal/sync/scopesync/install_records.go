@@ -87,7 +87,7 @@ type interval struct {
 // readIntervals visits intervals that cover every key of every table, in order.
 func (j *installation) readIntervals(visit func(*interval) error) error {
 	frame, err := j.readRecordFrame()
-	for _, table := range derive.ListTables(j.ingestion.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(j.ingestion.GetCatalog()) {
 		lower := ""
 		for ; err == nil && frame != nil && frame.table == table.ID; frame, err = j.readRecordFrame() {
 			first, last := frame.getBounds()

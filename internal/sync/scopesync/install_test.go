@@ -180,3 +180,16 @@ func TestCollectionSparesTheTail(t *testing.T) {
 	laptop.Sync(server)
 	assert.Equal(t, []string{"20"}, server.Run("SELECT id FROM visits"))
 }
+
+func TestLocalTablesStayOnTheirNode(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("CREATE TABLE drafts (id INT PRIMARY KEY, text TEXT) COMMENT 'mesh:local';\nINSERT INTO drafts VALUES (1, 'secret')")
+	laptop.Sync(server)
+	second := scopetest.NewLaptop(server, "second", "north")
+	second.Run("INSERT INTO drafts VALUES (2, 'secret of the second')")
+	laptop.Run("INSERT INTO drafts VALUES (3, 'own');\nUPDATE drafts SET id = 4")
+	result, _ := laptop.Download(second)
+	require.True(t, result.IsWhole)
+	laptop.RequireScopeOf(server)
+	assert.Equal(t, []string{"4|own"}, laptop.Run("SELECT * FROM drafts"))
+}

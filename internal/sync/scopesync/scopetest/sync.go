@@ -117,7 +117,7 @@ func (n *Node) RequireScopeOf(server *Node) {
 	describe := func(open store.Conflict) string {
 		return fmt.Sprintf("%s %s %x/%d subject %x value %x", open.Kind, open.Table.Name, open.RowKey, open.Generation, open.Subject, open.ConstraintValue)
 	}
-	for _, table := range derive.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
 		require.NoError(n.t, membership.ScanConflicts(ctx, table, func(open store.Conflict, _ *merge.Row) { expected = append(expected, describe(open)) }))
 	}
 	for _, open := range n.ListConflicts() {
@@ -143,7 +143,7 @@ func (n *Node) DescribeStoredRecords() []string {
 }
 
 func (n *Node) describeRecords(view *store.View, selectRecord func(commit.TableID, []byte, []byte) (*merge.Record, error)) (lines []string) {
-	for _, table := range derive.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
 		require.NoError(n.t, view.GetState().ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, stored []byte) error {
 			record, err := selectRecord(table.ID, key, stored)
 			if record == nil || len(record.Versions) == 0 {
