@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +13,12 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/testing/sim/intent"
 )
 
 // runAgainstFullHistory runs request on the node. If the node lacks a commit's history and accepts the request, a store
-// that has all of that history must give the same result.
-func (u *user) runAgainstFullHistory(request func(*store.Store) error) {
+// that has all of that history must give the same result, apart from omitCollectionEffects if isRestore.
+func (u *user) runAgainstFullHistory(isRestore bool, request func(*store.Store) error) {
 	if u.skipsReference {
 		u.node.isRefusal(request(u.node.Store))
 		return
@@ -44,13 +46,34 @@ func (u *user) runAgainstFullHistory(request func(*store.Store) error) {
 	defer branches.Close()
 	client := openClient(u.t, complete.Store, branches)
 	defer client.close()
-	require.Equal(u.t, u.describeOutcome(readListing(u.t, client.reader, complete.Store)), u.describeOutcome(u.listNode()),
-		"node %s gives another result than full history", u.node.label)
+	expected, actual := *u.observeListing(readListing(u.t, client.reader, complete.Store)), *u.observeListing(u.listNode())
+	if isRestore {
+		omitCollectionEffects(u.observeListing(u.shown), &expected, &actual)
+	}
+	require.Equal(u.t, describeOutcome(&expected), describeOutcome(&actual), "node %s gives another result than full history", u.node.label)
+}
+
+// omitCollectionEffects removes the conflicts in which the results of a restore can differ. All their values are shown, or were deleted before it.
+// The pruned node lacks such a conflict if it has collected those values, and adds an update conflict if it cannot tell that an edit had replaced one.
+func omitCollectionEffects(before, complete, pruned *intent.Observation) {
+	hasConflict := func(shown *intent.Observation, open intent.Conflict) bool {
+		return slices.ContainsFunc(shown.Conflicts, func(other intent.Conflict) bool { return reflect.DeepEqual(other, open) })
+	}
+	isOptional := func(open intent.Conflict) bool {
+		return !hasConflict(before, open) && !slices.ContainsFunc(open.Values, func(held intent.Value) bool {
+			return held.Number != 0 && !pruned.ShowsValue(held) && (before.ShowsValue(held) || before.HoldsValue(held))
+		})
+	}
+	pruned.Conflicts = slices.DeleteFunc(pruned.Conflicts, func(open intent.Conflict) bool {
+		return open.Kind == "update" && isOptional(open) && !hasConflict(complete, open)
+	})
+	complete.Conflicts = slices.DeleteFunc(complete.Conflicts, func(open intent.Conflict) bool {
+		return (open.Kind == "update" || open.Kind == "delete") && isOptional(open) && !hasConflict(pruned, open)
+	})
 }
 
 // describeOutcome returns a sorted line for each cell, reference, conflict and value in a conflict.
-func (h *intentHistory) describeOutcome(listed *listing) (lines []string) {
-	shown := h.observeListing(listed)
+func describeOutcome(shown *intent.Observation) (lines []string) {
 	for _, cell := range shown.Cells {
 		lines = append(lines, fmt.Sprintf("%s in row %d", cell.Value, cell.Key))
 	}

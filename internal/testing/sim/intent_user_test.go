@@ -281,7 +281,7 @@ func (u *user) runResolution(request conflict.Request, resolution *event) bool {
 	resolution.Action, resolution.BranchWork = request.Action, slices.Clone(u.branchWork)
 	path := u.shown.Conflicts[resolution.Resolved[0]].Kind + " by " + string(request.Action)
 	return u.runRequest(path, strings.Join(descriptions, ", "), resolution, func() {
-		u.runAgainstFullHistory(func(target *store.Store) error {
+		u.runAgainstFullHistory(request.Action == conflict.ActionRestore, func(target *store.Store) error {
 			_, err := conflict.ResolveListed(context.Background(), target, ids, request)
 			return err
 		})
@@ -310,7 +310,7 @@ func (u *user) revertRequests(requests ...eventID) bool {
 	revert.IsUndo = slices.Equal(ids, []string{u.lastCommit.String()}) && slices.Equal(view.GetHeads(), []causal.Dot{u.lastCommit})
 	view.Release()
 	isCommitted := u.runRequest("revert", fmt.Sprint("requests ", revert.Targets), revert, func() {
-		u.runAgainstFullHistory(func(target *store.Store) error {
+		u.runAgainstFullHistory(false, func(target *store.Store) error {
 			_, err := history.Revert(context.Background(), target, ids, history.CommitOptions{})
 			return err
 		})

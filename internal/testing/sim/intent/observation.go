@@ -68,6 +68,12 @@ func (o *Observation) countShown(written Value) (count int) {
 	return count
 }
 
+// ShowsValue reports whether a cell has written.
+func (o *Observation) ShowsValue(written Value) bool { return o.countShown(written) > 0 }
+
+// HoldsValue reports whether a conflict lists written.
+func (o *Observation) HoldsValue(written Value) bool { return o.countHeld(written) > 0 }
+
 // countHeld returns how often conflicts list a value.
 func (o *Observation) countHeld(written Value) (count int) {
 	for _, open := range o.Conflicts {
