@@ -75,7 +75,7 @@ func removeAffirmedRows(chunks []changeset.Chunk) []changeset.Chunk {
 			return true
 		}
 		write := operation.Writes[0]
-		version := merge.Version{Stamp: merge.GetStamp(encoded.Header), Column: write.Column, Priority: write.Priority, Value: write.Value}
+		version := merge.Version{Stamp: merge.GetStamp(encoded.Header), Column: write.Column, Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
 		return !version.IsAffirmation() || !write.Marks.IsEmpty()
 	}
 	for index := range chunks {
@@ -249,6 +249,15 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 		}
 	}
 	for index := range changed.Operations {
+		if separated := changed.Operations[index].Separated; separated != nil {
+			target := e.target
+			if e.target.Stamp, target.Effect = separated.Stamp, *separated; len(stored.Versions) == 0 {
+				continue // a resolution has discarded the insert
+			} else if err := planner.Revert(&target); err != nil {
+				return classifyContentError(err, e.table)
+			}
+			continue
+		}
 		if err := changed.Operations[index].Decode(&e.operation); err != nil {
 			return err
 		}
@@ -265,9 +274,7 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 				return classifyContentError(err, e.table)
 			}
 		}
-		if err := planner.Revert(&e.target); errors.Is(err, merge.ErrSeparated) {
-			return NewError(ErrRefused, "commit %s, table %s: %w; revert that resolution with it, and then separate the rows again", e.target.Dot, e.table.Name, err)
-		} else if err != nil {
+		if err := planner.Revert(&e.target); err != nil {
 			return classifyContentError(err, e.table)
 		}
 	}

@@ -183,7 +183,7 @@ func buildBacklogOperation(
 	case after != nil:
 		draft.Update(merge.Intent{}, before, after)
 	case before != nil:
-		draft.Remove(merge.Intent{})
+		draft.Remove()
 	}
 	draft.BuildOperation(operation)
 	return row, err

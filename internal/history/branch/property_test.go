@@ -1,6 +1,8 @@
 package branch
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -96,7 +98,7 @@ func (h *randomHistory) runStep() {
 	case draw < 47:
 		before := readRows(h.t, node)
 		manager.merge("work")
-		h.requireEditsKept(node, before, func(version merge.Version) bool { return h.bases[index].Covers(version.Dot) })
+		h.requireEditsKept(node, before, 0, func(version merge.Version) bool { return h.bases[index].Covers(version.Dot) })
 	case draw < 51:
 		manager.refresh("work")
 		h.bases[index] = node.GetCoverage()
@@ -176,7 +178,9 @@ func deleteCascading(w *storetest.Writer, tableName string, id int) {
 // storedRow is a copy of a row's versions.
 type storedRow struct {
 	merge.Row
-	table *schema.Table
+	table             *schema.Table
+	id                merge.RowID
+	isHiddenDuplicate bool
 	// records is the row's history with its archived part.
 	records []merge.Supersession
 }
@@ -194,8 +198,10 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 			err = errors.Join(err, record.Decode(stored.Append(nil)))
 			for _, generation := range record.ListGenerations() {
 				row := record.SelectRow(generation)
-				copied := &storedRow{Row: *row, table: table}
-				rows[table.Name+string(merge.RowID{Key: string(key), Generation: generation}.Append(nil))] = copied
+				copied := &storedRow{Row: *row, table: table, id: merge.RowID{Key: string(key), Generation: generation}}
+				holders, err := view.ListKeyHolders(table.ID, row.GetKey(key))
+				require.NoError(t, err)
+				rows[table.Name+string(copied.id.Append(nil))], copied.isHiddenDuplicate = copied, slices.Index(holders, copied.id) > 0
 				for _, column := range table.Columns {
 					require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version",
 						table.Name, column.Name)
@@ -271,8 +277,8 @@ func (c rowChange) String() string {
 }
 
 // requireEditsKept requires that each direct value in before is still there, and still shown if it was,
-// unless mayReplace is true for it. A row with such a version must stay shown.
-func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string]*storedRow, mayReplace func(merge.Version) bool) {
+// unless mayReplace is true for it. A row with such a version must stay shown. undoneClock is that of the last reverted commit, or zero.
+func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string]*storedRow, undoneClock causal.Clock, mayReplace func(merge.Version) bool) {
 	after := readRows(h.t, node)
 	for name, row := range before {
 		for _, version := range row.Versions {
@@ -289,6 +295,12 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				// Undoing a restore and its deletion gives the state before both, in which the edit had lost.
 				require.Equal(h.t, deleted.Value, register[0].Value, "a deleted value did not return: %s", change)
 				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
+			case isFirst && row.IsShown() && len(after[name].GetSeparatedTags()) < len(row.GetSeparatedTags()) && row.findWinner(version, mayReplace).GetID() != version.GetID():
+				// Undoing a separation returns the value to which the edit had lost.
+				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
+			case isFirst && row.IsShown() && version.Column == commit.KeyColumn && after[name].isHiddenDuplicate && version.Clock < undoneClock:
+				// A row that returns to its key outranks a direct claim, which had lost to it, only if that becomes pending.
+				require.True(h.t, hasValue(register[0]), "a key was displaced: %s", change)
 			case isFirst && row.IsShown():
 				require.Equal(h.t, version, register[0], "an edit was displaced: %s", change)
 			case isFirst && after[name].GetGeneration() == version.Generation && row.findWinner(version, mayReplace).GetID() == version.GetID():
@@ -302,7 +314,8 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				return presence.Kind != commit.KindWrite && mayReplace(presence)
 			})
 			isOfPreviousRow := version.Generation < row.GetGeneration()
-			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored || isOfPreviousRow, "an edited row was hidden: %s", change)
+			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored || isOfPreviousRow || version.Column == commit.SeparationColumn,
+				"an edited row was hidden: %s", change)
 		}
 	}
 }
@@ -316,29 +329,39 @@ func (h *randomHistory) revertCommits(node *storetest.Node) {
 	h.random.Shuffle(len(commits), func(i, j int) { commits[i], commits[j] = commits[j], commits[i] })
 	commits = commits[:min(len(commits), max(1, h.random.IntN(4)))]
 	var targets []causal.Dot
+	var undoneClock causal.Clock
 	for _, target := range commits {
-		targets = append(targets, target.ID)
+		made, err := view.GetCommit(target.ID)
+		require.NoError(h.t, err)
+		targets, undoneClock = append(targets, target.ID), max(undoneClock, made.Clock)
 	}
 	before := readRows(h.t, node)
 	if _, err = ht.TryRevert(node, targets...); err != nil {
 		if !h.hasCollected || !errors.Is(err, merge.ErrContentCollected) {
-			require.Regexp(h.t, "already reverted|ID is required|has since separated", err.Error())
+			require.Regexp(h.t, "already reverted|ID is required", err.Error())
 		}
 		return
 	}
-	h.requireEditsKept(node, before, func(version merge.Version) bool { return slices.Contains(targets, version.Dot) })
+	h.requireEditsKept(node, before, undoneClock, func(version merge.Version) bool { return slices.Contains(targets, version.Dot) })
 	if len(commits) == 1 && commits[0].Kind == "write" {
 		h.requirePriorValuesHeld(node, targets[0])
 	}
 }
 
-// requirePriorValuesHeld requires that each value that target replaced is now shown or in a conflict, in its own row.
+// requirePriorValuesHeld requires that each value that target replaced is now shown or in a conflict, in its own row or one separated from it.
 func (h *randomHistory) requirePriorValuesHeld(node *storetest.Node, target causal.Dot) {
-	for name, row := range readRows(h.t, node) {
+	rows := readRows(h.t, node)
+	for name, row := range rows {
+		versions := slices.Concat(row.Versions, row.Strays)
+		for _, tag := range row.GetSeparatedTags() {
+			if separated := rows[row.table.Name+string(merge.GetSeparatedRowID(row.id, tag).Append(nil))]; separated != nil {
+				versions = append(versions, separated.Versions...)
+			}
+		}
 		for _, record := range row.records {
 			for _, prior := range record.Versions {
 				require.True(h.t, record.By.Dot != target || prior.Value == nil || prior.IsLastValue() || row.table.GetPosition(prior.Column) < 0 ||
-					slices.ContainsFunc(slices.Concat(row.Versions, row.Strays), func(held merge.Version) bool {
+					slices.ContainsFunc(versions, func(held merge.Version) bool {
 						return held.Column == prior.Column && slices.Equal(held.Value, prior.Value)
 					}), "the prior value of column %d in row %q was lost", prior.Column, name)
 			}
@@ -402,7 +425,7 @@ func (h *randomHistory) checkFastForward(index int) {
 	require.NoError(h.t, manager.Delete(ctx, "copy", false))
 }
 
-// resolveConflict applies a random action. It must close its conflict and break no constraint, and its
+// resolveConflict applies a random action. It must close its conflict and break no constraint, except as resolutionStep explains, and its
 // revert must reopen the conflict.
 func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	conflicts := ht.ListConflicts(h.t, node)
@@ -417,32 +440,17 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	if request.Action == conflict.ActionSeparate {
 		request.Key = fmt.Appendf(nil, "[%d]", 1000+h.random.IntN(10))
 	}
+	before := readRows(h.t, node)
 	result, err := conflict.Resolve(ctx, node.Store, open.ID, request)
 	if errors.Is(err, history.ErrRefused) {
 		require.True(h.t, h.hasCollected || !strings.Contains(err.Error(), "cannot be restored"), "%v", err)
 		return
 	}
 	require.NoError(h.t, err)
-	isOpen := func(candidates []conflict.Conflict, id string) bool {
-		return slices.ContainsFunc(candidates, func(candidate conflict.Conflict) bool { return candidate.ID == id })
-	}
-	// A row can return with a collision, or hide the holder of its key, whose children then lack their parent.
-	after := slices.DeleteFunc(ht.ListConflicts(h.t, node), func(remaining conflict.Conflict) bool {
-		isRestore, isCollision := request.Action == conflict.ActionRestore, strings.Contains(string(remaining.Detail), `"cause":"concurrent_inserts"`)
-		isNew := remaining.ID != open.ID
-		if isNew && isCollision && remaining.Kind == "foreign_key" { // the author of a chosen reference saw only one insert of its parent
-			return true
-		}
-		return isRestore && (remaining.Kind == "foreign_key" && (isCollision || isNew && open.Kind == "unique") ||
-			isNew && strings.Contains(string(remaining.Detail), `"constraint":"PRIMARY"`))
-	})
-	// A separation leaves the versions of the other inserts.
-	require.False(h.t, slices.ContainsFunc(after, func(remaining conflict.Conflict) bool {
-		return remaining.ID == open.ID && (request.Action != conflict.ActionSeparate || strings.Contains(string(remaining.Detail), `"id":"`+request.Version+`"`))
-	}), "%s of %s left open: %s", request.Action, open.Kind, open.Detail)
-	for _, remaining := range after {
-		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID) ||
-			request.Action == conflict.ActionSeparate, // it shows the values that had lost
+	for _, remaining := range ht.ListConflicts(h.t, node) {
+		step := resolutionStep{h.t, open, request, conflicts, before}
+		require.True(h.t, remaining.ID != open.ID || step.explainsSameID(remaining), "%s of %s left open: %s", request.Action, open.Kind, open.Detail)
+		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID) || step.explainsViolation(remaining, readRows(h.t, node)),
 			"%s of %s opened %s: %s", request.Action, open.Kind, remaining.Kind, remaining.Detail)
 	}
 	if h.random.IntN(4) == 0 {
@@ -458,4 +466,73 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 
 func hasConflict(conflicts []conflict.Conflict, kind, table string) bool {
 	return slices.ContainsFunc(conflicts, func(open conflict.Conflict) bool { return open.Kind == kind && open.Table == table })
+}
+
+func isOpen(conflicts []conflict.Conflict, id string) bool {
+	return slices.ContainsFunc(conflicts, func(open conflict.Conflict) bool { return open.ID == id })
+}
+
+// resolutionStep is a resolution, with the conflicts and rows before it.
+type resolutionStep struct {
+	t         *testing.T
+	resolved  conflict.Conflict
+	request   conflict.Request
+	conflicts []conflict.Conflict
+	rows      map[string]*storedRow
+}
+
+type constraintDetail struct {
+	Cause, Constraint string
+	ParentTable       string `json:"parent_table"`
+	Values            json.RawMessage
+}
+
+func (s resolutionStep) decodeDetail(open conflict.Conflict) (detail constraintDetail) {
+	require.NoError(s.t, json.Unmarshal(open.Detail, &detail))
+	return detail
+}
+
+// explainsSameID reports whether remaining, which has the ID of the resolved conflict, is about something else.
+func (s resolutionStep) explainsSameID(remaining conflict.Conflict) bool {
+	switch s.request.Action {
+	case conflict.ActionSeparate: // the versions of other inserts, or a deletion
+		return len(ht.ListVersions(s.t, remaining)) < len(ht.ListVersions(s.t, s.resolved))
+	case conflict.ActionRestore: // the missing parent has returned with a collision
+		return remaining.Kind == "foreign_key" && s.decodeDetail(remaining).Cause == "concurrent_inserts"
+	case conflict.ActionDelete: // a hidden duplicate has taken the deleted row's key
+		return (remaining.Kind == "foreign_key" || remaining.Kind == "unique") && s.decodeDetail(remaining).Constraint != "PRIMARY" && s.hadDuplicate(remaining)
+	}
+	return false
+}
+
+func (s resolutionStep) hadDuplicate(opened conflict.Conflict) bool {
+	return slices.ContainsFunc(s.conflicts, func(other conflict.Conflict) bool {
+		return strings.EqualFold(other.String(), opened.String()) && s.decodeDetail(other).Constraint == "PRIMARY"
+	})
+}
+
+// explainsViolation reports whether opened, a new unique or foreign_key conflict, is a documented result of the resolution.
+func (s resolutionStep) explainsViolation(opened conflict.Conflict, after map[string]*storedRow) bool {
+	detail := s.decodeDetail(opened)
+	hasReturned := func(table string, key json.RawMessage) bool {
+		for id, row := range after {
+			name, err := history.NameRow(row.table, []byte(row.id.Key), &row.Row)
+			if err == nil && row.table.Name == table && bytes.EqualFold(name.Key, key) && row.IsShown() && (s.rows[id] == nil || !s.rows[id].IsShown()) {
+				return true
+			}
+		}
+		return false
+	}
+	isResolvedRow, isResolvedParent := strings.EqualFold(opened.String(), s.resolved.String()), detail.ParentTable == s.resolved.Table
+	switch s.request.Action {
+	case conflict.ActionSeparate: // both rows show values that had lost, a child can mean both, and its own inserts can now differ
+		return isResolvedRow || isResolvedParent || hasReturned(opened.Table, opened.Key) || detail.Cause == "concurrent_inserts" ||
+			opened.Kind == "unique" && opened.Table == s.resolved.Table && detail.Constraint != "PRIMARY"
+	case conflict.ActionRestore: // a row returns with a collision, as the child of one, or to a key that has another row
+		return detail.Constraint == "PRIMARY" && (isResolvedRow || hasReturned(opened.Table, opened.Key)) || s.resolved.Kind == "unique" && (isResolvedRow || isResolvedParent) ||
+			detail.Cause == "concurrent_inserts" && (isResolvedRow || hasReturned(opened.Table, opened.Key) || hasReturned(detail.ParentTable, detail.Values))
+	case conflict.ActionDelete:
+		return detail.Cause == "concurrent_inserts" && s.hadDuplicate(opened)
+	}
+	return detail.Cause == "concurrent_inserts" && (isResolvedRow || isResolvedParent) // the chosen value joins a child to an insert that its author had not seen
 }

@@ -55,7 +55,8 @@ func (p *Plan) rankKeyClaims(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(left.record.table.ID, right.record.table.ID), bytes.Compare(left.getRow().key, right.getRow().key))
 	}
 	slices.SortStableFunc(claims, func(left, right rowHandle) int {
-		return cmp.Or(compareKeys(left, right), merge.CompareKeyRanks(left.getRow().source, right.getRow().source))
+		return cmp.Or(compareKeys(left, right), merge.CompareKeyRanks(left.getRow().source, right.getRow().source),
+			bytes.Compare(left.record.Key, right.record.Key), cmp.Compare(left.generation, right.generation))
 	})
 	holders := make([]*keyHolder, len(claims))
 	err := concurrent.RunOnAllCores(ctx, (len(claims)+chunkRowCount-1)/chunkRowCount, func(chunk int) (err error) {

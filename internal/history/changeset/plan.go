@@ -80,6 +80,9 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (_ *Plan, e
 		return err
 	})
 	if err == nil {
+		err = plan.addSeparatedRows()
+	}
+	if err == nil {
 		err = plan.applyForeignKeys(ctx)
 	}
 	if err == nil {
@@ -104,17 +107,21 @@ func (p *Plan) constrainRow(row rowHandle, edit func(*merge.RowConstraint)) erro
 // HasOperations reports whether the plan changes any row.
 func (p *Plan) HasOperations() bool { return p.operationBytes.Load() > 0 }
 
-// findRecord returns the record of the change set at key, or nil.
-func (p *Plan) findRecord(table commit.TableID, key []byte) *plannedRecord {
-	index, _ := slices.BinarySearchFunc(p.chunks, key, func(chunk plannedChunk, key []byte) int {
+// searchRecord returns the chunk and the position that the record at key has, or would have.
+func (p *Plan) searchRecord(table commit.TableID, key []byte) (index, position int, isFound bool) {
+	index, _ = slices.BinarySearchFunc(p.chunks, key, func(chunk plannedChunk, key []byte) int {
 		return cmp.Or(cmp.Compare(chunk.table.ID, table), bytes.Compare(chunk.records[len(chunk.records)-1].Key, key))
 	})
-	if index == len(p.chunks) || p.chunks[index].table.ID != table {
-		return nil
+	if index < len(p.chunks) && p.chunks[index].table.ID == table {
+		position, isFound = slices.BinarySearchFunc(p.chunks[index].records, key, func(record plannedRecord, key []byte) int { return bytes.Compare(record.Key, key) })
 	}
-	records := p.chunks[index].records
-	if position, found := slices.BinarySearchFunc(records, key, func(record plannedRecord, key []byte) int { return bytes.Compare(record.Key, key) }); found {
-		return &records[position]
+	return index, position, isFound
+}
+
+// findRecord returns the record of the change set at key, or nil.
+func (p *Plan) findRecord(table commit.TableID, key []byte) *plannedRecord {
+	if index, position, isFound := p.searchRecord(table, key); isFound {
+		return &p.chunks[index].records[position]
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ type plannedRecord struct {
 	fingerprint    uint64 // of the stored record
 	constraints    []merge.RowConstraint
 	rows           []plannedRow
+	separated      []merge.SeparatedEffect
 }
 
 // rowHandle names a row of a plan.
@@ -114,7 +115,7 @@ func (p *recordPlanner) draftRecord(record *plannedRecord, visit func(draftedRow
 
 func (p *recordPlanner) planRecord(record *plannedRecord) error {
 	p.plan.operationBytes.Add(-int64(len(record.operation)))
-	record.rows, record.operation, record.writesDeletion = record.rows[:0], nil, false
+	record.rows, record.operation, record.writesDeletion, record.separated = record.rows[:0], nil, false, nil
 	if err := p.draftRecord(record, p.addRow); err != nil || !p.draft.BuildOperation(&p.operation) {
 		return err
 	}
@@ -144,6 +145,6 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 	if len(p.childKeys) > 0 && p.draft.HasMoveData() {
 		row.identity, row.original = drafted.after.GetIdentity(drafted.record.Key), p.findOriginalName(drafted)
 	}
-	drafted.record.rows = append(drafted.record.rows, row)
+	drafted.record.rows, drafted.record.separated = append(drafted.record.rows, row), append(drafted.record.separated, drafted.Separated...)
 	return err
 }

@@ -33,6 +33,8 @@ type EncodedOperation struct {
 	key      []byte
 	body     []byte // from the operation on
 	position int
+	// Separated replaces the operation if that was on the record from which the row has been separated.
+	Separated *merge.Effect
 }
 
 // Decode decodes the operation into decoded, reusing its slices.
@@ -54,7 +56,7 @@ func GroupByRow(commits []commit.Commit) (chunks []Chunk) {
 		for reader := wire.NewReader(commits[position].Body); len(reader.Remaining()) > 0; {
 			body := reader.Remaining()
 			table, key, _ := commit.ReadEnvelope(&reader)
-			operationsByTable[table] = append(operationsByTable[table], EncodedOperation{&commits[position].Header, key, body, position})
+			operationsByTable[table] = append(operationsByTable[table], EncodedOperation{&commits[position].Header, key, body, position, nil})
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(operationsByTable)) {

@@ -120,7 +120,7 @@ func (r draftRows) ChangeChild(table *schema.Table, before, after []value.Value,
 		case index == 0 && after != nil:
 			row.selectDraft().Update(merge.Intent{}, before, after)
 		case index == 0:
-			row.selectDraft().Remove(merge.Intent{})
+			row.selectDraft().Remove()
 		case after == nil && row.selectDraft().GetRow().IsShown():
 			row.selectDraft().RemoveDuplicate()
 		}

@@ -31,7 +31,7 @@ type detail struct {
 	// ParentInserts lists the parent's inserts that the child's author saw, and ParentMovedTo is the key of one that was separated.
 	ParentInserts []causal.Dot    `json:"parent_inserts,omitempty"`
 	ParentMovedTo json.RawMessage `json:"parent_moved_to,omitempty"`
-	// SeparatedTo has the keys of the separated inserts that a deletion of the row was meant for too.
+	// SeparatedTo has the keys of the separated inserts that a deletion or an edit of the row was meant for too.
 	SeparatedTo []json.RawMessage `json:"separated_to,omitempty"`
 
 	Versions []versionDetail `json:"versions"`
@@ -46,6 +46,8 @@ type detail struct {
 	// hasOtherParent is true in a foreign_key conflict if a row with the parent's key is shown. Deletions then holds
 	// the commits that gave it that key.
 	hasOtherParent bool
+	// isSeparable is true for a collision, and for a late edit of a separated insert. isVacated is merge.Row.IsVacated.
+	isSeparable, isVacated bool
 }
 
 type origin struct {
@@ -143,10 +145,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		if b.row.ReadMoves().HasEqualArrivals() {
 			b.Cause, b.Reason = "shared_key", "concurrent updates gave this key to different rows with equal values; the table shows one"
 		}
-		for _, tag := range b.row.ListUndeletedTags() {
-			b.Cause, b.Reason = causeConcurrentInserts, "the row was deleted while one of its inserts became a row of its own, which is not deleted"
-			b.SeparatedTo = append(b.SeparatedTo, b.nameSeparatedRow(b.table, b.row, tag))
-		}
+		b.describeSeparatedInserts()
 		if b.row.HasDeletedCopy() {
 			b.Cause, b.Reason = "copied_and_deleted", "a node deleted this row while another reverted a commit that can have copied it; the original is shown again"
 		}

@@ -24,9 +24,16 @@ func (b *detailBuilder) describeUpdate(column *schema.Column) error {
 	b.Group = column.Group
 	b.addVersions(column, competing)
 	b.addGroupValues(column)
+	for index := range competing {
+		for _, tag := range b.row.ListLateSharedTags(&competing[index]) {
+			b.Cause, b.Reason = causeConcurrentInserts, "an edit arrived whose author also saw an insert that has become a row of its own; that row lacks the edit"
+			b.addSeparatedRow(tag)
+		}
+	}
 	if b.addStrays(column); len(b.row.GetTags()) < 2 || !b.row.HasCollisionIn(column) {
 		return b.err
 	}
+	b.isSeparable = true
 	b.Cause, b.Reason = causeConcurrentInserts, "nodes inserted this key concurrently, and their rows can be different entities"
 	for index := range competing {
 		b.Versions[index].Inserts = b.listInserts(b.row, b.row.ListTagsOf(&competing[index]))
@@ -39,8 +46,27 @@ func (b *detailBuilder) addStrays(column *schema.Column) {
 	for _, stray := range b.row.ListStraysOf(b.table, column) {
 		b.addVersions(column, []merge.Version{stray})
 		added := &b.Versions[len(b.Versions)-1]
-		added.IsShown, added.MovedTo = false, b.nameSeparatedRow(b.table, b.row, b.row.ListTagsOf(&stray)[0])
+		b.isSeparable, added.IsShown, added.MovedTo = true, false, b.nameSeparatedRow(b.table, b.row, b.row.ListTagsOf(&stray)[0])
 		b.Cause, b.Reason = causeConcurrentInserts, "an edit arrived for an insert that has become a row of its own"
+	}
+}
+
+// addSeparatedRow adds the key of the insert with tag to SeparatedTo, unless a resolution discarded it.
+func (b *detailBuilder) addSeparatedRow(tag merge.Tag) {
+	if key := b.nameSeparatedRow(b.table, b.row, tag); key != nil && !slices.ContainsFunc(b.SeparatedTo, func(other json.RawMessage) bool { return slices.Equal(other, key) }) {
+		b.SeparatedTo = append(b.SeparatedTo, key)
+	}
+}
+
+// describeSeparatedInserts completes the delete conflict of a row that has lost inserts.
+func (b *detailBuilder) describeSeparatedInserts() {
+	tags, reason := b.row.ListUndeletedTags(), "the row was deleted while one of its inserts became a row of its own, which is not deleted"
+	if b.isVacated = b.row.IsVacated(); b.isVacated {
+		tags, reason = b.row.GetSeparatedTags(), "each insert of the row was separated or discarded, and these changes did not go with it"
+	}
+	for _, tag := range tags {
+		b.Cause, b.Reason = causeConcurrentInserts, reason
+		b.addSeparatedRow(tag)
 	}
 }
 

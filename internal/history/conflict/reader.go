@@ -54,17 +54,21 @@ func (c *openConflict) listActions() []Action {
 	switch {
 	case c.change != nil:
 		return []Action{ActionKeep}
-	case c.Kind == merge.ConflictUpdate && c.detail != nil && c.detail.Cause == causeConcurrentInserts:
+	case c.Kind == merge.ConflictUpdate && c.detail != nil && c.detail.isSeparable:
 		return []Action{ActionKeep, ActionChoose, ActionSeparate, ActionDelete}
 	case c.detail != nil && c.detail.ParentMovedTo != nil:
 		return []Action{ActionKeep, ActionSeparate, ActionDelete}
 	case c.Kind == merge.ConflictDelete && c.Table.Drop != nil:
 		return []Action{ActionKeep}
+	case c.detail != nil && c.detail.isVacated && c.detail.isSeparable:
+		return []Action{ActionKeep, ActionSeparate, ActionDelete}
+	case c.Kind == merge.ConflictDelete && c.detail != nil && c.detail.isSeparable:
+		return []Action{ActionKeep, ActionRestore, ActionSeparate, ActionDelete}
 	case c.Kind == merge.ConflictUpdate && merge.CanCombine(c.getColumn()):
 		return []Action{ActionKeep, ActionChoose, ActionCombine, ActionDelete}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}
-	case c.detail != nil && c.detail.hasOtherParent:
+	case c.detail != nil && (c.detail.hasOtherParent || c.detail.isVacated):
 		return []Action{ActionKeep, ActionDelete}
 	case c.Kind == merge.ConflictForeignKey || c.IsHiddenDuplicate():
 		return []Action{ActionRestore, ActionDelete}

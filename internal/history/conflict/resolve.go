@@ -233,6 +233,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey) // the children of the other row lose their parent
 	case row.stored.IsShown():
 		return r.keepLiveRow(row)
+	case action == ActionRestore && row.stored.IsVacated():
+		return row.refuse(vacatedRowProblem)
 	case action == ActionKeep || isOnlyMoved(row.stored):
 		return r.confirmDeletion(open, row)
 	default:
@@ -241,16 +243,19 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	return nil
 }
 
-// keepLiveRow discards the pending deletions of row. That raises the rank of its inserts, so a hidden duplicate would take its key.
+// keepLiveRow discards the pending deletions of row. A hidden duplicate stays hidden.
 func (r *resolution) keepLiveRow(row *draftRow) error {
 	holders, err := r.rows.ListKeyHolders(row.table.ID, row.stored.GetKey(row.record.BirthKey))
-	if err != nil {
+	if slices.Index(holders, row.id) <= 0 || row.stored.HasKeyVersion() {
+		row.selectDraft().KeepRow(commit.Direct)
 		return err
-	} else if slices.Index(holders, row.id) > 0 && !row.stored.HasKeyVersion() {
-		return history.NewError(history.ErrRefused, "keep would hide the row of table %s that has the same primary key; resolve the unique conflict first", row.table.Name)
 	}
-	row.selectDraft().KeepRow()
-	return nil
+	row.selectDraft().KeepRow(commit.Pending)
+	shown, err := r.loadRow(row.table, holders[0])
+	if err == nil && shown.selectDraft().GetRow().GetKeyRank().Priority == commit.Pending {
+		shown.selectDraft().ClaimKey()
+	}
+	return err
 }
 
 // isOnlyMoved reports whether a deleted row's conflict is between primary key updates and deletions alone. The row

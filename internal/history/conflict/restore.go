@@ -17,6 +17,8 @@ import (
 // restorer is the cascade.Visitor of a resolution.
 type restorer struct{ *resolution }
 
+const vacatedRowProblem = "has nothing to restore, because each of its inserts was separated or discarded"
+
 // RestoreRow shows the edits of a missing parent, and of a row whose own delete conflict is among those resolved.
 func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) {
 	table := deleted.Table
@@ -28,6 +30,8 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
 	if row.selectDraft().Restore(&deleted.Tombstone, showsEdits) != nil {
 		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
+	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
+		return nil, row.refuse(vacatedRowProblem)
 	}
 	values, err := row.getValues()
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
@@ -118,14 +122,16 @@ func (r restorer) AttachChild(key *schema.ForeignKey, id merge.RowID, origins []
 	return child.replaceReference(key, child.selectDraft().GetRow().ListDetachments(key, origins), parent)
 }
 
-func (r restorer) RepointChild(key *schema.ForeignKey, id merge.RowID, reference string, parent *cascade.Parent) error {
+func (r restorer) RepointChild(key *schema.ForeignKey, id merge.RowID, reference string, parent *cascade.Parent) ([]value.Value, error) {
 	child, err := r.loadRow(key.Child, id)
 	if err != nil {
-		return err
+		return nil, err
 	} else if values, err := child.getValues(); cascade.EncodeReference(key, values) != reference {
-		return err
+		return nil, err
+	} else if err := child.replaceReference(key, child.selectDraft().GetRow().ListReferenceVersions(key), parent); err != nil {
+		return nil, err
 	}
-	return child.replaceReference(key, child.selectDraft().GetRow().ListReferenceVersions(key), parent)
+	return child.getValues()
 }
 
 // replaceReference leaves a child that no value of parent fits.

@@ -29,6 +29,10 @@ func (r *resolution) separate(open *openConflict, row *draftRow) error {
 	r.allowedConflicts = store.AllConstraintConflicts
 	if open.Kind == merge.ConflictForeignKey {
 		return r.separateLateChild(open, row)
+	} else if open.Kind == merge.ConflictDelete {
+		return r.moveStrays(row, row.stored.Strays)
+	} else if strays := row.stored.ListStraysOf(row.table, open.getColumn()); r.request.Version == "" && len(strays) > 0 {
+		return r.moveStrays(row, strays)
 	}
 	tag, err := r.findSeparatedTag(open, row)
 	if err != nil {
@@ -56,9 +60,7 @@ func (r *resolution) separate(open *openConflict, row *draftRow) error {
 // findSeparatedTag returns the tag of the version that the request names.
 func (r *resolution) findSeparatedTag(open *openConflict, row *draftRow) (merge.Tag, error) {
 	column, strays := open.getColumn(), row.stored.ListStraysOf(row.table, open.getColumn())
-	if r.request.Version == "" && len(strays) > 0 {
-		return row.stored.ListTagsOf(&strays[0])[0], nil
-	} else if r.request.Version == "" {
+	if r.request.Version == "" {
 		return 0, history.NewError(history.ErrInvalidInput, "separate needs a version: an ID from the conflict's detail.versions")
 	}
 	named := findNamedVersion(slices.Concat(row.stored.ListCompetingVersions(row.table, column), strays), r.request.Version)
@@ -194,6 +196,16 @@ func (r *resolution) separateLateChild(open *openConflict, child *draftRow) erro
 		return child.refuse("was written for several inserts of its parent; choose one with UPDATE, or resolve with keep")
 	}
 	return err
+}
+
+// moveStrays is moveLateWrites for the first of strays that belongs to one insert.
+func (r *resolution) moveStrays(row *draftRow, strays []merge.Version) error {
+	for index := range strays {
+		if tags := row.stored.ListTagsOf(&strays[index]); len(tags) == 1 {
+			return r.moveLateWrites(row, tags[0])
+		}
+	}
+	return row.refuse("has an edit whose author saw several of its inserts; repeat it with UPDATE, and resolve with keep")
 }
 
 // moveLateWrites moves the strays and the children of the separated insert of row with tag.

@@ -145,7 +145,7 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 		case isOnlyMoved(source.stored):
 			source.selectDraft().KeepDeletion()
 		case isRestore && source.stored.IsShown() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
-			source.selectDraft().KeepRow()
+			source.selectDraft().KeepRow(commit.Direct)
 		case isRestore:
 			return row.refuse("was deleted under its previous key, which has other changes; resolve conflict " + id + " with restore")
 		}
@@ -197,7 +197,7 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, id merge.RowID, so
 		// A SQL deletion leaves undecided the further rows that this key suppresses, and an earlier row that a resolution kept.
 		// The conflict has listed neither.
 		if len(row.stored.ListSuppressingVersions()) > 0 || row.stored.HasDisplacedAffirmation() {
-			row.selectDraft().Remove(merge.Intent{})
+			row.selectDraft().Remove()
 		} else {
 			row.deleteSuppressed()
 		}

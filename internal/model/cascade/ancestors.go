@@ -107,20 +107,38 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, chil
 	} else if !isFound {
 		return r.visitor.ReportMissingParent(key)
 	}
-	r.lastSteps = append(r.lastSteps, func() error {
+	childID := rowID{key.Child.ID, child}
+	r.lastSteps = append(r.lastSteps, func() error { return r.followParents(childID) })
+	r.repointings[childID] = append(r.repointings[childID], func() error {
 		return r.visitShownParent(key, id, func(parent *Parent) error {
 			if isSame := EncodeReferenced(key, parent.Values) == reference; isSame && r.restored[rowID{key.Parent.ID, id}] != nil {
 				return nil
 			} else if isSame || CopyReference(key, parent.Values) == nil { // a hidden duplicate, or a row without such a value
 				return r.visitor.ReportMissingParent(key)
 			}
-			return r.visitor.RepointChild(key, child, reference, parent)
+			values, err := r.visitor.RepointChild(key, child, reference, parent)
+			if restored := r.restored[childID]; restored != nil && values != nil {
+				restored.Values = values
+			}
+			return err
 		})
 	})
 	if _, isAdded := r.restored[rowID{key.Parent.ID, id}]; isAdded || isHeld {
 		return nil
 	}
 	return r.addParentRow(key, id)
+}
+
+// followParents gives a row the present values of its parents. That precedes the same step for its children, which can refer to those values.
+func (r *Restoration) followParents(id rowID) error {
+	repointings := r.repointings[id]
+	delete(r.repointings, id)
+	for _, repoint := range repointings {
+		if err := repoint(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Restoration) addParentRow(key *schema.ForeignKey, id merge.RowID) error {
@@ -142,6 +160,9 @@ func (r *Restoration) addParentRow(key *schema.ForeignKey, id merge.RowID) error
 // visitShownParent calls visit if the row id of key.Parent is shown or has returned.
 func (r *Restoration) visitShownParent(key *schema.ForeignKey, id merge.RowID, visit func(*Parent) error) error {
 	if restored := r.restored[rowID{key.Parent.ID, id}]; restored != nil {
+		if err := r.followParents(rowID{key.Parent.ID, id}); err != nil {
+			return err
+		}
 		return visit(restored)
 	}
 	record, err := r.source.CopyRecord(key.Parent.ID, []byte(id.Key))

@@ -32,8 +32,8 @@ type Visitor interface {
 	// AttachChild is called for a row with a NULL that one of origins wrote because it deleted parent.
 	AttachChild(key *schema.ForeignKey, child merge.RowID, origins []causal.Dot, parent *Parent) error
 	// RepointChild is called for a row whose parent no longer has the value reference. A row that shows another
-	// reference, by a surviving edit of its own, keeps it.
-	RepointChild(key *schema.ForeignKey, child merge.RowID, reference string, parent *Parent) error
+	// reference, by a surviving edit of its own, keeps it. It returns the row's new values, or nil.
+	RepointChild(key *schema.ForeignKey, child merge.RowID, reference string, parent *Parent) ([]value.Value, error)
 	// RestoreSuppressedRow is called for a parent that another record hides; see merge.Row.IsSuppressed.
 	RestoreSuppressedRow(table *schema.Table, id merge.RowID) error
 	// ReportMissingParent is called for a reference whose row is unknown, or has lost its key to another.
@@ -64,6 +64,8 @@ type Restoration struct {
 	steps, lastSteps []func() error
 	// restored has an entry for each row that was added. It is nil until the row has returned.
 	restored map[rowID]*Parent
+	// repointings holds the steps of followParents.
+	repointings map[rowID][]func() error
 	// undoneCauses holds, for each child, the deletions of its parents that were undone.
 	undoneCauses map[rowID][]causal.Dot
 	// displaced holds the results of isDisplaced.
@@ -109,7 +111,8 @@ type removedParent struct {
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, restored: map[rowID]*Parent{}, undoneCauses: map[rowID][]causal.Dot{}, displaced: map[rowID]bool{},
-		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
+		repointings: map[rowID][]func() error{},
+		references:  map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
 	}
 }
 
@@ -237,7 +240,8 @@ func (r *Restoration) visitChild(key *schema.ForeignKey, child removedChild, cau
 	id := rowID{table.ID, child.id}
 	if child.origins == nil {
 		if table == key.Child { // no reference returns to a dropped column
-			r.lastSteps = append(r.lastSteps, func() error { return r.visitor.AttachChild(key, child.id, parent.tombstone.Causes, parent.Parent) })
+			r.lastSteps = append(r.lastSteps, func() error { return r.followParents(rowID{key.Parent.ID, parent.Row.GetID()}) },
+				func() error { return r.visitor.AttachChild(key, child.id, parent.tombstone.Causes, parent.Parent) })
 		}
 		return
 	}

@@ -13,10 +13,19 @@ func (v *Version) isAcceptance() bool {
 	return !v.Marks.IsEmpty() && v.Column == commit.PresenceColumn && v.Priority == commit.Pending && (v.Origin.IsZero() || v.HasFlag(FlagAffirmation)) && !v.IsDeletion()
 }
 
+// listAcceptedParents returns the parents on which the acceptances among versions agree.
 func listAcceptedParents(versions []Version) (marks ReferenceMarks) {
 	for index := range versions {
-		if version := &versions[index]; version.isAcceptance() {
-			marks = marks.addMarks(version.getMarks()...)
+		if !versions[index].isAcceptance() {
+			continue
+		}
+		for _, mark := range versions[index].getMarks() {
+			if slices.ContainsFunc(versions, func(other Version) bool {
+				return other.isAcceptance() && !slices.Contains(other.getMarks(), mark) && len(other.getMarks().SelectSubject(mark.Subject)) > 0
+			}) {
+				mark.Identity = noIdentity
+			}
+			marks = marks.addMarks(mark)
 		}
 	}
 	return marks

@@ -81,7 +81,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(check.ID)})
 		}
 	}
-	return r.appendStrayConflicts(conflicts, table)
+	return r.appendSeparationConflicts(conflicts, table)
 }
 
 func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) []Conflict {

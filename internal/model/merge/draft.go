@@ -25,8 +25,6 @@ type Draft struct {
 	otherRows []Version
 	// releasedGenerations lists the rows that ReleaseRow has taken out of a range of formats 1 to 3.
 	releasedGenerations []uint32
-	// epoch is that of the commit, or zero if it is unknown.
-	epoch causal.Epoch
 	// stamp is that of the current step. Its epoch is zero, which no commit has.
 	stamp Stamp
 	// records is the stored row's history, or nil until it is needed.
@@ -157,7 +155,7 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
 	register := versions
-	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 &&
+	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 && !d.row.hasSeparationMarker() &&
 		(d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
 	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && column.Policy != schema.PolicyMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.

@@ -123,7 +123,7 @@ func (d *Draft) ReleaseRow(isUndone func(deletion *Version) bool) {
 }
 
 // NewDeletion returns an unstamped deletion of the selected row, whose record is at birthKey. Its range is open if the row is the last
-// of the record and has that key.
+// of the record and has that key. It stores its tags, because it removes the inserts from which the default follows.
 func (d *Draft) NewDeletion(birthKey []byte) Version {
 	row := &d.row
 	if len(row.GetPresence()) == 0 {
@@ -139,7 +139,7 @@ func (d *Draft) NewDeletion(birthKey []byte) Version {
 	version := d.newPresence(deletion, d.generation)
 	if row.HasReferenceMarks() || row.HasTags() || row.HasPreviousKey() {
 		marks := row.GetPresenceMarks().SetIdentity(row.GetIdentity(birthKey), birthKey, d.generation)
-		version.Marks = commit.NewMarks(slices.Concat(version.getMarks(), marks, row.ReadMoves().MarkRemoval(), row.markSeenTags(tagSubject, d.epoch)))
+		version.Marks = commit.NewMarks(slices.Concat(version.getMarks(), marks, row.ReadMoves().MarkRemoval(), row.markSeenTags(tagSubject, 0)))
 	}
 	return version
 }

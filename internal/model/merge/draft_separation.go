@@ -30,7 +30,7 @@ func (r *Row) FindInseparableColumn(table *schema.Table, tag Tag) *schema.Column
 // RemoveInsert adds a step that supersedes moved, the result of SelectTag for tag, and leaves the marker.
 func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	d.beginStep()
-	marker := Version{Column: commit.SeparationColumn, Value: value.FromInteger(int64(tag))}
+	marker := d.row.newSeparationMarker(tag)
 	// An operation needs a write, so a further move repeats the marker.
 	for _, existing := range d.row.GetRegister(commit.SeparationColumn) {
 		if slices.Equal(existing.Value, marker.Value) {
@@ -44,6 +44,10 @@ func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	// A restore writes all but one insert as pending.
 	if inserts := d.row.ListInserts(); len(inserts) > 0 && inserts[0].Priority == commit.Pending && len(moved.GetPresence()) > 0 {
 		d.promoteVersion(inserts[0])
+	}
+	// A concurrent separation can remove the other insert, and only a presence version has the key's spelling.
+	if len(moved.GetPresence()) > 0 {
+		d.Affirm()
 	}
 }
 
@@ -199,11 +203,12 @@ func (d *Draft) DiscardStrays(column *schema.Column) {
 // AcceptSeparations adds a step after which ListUndeletedTags is empty.
 func (d *Draft) AcceptSeparations() {
 	d.beginStep()
-	undeleted := d.row.ListUndeletedTags().toMarks(tagSubject)
-	for _, version := range d.row.removeVersions(func(version *Version) bool {
-		return !isColumn(version.Column) && len(version.getMarks().subtractMarks(undeleted)) < len(version.getMarks())
+	before := Row{Versions: d.row.Versions}
+	undeleted := before.ListUndeletedTags()
+	for _, deletion := range d.row.removeVersions(func(version *Version) bool {
+		return !isColumn(version.Column) && version.isEffectiveDeletion() && !version.HasFlag(FlagRowless) && before.ListTagsOf(version).Intersects(undeleted)
 	}) {
-		version.Marks = commit.NewMarks(version.getMarks().subtractMarks(undeleted))
-		d.rewrite(version, version.Priority)
+		remaining := slices.DeleteFunc(before.ListTagsOf(&deletion), func(tag Tag) bool { return slices.Contains(undeleted, tag) })
+		d.rewrite(deletion.WithTags(remaining), deletion.Priority)
 	}
 }

@@ -64,6 +64,8 @@ type RowOutcome struct {
 	LastValues, Nulls []Version
 	// KeyClaim is the highest key or live version that the change writes again, as its author wrote it.
 	KeyClaim Version
+	// Separated holds what a revert must undo in other records instead.
+	Separated []SeparatedEffect
 }
 
 // Reset starts a plan for stored, the record at birthKey, which must stay valid and unchanged.

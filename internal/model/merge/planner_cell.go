@@ -67,8 +67,7 @@ func (p *Planner) replaceCell(column *schema.Column, values []Version, isDeleted
 			if !p.before.IsShown() {
 				return !p.row.IsDeleted() && !p.isSurvivingEdit(version, &values[0])
 			}
-			return !p.row.IsDeleted() && (p.hadLost(column, version) ||
-				p.hasEqualLosers && compareVersions(version, &values[0]) > 0 && p.isExpected(&p.before.GetRegister(column.ID)[0]))
+			return !p.row.IsDeleted() && (p.hadLost(column, version) || p.hadLostToPrior(column, version, &values[0]))
 		})
 		p.demoteImpliedVersion(column)
 	}
@@ -122,6 +121,12 @@ func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 	default:
 		return version.GetID() != shown.GetID() && (version.competesWith(column, shown) || p.before.losesInGroup(p.table, column.Group, version.GetID()))
 	}
+}
+
+// hadLostToPrior reports whether version would be hidden by prior without the reverted write, although it equals that write.
+func (p *Planner) hadLostToPrior(column *schema.Column, version, prior *Version) bool {
+	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 && p.isExpected(&p.before.GetRegister(column.ID)[0]) &&
+		(p.hasEqualLosers || version.Clock <= prior.Clock || p.getRelation(version) == relationKnown)
 }
 
 // writeAboveLosers writes values, which are derived if isLoser is true for every version left in the column. A loser

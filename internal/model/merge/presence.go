@@ -217,7 +217,7 @@ func (r *Row) IsDeleted() bool {
 // IsShown reports whether the row is live. A repair writes a pending deletion of a row that need not exist.
 func (r *Row) IsShown() bool {
 	presence := r.GetPresence()
-	return len(presence) > 0 && !r.IsDeleted() &&
+	return len(presence) > 0 && !r.IsDeleted() && !r.IsVacated() &&
 		(presence[0].Priority != commit.Pending || slices.ContainsFunc(presence, func(version Version) bool { return !version.HasFlag(FlagRowless) }))
 }
 

@@ -114,10 +114,6 @@ func (m ReferenceMarks) OverrideMarks(overrides ReferenceMarks) ReferenceMarks {
 	return m.addMarks(overrides...)
 }
 
-func (m ReferenceMarks) subtractMarks(removed ReferenceMarks) ReferenceMarks {
-	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return slices.Contains(removed, mark) })
-}
-
 // GetIdentity returns the identity of the row with these marks and the given primary key.
 func (m ReferenceMarks) GetIdentity(key []byte) uint32 {
 	for _, mark := range m {
@@ -200,12 +196,12 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 	return m
 }
 
-// listEqualReferences returns the versions of register that must agree on the parent of shown. A revert or merge makes another
-// author's reference pending without deciding against its parent.
+// listEqualReferences returns the versions of register that must agree on the parent of shown. Only a resolution decides against the
+// parent of a reference that it makes pending.
 func listEqualReferences(register []Version, shown *Version) []Version {
 	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
 		return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
-			version.Priority == commit.Pending && shown.Priority != commit.Pending && version.Kind != commit.KindMerge && version.Kind != commit.KindRevert
+			version.Priority == commit.Pending && shown.Priority != commit.Pending && version.Kind == commit.KindResolution
 	})
 }
 

@@ -107,7 +107,7 @@ func (r *replica) write(cells string) testCommit {
 	if draft.Reset(r.table, &r.row, commit.KindWrite); before == nil {
 		draft.Insert(Intent{}, after, true)
 	} else if draft.SelectRow(r.getShownRow().GetGeneration()); after == nil {
-		draft.Remove(Intent{})
+		draft.Remove()
 	} else {
 		draft.Update(Intent{}, before, after)
 	}

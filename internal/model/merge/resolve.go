@@ -145,20 +145,20 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 	d.settleMoves()
 }
 
-// Discard is Delete or KeepDeletion, as the selected row is live or not.
+// Discard is Delete or KeepDeletion, as the selected row lacks a deletion or not.
 func (d *Draft) Discard(keptColumns ...commit.ColumnID) {
-	if d.row.IsShown() {
+	if d.row.IsShown() || d.row.IsVacated() && len(d.row.GetPresence()) > 0 {
 		d.Delete(keptColumns...)
 	} else {
 		d.KeepDeletion(keptColumns...)
 	}
 }
 
-// KeepRow adds a step that discards the pending deletions of the selected row, which is live.
-func (d *Draft) KeepRow() {
+// KeepRow adds a step that discards the pending deletions of the selected row, which is live. It writes its inserts again at priority.
+func (d *Draft) KeepRow(priority commit.Priority) {
 	d.beginStep()
 	previous := slices.Clone(d.row.GetPresence())
-	d.rewriteInserts(slices.DeleteFunc(slices.Clone(selectGeneration(previous, d.generation)), func(version Version) bool { return !version.isKeyWrite() }))
+	d.rewriteInserts(slices.DeleteFunc(slices.Clone(selectGeneration(previous, d.generation)), func(version Version) bool { return !version.isKeyWrite() }), priority)
 	d.storeImpliedVersions(d.generation, false, previous, d.row.Versions[len(d.row.GetPresence()):])
 	d.alignGroupWrites()
 	d.rewriteExcused()

@@ -7,7 +7,6 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
 // Restore adds a step that undoes all deletions of the selected row, whose content is tombstone. It returns ErrContentCollected, and
@@ -25,7 +24,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	d.beginStep()
 	lastKey := d.findLastKey(tombstone, showsEdits || isInserted)
 	d.ReleaseRow(func(*Version) bool { return true })
-	d.rewriteInserts(tombstone.inserts)
+	d.rewriteInserts(tombstone.inserts, commit.Direct)
 	for _, column := range append(slices.Clip(d.table.Columns), keyRegister) {
 		edits, last := slices.Clone(d.row.getCurrentRegister(column)), tombstone.Last.GetRegister(column.ID)
 		if column == keyRegister {
@@ -49,6 +48,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], slices.Concat(tombstone.writers, tombstone.Causes)...)
 	d.AcceptParents(tombstone.accepted...)
 	d.markDiscardedInserts(tombstone)
+	d.shareSoleValues()
 	if showsEdits {
 		d.settleMoves()
 	} else {
@@ -122,7 +122,7 @@ func (d *Draft) promoteVersion(version Version) {
 }
 
 // rewriteInserts replaces the live versions and the pending deletions of the selected row by inserts, or by a new insert if those are collected.
-func (d *Draft) rewriteInserts(inserts []Version) {
+func (d *Draft) rewriteInserts(inserts []Version, priority commit.Priority) {
 	if len(inserts) == 0 {
 		_, spelling := d.stored.getSpelledKey(nil)
 		insert := d.newPresence(presenceValue{spelling: spelling}, d.generation)
@@ -133,7 +133,7 @@ func (d *Draft) rewriteInserts(inserts []Version) {
 		return !isColumn(version.Column) && !version.isEffectiveDeletion() && (!version.isAcceptance() || version.Generation != d.generation)
 	})
 	for _, insert := range inserts {
-		d.rewrite(insert, commit.Direct)
+		d.rewrite(insert, priority)
 	}
 }
 
@@ -154,11 +154,37 @@ func (d *Draft) UndoDeletions(tombstone *Tombstone, causes []causal.Dot) {
 }
 
 // markDiscardedInserts follows the return of the selected row. It marks each insert that a resolution has discarded as separated, so that the
-// children of that insert are conflicts.
+// children and the late edits of that insert are conflicts.
 func (d *Draft) markDiscardedInserts(tombstone *Tombstone) {
 	for _, tag := range tombstone.discardedTags {
-		if len(d.table.ReferencedBy) > 0 && !slices.Contains(d.row.GetTags().Add(d.row.GetSeparatedTags()...), tag) {
-			d.write(commit.SeparationColumn, commit.Derived, value.FromInteger(int64(tag)))
+		if !slices.Contains(d.row.GetTags().Add(d.row.GetSeparatedTags()...), tag) {
+			d.rewrite(d.row.newSeparationMarker(tag), commit.Derived)
+		}
+	}
+	// An edit of a discarded insert has not replaced the row's own value.
+	kept, strays := splitStrays(d.row.Versions)
+	for _, last := range tombstone.Last.Versions {
+		if len(strays) > 0 && d.table.GetPosition(last.Column) >= 0 && len((&Row{Versions: kept}).GetRegister(last.Column)) == 0 {
+			d.rewrite(last.WithTags(d.row.GetTags()), commit.Derived)
+		}
+	}
+}
+
+// shareSoleValues follows the return of the selected row. If a resolution has discarded an insert's value of a column, the remaining
+// value becomes that of all inserts, as after Keep. Otherwise a concurrent separation would leave the column empty.
+func (d *Draft) shareSoleValues() {
+	if len(d.row.GetPresence()) < 2 && !d.row.hasSeparationMarker() {
+		return
+	}
+	tags := d.row.GetTags()
+	for _, column := range d.table.Columns {
+		var covered Tags
+		register := d.row.getCurrentRegister(column)
+		for index := range register {
+			covered = covered.Add(d.row.ListTagsOf(&register[index])...)
+		}
+		if index := slices.IndexFunc(register, func(version Version) bool { return version.isDrafted() }); index >= 0 && !column.IsAdded && !covered.Includes(tags) {
+			register[index] = register[index].WithTags(tags)
 		}
 	}
 }

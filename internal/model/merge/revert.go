@@ -2,7 +2,6 @@ package merge
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -10,9 +9,6 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
-
-// ErrSeparated reports a commit whose writes to a row belong to an insert that has become a row of its own.
-var ErrSeparated = errors.New("a resolution has since separated the changed row from a concurrent insert")
 
 // RevertTarget is the effect on one record of a commit to undo.
 type RevertTarget struct {
@@ -66,8 +62,13 @@ func (p *Planner) Revert(target *RevertTarget) error {
 }
 
 func (p *Planner) revertRow(target *rowEffect) error {
-	if p.isSeparatedSince(target) {
-		return ErrSeparated
+	if p.row.hasSeparationMarker() {
+		if p.splitSeparatedEffects(target); len(target.Written.Versions)+len(target.Superseded.Versions) == 0 {
+			return nil
+		}
+		p.SupersedeInRecord(func(version *Version) bool {
+			return version.Dot == target.Dot && (&Row{Versions: p.stored.Strays}).findVersion(version.GetReference()) >= 0
+		})
 	}
 	made, undone := p.compareDeletions(target)
 	if target.undidDeletion = len(undone) > 0; target.Kind != commit.KindWrite {
@@ -100,23 +101,6 @@ func (p *Planner) revertRow(target *rowEffect) error {
 	return nil
 }
 
-// isSeparatedSince reports whether a separation has moved a write of target out of the selected row.
-func (p *Planner) isSeparatedSince(target *rowEffect) bool {
-	return p.row.hasReservedColumns() && slices.ContainsFunc(p.row.GetRegister(commit.SeparationColumn), func(marker Version) bool {
-		return marker.Clock > target.Clock && !marker.isDrafted() && slices.ContainsFunc(target.Written.Versions, func(written Version) bool {
-			return written.Column != commit.SeparationColumn && isContent(written) && !written.IsAffirmation() &&
-				findWrite(p.row.Strays, written.GetID()) < 0 && slices.Equal(p.row.ListTagsOf(&written), Tags{Tag(marker.Value.GetInteger())})
-		})
-	})
-}
-
-// revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had.
-func (p *Planner) revertSeparation(target *rowEffect) {
-	p.SupersedeInRecord(func(version *Version) bool { return version.Column == commit.SeparationColumn && p.isExpected(version) })
-	p.revertPresence(target, false)
-	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) { p.restoreCell(column, &target.Superseded, target.Dot) })
-}
-
 func (p *Planner) isOfSelectedRow(deletion Version) bool {
 	return deletion.Generation == p.generation && !deletion.HasFlag(FlagRowless)
 }
@@ -140,22 +124,6 @@ func (p *Planner) revertEdits(target *rowEffect) {
 	p.revertAcceptedSeparations(target)
 }
 
-// revertAcceptedSeparations gives each deletion the tags that Draft.AcceptSeparations removed in target.
-func (p *Planner) revertAcceptedSeparations(target *rowEffect) {
-	separated := p.row.GetSeparatedTags().toMarks(tagSubject)
-	for _, prior := range target.Superseded.GetPresence() {
-		if len(separated) == 0 || !prior.isEffectiveDeletion() || len(prior.getMarks().subtractMarks(separated)) == len(prior.getMarks()) {
-			continue
-		}
-		for _, accepted := range p.row.removeVersions(func(version *Version) bool {
-			return !isColumn(version.Column) && version.isEffectiveDeletion() && version.Dot == target.Dot && version.GetOrigin() == prior.GetOrigin()
-		}) {
-			accepted.Marks = prior.Marks
-			p.rewrite(accepted, accepted.Priority)
-		}
-	}
-}
-
 // listPriorValues returns what target superseded in column. An effective write that superseded nothing replaced the row's birth key, or
 // the Fill of a column that was added later.
 func (p *Planner) listPriorValues(target *rowEffect, column *schema.Column) []Version {
@@ -170,9 +138,9 @@ func (p *Planner) listPriorValues(target *rowEffect, column *schema.Column) []Ve
 			return removed.listKeyVersions(p.table, p.birthKey)
 		}
 		return removed.GetRegister(column.ID)
-	case len(p.before.GetPresence()) > 1 && p.before.HasCollision(p.table) &&
+	case p.before.HasUncertainChildren(p.table) &&
 		slices.ContainsFunc(p.before.GetRegister(column.ID), func(version Version) bool { return version.Clock < target.Clock }):
-		// An update leaves the versions of a collision in place.
+		// The value of another insert remains.
 	case column.ID == commit.KeyColumn && value.IsNullKey(p.birthKey):
 		// A separated row has never had its birth key.
 	case column.ID == commit.KeyColumn && !written[0].ReplacesDeleted && (p.before.IsShown() || target.wroteFirst(&written[0])):

@@ -161,6 +161,7 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 	if slices.ContainsFunc(p.stored.GetPresence(), func(deletion Version) bool { return deletion.Kind == commit.KindResolution }) {
 		p.markDiscardedInserts(new(p.getTimeline().GetRowTombstone(p.table, p.generation)))
 	}
+	p.shareSoleValues()
 	return nil
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 // A separation moves the versions of one insert to a row of their own, and leaves a marker with its tag. A version that arrives later,
-// and whose author saw only separated inserts, is a stray: it is never shown, and is an update conflict of its column.
+// and whose author saw only separated inserts, is a stray: it is never shown, and is an update conflict of its column. If its author
+// also saw a remaining insert, it is a late shared edit: it can be shown, and is such a conflict too. The marker names the shared edits that it has seen.
 
 // GetSeparatedRowID returns the ID of the row that the insert with tag becomes when it leaves the row id. Its birth key starts with
 // NULL, as no primary key does.
@@ -23,6 +24,12 @@ func GetSeparatedRowID(id RowID, tag Tag) RowID {
 
 func (r *Row) hasSeparationMarker() bool {
 	return r.hasReservedColumns() && len(r.GetRegister(commit.SeparationColumn)) > 0
+}
+
+// IsVacated reports whether the row is not deleted, and all of its inserts have been separated. It is not shown, and a delete conflict holds
+// its strays and pending deletions.
+func (r *Row) IsVacated() bool {
+	return r.hasSeparationMarker() && len(r.GetTags()) == 0 && !r.IsDeleted()
 }
 
 // splitStrays removes the strays from versions, which are those of one row.
@@ -61,17 +68,6 @@ func (r *Row) ListStraysOf(table *schema.Table, column *schema.Column) []Version
 	return strays.listKeyColumnVersions(table, column)
 }
 
-// appendStrayConflicts appends the update conflicts of the strays, unless conflicts has them.
-func (r *Row) appendStrayConflicts(conflicts []Conflict, table *schema.Table) []Conflict {
-	for index := 0; index < len(table.Columns) && len(r.Strays) > 0; index++ {
-		conflict := Conflict{ConflictUpdate, uint64(table.Columns[index].ID)}
-		if len(r.ListStraysOf(table, table.Columns[index])) > 0 && !slices.Contains(conflicts, conflict) {
-			conflicts = append(conflicts, conflict)
-		}
-	}
-	return conflicts
-}
-
 // ListInserts returns the highest live version of each of the row's tags.
 func (r *Row) ListInserts() (inserts []Version) {
 	remaining := r.GetTags()
@@ -83,12 +79,15 @@ func (r *Row) ListInserts() (inserts []Version) {
 	return inserts
 }
 
+func (v *Version) isSeparable() bool {
+	return v.isKeyWrite() || isColumn(v.Column) && v.Column != commit.SeparationColumn
+}
+
 // SelectTag returns the versions, strays included, whose authors saw only the insert with tag. A deletion is never among them.
 func (r *Row) SelectTag(tag Tag) *Row {
 	selected := &Row{BirthKey: r.BirthKey}
 	for _, version := range slices.Concat(r.Versions, r.Strays) {
-		isMovable := version.isKeyWrite() || isColumn(version.Column) && version.Column != commit.SeparationColumn
-		if isMovable && version.Generation == r.GetGeneration() && slices.Equal(r.ListTagsOf(&version), Tags{tag}) {
+		if version.isSeparable() && version.Generation == r.GetGeneration() && slices.Equal(r.ListTagsOf(&version), Tags{tag}) {
 			selected.AddVersion(version)
 		}
 	}
@@ -100,14 +99,49 @@ func (r *Row) HasReferenceToTag(key *schema.ForeignKey, parent *Row, tag Tag) bo
 	return slices.ContainsFunc(r.ListParentTags(key, parent), func(seen Tags) bool { return slices.Equal(seen, Tags{tag}) })
 }
 
-// ListUndeletedTags returns the separated inserts that the author of a deletion of the row saw beside another. Their rows are not deleted.
+// ListUndeletedTags returns the separated inserts that the author of a deletion of the row saw. Their rows are not deleted.
 func (r *Row) ListUndeletedTags() (undeleted Tags) {
 	for _, tag := range r.GetSeparatedTags() {
 		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-			return version.isEffectiveDeletion() && slices.Contains(version.getMarks().toTags(tagSubject), tag)
+			return version.isEffectiveDeletion() && !version.HasFlag(FlagRowless) && slices.Contains(r.ListTagsOf(&version), tag)
 		}) {
 			undeleted = append(undeleted, tag)
 		}
 	}
 	return undeleted
+}
+
+// ListLateSharedTags returns the separated inserts for which version is a late shared edit.
+func (r *Row) ListLateSharedTags(version *Version) Tags {
+	return slices.DeleteFunc(r.GetSeparatedTags(), func(tag Tag) bool {
+		return !slices.Contains(version.getMarks().toTags(tagSubject), tag) || slices.ContainsFunc(r.GetRegister(commit.SeparationColumn), func(marker Version) bool {
+			return Tag(marker.Value.GetInteger()) == tag && slices.Contains(marker.getMarks(), getCommitMark(version.GetOrigin()))
+		})
+	})
+}
+
+// newSeparationMarker returns the unstamped marker of tag, which has seen the row's versions.
+func (r *Row) newSeparationMarker(tag Tag) Version {
+	var marks ReferenceMarks
+	for _, version := range r.Versions[len(r.GetPresence()):] {
+		if slices.Contains(version.getMarks().toTags(tagSubject), tag) {
+			marks = marks.addMarks(getCommitMark(version.GetOrigin()))
+		}
+	}
+	return Version{Column: commit.SeparationColumn, Value: value.FromInteger(int64(tag)), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}
+}
+
+// appendSeparationConflicts appends the update conflicts of the strays and the late shared edits, unless conflicts has them.
+func (r *Row) appendSeparationConflicts(conflicts []Conflict, table *schema.Table) []Conflict {
+	if !r.hasSeparationMarker() {
+		return conflicts
+	}
+	isLate := func(version Version) bool { return len(r.ListLateSharedTags(&version)) > 0 }
+	for _, column := range table.Columns {
+		conflict := Conflict{ConflictUpdate, uint64(column.ID)}
+		if !slices.Contains(conflicts, conflict) && (len(r.ListStraysOf(table, column)) > 0 || slices.ContainsFunc(r.ListCompetingVersions(table, column), isLate)) {
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
 }

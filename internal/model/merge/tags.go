@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"math"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -50,7 +51,13 @@ func (t Tags) Includes(other Tags) bool {
 	return !slices.ContainsFunc(other, func(tag Tag) bool { return !slices.Contains(t, tag) })
 }
 
+// noInsertTag stands for the empty set, since no marks stand for the default.
+const noInsertTag Tag = math.MaxUint32
+
 func (t Tags) toMarks(subject uint32) (marks ReferenceMarks) {
+	if len(t) == 0 && subject == tagSubject {
+		t = Tags{noInsertTag}
+	}
 	for _, tag := range t {
 		marks = append(marks, commit.Mark{Subject: subject, Identity: tag})
 	}
@@ -235,8 +242,14 @@ func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
 
 // ListParentTags returns Version.ListParentTags for each author of the reference by key that the row shows, or the tags that it has accepted.
 func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) (tagSets []Tags) {
-	if accepted := r.listAcceptedParents().toTags(GetParentTagSubject(key)); accepted.Intersects(parent.GetTags()) {
-		return []Tags{accepted}
+	for _, version := range r.GetPresence() {
+		if accepted := version.getMarks().toTags(GetParentTagSubject(key)); len(accepted) > 0 && version.isAcceptance() &&
+			slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return mark.Identity == parent.GetIdentity(parent.BirthKey) }) {
+			tagSets = append(tagSets, accepted)
+		}
+	}
+	if tagSets != nil {
+		return tagSets
 	}
 	for _, version := range r.ListReferenceVersions(key) {
 		tagSets = append(tagSets, version.ListParentTags(key, parent))

@@ -60,7 +60,7 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 		}
 	}
 	tombstone.accepted = listAcceptedParents(removed.GetPresence()).OverrideMarks(row.listAcceptedParents())
-	tombstone.setLastValues(table, &removed)
+	tombstone.setLastValues(table, &removed, len(tombstone.inserts) > 1 || row.hasSeparationMarker())
 	for _, insert := range discarded.GetPresence() {
 		if insert.isKeyWrite() && !tombstone.hasInsert(insert.GetOrigin()) && tombstone.differsFrom(&discarded, insert.GetOrigin()) {
 			tombstone.IsAmbiguous, tombstone.discardedTags = true, tombstone.discardedTags.Add(insert.GetInsertTag())
@@ -73,7 +73,7 @@ func (t *Tombstone) hasInsert(origin causal.Dot) bool {
 	return slices.ContainsFunc(t.inserts, func(insert Version) bool { return insert.GetOrigin() == origin })
 }
 
-func (t *Tombstone) setLastValues(table *schema.Table, removed *Row) {
+func (t *Tombstone) setLastValues(table *schema.Table, removed *Row, hasSeveralInserts bool) {
 	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}
 	candidates.Versions[0].Generation, candidates.Versions[0].Value = t.generation, presenceLive
 	// One deletion can have removed an edit, and a concurrent one the value before that edit.
@@ -84,7 +84,7 @@ func (t *Tombstone) setLastValues(table *schema.Table, removed *Row) {
 		}
 	}
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
-		if register := candidates.GetRegister(column.ID); len(t.inserts) > 1 && column.Drop == nil {
+		if register := candidates.GetRegister(column.ID); hasSeveralInserts && column.Drop == nil {
 			for index, version := range register {
 				if findWrite(register, version.GetID()) == index {
 					t.Last.AddVersion(version)
@@ -267,6 +267,10 @@ func (t *Tombstone) GetLastRow(stored *Row) *Row {
 	last := &Row{BirthKey: stored.BirthKey, Versions: slices.Concat(t.inserts, t.Last.Versions)}
 	if len(t.inserts) == 0 {
 		last.Versions = append(last.Versions, stored.GetPresence()...)
+	} else if len(t.accepted) > 0 {
+		acceptance := Version{Priority: commit.Pending, Value: presenceValue{flags: FlagAffirmation}.encode()}
+		acceptance.Generation, acceptance.Marks = t.generation, commit.NewMarks(t.accepted)
+		last.Versions = append(last.Versions, acceptance)
 	}
 	sortVersions(last.Versions)
 	return last

@@ -89,11 +89,10 @@ func (d *Draft) Update(intent Intent, before, after []value.Value) {
 }
 
 // Remove adds a step that deletes the selected row as SQL does. The losing versions, which SQL does not show, stay in a delete conflict.
-func (d *Draft) Remove(intent Intent) {
+func (d *Draft) Remove() {
 	var operation commit.Operation
-	builder := intent.startOperation(&operation, d.table, &d.row)
+	builder := Intent{}.startOperation(&operation, d.table, &d.row)
 	builder.supersedeRow()
-	d.epoch = intent.Epoch
 	d.replacePresence(&operation)
 }
 

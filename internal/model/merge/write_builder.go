@@ -17,8 +17,10 @@ type writeBuilder struct {
 	table      *schema.Table
 	row        *Row
 	generation uint32
-	// requiredTags holds the row's tags if it has a collision. An update supersedes only the versions that have them all.
+	// requiredTags holds the row's tags if it has a collision. An update discards only the versions that have them all.
 	requiredTags Tags
+	// demoted holds the shown versions that lack one. The update writes them again as pending.
+	demoted []*Version
 }
 
 func (i Intent) startOperation(operation *commit.Operation, table *schema.Table, row *Row) writeBuilder {
@@ -43,9 +45,17 @@ func (b *writeBuilder) repeatVersion(version *Version) *commit.Write {
 	return write
 }
 
+func (b *writeBuilder) mayDiscard(version *Version) bool {
+	return b.requiredTags == nil || b.row.ListTagsOf(version).Includes(b.requiredTags)
+}
+
+// supersede adds a reference to version, unless the operation has one.
 func (b *writeBuilder) supersede(version *Version) {
-	if b.requiredTags == nil || b.row.ListTagsOf(version).Includes(b.requiredTags) {
-		b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
+	if b.requiredTags != nil && slices.Contains(b.operation.Supersedes, version.GetReference()) {
+		return
+	}
+	if b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference()); !b.mayDiscard(version) {
+		b.demoted = append(b.demoted, version)
 	}
 }
 
@@ -74,9 +84,9 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			continue
 		}
 		isAssigned := !bytes.Equal(before[position], after[position])
+		b.supersedeGreater(column, after[position])
 		b.supersedeShown(column)
 		b.supersedeAdopted(column, after)
-		b.supersedeGreater(column, after[position])
 		if isAssigned || !b.repeatUnfitValue(column, after[position]) {
 			write := b.addWrite(column.ID, after[position])
 			write.IsComputed = isAssigned && b.isComputed(position)
@@ -91,6 +101,9 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 				b.operation.Writes[index].Marks = commit.NewMarks(slices.Concat(write.Marks.GetList(), tags))
 			}
 		}
+	}
+	for _, version := range b.demoted {
+		b.repeatVersion(version).Priority = commit.Pending
 	}
 	if len(b.row.GetPresence()) > 1 {
 		b.repeatImpliedVersions()
@@ -126,7 +139,7 @@ func (b *writeBuilder) addKeyUpdate(after []value.Value) {
 func (b *writeBuilder) supersedeKey(written value.Value) {
 	register := b.row.GetRegister(commit.KeyColumn)
 	for index := range register {
-		if bytes.Equal(register[index].Value, register[0].Value) || bytes.Equal(register[index].Value, written) {
+		if bytes.Equal(register[index].Value, register[0].Value) || bytes.Equal(register[index].Value, written) && b.mayDiscard(&register[index]) {
 			b.supersede(&register[index])
 		}
 	}
@@ -204,7 +217,7 @@ func (b *writeBuilder) supersedeAdopted(column *schema.Column, after []value.Val
 	for index := range register {
 		version := &register[index]
 		isReference := func(key *schema.ForeignKey) bool { return HoldsReference(key, column.ID) }
-		if (!version.Value.IsNull() || !slices.ContainsFunc(b.table.ForeignKeys, isReference)) &&
+		if (!version.Value.IsNull() || !slices.ContainsFunc(b.table.ForeignKeys, isReference)) && b.mayDiscard(version) &&
 			!slices.Contains(b.operation.Supersedes, version.GetReference()) && b.repeatsWrite(column, version.GetID(), after) {
 			b.supersede(version)
 		}

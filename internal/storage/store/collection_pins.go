@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
@@ -139,8 +140,8 @@ func (p pinnedRows) AttachChild(key *schema.ForeignKey, child merge.RowID, _ []c
 	return nil
 }
 
-func (pinnedRows) RepointChild(*schema.ForeignKey, merge.RowID, string, *cascade.Parent) error {
-	return nil
+func (pinnedRows) RepointChild(*schema.ForeignKey, merge.RowID, string, *cascade.Parent) ([]value.Value, error) {
+	return nil, nil
 }
 
 // RestoreSuppressedRow pins nothing, because the row has a delete conflict of its own.

@@ -119,7 +119,7 @@ func TestSmallOperationsThatMoveLargeValuesCommitAsAMergeJob(t *testing.T) {
 			operation := commit.Operation{Table: table.ID, Key: key}
 			var draft merge.Draft
 			draft.Reset(table, row, commit.KindWrite)
-			draft.Remove(merge.Intent{})
+			draft.Remove()
 			draft.BuildOperation(&operation)
 			return w.AddOperations(commit.AppendOperation(nil, &operation), 1)
 		}))

@@ -208,7 +208,7 @@ func (b *operationBuilder) draftShownRow(draft *merge.Draft, key, written []byte
 		}
 	}
 	if after == nil {
-		draft.Remove(b.getIntent(key))
+		draft.Remove()
 	} else {
 		draft.Update(b.getIntent(newKey), before, after)
 	}

@@ -138,7 +138,8 @@ func (r Row) hasDeleteConflict(table *schema.Table) bool {
 		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) })
 	}
 	return slices.ContainsFunc(presence, func(version Version) bool {
-		return !IsDeletion(version.Write) || IsEffectiveDeletion(version.Write) && haveCommonTag(listIdentities(version, tagSubject), r.listSeparatedTags()) ||
+		return IsDeletion(version.Write) != slices.ContainsFunc(presence, func(other Version) bool { return IsEffectiveDeletion(other.Write) }) ||
+			IsEffectiveDeletion(version.Write) && !IsRowless(version.Write) && haveCommonTag(r.listSeenTags(version, tagSubject), r.listSeparatedTags()) ||
 			hasFlag(version.Write, flagDeletesCopy) != hasFlag(presence[0].Write, flagDeletesCopy)
 	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })
 }
@@ -151,7 +152,7 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 			slices.ContainsFunc(keys, func(key Version) bool {
 				return !haveSameValue(column, decodeKey(table, key)[position], values[position])
 			})
-		if competes, _ := row.findImpliedFill(table, column); competes || hasOtherKey || row.hasStrayIn(table, position) ||
+		if competes, _ := row.findImpliedFill(table, column); competes || hasOtherKey || row.hasLateEditIn(table, position) ||
 			slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
@@ -214,7 +215,9 @@ func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []
 		}
 		if parents := s.listMeantRows(key, id, conflict.Value); len(parents) == 0 {
 			s.Conflicts[conflict] = true
-		} else if key.RefersToUniqueKey() && slices.ContainsFunc(parents, func(parent RowID) bool { return hasUncertainParent(key, s.Versions[id], s.Versions[parent]) }) {
+		} else if key.RefersToUniqueKey() && slices.ContainsFunc(parents, func(parent RowID) bool {
+			return hasUncertainParent(key, s.Versions[id], s.Versions[parent], parent.Key)
+		}) {
 			s.Conflicts[conflict], s.UncertainChildren[conflict] = true, true
 		}
 	}

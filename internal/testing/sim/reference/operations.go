@@ -110,9 +110,18 @@ func (b *operationBuilder) addInsert(record Row, values []value.Value) {
 	}
 }
 
-// mayReplace reports whether an update can supersede version.
+// mayReplace reports whether an update can discard version.
 func (b *operationBuilder) mayReplace(version Version) bool {
 	return !b.row.hasCollision(b.table) || b.row.hasSeenAllInserts(b.row.listSeenTags(version, tagSubject))
+}
+
+// keepInsertedValues repeats as pending the superseded versions that a separation needs.
+func (b *operationBuilder) keepInsertedValues(column commit.ColumnID, isSuperseded func(Version) bool) {
+	for _, version := range b.row[column] {
+		if isSuperseded(version) && !b.mayReplace(version) {
+			b.repeat(version, commit.Pending, cmp.Or(version.Origin, version.ID.Dot))
+		}
+	}
 }
 
 // respellKey writes a key that is equal under its collation but spelled differently.
@@ -121,8 +130,11 @@ func (b *operationBuilder) respellKey(values []value.Value) {
 	isReplaced := func(key Version) bool {
 		return slices.Equal(key.Value, keys[0].Value) || slices.Equal(key.Value, written)
 	}
-	b.supersede(commit.KeyColumn, func(key Version) bool { return isReplaced(key) && b.mayReplace(key) })
+	b.supersede(commit.KeyColumn, func(key Version) bool {
+		return slices.Equal(key.Value, keys[0].Value) || isReplaced(key) && b.mayReplace(key)
+	})
 	b.write(commit.KeyColumn, written)
+	b.keepInsertedValues(commit.KeyColumn, func(key Version) bool { return slices.Equal(key.Value, keys[0].Value) })
 	for _, insert := range slices.DeleteFunc(slices.Clone(keys[len(b.row[commit.KeyColumn]):]), isReplaced) {
 		b.repeat(insert, commit.Pending, cmp.Or(insert.Origin, insert.ID.Dot))
 	}
@@ -141,9 +153,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
 				})
-				shown, _ := column.Type.Coerce(version.Value)
-				isGreater := column.Policy == schema.PolicyMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
-				return (isGreater || b.mayReplace(version)) && (b.isShown(column, version) || !isNullReference && b.isRepeatedBy(column, version, after))
+				return b.isShown(column, version) || b.mayReplace(version) && !isNullReference && b.isRepeatedBy(column, version, after)
 			})
 			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.
 			switch shown := b.row.FindShown(b.table, column); {
@@ -154,6 +164,11 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			case shown != nil || !column.HasFillConflict:
 				b.write(column.ID, after[position])
 			}
+			b.keepInsertedValues(column.ID, func(version Version) bool {
+				shown, _ := column.Type.Coerce(version.Value)
+				isGreater := column.Policy == schema.PolicyMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
+				return b.isShown(column, version) && !isGreater
+			})
 		}
 	}
 	if !slices.Equal(b.encodeSpelling(before), b.encodeSpelling(after)) {

@@ -73,11 +73,10 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant []uint32, isMarked bool) {
 	presence := child.listCurrent(new(schema.Column))
 	for _, version := range presence {
-		if IsAcceptance(version.Write) {
-			meant = append(meant, listIdentities(version, subject)...)
+		if accepted := listIdentities(version, subject); IsAcceptance(version.Write) && len(accepted) > 0 {
+			meant, isMarked = slices.DeleteFunc(accepted, func(identity uint32) bool { return isMarked && !slices.Contains(meant, identity) }), true
 		}
 	}
-	isMarked = len(meant) > 0
 	registers := [][]Version{listEqualVersions(slices.DeleteFunc(presence, func(version Version) bool { return !isInsert(version) }))}
 	if keys := listEqualVersions(child[commit.KeyColumn]); slices.ContainsFunc(keys, func(key Version) bool { return len(listIdentities(key, subject)) > 0 }) {
 		registers[0] = keys
@@ -86,7 +85,7 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
 			registers = append(registers, slices.DeleteFunc(child.listCurrent(key.Child.Columns[position]), func(version Version) bool {
 				return !slices.Equal(version.Value, shown.Value) ||
-					isPending(version) && !isPending(*shown) && version.Writer.Kind != commit.KindMerge && version.Writer.Kind != commit.KindRevert
+					isPending(version) && !isPending(*shown) && version.Writer.Kind == commit.KindResolution
 			}))
 		}
 	}
@@ -156,22 +155,22 @@ func listEqualVersions(register []Version) []Version {
 }
 
 // hasUncertainParent reports whether an author of the child's reference saw a separated insert of parent, or not all inserts of its collision.
-func hasUncertainParent(key *schema.ForeignKey, child, parent Row) bool {
+func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey string) bool {
 	subject := hashMark(encodeForeignKey(key), "\xff")
 	isUncertain := func(tags []uint32) bool {
 		return haveCommonTag(tags, parent.listSeparatedTags()) || parent.hasCollision(key.Parent) && !parent.hasSeenAllInserts(tags)
 	}
-	var accepted []uint32
-	var authors []Version
+	var authors, acceptances []Version
 	for _, version := range child[commit.PresenceColumn] {
-		if IsAcceptance(version.Write) {
-			accepted = append(accepted, listIdentities(version, subject)...)
+		if IsAcceptance(version.Write) && len(listIdentities(version, subject)) > 0 &&
+			slices.ContainsFunc(version.Marks.GetList(), func(mark commit.Mark) bool { return mark.Identity == parent.getIdentity(parentKey) }) {
+			acceptances = append(acceptances, version)
 		} else if isInsert(version) {
 			authors = append(authors, version)
 		}
 	}
-	if haveCommonTag(accepted, parent.listTags()) {
-		return isUncertain(accepted)
+	if len(acceptances) > 0 {
+		return slices.ContainsFunc(acceptances, func(version Version) bool { return isUncertain(listIdentities(version, subject)) })
 	} else if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
 		authors = listEqualVersions(child[commit.KeyColumn])
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -82,7 +83,10 @@ func (r Row) selectGeneration(generation uint32) Row {
 	for column, register := range r {
 		for _, version := range register {
 			if version.Generation == generation || Covers(version.Write, generation) {
-				version.Generation = generation
+				if version.Generation != generation {
+					state, spelling := decodePresence(version.Value)
+					version.Generation, version.Value = generation, encodePresence(state&^flagHasKey|flagRowless, spelling)
+				}
 				row[column] = append(row[column], version)
 			}
 		}
@@ -110,12 +114,6 @@ func (r Row) setStraysAside() Row {
 		}
 	}
 	return result
-}
-
-func (r Row) hasStrayIn(table *schema.Table, position int) bool {
-	return slices.ContainsFunc(r[strayColumn], func(stray Version) bool {
-		return stray.Column == table.Columns[position].ID || stray.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
-	})
 }
 
 // getNextGeneration returns the generation of an insert into r, a whole record.
@@ -247,4 +245,22 @@ func (r Row) hasCollision(table *schema.Table) bool {
 		}
 	}
 	return false
+}
+
+// hasLateEditIn reports whether a column has a version whose author saw a separated insert, and which that separation had not seen.
+func (r Row) hasLateEditIn(table *schema.Table, position int) bool {
+	isInColumn := func(version Version) bool {
+		return version.Column == table.Columns[position].ID || version.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
+	}
+	for _, version := range slices.Concat(r[table.Columns[position].ID], r[commit.KeyColumn]) {
+		origin := hashMark(causal.AppendDot(nil, cmp.Or(version.Origin, version.ID.Dot)), "")
+		for _, tag := range listIdentities(version, tagSubject) {
+			if isInColumn(version) && slices.Contains(r.listSeparatedTags(), tag) && !slices.ContainsFunc(r[commit.SeparationColumn], func(marker Version) bool {
+				return uint32(marker.Value.GetInteger()) == tag && slices.Contains(listIdentities(marker, sourceSubject), origin)
+			}) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(r[strayColumn], isInColumn)
 }

@@ -168,7 +168,8 @@ func IsEffectiveDeletion(write commit.Write) bool {
 // IsShown reports whether the row has a presence version, and no effective deletion.
 func (r Row) IsShown() bool {
 	presence := r[commit.PresenceColumn]
-	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return IsEffectiveDeletion(version.Write) })
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return IsEffectiveDeletion(version.Write) }) &&
+		(len(r[commit.SeparationColumn]) == 0 || len(r.listTags()) > 0)
 }
 
 func (r Row) computeValues(table *schema.Table, birthKey string) []value.Value {
