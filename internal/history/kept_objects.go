@@ -64,7 +64,8 @@ func (k keptObjects) checkConstraints(before, after *schema.Catalog) error {
 // omitTakenName returns inverse without the name of the index or foreign key that it creates, if a kept one has that name.
 func omitTakenName(catalog *schema.Catalog, inverse schema.Change) schema.Change {
 	switch table := catalog.Tables[inverse.Table]; {
-	case inverse.NewIndex != nil && slices.ContainsFunc(table.Indexes, func(index *schema.Index) bool { return strings.EqualFold(index.Name, inverse.NewIndex.Name) }):
+	case inverse.NewIndex != nil && slices.ContainsFunc(slices.Concat(table.Indexes, table.FulltextIndexes),
+		func(index *schema.Index) bool { return strings.EqualFold(index.Name, inverse.NewIndex.Name) }):
 		inverse.NewIndex = new(*inverse.NewIndex)
 		inverse.NewIndex.Name = ""
 	case inverse.NewForeignKey != nil &&

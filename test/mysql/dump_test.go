@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/testing/bench/mariadb"
 )
 
 // clinicQueries read everything that testdata/clinic.sql creates.
@@ -92,4 +94,18 @@ func TestDumpOfAllDatabasesLoads(t *testing.T) {
 	dump := f.runClient(f.clinic, "mariadb-dump", "", "--all-databases", "--routines", "--events")
 	f.runClient(f.clinic, "mariadb", "DROP DATABASE pharmacy;\n"+dump)
 	require.Equal(t, "1\n", f.runClient(f.clinic, "mariadb", "INSERT INTO stock VALUES (1, 99); CALL count_stock()", "-N", "pharmacy"))
+}
+
+func TestDumpKeepsFunctionsCheckOptionsAndFulltextIndexes(t *testing.T) {
+	f := newFixture(t)
+	for database, source := range map[string]sqlServer{"from_mariadb": f.startMariaDB(), "from_meshdb": f.clinic} {
+		f.connect(source, "main").execute("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, FULLTEXT (body)) COLLATE utf8mb4_general_ci",
+			"CREATE FUNCTION find_note(words TEXT CHARSET utf8mb4) RETURNS CHAR(9) CHARSET latin1 BEGIN RETURN (SELECT id FROM notes WHERE MATCH (body) AGAINST (words)); END",
+			"CREATE VIEW early AS SELECT * FROM notes WHERE id < 9 WITH CHECK OPTION")
+		restored := f.connect(f.clinic, database)
+		f.runClient(f.clinic, "mariadb", strings.ReplaceAll(f.dumpDatabase(source), mariadb.BinaryCollation, binaryCollation), database)
+		restored.execute("INSERT INTO early VALUES (1, 'dressing')")
+		restored.requireError("INSERT INTO early VALUES (9, '')", 1369, "early")
+		require.Equal(t, "1", restored.queryText("SELECT find_note('Dressing')"))
+	}
 }

@@ -76,7 +76,7 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 }
 
 func TestScriptsMatchMariaDB(t *testing.T) {
-	for _, name := range []string{"reports", "routines"} {
+	for _, name := range []string{"reports", "routines", "installers", "fulltext", "view_writes", "functions"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			script, err := os.ReadFile("testdata/" + name + ".sql")
@@ -96,7 +96,7 @@ func TestPreparedStatementsHaveTheWholeGrammar(t *testing.T) {
 func TestRefusalsNameTheirCause(t *testing.T) {
 	f := newFixture(t)
 	clinic := f.connect(f.clinic, "main")
-	clinic.requireError("CREATE FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN 2 * n", 1235, "stored function")
+	clinic.requireError("ALTER FUNCTION twice NO SQL", 1235, "altering a function")
 	clinic.requireError("CREATE TABLE t (code INT(5) ZEROFILL)", 1235, "ZEROFILL")
 	clinic.requireError("SELECT @n := 1", 1235, ":=")
 	clinic.requireError("SELECT 1 AS n GROUP BY n DESC", 1235, "DESC in GROUP BY")

@@ -3,6 +3,7 @@ package hooks
 import (
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
@@ -62,3 +63,14 @@ func findVariable(name string) *sql.MysqlSystemVariable {
 	variable, _, _ := sql.SystemVariables.GetGlobal(name)
 	return variable.(*sql.MysqlSystemVariable)
 }
+
+// IsBuiltInFunction reports whether the library has a function with the lowercase name. It must not be called from an init.
+func IsBuiltInFunction(name string) bool { return getBuiltInNames()[name] }
+
+var getBuiltInNames = sync.OnceValue(func() map[string]bool {
+	names := map[string]bool{"name_const": true, "icu_version": true, "version": true} // the plan builder and the engine add them
+	for _, builtIn := range slices.Concat(function.BuiltIns, function.GetLockingFuncs(nil, nil)) {
+		names[builtIn.FunctionName()] = true
+	}
+	return names
+})

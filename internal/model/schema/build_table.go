@@ -273,6 +273,8 @@ func (b *builtTable) buildIndex(declared member[IndexDefinition]) {
 		if column := b.Columns[position]; !column.Type.HasOrderedKey() {
 			err = newError(ErrInvalidDefinition, "index %s cannot hold %s column %s: index a generated column instead",
 				definition.Name, column.Type, column.Name)
+		} else if definition.Fulltext && !column.Type.IsString() {
+			err = newError(ErrInvalidDefinition, "FULLTEXT index %s cannot hold %s column %s", definition.Name, column.Type, column.Name)
 		}
 	}
 	if err != nil {
@@ -282,7 +284,11 @@ func (b *builtTable) buildIndex(declared member[IndexDefinition]) {
 	if definition.Name, err = claimName(written.Name, declared.id, b.isIndexNameTaken, ErrIndexExists); err != nil {
 		report("name "+written.Name, err)
 	}
-	b.Indexes = append(b.Indexes, b.newIndex(definition, positions))
+	if definition.Fulltext {
+		b.FulltextIndexes = append(b.FulltextIndexes, &Index{IndexDefinition: definition, Positions: positions})
+	} else {
+		b.Indexes = append(b.Indexes, b.newIndex(definition, positions))
+	}
 }
 
 func (b *builtTable) buildCheck(declared member[CheckDefinition]) {

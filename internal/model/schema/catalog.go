@@ -60,6 +60,8 @@ type Table struct {
 	Indexes     []*Index
 	ForeignKeys []*ForeignKey
 	Checks      []*Check
+	// FulltextIndexes is not part of Indexes, because they store no entries.
+	FulltextIndexes []*Index
 	// ReferencedBy lists the foreign keys whose Parent is this table.
 	ReferencedBy []*ForeignKey
 	// DroppedColumns lists the columns that were dropped.

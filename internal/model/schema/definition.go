@@ -91,6 +91,7 @@ type IndexDefinition struct {
 	// PrefixLengths is empty or parallel to Columns. Zero means the whole value.
 	PrefixLengths []int  `json:",omitempty"`
 	Unique        bool   `json:",omitzero"`
+	Fulltext      bool   `json:",omitzero"`
 	Comment       string `json:",omitzero"`
 }
 
@@ -143,9 +144,10 @@ const (
 	ObjectView      ObjectKind = "VIEW"
 	ObjectTrigger   ObjectKind = "TRIGGER"
 	ObjectProcedure ObjectKind = "PROCEDURE"
+	ObjectFunction  ObjectKind = "FUNCTION"
 )
 
-// StoredObject is a view, trigger or stored procedure. The catalog keeps its text without parsing it.
+// StoredObject is a view, trigger, procedure or function. The catalog keeps its text without parsing it.
 type StoredObject struct {
 	ID        ID
 	Kind      ObjectKind
@@ -153,7 +155,7 @@ type StoredObject struct {
 	Statement string // the whole CREATE statement
 	Body      string `json:",omitzero"` // a view's SELECT
 	SQLMode   string `json:",omitzero"`
-	// Definer is the account, as `user`@`host`, whose privileges a view or trigger has. It is empty if those of its user apply.
+	// Definer is the account, as `user`@`host`, whose privileges a view, trigger or function has. It is empty if those of its user apply.
 	Definer string `json:",omitzero"`
 	// CreatedUnixMicros and Definer do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`

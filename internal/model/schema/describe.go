@@ -152,7 +152,8 @@ func (d *ColumnDefinition) describe() string {
 }
 
 func (d *IndexDefinition) describe() string {
-	return formatFlag(d.Unique, "UNIQUE ") + "INDEX " + quoteName(d.Name) + " " + describeColumnList(d.Columns, d.PrefixLengths) + describeComment(d.Comment)
+	return formatFlag(d.Unique, "UNIQUE ") + formatFlag(d.Fulltext, "FULLTEXT ") + "INDEX " + quoteName(d.Name) + " " +
+		describeColumnList(d.Columns, d.PrefixLengths) + describeComment(d.Comment)
 }
 
 func (d *ForeignKeyDefinition) describe() string {

@@ -1,6 +1,10 @@
 package schema
 
-import "strings"
+import (
+	"strings"
+
+	"meshdb/internal/model/commit"
+)
 
 // findByName returns the item with that name, compared without case, or nil.
 func findByName[T any](items []*T, name string, getName func(*T) string) *T {
@@ -51,7 +55,7 @@ func (t *Table) GetIndex(name string) *Index {
 	if index := findByName(t.Indexes, name, func(index *Index) string { return index.Name }); index != nil && !index.Hidden {
 		return index
 	}
-	return nil
+	return findByName(t.FulltextIndexes, name, func(index *Index) string { return index.Name })
 }
 
 func (t *Table) isIndexNameTaken(name string) bool {
@@ -66,4 +70,14 @@ func (t *Table) GetForeignKey(name string) *ForeignKey {
 // GetCheck returns the check with that name, compared without case, or nil.
 func (t *Table) GetCheck(name string) *Check {
 	return findByName(t.Checks, name, func(check *Check) string { return check.Name })
+}
+
+// ListDeclaredForeignKeys returns every foreign key that a table has or had, in the order of their creation.
+func (c *Catalog) ListDeclaredForeignKeys(id commit.TableID) (keys []ForeignKeyDefinition) {
+	if table := c.state.tables[id]; table != nil {
+		for _, declared := range table.foreignKeys {
+			keys = append(keys, c.state.showForeignKey(table, declared.definition))
+		}
+	}
+	return keys
 }

@@ -108,7 +108,7 @@ func completeIndex(table *tableState, index IndexDefinition, isTaken func(string
 			index.Name = generateName(index.Name, "_", 2, isTaken)
 		}
 	}
-	if !slices.ContainsFunc(index.PrefixLengths, func(length int) bool { return length != 0 }) {
+	if index.Fulltext || !slices.ContainsFunc(index.PrefixLengths, func(length int) bool { return length != 0 }) {
 		index.PrefixLengths = nil
 	}
 	for i, length := range index.PrefixLengths[:min(len(index.PrefixLengths), len(index.Columns))] {
@@ -116,7 +116,7 @@ func completeIndex(table *tableState, index IndexDefinition, isTaken func(string
 			return nil, newError(ErrInvalidDefinition, "column %s is not a string, so it cannot have a prefix length", column.Name)
 		}
 	}
-	index.ID = findUnusedMemberID(table.indexes, "index", table.id, strings.ToLower(index.Name),
+	index.ID = findUnusedMemberID(table.indexes, formatFlag(index.Fulltext, "fulltext ")+"index", table.id, strings.ToLower(index.Name),
 		getColumnIDs(index.Columns), index.PrefixLengths, index.Unique)
 	return &index, nil
 }

@@ -13,7 +13,7 @@ func (t *Table) GetDefinition() TableDefinition {
 	if !t.Columns[t.Primary.Positions[0]].Hidden {
 		definition.PrimaryKey = GetColumnNames(t.Primary.Columns)
 	}
-	for _, index := range t.Indexes {
+	for _, index := range slices.Concat(t.Indexes, t.FulltextIndexes) {
 		if !index.Hidden {
 			copied := index.IndexDefinition
 			copied.Columns, copied.PrefixLengths = slices.Clone(copied.Columns), slices.Clone(copied.PrefixLengths)

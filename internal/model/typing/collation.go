@@ -99,7 +99,8 @@ func isDateFormatCall(operand sql.Expression) bool {
 func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		_, isDerived := part.(*CoercibleText)
-		return isDerived || isFormattingCall(part) || isDateFormatCall(part)
+		_, isStoredCall := part.(StoredFunctionCall)
+		return isDerived || isStoredCall || isFormattingCall(part) || isDateFormatCall(part)
 	}) {
 		return false
 	}
@@ -126,8 +127,10 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 			declared = getNamedCollation(ctx, declared.CollationID)
 		}
 		return declared, literalCoercibility
+	case StoredFunctionCall:
+		return declared, derivedCoercibility
 	case *Variable:
-		if declared == value.DefaultCollation { // like its constant
+		if declared == value.DefaultCollation || operand.IsCoercible { // like its constant
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility

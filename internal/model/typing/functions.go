@@ -66,7 +66,7 @@ var definitions = map[string]*definition{}
 // Every function registry of the process is built from function.BuiltIns, so the definitions also reach defaults, and
 // give their types to the columns that the plan builder derives.
 func init() {
-	for _, group := range []map[string]*definition{numberFunctions, stringFunctions, patternFunctions, dateFunctions, timeFunctions, jsonFunctions} {
+	for _, group := range []map[string]*definition{numberFunctions, stringFunctions, patternFunctions, dateFunctions, timeFunctions, jsonFunctions, encryptionFunctions} {
 		maps.Copy(definitions, group)
 	}
 	for parameters, names := range namesByParameters {

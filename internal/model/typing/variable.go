@@ -15,6 +15,8 @@ type Variable struct {
 	Value     any
 	// ColumnType is the declared type of a field, and otherwise nil.
 	ColumnType *value.Type
+	// IsCoercible is true for text that has the collation of its database, and yields to that of a column.
+	IsCoercible bool
 	// WasRead is set by each evaluation, so that a planner can tell whether its plan depends on Value.
 	WasRead bool
 }
@@ -47,10 +49,13 @@ func (v *Variable) ToConstant() sql.Expression {
 		return literal
 	case v.ColumnType != nil && v.ColumnType.GetFloatScale() != value.UnfixedScale:
 		return v
-	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && !IsCollated(v.ValueType),
+	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && (v.IsCoercible || !IsCollated(v.ValueType)),
 		valueClass == classBinary && !types.LongBlob.Equals(v.ValueType): // that is the type of 0x41
 		return &protectedLiteral{literal}
 	default:
 		return v
 	}
 }
+
+// StoredFunctionCall is an expression whose result has its declared collation, whichever its arguments have.
+type StoredFunctionCall interface{ CallsStoredFunction() }

@@ -32,6 +32,7 @@ type Account interface {
 	// HasAnyPrivilege reports whether the account has any privilege on a table or, if table is empty, in database.
 	HasAnyPrivilege(database, table string) bool
 	CanExecute(database, procedure string) bool
+	HasFunctionPrivilege(privilege sql.PrivilegeType, database, name string) bool
 	HasCreatedBranch(branchName string) bool
 }
 
@@ -61,6 +62,7 @@ type viewKey struct {
 	view         *schema.StoredObject
 	databaseName string
 	definer      viewDefiner
+	privilege    sql.PrivilegeType
 }
 
 // viewDefiner is the account that created a view, whose privileges cover the tables of the view's own branch.
@@ -105,19 +107,20 @@ func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType)
 		return nil
 	}
 	for _, privilege := range privileges {
-		if !s.Account.HasPrivilege(privilege, checked.databaseName, checked.name) && !s.hasDefinerPrivilege(privilege, checked) {
+		if !s.isAllowed(Account.HasPrivilege, privilege, checked) {
 			return s.newDenial(privilege.String(), checked)
 		}
 	}
 	return nil
 }
 
-// hasDefinerPrivilege counts, on a branch that the reading account created, the definer's privileges on the node too.
-func (s scope) hasDefinerPrivilege(privilege sql.PrivilegeType, checked table) bool {
+// isAllowed applies holds to the account and then to the definer. On a branch that the account created, the definer's privileges on
+// the node count too.
+func (s scope) isAllowed(holds func(_ Account, _ sql.PrivilegeType, database, name string) bool, privilege sql.PrivilegeType, checked table) bool {
 	databaseName, branchName := backend.SplitDatabaseName(checked.databaseName)
 	definer := s.definer.account
-	return definer != nil && s.definer.branchName == branchName && (definer.HasPrivilege(privilege, checked.databaseName, checked.name) ||
-		s.Account.HasCreatedBranch(branchName) && definer.HasPrivilege(privilege, databaseName, checked.name))
+	return holds(s.Account, privilege, checked.databaseName, checked.name) || definer != nil && s.definer.branchName == branchName &&
+		(holds(definer, privilege, checked.databaseName, checked.name) || s.Account.HasCreatedBranch(branchName) && holds(definer, privilege, databaseName, checked.name))
 }
 
 func (s scope) newDenial(command string, denied table) error {
@@ -210,6 +213,8 @@ func (s scope) checkNode(pointer reflect.Value) (err error) {
 		err = s.checkShowGrants(node)
 	case *sqlparser.Call:
 		err = s.checkCall(node)
+	case *sqlparser.FuncExpr:
+		err = s.checkFunction(node)
 	case *sqlparser.SetVarExpr:
 		err = s.checkVariable(node)
 	}
@@ -249,8 +254,11 @@ func (s scope) checkSource(source *sqlparser.AliasedTableExpr) error {
 	return s.checkRead(found)
 }
 
-func (s scope) checkRead(read table) error {
-	if err := s.requirePrivileges(read, sql.PrivilegeType_Select); err != nil || read.view == nil {
+func (s scope) checkRead(read table) error { return s.checkUse(read, sql.PrivilegeType_Select) }
+
+// checkUse requires privilege on a table. For a view, it also requires that on the tables of its FROM clause, and SELECT on all that it reads.
+func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
+	if err := s.requirePrivileges(read, privilege); err != nil || read.view == nil {
 		return err
 	}
 	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer}
@@ -258,14 +266,21 @@ func (s scope) checkRead(read table) error {
 		inner.definer.account = s.FindDefiner(read.view.Definer)
 		_, inner.definer.branchName = backend.SplitDatabaseName(read.databaseName)
 	}
-	key := viewKey{read.view, read.databaseName, inner.definer}
+	key := viewKey{read.view, read.databaseName, inner.definer, privilege}
 	if s.visitedViews[key] {
 		return nil
 	}
 	s.visitedViews[key] = true
 	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
 	if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
-		return inner.checkValue(reflect.ValueOf(definition.ViewSpec.ViewExpr))
+		if query, isSelect := definition.ViewSpec.ViewExpr.(*sqlparser.Select); isSelect && privilege != sql.PrivilegeType_Select {
+			var targets []table
+			targets, err = inner.listSources(query.From)
+			for _, target := range targets {
+				err = cmp.Or(err, inner.checkUse(target, privilege))
+			}
+		}
+		return cmp.Or(err, inner.checkValue(reflect.ValueOf(definition.ViewSpec.ViewExpr)))
 	}
 	return err
 }

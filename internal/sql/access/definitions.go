@@ -6,10 +6,12 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 )
 
 // This file checks the statements that read and write no rows themselves.
@@ -118,6 +120,16 @@ func (s scope) checkCall(call *sqlparser.Call) error {
 	procedure := table{databaseName: cmp.Or(call.ProcName.Qualifier.String(), s.databaseName), name: call.ProcName.Name.String()}
 	if !s.Account.CanExecute(procedure.databaseName, procedure.name) {
 		return s.newDenial("EXECUTE", procedure)
+	}
+	return nil
+}
+
+func (s scope) checkFunction(call *sqlparser.FuncExpr) error {
+	const errorRoutineAccessDenied = 1370
+	called := table{databaseName: cmp.Or(call.Qualifier.String(), s.databaseName), name: call.Name.String()}
+	if syntax.CallsStoredFunction(call) && !s.isAllowed(Account.HasFunctionPrivilege, sql.PrivilegeType_Execute, called) {
+		return mysql.NewSQLError(errorRoutineAccessDenied, "42000", "EXECUTE command denied to user %s for the function `%s`.`%s`, if it exists",
+			s.Account.GetName(), called.databaseName, called.name)
 	}
 	return nil
 }

@@ -8,21 +8,16 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/syntax"
 )
 
 // This file checks INSERT, UPDATE and DELETE. As in MySQL, a target needs SELECT only if one of its columns is read.
 
 // visitJoin visits the parts of a FROM clause that are no joins, and each join with USING or NATURAL or a condition.
 func visitJoin(from sqlparser.TableExprs, visit func(sqlparser.TableExpr) error) (err error) {
-	for index := 0; err == nil && index < len(from); index++ {
-		switch part := from[index].(type) {
-		case *sqlparser.ParenTableExpr:
-			err = visitJoin(part.Exprs, visit)
-		case *sqlparser.JoinTableExpr:
-			err = cmp.Or(visitJoin(sqlparser.TableExprs{part.LeftExpr, part.RightExpr}, visit), visit(part))
-		default:
-			err = visit(part)
-		}
+	for part := range syntax.ListJoinParts(from) {
+		err = cmp.Or(err, visit(part))
 	}
 	return err
 }
@@ -59,9 +54,9 @@ func (t table) hasColumn(column *sqlparser.ColName) bool {
 	return (column.Qualifier.IsEmpty() || t.hasAlias(column.Qualifier)) && t.definition != nil && t.definition.GetColumn(column.Name.String()) != nil
 }
 
-// mayHaveColumn is also true for a table that does not exist yet, which a trigger can name.
+// mayHaveColumn is also true for a view, and for a table that does not exist yet, which a trigger can name.
 func (t table) mayHaveColumn(column *sqlparser.ColName) bool {
-	return t.hasAlias(column.Qualifier) || t.hasColumn(column) || column.Qualifier.IsEmpty() && t.definition == nil && t.view == nil && !strings.HasPrefix(column.Name.String(), "@")
+	return t.hasAlias(column.Qualifier) || t.hasColumn(column) || column.Qualifier.IsEmpty() && t.definition == nil && !strings.HasPrefix(column.Name.String(), "@")
 }
 
 // checkColumn checks the read of a column that can be one of a target.
@@ -96,7 +91,10 @@ func (s scope) checkInsert(insert *sqlparser.Insert) error {
 	if len(insert.Returning) > 0 {
 		privileges = append(privileges, sql.PrivilegeType_Select)
 	}
-	if err = cmp.Or(err, s.requirePrivileges(target, privileges...), s.checkFields(reflect.ValueOf(insert).Elem(), "OnDup")); err != nil {
+	for _, privilege := range privileges {
+		err = cmp.Or(err, s.checkUse(target, privilege))
+	}
+	if err = cmp.Or(err, s.checkFields(reflect.ValueOf(insert).Elem(), "OnDup")); err != nil {
 		return err
 	}
 	s.writtenTables = []table{target}
@@ -106,7 +104,10 @@ func (s scope) checkInsert(insert *sqlparser.Insert) error {
 func (s scope) checkUpdate(update *sqlparser.Update) error {
 	sources, err := s.listSources(update.TableExprs)
 	for _, assignment := range update.Exprs {
-		targets := slices.DeleteFunc(slices.Clone(sources), func(source table) bool { return !source.mayHaveColumn(assignment.Name) })
+		isStored := slices.ContainsFunc(sources, func(source table) bool { return source.hasColumn(assignment.Name) }) // it is ambiguous if a view has it too
+		targets := slices.DeleteFunc(slices.Clone(sources), func(source table) bool {
+			return !source.mayHaveColumn(assignment.Name) || isStored && source.view != nil
+		})
 		if len(targets) == 0 {
 			targets = sources
 		}
@@ -126,7 +127,7 @@ func (s scope) checkDelete(deletion *sqlparser.Delete) error {
 // checkJoinedWrite checks an UPDATE or DELETE of s.writtenTables.
 func (s scope) checkJoinedWrite(write sqlparser.Statement, from sqlparser.TableExprs, returning sqlparser.SelectExprs, privilege sql.PrivilegeType) (err error) {
 	for _, target := range s.writtenTables {
-		err = cmp.Or(err, s.requirePrivileges(target, privilege))
+		err = cmp.Or(err, s.checkUse(target, privilege))
 	}
 	if len(returning) > 0 {
 		err = cmp.Or(err, s.checkTargetsAreReadable())
@@ -141,7 +142,7 @@ func (s scope) checkJoinPart(part sqlparser.TableExpr) error {
 		}
 		return s.checkValue(reflect.ValueOf(join.Condition))
 	}
-	if source, isNamed, err := s.findSource(part); err != nil || isNamed && source.view == nil && slices.Contains(s.writtenTables, source) {
+	if source, isNamed, err := s.findSource(part); err != nil || isNamed && slices.Contains(s.writtenTables, source) {
 		return err
 	}
 	return s.checkValue(reflect.ValueOf(part))

@@ -222,7 +222,9 @@ func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDef
 		statement := &getTransaction(ctx).Statement
 		statement.readsUnionView = statement.readsUnionView || strings.Contains(strings.ToLower(object.Statement), "union")
 		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
-		return convertView(object)
+		view := convertView(object) // the binder finds the view's database in its name
+		view.CreateViewStatement = syntax.ReadDefinition(view.CreateViewStatement, getParserOptions(object)).QualifyName(d.Name()).String()
+		return view
 	})
 	if found {
 		err = checkViewNesting(ctx, name)

@@ -28,3 +28,27 @@ func IsSystemTable(name string) bool {
 
 // GetViewStatement returns the CREATE VIEW that go-mysql-server binds for view.
 func GetViewStatement(view *schema.StoredObject) string { return convertView(view).CreateViewStatement }
+
+// GetDatabaseCollation returns the default collation of a database.
+func GetDatabaseCollation(ctx *sql.Context, name string) sql.CollationID {
+	databaseName, branchName := SplitDatabaseName(name)
+	return (&database{name: databaseName, branchName: branchName}).GetCollation(ctx)
+}
+
+// CreateObject adds object to a database. It fails with errExists if the name is taken.
+func CreateObject(ctx *sql.Context, databaseName string, object schema.StoredObject, errExists error) error {
+	found, err := findDatabase(ctx, databaseName)
+	if err != nil {
+		return err
+	}
+	return found.createObject(ctx, object, errExists)
+}
+
+// DropObject drops an object of a database. It fails with errMissing if there is none.
+func DropObject(ctx *sql.Context, databaseName string, kind schema.ObjectKind, name string, errMissing error) error {
+	found, err := findDatabase(ctx, databaseName)
+	if err != nil {
+		return err
+	}
+	return found.dropObject(ctx, kind, name, errMissing)
+}

@@ -11,6 +11,7 @@ import (
 
 	storedexpression "meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -19,6 +20,12 @@ import (
 // formatExpression returns SQL text whose column references are quoted and name no table. It prefers the text of
 // the plan, in which different spellings of a definition agree.
 func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error) {
+	if transform.InspectExpr(ctx, formatted, func(_ *sql.Context, node sql.Expression) bool {
+		_, isStoredCall := node.(typing.StoredFunctionCall)
+		return isStoredCall
+	}) {
+		return "", NewUnsupportedError("a stored function in a CHECK, generated column or default", "write its expression, or use a trigger")
+	}
 	var declared *declaredExpression
 	if !transform.InspectExpr(ctx, formatted, func(_ *sql.Context, node sql.Expression) (hasSource bool) {
 		declared, hasSource = node.(*declaredExpression)
@@ -123,10 +130,10 @@ func defineOrder(order *sql.ColumnOrder) schema.ColumnOrder {
 
 func defineIndex(index *sql.IndexDef) (schema.IndexDefinition, error) {
 	definition := schema.IndexDefinition{
-		Name: index.Name, Columns: schema.ReferToColumns(index.ColumnNames()...), Unique: index.IsUnique(), Comment: index.Comment,
+		Name: index.Name, Columns: schema.ReferToColumns(index.ColumnNames()...), Unique: index.IsUnique(), Fulltext: index.IsFullText(), Comment: index.Comment,
 	}
-	if index.IsFullText() || index.IsSpatial() || index.IsVector() {
-		return definition, NewUnsupportedError("a FULLTEXT, SPATIAL or VECTOR index", "use an ordinary index, or search with LIKE or REGEXP")
+	if index.IsSpatial() || index.IsVector() {
+		return definition, NewUnsupportedError("a SPATIAL or VECTOR index", "use an ordinary index on a generated column")
 	}
 	for _, column := range index.Columns {
 		if column.Expression != nil {

@@ -108,7 +108,9 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 
 // writeRow also fires the AFTER triggers of event, which see the row as it is stored.
 func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldRow sql.Row, before, after []value.Value) error {
-	if err := writer.writeRow(e.table.definition, before, after); err != nil {
+	if err := e.applyCheckOption(ctx, after); err != nil {
+		return err
+	} else if err := writer.writeRow(e.table.definition, before, after); err != nil {
 		return err
 	}
 	for _, check := range e.table.definition.Checks {

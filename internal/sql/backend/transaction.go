@@ -86,6 +86,10 @@ type Statement struct {
 	DeletedRowCount uint64
 	// FireTriggers is nil unless a table that the statement writes has triggers.
 	FireTriggers TriggerFunc
+	// CheckRow, unless it is nil, applies the CHECK OPTION of a view to each row before it is written.
+	CheckRow func(*sql.Context, TriggerTable, sql.Row) error
+	// CallsWritingFunction is true once the statement has bound a stored function that can write.
+	CallsWritingFunction bool
 	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.
 	ConvertsColumns bool
 	// TemplateTable is the table after LIKE in CREATE TABLE, whose definition go-mysql-server copies only in part.

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // TriggerFunc runs the triggers that a table has for a time and event, which are sqlparser's names, on one row. A BEFORE
@@ -96,4 +97,18 @@ func (t TriggerTable) HideAutoIncrement(fireTriggers func(*sql.Context, sql.Row)
 		previousCount = ids.generationCount
 		return err
 	}
+}
+
+func (e *editor) applyCheckOption(ctx *sql.Context, values []value.Value) error {
+	checkRow, target := getTransaction(ctx).Statement.CheckRow, TriggerTable{e.table}
+	if checkRow == nil {
+		return nil
+	}
+	row, err := e.table.decodeRow(values)
+	if err != nil {
+		return err
+	} else if err := target.ComputeGenerated(ctx, row); err != nil {
+		return err
+	}
+	return checkRow(ctx, target, row)
 }

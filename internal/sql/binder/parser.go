@@ -35,6 +35,8 @@ var Parse typing.ParseFunc = func(
 		definition.ProcedureSpec.Body = &sqlparser.BeginEndBlock{}
 	} else if ok && definition.TriggerSpec != nil {
 		definition.TriggerSpec.Body = &sqlparser.BeginEndBlock{}
+	} else if ok && definition.ViewSpec != nil {
+		definition.ViewSpec.CheckOption = sqlparser.ViewCheckOptionUnspecified // the builder refuses LOCAL; package viewwrite applies it
 	}
 	if err := syntax.CheckSupport(statement); err != nil {
 		return nil, parsedText, remainder, err
@@ -47,19 +49,39 @@ func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
 	prepareDefinitions(statement)
 	deferUpsertColumns(statement)
 	deferInsertedColumns(statement)
-	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode)
+	var viewDatabase sqlparser.TableIdent // the builder resolves only the tables of a view there
+	if definition, isDefinition := statement.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
+		viewDatabase = definition.ViewSpec.ViewName.DbQualifier
+	}
+	hasMatch := false
+	statement = typing.RewriteSyntax(typing.CorrectSyntax(statement), func(node any) any {
+		switch node = rewriteNode(node); node := node.(type) {
+		case *sqlparser.MatchExpr:
+			hasMatch = true
+		case *sqlparser.FuncExpr:
+			syntax.QualifyStoredCall(node, viewDatabase)
+		}
+		return node
+	})
+	if hasMatch {
+		return hideMatches(statement, viewDatabase.String())
+	}
+	return statement
 }
 
 // rewriteNode must accept its own result, because a node can have two parents.
 func rewriteNode(node any) any {
 	switch node := node.(type) {
 	case *sqlparser.Select:
-		if needsBlock(node) {
+		if node.From = joinLateralPredecessors(node.From); needsBlock(node) {
 			hideClauses(node)
 		}
 	case *sqlparser.SetOp:
 		prepareSetOperation(node)
+	case *sqlparser.Update:
+		node.TableExprs = joinLateralPredecessors(node.TableExprs)
 	case *sqlparser.Delete: // the library's builder looks for a target among lowercase names
+		node.TableExprs = joinLateralPredecessors(node.TableExprs)
 		for index, target := range node.Targets {
 			node.Targets[index].Name = sqlparser.NewTableIdent(strings.ToLower(target.Name.String()))
 		}
@@ -76,10 +98,7 @@ func rewriteNode(node any) any {
 			node.Filter = sqlparser.BoolVal(false)
 		}
 	case *sqlparser.ParenTableExpr: // the library's builder takes only one table in parentheses
-		for len(node.Exprs) > 1 {
-			join := &sqlparser.JoinTableExpr{LeftExpr: node.Exprs[0], Join: sqlparser.JoinStr, RightExpr: node.Exprs[1]}
-			node.Exprs = append(sqlparser.TableExprs{join}, node.Exprs[2:]...)
-		}
+		node.Exprs = sqlparser.TableExprs{joinTables(joinLateralPredecessors(node.Exprs))}
 	}
 	return node
 }

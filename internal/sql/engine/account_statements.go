@@ -258,9 +258,20 @@ func listImpliedPrivileges(revoke *plan.Revoke) (implied []plan.Privilege) {
 // expandPrivileges returns the grants, without their account, that statement gives, and those of added at its level. It
 // fails unless the session's account may grant the former.
 func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Privilege) ([]grant, error) {
+	isFunction := statement.ObjectType == plan.ObjectType_Function
+	listGiven := func(user *mysql_db.User) []grant {
+		grants := listGrants(user)
+		for index := range grants {
+			grants[index].IsProcedure = grants[index].IsProcedure && !isFunction
+		}
+		return grants
+	}
 	switch statement.ObjectType {
 	case plan.ObjectType_Table:
 		statement.ObjectType = plan.ObjectType_Any
+	case plan.ObjectType_Function: // the library refuses it
+		statement.ObjectType = plan.ObjectType_Procedure
+		fallthrough
 	case plan.ObjectType_Procedure: // the library knows neither ALL nor WITH GRANT OPTION for one
 		if statement.Privileges[0].Type == plan.PrivilegeType_All {
 			statement.Privileges = []plan.Privilege{{Type: plan.PrivilegeType_Execute}, {Type: plan.PrivilegeType_AlterRoutine}}
@@ -272,7 +283,7 @@ func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Priv
 	user := newEmptyUser(accountName{"grantee", "%"})
 	statement.Users = []plan.UserName{{Name: user.User, Host: user.Host}}
 	_, err := executeOnAccounts(ctx, &statement, user)
-	if given := listGrants(user); err == nil && len(given) == 0 { // USAGE needs GRANT OPTION too
+	if given := listGiven(user); err == nil && len(given) == 0 { // USAGE needs GRANT OPTION too
 		statement.Privileges = []plan.Privilege{{Type: plan.PrivilegeType_GrantOption}}
 		_, err = expandPrivileges(ctx, statement)
 	} else if err == nil {
@@ -281,5 +292,5 @@ func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Priv
 	if statement.Privileges = added; err == nil {
 		_, err = executeOnAccounts(ctx, &statement, user)
 	}
-	return listGrants(user), err
+	return listGiven(user), err
 }

@@ -202,9 +202,9 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 	return h.AuthorizationHandler.HandleAuth(ctx, state, request)
 }
 
-// GetPrivilegeSet makes every table visible to go-mysql-server while a trigger runs.
+// GetPrivilegeSet makes every table visible to go-mysql-server while a trigger or function runs, or a view is written.
 func (s *accountSession) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
-	if !s.isInTrigger {
+	if !s.isInTrigger && !s.isWritingView {
 		return s.BaseSession.GetPrivilegeSet()
 	}
 	active := s.getActivePrivileges()

@@ -123,7 +123,7 @@ func TestStatementsNeedExactlyTheirPrivileges(t *testing.T) {
 // No statement may take the name of a common table expression for the table that it hides, or write through a query.
 func TestQueriesGiveNoAccessToTheirNamesakes(t *testing.T) {
 	node := newTestNode(t)
-	node.root.execute(privilegeSchema + "; UPDATE t SET a = 77; GRANT INDEX ON main.* TO ada; GRANT ALL ON u TO ada; GRANT ALL ON v TO ada")
+	node.root.execute(privilegeSchema + "; UPDATE t SET a = 77; GRANT INDEX ON main.* TO ada; GRANT ALL ON u TO ada; GRANT SELECT, DROP ON v TO ada")
 	ada := node.openSession("ada", "main")
 	const with = "WITH t AS (SELECT 1 AS id, 5 AS a) "
 	for _, script := range []string{

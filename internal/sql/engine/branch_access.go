@@ -35,6 +35,8 @@ type accountSession struct {
 	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
 	triggerDefiner, newObjectDefiner string
 	isInTrigger                      bool
+	// isWritingView is true while an authorized statement is bound to the tables of its view.
+	isWritingView bool
 	// hasSubstituteDatabase is true while selectDatabaseForViews has selected one.
 	hasSubstituteDatabase bool
 }

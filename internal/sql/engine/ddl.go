@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -35,6 +36,9 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		if definition != nil && definition.OptSelect != nil {
 			return s.createTableFromQuery(ctx, statement, definition)
 		}
+		if syntax.IsFunction(definition) {
+			return newOkResult(), s.changeFunction(ctx, statement.text, definition)
+		}
 		if definition != nil && definition.ViewSpec != nil {
 			return s.createView(ctx, statement, definition.ViewSpec)
 		}
@@ -55,18 +59,19 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
 	ctx.ClearWarnings()
 	var renames []*sqlparser.DDL
-	for _, clause := range alteration.Statements {
-		if clause.Action == sqlparser.RenameStr {
-			renames = append(renames, clause)
-			continue
-		}
-		s.transaction.Statement.ConvertsColumns = syntax.IsConversion(clause)
-		single := *alteration
-		single.Statements = []*sqlparser.DDL{clause}
-		ctx.LockWarnings()
-		_, err := s.collectResult(ctx, parsedStatement{text: text, tree: &single})
-		ctx.UnlockWarnings()
+	for pending := slices.Clone(alteration.Statements); len(pending) > 0; {
+		database, err := backend.FindDatabaseDefinition(ctx, cmp.Or(alteration.Table.DbQualifier.String(), ctx.GetCurrentDatabase()))
 		if err != nil {
+			return err
+		}
+		table, index := database.GetTable(alteration.Table.Name.String()), 0
+		if table != nil {
+			index = findNextClause(pending, table)
+		}
+		clause := pending[index]
+		if pending = slices.Delete(pending, index, index+1); clause.Action == sqlparser.RenameStr {
+			renames = append(renames, clause)
+		} else if err := s.alterTableByClause(ctx, text, *alteration, clause, table); err != nil {
 			return err
 		}
 	}

@@ -40,14 +40,14 @@ func TestSchemaChangeCommitsOpenTransaction(t *testing.T) {
 func TestUnreplicableStatementsAreRefusedByName(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable+"; CREATE TABLE twin LIKE t")
 	for statement, phrase := range map[string]string{
-		"ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (u)":     "changing the primary key",
-		"ALTER TABLE t MODIFY id VARCHAR(9)":                      "changing the primary key",
-		"ALTER TABLE t ADD token CHAR(36) DEFAULT (UUID())":       "default differs between rows",
-		"RENAME TABLE t TO old, twin TO t":                        "another table once had the name",
-		"CREATE TEMPORARY TABLE scratch (id INT)":                 "TEMPORARY",
-		"CREATE TABLE d (body TEXT, FULLTEXT (body))":             "FULLTEXT",
-		"CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM t": "event",
-		"CREATE DATABASE `main@x`":                                "mesh_branch",
+		"ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (u)":       "changing the primary key",
+		"ALTER TABLE t MODIFY id VARCHAR(9)":                        "changing the primary key",
+		"ALTER TABLE t ADD token CHAR(36) DEFAULT (UUID())":         "default differs between rows",
+		"RENAME TABLE t TO old, twin TO t":                          "another table once had the name",
+		"CREATE TEMPORARY TABLE scratch (id INT)":                   "TEMPORARY",
+		"CREATE TABLE d (p POINT NOT NULL SRID 0, SPATIAL KEY (p))": "SPATIAL",
+		"CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM t":   "event",
+		"CREATE DATABASE `main@x`":                                  "mesh_branch",
 	} {
 		require.Contains(t, session.requireError(statement, 1235).Message, phrase)
 	}

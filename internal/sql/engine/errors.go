@@ -162,6 +162,9 @@ func findErrorCode(err error) *mysql.SQLError {
 		}
 		return mysql.NewSQLError(mysql.ERDupEntry, mysql.SSDupKey, "%v", err)
 	}
+	if wrapper, ok := errors.AsType[*errorkinds.Error](err); ok && sql.ErrCheckConstraintViolated.Is(err) && wrapper.Cause() != nil { // a CHECK OPTION
+		err = wrapper.Cause()
+	}
 	for sentinel, code := range sentinelCodes {
 		if errors.Is(err, sentinel) {
 			return mysql.NewSQLError(code.number, code.state, "%v", err)

@@ -7,13 +7,20 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 )
 
 // Function returns the functions that meshdb adds or replaces.
-func (extendedProvider) Function(ctx *sql.Context, _, name string) (sql.Function, bool) {
+func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (sql.Function, bool) {
+	if syntax.CallsStoredFunction(&sqlparser.FuncExpr{Qualifier: sqlparser.NewTableIdent(databaseName), Name: sqlparser.NewColIdent(name)}) {
+		return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+			return bindStoredFunction(ctx, databaseName, name, arguments)
+		}}, true
+	}
 	switch name = strings.ToLower(name); name {
 	case lastCommitFunctionName, previewTokenFunctionName:
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return sessionFunction{name} }), true

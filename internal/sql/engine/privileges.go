@@ -118,6 +118,11 @@ func (p Privileges) CanExecute(database, procedure string) bool {
 	return p.CanCall(database, procedure) || !isBuiltIn && p.HasPrivilege(sql.PrivilegeType_Execute, database, "")
 }
 
+// HasFunctionPrivilege reports whether the account has a privilege on a stored function.
+func (p Privileges) HasFunctionPrivilege(privilege sql.PrivilegeType, database, name string) bool {
+	return p.HasPrivilege(privilege, database, "") || p.getPrivilegeSet().Database(database).Routine(name, false).Has(privilege)
+}
+
 // CanCall reports whether the account can call a built-in procedure in database.
 func (p Privileges) CanCall(database, procedure string) bool {
 	subject := sql.PrivilegeCheckSubject{Database: database, Routine: procedure, IsProcedure: true}

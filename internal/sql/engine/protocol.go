@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"time"
 
@@ -141,6 +142,12 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 			return err
 		}
 		remainder = strings.TrimSpace(remainder)
+		if _, isLoad := statement.tree.(*sqlparser.Load); isLoad {
+			session.requestFile = func(name string, destination io.Writer) error {
+				return requestClientFile(connection, name, destination)
+			}
+			defer func() { session.requestFile = nil }()
+		}
 		return sendToClient(ctx, connection, statement, func(batch *sqltypes.Result) error {
 			sendBatch, flags := func() error { return send(batch, remainder != "") }, connection.StatusFlags
 			if batch.Info == "" {

@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/sql/plancache"
 	"meshdb/internal/sql/planner"
 	"meshdb/internal/sql/routine"
+	"meshdb/internal/sql/viewwrite"
 	"meshdb/internal/storage/store"
 )
 
@@ -25,7 +26,7 @@ import (
 
 // checkRoutine refuses the body of a CREATE TRIGGER or CREATE PROCEDURE, which go-mysql-server does not see.
 func (s *Session) checkRoutine(ctx *sql.Context, text string) error {
-	program, err := routine.Compile(ctx, text, sql.LoadSqlMode(ctx))
+	program, err := routine.Compile(ctx, ctx.GetCurrentDatabase(), text, sql.LoadSqlMode(ctx))
 	if err != nil || program.Definition.TriggerSpec == nil {
 		return err
 	}
@@ -48,22 +49,26 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 	if err != nil {
 		return nil, err
 	}
-	program, err := routine.Compile(ctx, stored.CreateStatement, sql.NewSqlModeFromString(stored.SqlMode))
+	program, err := routine.Compile(ctx, call.Database().Name(), stored.CreateStatement, sql.NewSqlModeFromString(stored.SqlMode))
 	if err != nil {
 		return nil, err
 	}
-	// The procedure was copied from the node, whose tables it can name.
-	if _, branchName := backend.SplitDatabaseName(call.Database().Name()); branchName != "" && s.transaction.WritableBranch == "" {
-		s.transaction.WritableBranch = branchName
-		defer func() { s.transaction.WritableBranch = "" }()
-	}
-	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{s, program})
+	defer s.restrictToBranch(call.Database().Name())()
+	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{s, program, nil})
 	if err != nil {
 		return nil, err
 	}
 	call.SetSchema(result.Columns)
 	s.hasProcedureRows = !s.isInStatement && !types.IsOkResultSchema(result.Columns)
 	return sql.RowsToRowIter(result.Rows...), nil
+}
+
+// restrictToBranch lets a routine of a branch write only that, until restore. It was copied from the node, whose tables it can name.
+func (s *Session) restrictToBranch(databaseName string) (restore func()) {
+	_, branchName := backend.SplitDatabaseName(databaseName)
+	enclosing := s.transaction.WritableBranch
+	s.transaction.WritableBranch = cmp.Or(enclosing, branchName)
+	return func() { s.transaction.WritableBranch = enclosing }
 }
 
 // maxCallDepth is the greatest max_sp_recursion_depth of MySQL.
@@ -75,6 +80,8 @@ const errorRecursionLimit = 1456
 type routineRunner struct {
 	session *Session
 	program *routine.Program
+	// plans is nil for a procedure, whose statements are authorized and planned for each execution.
+	plans map[sqlparser.Statement]triggerPlan
 }
 
 // GetCondition hides from handlers the errors for which the triggering statement runs again.
@@ -144,16 +151,16 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	case *sqlparser.Call:
 	default:
 		keyword, _, _ := strings.Cut(sqlparser.String(tree), " ")
-		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
+		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger or function", "run it as a statement of its own")
 	}
 	s.transaction.Statement = nested
 	defer func() { s.transaction.Statement = enclosing }()
-	statement := parsedStatement{tree: tree}
+	statement := parsedStatement{tree: tree, isAuthorized: r.plans != nil}
 	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.
 	runStrictly := func(run func() (resultSet, error)) (resultSet, error) {
 		return s.checkStrictWarnings(ctx, !nested.FailsWithAnyRow, run)
 	}
-	if r.program.Definition.TriggerSpec != nil {
+	if r.plans != nil && !viewwrite.CanWriteView(ctx, tree) {
 		if statement.plan, err = r.findTriggerPlan(ctx, tree); err != nil {
 			return result, err
 		} else if selection := statement.plan.GetTablelessQuery(); selection != nil {
@@ -192,7 +199,7 @@ type triggerPlan struct {
 // it returns one plan for all values if there is one. It tries again at each power of two, because a user variable's
 // type can change during the first rows.
 func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statement) (*plancache.Executable, error) {
-	kept := r.session.triggers.plans[tree]
+	kept := r.plans[tree]
 	if kept.executionCount++; kept.shared != nil && !kept.userVariables.AreCurrent(ctx) {
 		kept.shared = nil
 	}
@@ -203,7 +210,7 @@ func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statemen
 			kept.shared = plancache.NewExecutable(ctx, root)
 		}
 	}
-	if r.session.triggers.plans[tree] = kept; kept.shared != nil {
+	if r.plans[tree] = kept; kept.shared != nil {
 		return kept.shared, nil
 	}
 	root, err := r.planTriggerStatement(ctx, tree, nil)

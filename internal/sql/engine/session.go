@@ -45,6 +45,8 @@ type Session struct {
 	unlockWrittenTables func()
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
 	isInStatement bool
+	// requestFile is set while a text query of a MySQL client runs.
+	requestFile func(name string, destination io.Writer) error
 	// calledDatabase is the database that the running CALL names.
 	calledDatabase string
 	// rowWrappers holds what nodeInterceptor must put around the rows of the nodes that are about to be built.

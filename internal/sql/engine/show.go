@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 )
 
 // dictionaryShowTypes lists the SHOW statements that MySQL runs as queries of its data dictionary, and so as transactions.
@@ -26,7 +27,9 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 		s.explicit.accessMode = ""
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
-	if show.ShowIndexFilterOpt != nil {
+	if show.Type == syntax.ShowCreateFunction {
+		return s.showFunction(ctx, show.Table)
+	} else if show.ShowIndexFilterOpt != nil {
 		return s.showMatchingIndexes(ctx, statement, show)
 	}
 	if strings.EqualFold(show.Type, "events") { // CREATE EVENT is refused
@@ -64,21 +67,34 @@ func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, resu
 	if object == nil {
 		return result, nil
 	}
-	row, clauses := rows[0], backend.FormatSecurityClauses(object)
-	if parseDefiner(object.Definer) == rootAccountName { // another server lacks root@%, and whoever loads the dump has no more privileges
-		clauses = ""
-	}
+	row, clauses := rows[0], formatDumpedSecurity(object)
 	if object.Kind == schema.ObjectView {
 		columns, query := definition.ConvertBlockComments().SplitView()
-		row[1] = strings.TrimSpace("CREATE "+clauses+"VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query
-	} else if sql.NewSqlModeFromString(object.SQLMode).ParserOptions() != (sqlparser.ParserOptions{}) { // no other part of it applies to a routine
-		row[1] = object.SQLMode
+		row[1] = strings.TrimSpace("CREATE "+clauses+"VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query + definition.FormatCheckOption()
+	} else if mode := formatDumpedMode(object); mode != "" {
+		row[1] = mode
 	}
 	if object.Kind == schema.ObjectTrigger {
 		definition.CutTriggerOrder()
 		row[2] = definition.ReplaceAttributes(clauses).ConvertBlockComments().String()
 	}
 	return result, nil
+}
+
+// formatDumpedSecurity omits root: another server lacks root@%, and whoever loads the dump has no more privileges.
+func formatDumpedSecurity(object *schema.StoredObject) string {
+	if parseDefiner(object.Definer) == rootAccountName {
+		return ""
+	}
+	return backend.FormatSecurityClauses(object)
+}
+
+// formatDumpedMode returns the sql_mode of object if it affects parsing. No other part of it applies to a routine.
+func formatDumpedMode(object *schema.StoredObject) string {
+	if sql.NewSqlModeFromString(object.SQLMode).ParserOptions() == (sqlparser.ParserOptions{}) {
+		return ""
+	}
+	return object.SQLMode
 }
 
 // showMatchingIndexes runs SHOW INDEX with WHERE, which go-mysql-server ignores, as a query of the rows without it.

@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/sql/operator"
 	"meshdb/internal/sql/plancache"
 	"meshdb/internal/sql/syntax"
+	"meshdb/internal/sql/viewwrite"
 )
 
 // parsedStatement is a statement with the values of its parameters. tree is nil for empty text.
@@ -28,6 +29,8 @@ type parsedStatement struct {
 	isParameterized bool
 	// plan is set for a statement of a trigger.
 	plan *plancache.Executable
+	// isAuthorized is true if the privileges were checked before, as those of a statement with a plan always are.
+	isAuthorized bool
 }
 
 // getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
@@ -82,14 +85,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:
-		// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
-		allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
-			getVariable[int8](ctx, "unique_checks") == 0
-		properties := backend.Statement{
-			InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
-			AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
-		}
-		return runChange(properties, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
+		return runChange(getInsertProperties(ctx, tree), func() (resultSet, error) { return s.executeInsert(ctx, statement) })
 	case *sqlparser.Delete:
 		return runChange(backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
 	case *sqlparser.Update:
@@ -102,6 +98,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		return changeAccounts()
+	case *sqlparser.Load:
+		return s.runLoadData(ctx, statement, tree)
 	case *sqlparser.LockTables:
 		return newOkResult(), s.lockTables(ctx, statement, tree)
 	case *sqlparser.Prepare:
@@ -112,6 +110,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.Flush, *sqlparser.Analyze:
 		if err := s.commitImplicitly(ctx); err != nil {
 			return resultSet{}, err
+		} else if maintenance, isAnalyze := tree.(*sqlparser.Analyze); isAnalyze && syntax.IsMaintenance(maintenance) {
+			return s.runMaintenance(ctx, maintenance)
 		}
 		return s.runQuery(ctx, statement, tree)
 	case *sqlparser.Call:
@@ -125,14 +125,34 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 }
 
+func getInsertProperties(ctx *sql.Context, tree *sqlparser.Insert) backend.Statement {
+	// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
+	allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
+		getVariable[int8](ctx, "unique_checks") == 0
+	return backend.Statement{
+		InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
+		AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
+	}
+}
+
 // startExecution hands a statement to go-mysql-server.
 func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	s.planRoot = nil
 	s.rowWrappers = nil // a statement that failed can leave some
-	if statement.plan == nil {
+	if statement.plan == nil && !statement.isAuthorized {
 		if err := s.authorizeStatement(ctx, statement.getExecutedTree(ctx)); err != nil {
 			return resultSet{}, err
 		}
+	}
+	if statement.plan == nil && viewwrite.CanWriteView(ctx, statement.getExecutedTree(ctx)) {
+		defer func(wasWritingView bool) { s.state.isWritingView = wasWritingView }(s.state.isWritingView)
+		s.state.isWritingView = true
+		var err error
+		if statement, err = s.redirectViewWrite(ctx, statement); err != nil {
+			return resultSet{}, err
+		}
+	}
+	if statement.plan == nil {
 		statement.plan = s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
 	}
 	if statement.plan != nil {
@@ -183,7 +203,11 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 	s.transaction.Statement = properties
 	hadSnapshot := s.transaction.HasSnapshot()
 	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
-	if err != nil {
+	if _, isQuery := tree.(sqlparser.SelectStatement); isQuery && s.transaction.Statement.CallsWritingFunction {
+		s.transaction.CloseCursors()
+		s.releaseUnreadSnapshot(hadSnapshot)
+		return s.runWritingQuery(ctx, statement, tree)
+	} else if err != nil {
 		s.releaseUnreadSnapshot(hadSnapshot)
 	} else if _, isQuery := tree.(sqlparser.SelectStatement); isQuery {
 		s.consumeAccessMode(ctx)
@@ -247,6 +271,10 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 	}()
 	s.transaction.Statement = properties
 	result, err = s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	if s.transaction.Statement.CallsWritingFunction {
+		restoreSession()
+		result, err = s.runWritingQuery(ctx, statement, tree)
+	}
 	if err == nil && !s.hasOpenTransaction() && slices.ContainsFunc(tree.Exprs, setsSessionAccessMode) {
 		s.explicit.accessMode = ""
 	} else if err == nil {

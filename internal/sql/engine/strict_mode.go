@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/mysql"
@@ -26,7 +28,9 @@ func (s *sessionState) IsInStoredExpression() bool { return s.storedExpressionDe
 
 // Warn records the first of strictWarnings. A generated column converts as it does for a synced row, without an error.
 func (s *sessionState) Warn(warning *sql.Warning) {
-	if s.strictWarning == nil && strictWarnings[warning.Code] != "" && (s.storedExpressionDepth == 0 || warning.Code == expression.ERDivisionByZero) {
+	if warning.Code == mysql.ERNotSupportedYet && strings.HasPrefix(warning.Message, "Setting CHARACTER SET") { // the library says so of CREATE DATABASE, wrongly
+		return
+	} else if s.strictWarning == nil && strictWarnings[warning.Code] != "" && (s.storedExpressionDepth == 0 || warning.Code == expression.ERDivisionByZero) {
 		s.strictWarning = warning
 	}
 	s.storeWarning(warning)

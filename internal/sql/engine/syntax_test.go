@@ -135,7 +135,7 @@ func TestUnimplementedSyntaxIsRefusedBeforeAnyChange(t *testing.T) {
 		"COMMIT RELEASE",
 		"REPLACE INTO drugs VALUES (1, '', 1) RETURNING id",
 		"WITH d AS (SELECT 1) SELECT * FROM d AS OF 'x'",
-		"SELECT other.length('a')",
+		"SELECT MATCH (name) AGAINST ('a' WITH QUERY EXPANSION) FROM drugs",
 		"SELECT * FROM abs(1)",
 		"UPDATE t SET n = DEFAULT(id)", "INSERT INTO t (id, n) VALUES (9, DEFAULT(id))", "INSERT INTO t SET id = 9, n = DEFAULT(id)",
 		"CREATE USER nurse WITH MAX_USER_CONNECTIONS 1",

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ func (s *Session) enableTriggers(ctx *sql.Context, written sql.Node, assignments
 	}
 	triggers, err := s.triggers.listTriggers(ctx, target)
 	if len(triggers) == 0 {
-		return target, false, err
+		return target, false, cmp.Or(err, s.triggers.checkInactive(target))
 	}
 	s.transaction.Statement.FireTriggers = s.fireTriggers
 	for _, trigger := range triggers {

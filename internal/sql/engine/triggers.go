@@ -20,8 +20,11 @@ import (
 // triggerState is what a session keeps to run triggers.
 type triggerState struct {
 	byDatabase map[string]*databaseTriggers
-	// activeTables lists the tables whose triggers are running, outermost first.
-	activeTables []backend.TriggerTable
+	// activeTables lists the tables whose triggers are running, and those of each statement whose function is.
+	activeTables    []backend.TriggerTable
+	activeFunctions []*schema.StoredObject
+	// warningLockCount counts the callers of lockWarnings.
+	warningLockCount int
 	// plans has an entry for each statement of a trigger that the running statement has executed.
 	plans map[sqlparser.Statement]triggerPlan
 }
@@ -39,13 +42,13 @@ type compiledTrigger struct {
 	definer string
 }
 
-func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databaseTriggers, error) {
+func compileTriggers(ctx *sql.Context, databaseName string, objects []*schema.StoredObject) (*databaseTriggers, error) {
 	compiled := &databaseTriggers{objects, map[string][]compiledTrigger{}}
 	for _, object := range objects {
 		if object.Kind != schema.ObjectTrigger {
 			continue
 		}
-		program, err := routine.Compile(ctx, backend.GetStatement(object), sql.NewSqlModeFromString(object.SQLMode))
+		program, err := routine.Compile(ctx, databaseName, backend.GetStatement(object), sql.NewSqlModeFromString(object.SQLMode))
 		if program == nil {
 			return nil, err
 		}
@@ -74,7 +77,7 @@ func (t *triggerState) listTriggers(ctx *sql.Context, target backend.TriggerTabl
 	}
 	compiled := t.byDatabase[target.GetDatabaseName()]
 	if compiled == nil || !slices.Equal(compiled.objects, objects) {
-		if compiled, err = compileTriggers(ctx, objects); err != nil {
+		if compiled, err = compileTriggers(ctx, target.GetDatabaseName(), objects); err != nil {
 			return nil, err
 		}
 		t.byDatabase[target.GetDatabaseName()] = compiled
@@ -97,7 +100,7 @@ func (t *triggerState) checkInactive(target backend.TriggerTable) error {
 	if slices.ContainsFunc(t.activeTables, func(active backend.TriggerTable) bool {
 		return active.GetName() == target.GetName() && active.GetDatabaseName() == target.GetDatabaseName()
 	}) {
-		return mysql.NewSQLError(errorTableInUse, "", "a trigger cannot write the table %s, which the statement that invoked it writes", target.GetName())
+		return mysql.NewSQLError(errorTableInUse, "", "a trigger or function cannot write the table %s, which the statement that invoked it uses", target.GetName())
 	}
 	return nil
 }
@@ -105,27 +108,12 @@ func (t *triggerState) checkInactive(target backend.TriggerTable) error {
 // fireTriggers is a backend.TriggerFunc.
 func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, time, event string, oldRow, newRow sql.Row) error {
 	triggers, err := s.triggers.listTriggers(ctx, target)
-	enclosingTables, lastInsertID := s.triggers.activeTables, &ctx.GetLastQueryInfo().LastInsertId
-	if len(enclosingTables) == 0 {
-		ctx.LockWarnings()
-		defer ctx.UnlockWarnings()
-	}
-	s.triggers.activeTables = append(enclosingTables, target)
-	defer func() { s.triggers.activeTables = enclosingTables }()
-	defer func(definer string, wasInTrigger bool) {
-		s.state.triggerDefiner, s.state.isInTrigger = definer, wasInTrigger
-	}(s.state.triggerDefiner, s.state.isInTrigger)
-	defer lastInsertID.Store(lastInsertID.Load())
-	defer func(wasAssigned bool) { s.hasAssignedInsertID = wasAssigned }(s.hasAssignedInsertID)
+	defer ctx.GetLastQueryInfo().LastInsertId.Store(ctx.GetLastQueryInfo().LastInsertId.Load())
 	for _, trigger := range triggers {
 		if declared := trigger.Definition.TriggerSpec; err != nil || declared.Time != time || declared.Event != event {
 			continue
 		} else if err = trigger.err; err == nil {
-			s.state.triggerDefiner, s.state.isInTrigger = trigger.definer, true
-			if _, branchName := backend.SplitDatabaseName(target.GetDatabaseName()); branchName != "" {
-				s.state.triggerDefiner = "" // whoever may write the branch can replace the procedures that the trigger calls
-			}
-			err = trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{s, trigger.Program})
+			err = s.fireTrigger(ctx, trigger, target, oldRow, newRow)
 			for _, name := range trigger.ListIndirectColumns() {
 				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
 					target.AddComputedColumn(ctx, name)
@@ -134,6 +122,39 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 		}
 	}
 	return err
+}
+
+func (s *Session) fireTrigger(ctx *sql.Context, trigger compiledTrigger, target backend.TriggerTable, oldRow, newRow sql.Row) error {
+	defer s.enterProgram(ctx, trigger.definer, target.GetDatabaseName())()
+	s.triggers.activeTables = append(s.triggers.activeTables, target)
+	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{s, trigger.Program, s.triggers.plans})
+}
+
+// enterProgram prepares the session for a trigger or function of databaseName, and restores the running statement's state in leave.
+func (s *Session) enterProgram(ctx *sql.Context, definer, databaseName string) (leave func()) {
+	if _, branchName := backend.SplitDatabaseName(databaseName); branchName != "" {
+		definer = "" // whoever may write the branch can replace the routines that the program calls
+	}
+	unlockWarnings := s.lockWarnings(ctx)
+	tables, functions, planRoot, rowWrappers := s.triggers.activeTables, s.triggers.activeFunctions, s.planRoot, s.rowWrappers
+	enclosingDefiner, wasInTrigger, wasInStatement, hadAssignedID := s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement, s.hasAssignedInsertID
+	s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement = definer, true, true
+	return func() {
+		unlockWarnings()
+		s.triggers.activeTables, s.triggers.activeFunctions, s.planRoot, s.rowWrappers = tables, functions, planRoot, rowWrappers
+		s.state.triggerDefiner, s.state.isInTrigger, s.isInStatement, s.hasAssignedInsertID = enclosingDefiner, wasInTrigger, wasInStatement, hadAssignedID
+	}
+}
+
+// lockWarnings keeps the statements that are part of another from clearing its warnings.
+func (s *Session) lockWarnings(ctx *sql.Context) (unlock func()) {
+	s.triggers.warningLockCount++
+	ctx.LockWarnings()
+	return func() {
+		if s.triggers.warningLockCount--; s.triggers.warningLockCount == 0 {
+			ctx.UnlockWarnings()
+		}
+	}
 }
 
 // checkTrigger refuses a new trigger that names an unknown column or trigger, or whose body the account could not run

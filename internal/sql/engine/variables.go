@@ -42,7 +42,7 @@ func registerVariables() {
 		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
 			float64(defaultReplicaTimeoutSeconds)),
 	}, map[string]any{
-		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
+		"version_comment": "meshdb", "local_infile": 1, "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
 		"system_time_zone": "UTC", "collation_server": schema.NewDatabaseCollation, connectionCollationVariable: schema.NewDatabaseCollation,
 	})
 	hooks.SetVariableValidator(messageVariable, func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {

@@ -18,8 +18,9 @@ func (d unsharedDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sq
 		generic.Reader = readInEachDatabase(generic.Reader)
 	} else if isGeneric && generic.TableName == information_schema.EventsTableName {
 		generic.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil } // CREATE EVENT is refused
-	} else if routines, hasProcedures := table.(routinesSource); hasProcedures && routines.Name() == information_schema.RoutinesTableName {
-		table = &routinesTable{routinesSource: routines}
+	} else if routines, hasProcedures := table.(routinesSource); hasProcedures {
+		parameters, _, err := d.Database.GetTableInsensitive(ctx, information_schema.ParametersTableName)
+		return &routinesTable{routinesSource: routines, parameters: hooks.CopyTable(parameters).(routinesSource)}, true, err
 	}
 	return table, exists, err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
-// routinesSource is go-mysql-server's information_schema.routines.
+// routinesSource is go-mysql-server's information_schema.routines or parameters.
 type routinesSource interface {
 	analyzer.RoutineTable
 	sql.CatalogTable
@@ -22,6 +22,8 @@ type routinesSource interface {
 // that the session could not create, with its own privileges, current database and sql_mode.
 type routinesTable struct {
 	routinesSource
+	// parameters is a copy of the library's table of that name.
+	parameters routinesSource
 	catalog    sql.Catalog
 	procedures map[string][]*plan.Procedure // by database
 }
@@ -29,6 +31,7 @@ type routinesTable struct {
 func (t *routinesTable) AssignCatalog(catalog sql.Catalog) sql.Table {
 	t.catalog = catalog
 	t.routinesSource.AssignCatalog(uncheckedCatalog{catalog})
+	t.parameters.AssignCatalog(catalog)
 	return t
 }
 
@@ -47,6 +50,10 @@ func (t *routinesTable) PartitionRows(ctx *sql.Context, partition sql.Partition)
 	var rows []sql.Row
 	for _, databaseName := range slices.Sorted(maps.Keys(t.procedures)) {
 		ctx.SetCurrentDatabase(databaseName)
+		functions, err := t.readFunctions(ctx, databaseName)
+		if rows = append(rows, functions...); err != nil {
+			return nil, err
+		}
 		for _, procedure := range t.procedures[databaseName] {
 			listed, err := t.readProcedure(ctx, partition, databaseName, procedure)
 			if rows = append(rows, listed...); err != nil {

@@ -49,6 +49,8 @@ func (s scope) compileStatement(tree sqlparser.Statement) step {
 		return s.compileLoop(tree.Label, tree.Condition, tree.Statements, nil)
 	case *sqlparser.Repeat:
 		return s.compileLoop(tree.Label, nil, tree.Statements, tree.Condition)
+	case *sqlparser.Return:
+		return s.compileReturn(tree)
 	case *sqlparser.Leave:
 		return s.compileJump("LEAVE", tree.Label, cmp.Or(s.labels.findName(tree.Label), &label{}).errLeave)
 	case *sqlparser.Iterate:

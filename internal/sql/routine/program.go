@@ -1,4 +1,4 @@
-// Package routine runs the bodies of triggers and stored procedures. go-mysql-server has an executor for each, and both
+// Package routine runs the bodies of triggers, procedures and functions. go-mysql-server's executors for the first two
 // lose assignments and ignore the types of variables.
 //
 // A body is compiled into steps. Variables, control flow, cursors and handlers are this package's; every other statement,
@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/syntax"
 )
 
@@ -35,7 +36,7 @@ type Runner interface {
 	GetCondition(err error) *mysql.SQLError
 }
 
-// Program is a compiled trigger or procedure.
+// Program is a compiled trigger, procedure or function.
 type Program struct {
 	Definition *sqlparser.DDL
 	// Statements lists all that the body can hand to its Runner.
@@ -48,6 +49,11 @@ type Program struct {
 	body       step
 	parameters []*variable
 	fields     []*field
+	// result is nil unless the program has a value.
+	result    *variable
+	hasReturn bool
+	// collation is that of a variable that declares none.
+	collation sql.CollationID
 	// compileErr is the first error of Compile, after which the steps are meaningless.
 	compileErr error
 }
@@ -64,15 +70,15 @@ type execution struct {
 	handledErr *mysql.SQLError
 }
 
-// Compile takes the text of a CREATE TRIGGER or CREATE PROCEDURE. With an error in the body, it also returns a Program of
+// Compile takes the text of a CREATE TRIGGER, PROCEDURE or FUNCTION. With an error in the body, it also returns a Program of
 // which only Definition is valid.
-func Compile(ctx *sql.Context, text string, mode *sql.SqlMode) (*Program, error) {
+func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*Program, error) {
 	tree, _, _, err := syntax.Parse(ctx, text, ';', false, mode.ParserOptions())
 	if err != nil {
 		return nil, err
 	}
 	definition, _ := tree.(*sqlparser.DDL)
-	program := &Program{Definition: definition}
+	program := &Program{Definition: definition, collation: backend.GetDatabaseCollation(ctx, databaseName)}
 	if err := syntax.CheckSupport(tree); err != nil {
 		return program, err
 	}
@@ -84,7 +90,12 @@ func Compile(ctx *sql.Context, text string, mode *sql.SqlMode) (*Program, error)
 		for _, parameter := range definition.ProcedureSpec.Params {
 			program.parameters = append(program.parameters, root.declareVariable(parameter.Name, parameter.Type))
 		}
-		program.body = root.compileStatement(definition.ProcedureSpec.Body)
+		if last := len(program.parameters) - 1; syntax.IsFunction(definition) {
+			program.parameters, program.result = program.parameters[:last], program.parameters[last]
+		}
+		if program.body = root.compileStatement(definition.ProcedureSpec.Body); program.result != nil && !program.hasReturn {
+			program.recordError(mysql.NewSQLError(errorNoReturn, "42000", "No RETURN found in FUNCTION %s", definition.ProcedureSpec.ProcName.Name))
+		}
 	default:
 		return nil, sql.ErrTriggerCreateStatementInvalid.New(text)
 	}

@@ -17,12 +17,11 @@ import (
 var (
 	errTooManyRows          = mysql.NewSQLError(mysql.ERTooManyRows, "42000", "Result consisted of more than one row")
 	errMisplacedDeclaration = mysql.NewSQLError(1337, "42000", "DECLARE must be at the start of BEGIN ... END: variables and conditions, then cursors, then handlers")
-	errResultSetInTrigger   = mysql.NewSQLError(1415, "0A000", "Not allowed to return a result set from a trigger")
+	errResultSetInTrigger   = mysql.NewSQLError(1415, "0A000", "Not allowed to return a result set from a trigger or function")
 	errSecondResultSet      = backend.NewUnsupportedError("a second result set of one CALL", "use UNION ALL, OUT parameters, or a procedure for each")
 )
 
 func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
-	isTrigger := s.Definition.TriggerSpec != nil
 	switch tree := tree.(type) {
 	case *sqlparser.Set:
 		return s.compileSet(tree)
@@ -47,7 +46,7 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 	case sqlparser.SelectStatement:
 		if targets := s.cutTargets(tree); targets != nil {
 			return newAssignment(s.bindStatement(tree), targets...)
-		} else if isTrigger {
+		} else if s.Definition.TriggerSpec != nil || s.result != nil {
 			s.recordError(errResultSetInTrigger)
 		}
 	}

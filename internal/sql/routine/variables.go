@@ -46,11 +46,13 @@ func (u userVariable) assignValue(ctx *sql.Context, assigned any, source sql.Typ
 func (s scope) declareVariable(name string, declared sqlparser.ColumnType) *variable {
 	value.ResolveTimeType(&declared)
 	declaredType, err := types.ColumnTypeToType(&declared)
-	if text, isText := declaredType.(sql.TypeWithCollation); isText && text.Collation() == sql.Collation_Unspecified {
-		declaredType, err = text.WithNewCollation(sql.Collation_Default)
+	text, isText := declaredType.(sql.TypeWithCollation)
+	isCoercible := isText && text.Collation() == sql.Collation_Unspecified
+	if isCoercible {
+		declaredType, err = text.WithNewCollation(s.collation)
 	}
 	s.recordError(err)
-	created := &variable{Name: name, ValueType: declaredType}
+	created := &variable{Name: name, ValueType: declaredType, IsCoercible: isCoercible}
 	s.recordError(s.variables.addName(name, created, sql.ErrDeclareVariableDuplicate))
 	return created
 }

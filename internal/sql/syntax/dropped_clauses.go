@@ -87,8 +87,9 @@ func restoreClause(node any) any {
 		}
 	case *sqlparser.AlterTable:
 		for index := len(node.Statements) - 2; index >= 0; index-- {
-			if marker, next := node.Statements[index], node.Statements[index+1]; marker.Column.String() == conversionMarker && next.AlterCollationSpec != nil {
-				next.SubStatementStr, node.Statements = conversionMarker, slices.Delete(node.Statements, index, index+1)
+			if marker, next := node.Statements[index].Column.String(), node.Statements[index+1]; marker == conditionMarker ||
+				marker == conversionMarker && next.AlterCollationSpec != nil {
+				next.SubStatementStr, node.Statements = marker, slices.Delete(node.Statements, index, index+1)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
@@ -34,28 +35,61 @@ var (
 	unitPattern       = regexp.MustCompile(`(?i)\b(year_month|day_hour|(?:day|hour)_minute|(?:day|hour|minute|second)_(?:micro)?second)\b`)
 	extractionPattern = regexp.MustCompile(`(?i)\bextract\s*\(\s*\w+`)
 	orderPattern      = regexp.MustCompile(`(?i)\border\s+by\b`)
-	markerPattern     = regexp.MustCompile(`[-+]![-+~]|\pL0\pL`)
+	markerPattern     = regexp.MustCompile(`[-+~]![-+~]|\pL0\pL`)
 )
 
 // parseExtended parses the first statement of query, which is normalized, and returns its text. It extends the library's
 // grammar by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields, the types of temporal
-// literals, parentheses around a whole query, and the clauses of dropped_clauses.go.
+// literals, parentheses around a whole query, and the syntax of dropped_clauses.go, marked_tokens.go, synonyms.go,
+// maintenance.go and functions.go.
 func parseExtended(ctx context.Context, query string, allowsMore bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, error) {
 	statement, end, err := parseWithinLimits(ctx, query, allowsMore, options)
 	_, isSyntaxError := vterrors.AsSyntaxError(err)
 	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(query[:end]) && !hasMarkedClause(statement, query[:end], options)) {
 		return statement, query[:end], err
 	}
+	if !isSyntaxError {
+		if extended, text, err := parseMarked(ctx, query, allowsMore, options); err == nil {
+			return extended, text, nil
+		}
+		return statement, query[:end], nil
+	}
+	editor := newTokenEditor(replaceSynonyms(query, options), options)
+	for _, convert := range []func() restoreFunc{editor.convertMaintenance, editor.convertFunction, editor.convertProcedure} {
+		if restore := convert(); restore != nil {
+			return parseConverted(ctx, editor, restore, allowsMore, options)
+		}
+	}
+	return parseMarked(ctx, editor.text, allowsMore, options)
+}
+
+// restoreFunc corrects the tree of a statement that was edited into another kind.
+type restoreFunc func(sqlparser.Statement)
+
+// parseConverted parses the edited text of editor, and returns its original text. Both have the same semicolons.
+func parseConverted(
+	ctx context.Context, editor *tokenEditor, restore restoreFunc, allowsMore bool, options sqlparser.ParserOptions,
+) (sqlparser.Statement, string, error) {
+	tree, text, err := parseMarked(ctx, editor.String(), allowsMore, options)
+	if err != nil {
+		return nil, "", err
+	}
+	restore(tree)
+	remainder := skipSemicolons(editor.text, strings.Count(maskQuotations(sql.RemoveSpaceAndDelimiter(text, ';'), options), ";")+1, options)
+	return tree, strings.TrimSuffix(editor.text, remainder), nil
+}
+
+func parseMarked(ctx context.Context, query string, allowsMore bool, options sqlparser.ParserOptions) (_ sqlparser.Statement, _ string, err error) {
 	enclosed := padSharedLocks(encloseColumnExpressions(query, options), options)
 	for attempt, text := range []string{enclosed, quoteNames(enclosed, options)} {
 		extended, extendedEnd, extendedErr := parseWithinLimits(ctx, substituteSyntax(text, options), allowsMore, options)
 		if extendedErr == nil {
 			return typing.RewriteSyntax(extended, func(node any) any { return restoreNode(node, text) }), text[:extendedEnd], nil
-		} else if attempt == 0 && isSyntaxError {
+		} else if attempt == 0 {
 			err = cmp.Or(findRefusal(maskQuotations(query, options)), extendedErr)
 		}
 	}
-	return statement, query[:end], err
+	return nil, "", err
 }
 
 // restoreNode replaces the markers that have an equivalent in vitess's tree. text is the statement without them.
@@ -73,6 +107,8 @@ func restoreNode(node any, text string) any {
 		if node.Name.EqualString("name_const") {
 			removeTemporalCasts(node.Exprs)
 		}
+	case *sqlparser.ComparisonExpr:
+		return restoreSoundsLike(node)
 	case *sqlparser.UnaryExpr:
 		return restoreTemporalLiteral(node)
 	}
@@ -84,10 +120,7 @@ var refusals = []struct {
 	pattern              *regexp.Regexp
 	feature, alternative string
 }{
-	{
-		regexp.MustCompile(`(?i)^\s*(create|alter|drop)\s+(or\s+replace\s+)?(definer\s*=\s*\S+\s+)?function\b`),
-		"a stored function", "use a view, a procedure, or the expression itself",
-	},
+	{regexp.MustCompile(`(?i)^\s*alter\s+(function|procedure)\b`), "altering a function or procedure", "drop it and create it again"},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
 	{regexp.MustCompile(`(?i)\bdefault\s*\(\s*[\w']+\s*\)\s*[-+*/]`), "DEFAULT in an expression", "write its value"},
 	{regexp.MustCompile(`(?i)\bpassword\s+expire\b`), "a limit on an account's passwords", "omit it"},
@@ -114,6 +147,7 @@ func findRefusal(masked string) error {
 
 // substituteSyntax returns text of the length of query that has the same meaning to Parse, and that vitess accepts.
 func substituteSyntax(query string, options sqlparser.ParserOptions) string {
+	query = markTokens(query, options)
 	masked, substituted := maskQuotations(query, options), []byte(query)
 	substitute := func(pattern *regexp.Regexp, getReplacement func(original string) string) {
 		for _, match := range pattern.FindAllStringSubmatchIndex(masked, -1) {

@@ -17,6 +17,9 @@ const unclosedComment = "/* is not closed"
 // dumpedYearType is how mariadb-dump writes the type YEAR. vitess refuses the length.
 const dumpedYearType = " year(4)"
 
+// selectModifiers lists the keywords that can precede a select list.
+var selectModifiers = strings.Fields("select all distinct distinctrow straight_join sql_calc_found_rows sql_cache sql_no_cache")
+
 // NormalizeText returns text with the same meaning to MySQL, on which vitess agrees. It has no executable comment. vitess
 // takes "//" and any "--" for a comment, drops the backslash of '\%' and '\_', runs the executable comments of any
 // version without the options, does not join strings across a comment, drops the collation of SET NAMES, and takes the
@@ -47,7 +50,7 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			}
 		case (strings.HasPrefix(rest, "N'") || strings.HasPrefix(rest, "n'")) && last.Text != "." && last.Text != "@":
 			replace(current.Offset, current.GetEnd(), " ")
-		case current.Kind == lexer.Word && !strings.EqualFold(current.Text, "column") && endsInChange(earlierCode, lastCode.Text):
+		case current.Kind == lexer.Word && !strings.EqualFold(current.Text, "column") && !strings.EqualFold(current.Text, "if") && endsInChange(earlierCode, lastCode.Text):
 			replace(current.Offset, current.GetEnd(), "`"+current.Text+"`")
 		case current.Kind == lexer.Space && strings.HasPrefix(rest, dumpedYearType):
 			replace(current.Offset, current.Offset+len(dumpedYearType), " year")
@@ -55,6 +58,8 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			replace(current.Offset, current.GetEnd(), ", collation_connection =")
 		case strings.EqualFold(current.Text, "binary") && strings.EqualFold(lastCode.Text, "collate") && strings.EqualFold(earlierCode[0], "names"):
 			replace(current.Offset, current.GetEnd(), "'binary'")
+		case strings.EqualFold(current.Text, "sql_buffer_result") && slices.Contains(selectModifiers, strings.ToLower(lastCode.Text)): // it would be a column
+			replace(current.Offset, current.GetEnd(), " ")
 		case current.Kind != lexer.Symbol:
 		case len(current.Text) > 1:
 			replace(current.Offset, current.GetEnd(), unclosedComment)

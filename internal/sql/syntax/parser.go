@@ -46,7 +46,7 @@ var Parse typing.ParseFunc = func(
 }
 
 // bodyKeywords are those of the statements that can contain semicolons.
-var bodyKeywords = []string{"trigger", "procedure", "event"}
+var bodyKeywords = []string{"trigger", "procedure", "function", "event"}
 
 // cutFirstStatement divides text after its first statement that is not empty, unless only a parser can find its end.
 func cutFirstStatement(text string, options sqlparser.ParserOptions) (first, remainder string) {

@@ -10,34 +10,24 @@ import (
 	"meshdb/internal/model/lexer"
 )
 
-// This file edits the text of CREATE VIEW, CREATE TRIGGER and CREATE PROCEDURE, which the catalog stores.
+// This file edits the text of CREATE VIEW, TRIGGER, PROCEDURE and FUNCTION, which the catalog stores.
 
 // Definition is such a statement, normalized and without final comments. An edit applies when it is formatted.
 type Definition struct {
-	text   string
-	tokens []lexer.Token // of code
-	// kind is "view", "trigger" or "procedure", and nameIndex is that of the first token of the object's name.
+	*tokenEditor
+	// kind is "view", "trigger", "procedure" or "function", and nameIndex is that of the first token of the object's name.
 	kind      string
 	nameIndex int
-	// replacements has the new text of tokens, by index.
-	replacements          map[int]string
-	convertsBlockComments bool
 }
 
 // ReadDefinition takes text that Parse has accepted.
 func ReadDefinition(text string, options sqlparser.ParserOptions) *Definition {
-	d := &Definition{text: NormalizeText(text, options), replacements: map[int]string{}}
-	for current := range lexer.ScanTokens(d.text, options) {
-		if !current.IsCode() {
-			continue
+	d := &Definition{tokenEditor: newTokenEditor(NormalizeText(text, options), options)}
+	for index, current := range d.tokens {
+		if isAccount := d.hasToken(index-1, "=", "@"); !isAccount && d.hasToken(index, "view", "trigger", "procedure", "function") {
+			d.kind, d.nameIndex = strings.ToLower(current.Text), d.skipSequence(index+1, "if not exists")
+			break
 		}
-		word, isAccount := strings.ToLower(current.Text), d.hasToken(len(d.tokens)-1, "=") || d.hasToken(len(d.tokens)-1, "@")
-		if d.tokens = append(d.tokens, current); d.kind == "" && !isAccount && (word == "view" || word == "trigger" || word == "procedure") {
-			d.kind, d.nameIndex = word, len(d.tokens)
-		}
-	}
-	if d.hasToken(d.nameIndex, "if") && d.hasToken(d.nameIndex+1, "not") {
-		d.nameIndex += len([]string{"if", "not", "exists"})
 	}
 	return d
 }
@@ -65,18 +55,6 @@ func ConvertSlashComments(stored string, options sqlparser.ParserOptions) string
 	return converted.String()
 }
 
-func (d *Definition) hasToken(index int, text string) bool {
-	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].Text, text)
-}
-
-// skipName returns the index after the name at index, which can be qualified.
-func (d *Definition) skipName(index int) int {
-	if d.hasToken(index+1, ".") {
-		index += 2
-	}
-	return index + 1
-}
-
 // findTableName returns the index of the table of a trigger: it follows the time, the event and ON.
 func (d *Definition) findTableName() int { return d.skipName(d.nameIndex) + 3 }
 
@@ -90,14 +68,23 @@ func (d *Definition) removeQualifier(index int) {
 // trigger's table, and double quotes around a name of a view. A branch, a merge and a dump each move the object.
 func (d *Definition) Relocate() *Definition {
 	d.removeQualifier(d.nameIndex)
-	if d.kind == "trigger" {
+	switch d.kind {
+	case "trigger":
 		d.removeQualifier(d.findTableName())
+	case "function":
+		d.replaceTokens(1, d.skipSequence(1, "or replace"), "")
 	}
 	for index, current := range d.tokens {
 		if _, isReplaced := d.replacements[index]; d.kind == "view" && current.Kind == lexer.QuotedName && current.Text[0] == '"' && !isReplaced {
 			d.replacements[index] = expression.QuoteIdentifier(lexer.UnquoteName(current.Text))
 		}
 	}
+	return d
+}
+
+// QualifyName puts a database before the name of a relocated object.
+func (d *Definition) QualifyName(databaseName string) *Definition {
+	d.encloseTokens(d.nameIndex, d.nameIndex+1, expression.QuoteIdentifier(databaseName)+".", "")
 	return d
 }
 
@@ -171,7 +158,7 @@ func (d *Definition) HasPipes() bool {
 
 // ReplaceStars replaces each * or table.* of a select list, in order, by the result of getReplacement for its qualifier.
 func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) *Definition {
-	predecessors := strings.Fields("select all distinct distinctrow straight_join sql_calc_found_rows sql_cache sql_no_cache ,")
+	predecessors := append(slices.Clip(selectModifiers), ",")
 	for index, current := range d.tokens {
 		start := index
 		for current.Text == "*" && d.hasToken(start-1, ".") && start >= 2 {
@@ -195,44 +182,6 @@ func (d *Definition) ConvertBlockComments() *Definition {
 	return d
 }
 
-// formatSeparator takes the text between two tokens of code.
-func (d *Definition) formatSeparator(separator string) string {
-	if !d.convertsBlockComments {
-		return separator
-	}
-	var text strings.Builder
-	for current := range lexer.ScanTokens(separator, sqlparser.ParserOptions{}) {
-		if comment, isBlock := strings.CutPrefix(current.Text, "/*"); isBlock {
-			current.Text = "-- " + strings.Join(strings.Fields(strings.TrimSuffix(comment, "*/")), " ") + "\n"
-		}
-		text.WriteString(current.Text)
-	}
-	return text.String()
-}
-
-// formatTokens returns the text from the token at start up to the one at end.
-func (d *Definition) formatTokens(start, end int) string {
-	var text strings.Builder
-	for index := start; index < min(end, len(d.tokens)); index++ {
-		if index > start {
-			text.WriteString(d.formatSeparator(d.text[d.tokens[index-1].GetEnd():d.tokens[index].Offset]))
-		}
-		if replacement, isReplaced := d.replacements[index]; isReplaced {
-			text.WriteString(replacement)
-		} else {
-			text.WriteString(d.tokens[index].Text)
-		}
-	}
-	return text.String()
-}
-
-func (d *Definition) String() string {
-	if len(d.tokens) == 0 {
-		return d.text
-	}
-	return d.text[:d.tokens[0].Offset] + d.formatTokens(0, len(d.tokens))
-}
-
 // findBodyEnd returns the index of a view's WITH CHECK OPTION, or else the number of tokens.
 func (d *Definition) findBodyEnd() int {
 	end := len(d.tokens)
@@ -242,6 +191,11 @@ func (d *Definition) findBodyEnd() int {
 		}
 	}
 	return end
+}
+
+// FormatCheckOption returns a space and the WITH CHECK OPTION of a view, or nothing if it has none.
+func (d *Definition) FormatCheckOption() string {
+	return strings.TrimRight(" "+d.formatTokens(d.findBodyEnd(), len(d.tokens)), " ")
 }
 
 // SplitView returns the column list of a view, which is empty or in parentheses, and its query.

@@ -116,7 +116,6 @@ var (
 		"add a clause ADD FOREIGN KEY or ADD CHECK")
 	errOtherDefault  = NewUnsupportedError("assigning DEFAULT() of another column", "write its value, or DEFAULT for the column's own")
 	errNestedDefault = NewUnsupportedError("DEFAULT in parentheses, an expression or a query", "write its value, or DEFAULT alone for a column's own")
-	errFulltext      = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
 )
 
 // checkValues refuses the values and combinations of allowed fields that are not implemented.
@@ -147,6 +146,14 @@ func checkValues(node any) error {
 	case *sqlparser.AssignmentExpr:
 		if source, isDefault := node.Expr.(*sqlparser.Default); isDefault && source.ColName != "" && !node.Name.Name.EqualString(source.ColName) {
 			return errOtherDefault
+		}
+	case *sqlparser.Load:
+		if !node.Local {
+			return errLoadData
+		}
+	case *sqlparser.MatchExpr:
+		if strings.HasSuffix(node.Option, sqlparser.QueryExpansionStr) {
+			return NewUnsupportedError("WITH QUERY EXPANSION", "search again for words of the best rows")
 		}
 	case *sqlparser.AccountLimits:
 		return checkAccountLimits(node.MaxQueriesPerHour, node.MaxUpdatesPerHour, node.MaxConnectionsPerHour, node.MaxUserConnections)
@@ -194,7 +201,7 @@ func checkDefinition(definition *sqlparser.DDL) error {
 		case declared.ForeignKeyDef != nil && definition.ColumnAction != "", declared.Constraint != nil && definition.ColumnAction == sqlparser.ChangeStr:
 			return errInlineConstraint
 		case declared.KeyOpt == columnFulltextKey:
-			return errFulltext
+			return NewUnsupportedError("FULLTEXT KEY in the definition of a column", "add a clause FULLTEXT (column)")
 		case declared.KeyOpt == ColumnPrimaryKey, declared.KeyOpt == ColumnKey:
 			primaryKeyCount++
 		}

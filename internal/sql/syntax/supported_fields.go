@@ -22,14 +22,13 @@ var (
 	errAccountOption    = NewUnsupportedError("this option of an account", "give the account one password, and GRANT its roles")
 	errAsOf             = NewUnsupportedError("AS OF", "use meshdb log and meshdb diff, or a branch")
 	errIntoFile         = NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
-	errLoadData         = NewUnsupportedError("LOAD DATA", "use meshdb import")
+	errLoadData         = NewUnsupportedError("LOAD DATA from a file of the server", "use LOAD DATA LOCAL or meshdb import")
 	errOtherDialect     = NewUnsupportedError("syntax that MySQL lacks, such as a function in FROM,", "use MySQL's syntax")
 	errPartitioning     = NewUnsupportedError("partitioning", "use WHERE, and an index on the partitioning columns")
 	errProxy            = NewUnsupportedError("the privilege PROXY", "use a role")
 	errReadLock         = NewUnsupportedError("FLUSH TABLES WITH READ LOCK", "use meshdb backup, or START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	errReplication      = NewUnsupportedError("MySQL's replication", "use meshdb sync")
 	errSpatialReference = NewUnsupportedError("CREATE SPATIAL REFERENCE SYSTEM", "use the SRID 0, 3857 or 4326")
-	errStoredFunction   = NewUnsupportedError("a stored function", "use a view, a procedure, or the expression itself")
 	errTemporaryTable   = NewUnsupportedError("a TEMPORARY table", "use a common table expression, or create the table on a branch")
 	errZerofill         = NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
 )
@@ -47,10 +46,14 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.ParenSelect{}, read: "Select"},
 	{node: sqlparser.ValuesStatement{}, read: "Rows Columns"},
 	{node: sqlparser.SetOp{}, read: "Left Right With Limit Into Type Lock OrderBy"},
-	{node: sqlparser.Load{}, refusal: errLoadData},
-	{node: sqlparser.Fields{}, refusal: errIntoFile},
-	{node: sqlparser.EnclosedBy{}, refusal: errIntoFile},
-	{node: sqlparser.Lines{}, refusal: errIntoFile},
+	{
+		node:    sqlparser.Load{},
+		read:    "Auth Fields Lines IgnoreNum Table Infile Charset IgnoreOrReplace Columns SetExprs Local",
+		refused: refusedFields{"Partition": errPartitioning},
+	},
+	{node: sqlparser.Fields{}, read: "TerminatedBy EnclosedBy EscapedBy", ignored: "SQLNode"},
+	{node: sqlparser.EnclosedBy{}, read: "Delim", ignored: "SQLNode Optionally"},
+	{node: sqlparser.Lines{}, read: "StartingBy TerminatedBy", ignored: "SQLNode"},
 	{node: sqlparser.BeginEndBlock{}, read: "Label Statements"},
 	{node: sqlparser.CaseStatement{}, read: "Expr Cases Else"},
 	{node: sqlparser.CaseStatementCase{}, read: "Case Statements"},
@@ -97,7 +100,7 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.Set{}, read: "Exprs", ignored: "Comments"},
 	{node: sqlparser.CharsetAndCollate{}, read: "Type Value IsDefault"},
 	{node: sqlparser.DBDDL{}, read: "Auth Action SchemaOrDatabase DBName CharsetCollate IfNotExists IfExists"},
-	{node: sqlparser.ViewSpec{}, read: "ViewExpr ViewName Columns", ignored: "Algorithm Definer Security CheckOption"},
+	{node: sqlparser.ViewSpec{}, read: "ViewExpr ViewName Columns Algorithm CheckOption", ignored: "Definer Security"},
 	{node: sqlparser.TriggerSpec{}, read: "Body Order TrigName Time Event", ignored: "Definer"},
 	{node: sqlparser.TriggerOrder{}, read: "PrecedesOrFollows OtherTriggerName"},
 	{node: sqlparser.AlterCollationSpec{}, read: "CharacterSet Collation"},
@@ -235,7 +238,7 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.ExtractFuncExpr{}, read: "Expr Name Unit"},
 	{node: sqlparser.TimestampFuncExpr{}, read: "Name Expr1 Expr2 Unit"},
 	{node: sqlparser.CollateExpr{}, read: "Expr Collation"},
-	{node: sqlparser.FuncExpr{}, read: "Auth Over Name Exprs Distinct", refused: refusedFields{"Qualifier": errStoredFunction}},
+	{node: sqlparser.FuncExpr{}, read: "Auth Over Name Exprs Distinct Qualifier"},
 	{node: sqlparser.GroupConcatExpr{}, read: "Distinct Exprs OrderBy Separator"},
 	{node: sqlparser.Separator{}, read: "SeparatorString DefaultSeparator"},
 	{node: sqlparser.ValuesFuncExpr{}, read: "Name"},
@@ -245,7 +248,7 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.ConvertUsingExpr{}, read: "Expr Type"},
 	{node: sqlparser.CharExpr{}, read: "Type Exprs"},
 	{node: sqlparser.ConvertType{}, read: "Type Length Scale Operator Charset"},
-	{node: sqlparser.MatchExpr{}, refusal: errFulltext},
+	{node: sqlparser.MatchExpr{}, read: "Columns Expr Option"},
 	{node: sqlparser.CaseExpr{}, read: "Expr Else Whens"},
 	{node: sqlparser.Default{}, read: "ColName"},
 	{node: sqlparser.When{}, read: "Cond Val"},

@@ -53,7 +53,7 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 			if !hasBody {
 				return nil
 			}
-		case sqlparser.PROCEDURE, sqlparser.TRIGGER, sqlparser.EVENT:
+		case sqlparser.PROCEDURE, sqlparser.FUNCTION, sqlparser.TRIGGER, sqlparser.EVENT:
 			hasBody = true
 		case ',':
 			list.tokenCount, list.nestedLength = 0, 0

@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/routine"
+	"meshdb/internal/sql/viewwrite"
+)
+
+// redirectedStatementName is that of the prepared statement through which the library binds the variables of an EXECUTE.
+const redirectedStatementName = "mesh view write"
+
+// redirectViewWrite returns statement, which is authorized, as a write to the tables of the views that it targets.
+func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement) (parsedStatement, error) {
+	redirected, err := s.restoreLiterals(ctx, statement)
+	if err != nil {
+		return statement, err
+	}
+	tree, checks, err := viewwrite.RewriteStatement(ctx, redirected.getExecutedTree(ctx), func(query sqlparser.Statement) (sql.Node, error) {
+		return s.bindStatement(ctx, query, "")
+	})
+	if err != nil || tree == nil {
+		return statement, err
+	}
+	properties := &s.transaction.Statement
+	if *properties = withRowLocks(*properties, tree); len(checks) > 0 {
+		properties.CheckRow = s.compileCheckOptions(checks)
+	}
+	if insert, isInsert := tree.(*sqlparser.Insert); isInsert {
+		properties.InsertedTable, properties.InsertedColumns = insert.Table.Name.String(), insert.Columns
+	}
+	if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
+		ctx.PrepareQuery(redirectedStatementName, tree)
+		tree = &sqlparser.Execute{Name: redirectedStatementName, VarList: execute.VarList}
+	}
+	redirected.tree = tree
+	return redirected, nil
+}
+
+const errorCheckOptionFailed = 1369
+
+// compileCheckOptions returns a backend.Statement.CheckRow.
+func (s *Session) compileCheckOptions(checks []viewwrite.Check) func(*sql.Context, backend.TriggerTable, sql.Row) error {
+	runners := make([]routineRunner, len(checks))
+	for index, check := range checks {
+		runners[index] = routineRunner{s, routine.CompileRowCondition(check.Condition), s.triggers.plans}
+	}
+	return func(ctx *sql.Context, target backend.TriggerTable, row sql.Row) error {
+		defer s.enterProgram(ctx, "", target.GetDatabaseName())()
+		for index, check := range checks {
+			if !strings.EqualFold(check.Table.Name.String(), target.GetName()) || !strings.EqualFold(check.Table.DbQualifier.String(), target.GetDatabaseName()) {
+				continue
+			} else if isTrue, err := runners[index].program.TestRow(ctx, target, row, runners[index]); err != nil {
+				return err
+			} else if !isTrue { // IGNORE skips a row for the library's kind of error
+				return sql.ErrCheckConstraintViolated.Wrap(mysql.NewSQLError(errorCheckOptionFailed, "44000", "CHECK OPTION failed '%s'", check.View), check.View)
+			}
+		}
+		return nil
+	}
+}

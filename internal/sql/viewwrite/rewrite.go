@@ -1,0 +1,121 @@
+package viewwrite
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/binder"
+	"meshdb/internal/sql/syntax"
+)
+
+// BindFunc returns the plan builder's result for a query.
+type BindFunc func(sqlparser.Statement) (sql.Node, error)
+
+// Check is the CHECK OPTION of a view for the rows of one table.
+type Check struct {
+	View, Table sqlparser.TableName
+	// Condition must be true. It names the written row NEW, and has not passed the binder.
+	Condition sqlparser.Expr
+}
+
+type rewriter struct {
+	ctx        *sql.Context
+	bind       BindFunc
+	aliasCount int
+	checks     []Check
+	// err is an error of resolveNames.
+	err error
+}
+
+const errorSeveralTables, errorJoinViewColumns, errorJoinViewDelete, errorNotInsertable = 1393, 1394, 1395, 1471
+
+// CanWriteView reports whether tree is a write that names a view where its target can be.
+func CanWriteView(ctx *sql.Context, tree sqlparser.Statement) bool {
+	var from sqlparser.TableExprs
+	switch tree := tree.(type) {
+	case *sqlparser.Insert:
+		return findView(ctx, tree.Table) != nil
+	case *sqlparser.Update:
+		from = tree.TableExprs
+	case *sqlparser.Delete:
+		from = tree.TableExprs
+	}
+	for table := range syntax.ListTables(from) {
+		if name, isNamed := table.Expr.(sqlparser.TableName); isNamed && findView(ctx, name) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// RewriteStatement takes a result of binder.RewriteStatement for which CanWriteView is true. It returns nil if no view is a target.
+func RewriteStatement(ctx *sql.Context, tree sqlparser.Statement, bind BindFunc) (rewritten sqlparser.Statement, _ []Check, err error) {
+	r := &rewriter{ctx: ctx, bind: bind}
+	switch tree := tree.(type) {
+	case *sqlparser.Insert:
+		rewritten, err = r.rewriteInsert(*tree)
+	case *sqlparser.Update:
+		rewritten, err = r.rewriteUpdate(syntax.CopyTree(tree, nil))
+	case *sqlparser.Delete:
+		rewritten, err = r.rewriteDelete(syntax.CopyTree(tree, nil))
+	}
+	if _, isInsert := tree.(*sqlparser.Insert); isInsert && errors.Is(err, errNotMergeable) {
+		err = mysql.NewSQLError(errorNotInsertable, "", "the target of the INSERT is not insertable-into: %v", err)
+	} else if errors.Is(err, errNotMergeable) {
+		err = mysql.NewSQLError(mysql.ERNonUpdateableTable, "", "the target of the statement is not updatable: %v", err)
+	}
+	return rewritten, r.checks, cmp.Or(err, r.err)
+}
+
+func joinConditions(conditions []sqlparser.Expr) sqlparser.Expr {
+	joined := conditions[0]
+	for _, condition := range conditions[1:] {
+		joined = &sqlparser.AndExpr{Left: joined, Right: condition}
+	}
+	return joined
+}
+
+// addCheck records the CHECK OPTION of view, if it has one, for the rows of written.
+func (r *rewriter) addCheck(view *mergedView, written *sqlparser.AliasedTableExpr) {
+	if len(view.checkedConditions) == 0 {
+		return
+	}
+	condition := joinConditions(view.checkedConditions)
+	if others := slices.DeleteFunc(slices.Clone(view.tables), func(table sqlparser.TableExpr) bool { return table == written }); len(others) > 0 {
+		condition = &sqlparser.ExistsExpr{Subquery: &sqlparser.Subquery{Select: &sqlparser.Select{
+			SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: sqlparser.BoolVal(true)}}, From: others, Where: sqlparser.NewWhere(sqlparser.WhereStr, condition),
+		}}}
+	}
+	r.checks = append(r.checks, Check{view.name, written.Expr.(sqlparser.TableName), syntax.CopyTree(condition, func(node any) any {
+		if name, isName := node.(*sqlparser.ColName); isName && name.Qualifier.Name == written.As {
+			return &sqlparser.ColName{Qualifier: sqlparser.TableName{Name: sqlparser.NewTableIdent("new")}, Name: name.Name}
+		}
+		return nil
+	})})
+}
+
+// toBoundQuery returns the query of the view after the binder, and the view as a source with the values of that query.
+func (v *mergedView) toBoundQuery() (*sqlparser.Select, source) {
+	var values sqlparser.ValTuple
+	for _, listed := range v.columns {
+		values = append(values, listed.value)
+	}
+	query := &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: values}}, From: v.tables}
+	if len(v.tables) > 1 {
+		query.From = sqlparser.TableExprs{&sqlparser.ParenTableExpr{Exprs: v.tables}}
+	}
+	if len(v.conditions) > 0 {
+		query.Where = sqlparser.NewWhere(sqlparser.WhereStr, joinConditions(v.conditions))
+	}
+	query = binder.RewriteStatement(syntax.CopyTree(query, nil)).(*sqlparser.Select)
+	bound := source{alias: v.alias}
+	for position, selected := range query.SelectExprs[0].(*sqlparser.AliasedExpr).Expr.(sqlparser.ValTuple) {
+		bound.columns = append(bound.columns, column{v.columns[position].name, selected})
+	}
+	return query, bound
+}
