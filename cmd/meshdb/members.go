@@ -52,6 +52,8 @@ func describeRole(member peer.Member) string {
 		return "revoked"
 	case member.IsAdministrator:
 		return "administrator"
+	case member.Scope != "":
+		return "scope " + member.Scope
 	}
 	return "member"
 }

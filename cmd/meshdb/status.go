@@ -72,6 +72,9 @@ func printStatus(i *invocation, report statusReport) {
 	}
 	table.AddRow("State", describeState(report.Status))
 	addSyncRows(table, report.Sync)
+	if report.Scope != nil {
+		addScopeRows(table, report.Scope)
+	}
 	table.AddRow("Rows", report.RowCount)
 	table.AddRow("Commits", report.CommitCount)
 	table.AddRow("Only here", describeOnlyHere(report))
@@ -89,6 +92,17 @@ func printStatus(i *invocation, report statusReport) {
 	if len(report.Peers) > 0 {
 		i.printLine("")
 		printPeers(i, report)
+	}
+}
+
+func addScopeRows(table *terminal.Table, scope *peer.ScopeStatus) {
+	if scope.Name == "" {
+		table.AddRow("Scope", "not downloaded yet")
+		return
+	}
+	table.AddRow("Scope", fmt.Sprintf("%s, downloaded from %s at %s", scope.Name, scope.LastDownloadFrom, terminal.FormatTime(scope.LastDownload)))
+	for _, limit := range scope.Limits {
+		table.AddRow("Limit", limit)
 	}
 }
 

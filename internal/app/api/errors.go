@@ -73,7 +73,7 @@ var sentinelClasses = []struct {
 	{classDamaged, []error{damage.ErrDamaged}},
 	{classDiskFull, []error{disk.ErrFull}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
-	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, bundle.ErrInvalid, tabular.ErrNotExportable}},
+	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, membership.ErrInvalidInvitation, bundle.ErrInvalid, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{engine.ErrAccessDenied}},
 	{classForbidden, []error{membership.ErrNotAdministrator}},
 	{classNotFound, []error{history.ErrNotFound, scope.ErrUnknownScope, membership.ErrUnknownMember}},

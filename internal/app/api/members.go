@@ -24,9 +24,11 @@ type SyncResult = peer.Traffic
 
 // InvitationRequest is the body of POST /invitations.
 type InvitationRequest struct {
-	Name            string         `json:"name"`
-	IsAdministrator bool           `json:"administrator"`
-	Lifetime        *node.Duration `json:"lifetime,omitzero"`
+	Name            string `json:"name"`
+	IsAdministrator bool   `json:"administrator"`
+	// Scope, unless empty, is the only scope that the member holds.
+	Scope    string         `json:"scope,omitempty"`
+	Lifetime *node.Duration `json:"lifetime,omitzero"`
 }
 
 // Invitation is the response of POST /invitations.
@@ -65,7 +67,7 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 	return traffic, nil
 }
 
-func (s *Server) createInvitation(_ *call, request InvitationRequest) (Invitation, error) {
+func (s *Server) createInvitation(c *call, request InvitationRequest) (invitation Invitation, err error) {
 	lifetime := membership.DefaultInvitationLifetime
 	if request.Lifetime != nil {
 		lifetime = time.Duration(*request.Lifetime)
@@ -73,10 +75,13 @@ func (s *Server) createInvitation(_ *call, request InvitationRequest) (Invitatio
 	if lifetime <= 0 {
 		return Invitation{}, classInvalidInput.newError("lifetime %s is not positive", lifetime)
 	}
-	text, err := s.node.Network.GetMembers().Invite(membership.InviteOptions{
-		Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime,
-	})
-	return Invitation{Name: request.Name, Text: text}, err
+	options := membership.InviteOptions{Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime}
+	if invitation.Name = request.Name; request.Scope == "" {
+		invitation.Text, err = s.node.Network.GetMembers().Invite(options)
+	} else {
+		invitation.Text, err = s.node.Network.GetScopes().Invite(c.getContext(), options, request.Scope, c.account.Name)
+	}
+	return invitation, err
 }
 
 func (s *Server) listMembers(*call) (MemberList, error) {

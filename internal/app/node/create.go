@@ -35,7 +35,7 @@ func Init(ctx context.Context, options Options, name string) (*Node, error) {
 }
 
 func createDefaultDatabase(ctx context.Context, options Options, name string) (err error) {
-	created, err := openStore(options, name, nil)
+	created, err := openStore(options, getStoreOptions(options, name))
 	if err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (n *Node) openSubstituteStore(finding damage.Finding) (err error) {
 		n.options.SyncListener = closedListener{n.options.SyncListener}
 	}
 	n.unreadable, n.options.Peers = &finding, nil
-	n.Store, err = store.Open(store.Options{Directory: storeDirectoryName, Node: n.Identity.GetName(), FileSystem: vfs.NewMem(), Logger: n.options.Logger})
+	n.Store, err = store.Open(store.Options{Directory: storeDirectoryName, Node: n.Identity.GetName(), IsScoped: n.Identity.IsScoped(), FileSystem: vfs.NewMem(), Logger: n.options.Logger})
 	return err
 }
 

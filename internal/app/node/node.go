@@ -107,7 +107,10 @@ func (n *Node) openParts() (err error) {
 	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
 	waitForDelivery := func(ctx context.Context, expired *causal.CommitSet) { n.Network.WaitForDelivery(ctx, expired) }
-	n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery)
+	storeOptions := getStoreOptions(n.options, n.Identity.GetName())
+	storeOptions.BeforePrune, storeOptions.IsScoped = waitForDelivery, n.Identity.IsScoped()
+	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
+	n.Store, err = openStore(n.options, storeOptions)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
 		err = n.openSubstituteStore(finding)
 	}
@@ -156,6 +159,8 @@ func (n *Node) startServices() (err error) {
 		Branches:        n.Branches,
 		Keys:            keys,
 		WaitForReplicas: n.Network.WaitForReplicas,
+		Scopes:          n.Network.GetScopes(),
+		FetchRow:        n.Network.FetchRow,
 		CheckReady:      n.CheckReady,
 		Logger:          n.options.Logger,
 	})
@@ -176,9 +181,7 @@ func getStoreOptions(options Options, name string) store.Options {
 	}
 }
 
-func openStore(options Options, name string, beforePrune func(context.Context, *causal.CommitSet)) (*store.Store, error) {
-	storeOptions := getStoreOptions(options, name)
-	storeOptions.BeforePrune = beforePrune
+func openStore(options Options, storeOptions store.Options) (*store.Store, error) {
 	opened, err := store.Open(storeOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
@@ -202,22 +205,16 @@ func (n *Node) GetLogger() *slog.Logger { return n.options.Logger }
 
 // CheckReady returns nil if the node may answer SQL; see readiness.State.Check.
 func (n *Node) CheckReady() error {
-	return n.Network.CheckReady(readiness.StoreCondition{Damage: n.checkOwnCommits(), IsEmpty: n.isEmpty()})
+	return n.Network.CheckReady(readiness.StoreCondition{Damage: n.checkOwnCommits(), IsEmpty: n.Store.IsEmpty()})
 }
 
 // WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	const startupTimeout = 3 * time.Second
-	if n.CheckReady() != nil && !n.isEmpty() {
+	if n.CheckReady() != nil && !n.Store.IsEmpty() {
 		ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 		defer cancel()
 		n.Network.WaitUntilReady(ctx)
 	}
 	return n.CheckReady()
-}
-
-func (n *Node) isEmpty() bool {
-	view := n.Store.AcquireView()
-	defer view.Release()
-	return view.GetCommitCount() == 0
 }

@@ -66,7 +66,7 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 		return err
 	}
 	r.storeOptions = getStoreOptions(options, r.identity.GetName())
-	r.storeOptions.FileSystem = atomicfile.OperatingSystem
+	r.storeOptions.FileSystem, r.storeOptions.IsScoped = atomicfile.OperatingSystem, r.identity.IsScoped()
 	r.branches = branch.RepairOptions{
 		KeptDirectory: filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000")),
 		IsOffline:     repairOptions.IsOffline, RecordReport: r.recordBranchReport,

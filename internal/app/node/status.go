@@ -29,6 +29,8 @@ type Status struct {
 	OpenConflicts             int64           `json:"open_conflicts"`
 	Tombstones                int64           `json:"tombstones"`
 	Sync                      peer.SyncStatus `json:"sync"`
+	// Scope is nil on a full node.
+	Scope *peer.ScopeStatus `json:"scope,omitempty"`
 	DiskStatus
 	peer.Traffic
 	Links []peer.Link `json:"links"`
@@ -48,6 +50,7 @@ func (n *Node) GetStatus() Status {
 		IsReady:         true,
 		LostCommits:     n.Network.GetLoss(),
 		Sync:            n.Network.GetSyncStatus(),
+		Scope:           n.Network.GetScopeStatus(),
 		CommitCount:     view.GetCommitCount(),
 		CommitSet:       formatCommitSet(view),
 		RowCount:        counts.Rows,

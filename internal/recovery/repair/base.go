@@ -35,7 +35,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 		r.addFinding(finding)
 		isUsable = isUsable && (finding.Effect == damage.EffectUnverified || finding.Effect == damage.EffectRolledBack && r.Branch == nil)
 	}
-	if len(r.target.GetGraph().GetVector()) == 0 {
+	if r.target.IsEmpty() {
 		r.report.Problems, isUsable = append(r.report.Problems, "the store is missing or empty"), false
 		r.report.MayOmitLostCommits = true
 	}

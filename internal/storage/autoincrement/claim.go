@@ -23,6 +23,9 @@ const (
 	claimCategory = "keys"
 )
 
+// ClaimKeyPrefix starts the keys of the settings that a node needs to generate INT keys.
+var ClaimKeyPrefix = commit.GetImmutablePrefix(claimCategory)
+
 // keyRange holds the keys from start up to, but not including, end.
 type keyRange struct{ start, end uint64 }
 
@@ -52,7 +55,7 @@ func (c claim) encodeSetting() commit.Setting {
 func loadClaims(node *store.Store) (claims []claim, err error) {
 	view := node.AcquireView()
 	defer view.Release()
-	err = view.ScanSettings(commit.GetImmutablePrefix(claimCategory), func(_ string, version store.SettingVersion) {
+	err = view.ScanSettings(ClaimKeyPrefix, func(_ string, version store.SettingVersion) {
 		reader := wire.NewReader(version.Value)
 		start := reader.ReadUvarint()
 		decoded := claim{keyRange{start, start + reader.ReadUvarint()}, reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadString()}

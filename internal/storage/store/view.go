@@ -143,3 +143,10 @@ func (v *View) SelectCommits() *causal.CommitSet { return v.Store.graph.SelectPa
 func (v *View) NewGraph() *causal.Graph {
 	return causal.NewGraph(v.summary.paths, epochstore.Reader{State: v.state.State})
 }
+
+// IsEmpty reports whether the store has no commit. The graph of a scoped node can be empty although its base is not.
+func (s *Store) IsEmpty() bool {
+	view := s.AcquireView()
+	defer view.Release()
+	return view.GetCommitCount() == 0
+}

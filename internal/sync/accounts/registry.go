@@ -121,6 +121,9 @@ func (r *Registry) CommitAccountChange(ctx context.Context, transaction *store.T
 func (r *Registry) commitAccountRecord(
 	ctx context.Context, transaction *store.Transaction, options store.CommitOptions, change accountChange,
 ) (store.CommitResult, error) {
-	options.Kind, options.Settings = commit.KindAccount, []commit.Setting{membership.SignRecord(r.members.GetIdentity(), membership.CategoryAccount, change)}
+	options.Kind, options.Settings = commit.KindAccount, nil
+	for _, part := range change.splitByUser() {
+		options.Settings = append(options.Settings, membership.SignRecord(r.members.GetIdentity(), membership.CategoryAccount, part))
+	}
 	return transaction.Commit(ctx, options)
 }

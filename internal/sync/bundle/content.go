@@ -31,6 +31,7 @@ type Report struct {
 	ByteCount      int64  `json:"byte_count"`
 }
 
+// WriteSegments writes the commits in ranges.
 func (w *Writer) WriteSegments(ctx context.Context, replica *statesync.Replica, ranges []causal.Range) error {
 	return replica.StreamSegments(ranges, func(segment *commit.Segment) error {
 		return cmp.Or(w.writeRecord(replication.EncodeSegment(segment)), ctx.Err())
@@ -44,11 +45,8 @@ func (w *Writer) WriteSegments(ctx context.Context, replica *statesync.Replica, 
 	})
 }
 
-func (w *Writer) WriteSnapshot(ctx context.Context, replica *statesync.Replica, base causal.Set) error {
-	exporter, err := replica.NewSnapshotExporter(snapshot.Request{Base: base})
-	if err != nil {
-		return err
-	}
+// WriteSnapshot writes the chunks of exporter, and closes it.
+func (w *Writer) WriteSnapshot(ctx context.Context, exporter snapshot.Exporter) error {
 	defer exporter.Close()
 	for index := uint64(0); ; index++ {
 		chunk, isLast, err := exporter.ReadChunk(ctx, index)
@@ -61,10 +59,11 @@ func (w *Writer) WriteSnapshot(ctx context.Context, replica *statesync.Replica, 
 	}
 }
 
+// ApplySegments applies the remaining items as segments.
 func (r *Reader) ApplySegments(ctx context.Context, replica *statesync.Replica, report *Report) error {
 	var batches []commit.Batch
 	var batchSize replication.BatchSize
-	history, err := startBundleBackfill(ctx, replica, r.isRecipient, r.Header)
+	history, err := startBundleBackfill(ctx, replica, r.Header)
 	if err != nil {
 		return err
 	}
@@ -81,7 +80,7 @@ func (r *Reader) ApplySegments(ctx context.Context, replica *statesync.Replica, 
 		}
 		return err
 	}
-	err = r.readItems(func(item []byte) error {
+	err = r.ReadItems(func(item []byte) error {
 		segment := replication.SplitSegment(item)
 		size, err := segment.DecodeSize()
 		if err != nil {
@@ -99,9 +98,10 @@ func (r *Reader) ApplySegments(ctx context.Context, replica *statesync.Replica, 
 	return applyBatches()
 }
 
+// ApplySnapshot applies the remaining items as a snapshot.
 func (r *Reader) ApplySnapshot(ctx context.Context, replica *statesync.Replica, report *Report) error {
 	var progress snapshot.Progress
-	err := r.readItems(func(chunk []byte) (err error) {
+	err := r.ReadItems(func(chunk []byte) (err error) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -54,6 +54,12 @@ type Header struct {
 	UnixMicros int64 `json:"time,omitempty"`
 	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.
 	AnsweredMicros int64 `json:"answers,omitempty"`
+	// IsScoped means that the writer or Recipient is a scoped node. The items then start with a stream, which package scopelink defines.
+	IsScoped bool `json:"scoped,omitempty"`
+	// ScopeQuery is a scoped writer's request for a download.
+	ScopeQuery []byte `json:"scope_query,omitempty"`
+	// ScopeSource is the member from which a scoped writer has downloaded the base whose heads are Base.
+	ScopeSource string `json:"scope_source,omitempty"`
 }
 
 // recordChain is the hash of the records so far.
@@ -65,6 +71,7 @@ func (c *recordChain) extend(payloadDigest [sha256.Size]byte) []byte {
 	return append([]byte("meshdb bundle\x00"), c[:]...)
 }
 
+// Writer writes the items of a bundle.
 type Writer struct {
 	key       ed25519.PrivateKey
 	encryptor io.WriteCloser
@@ -72,7 +79,8 @@ type Writer struct {
 	records   recordChain
 }
 
-func NewWriter(output io.Writer, identity *membership.Identity, readerKeys []ed25519.PublicKey, header Header) (*Writer, error) {
+// ConvertPublicKeys returns the age recipients of node keys.
+func ConvertPublicKeys(readerKeys []ed25519.PublicKey) ([]age.Recipient, error) {
 	recipients := make([]age.Recipient, len(readerKeys))
 	for index, key := range readerKeys {
 		// age accepts an Ed25519 key in its SSH form.
@@ -84,6 +92,16 @@ func NewWriter(output io.Writer, identity *membership.Identity, readerKeys []ed2
 			return nil, err
 		}
 	}
+	return recipients, nil
+}
+
+// ConvertPrivateKey returns the age identity of a node.
+func ConvertPrivateKey(identity *membership.Identity) (age.Identity, error) {
+	return agessh.NewEd25519Identity(identity.GetPrivateKey())
+}
+
+// NewWriter starts a bundle that identity signs.
+func NewWriter(output io.Writer, identity *membership.Identity, recipients []age.Recipient, header Header) (*Writer, error) {
 	encryptor, err := age.Encrypt(output, recipients...)
 	if err != nil {
 		return nil, err
@@ -117,27 +135,24 @@ func (w *Writer) writeRecordParts(parts commitlog.BodyParts) error {
 	return transport.WriteFrame(w.buffer, ed25519.Sign(w.key, w.records.extend([sha256.Size]byte(digest.Sum(nil)))))
 }
 
+// Finish ends the bundle.
 func (w *Writer) Finish() error {
 	return errors.Join(w.writeRecord(nil), w.buffer.Flush(), w.encryptor.Close())
 }
 
 // Reader reads a bundle whose writer holds the leaf key of writer. That chain is not yet verified.
 type Reader struct {
-	Header      Header
-	Writer      *membership.Chain
-	isRecipient bool
-	buffer      *bufio.Reader
-	records     recordChain
+	Header  Header
+	Writer  *membership.Chain
+	buffer  *bufio.Reader
+	records recordChain
 }
 
-func NewReader(input io.Reader, identity *membership.Identity) (*Reader, error) {
-	key, err := agessh.NewEd25519Identity(identity.GetPrivateKey())
-	if err != nil {
-		return nil, err
-	}
+// NewReader reads the header of a bundle.
+func NewReader(input io.Reader, key age.Identity) (*Reader, error) {
 	content, err := age.Decrypt(input, key)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member: %w", ErrInvalid, err)
+		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member that may read it: %w", ErrInvalid, err)
 	}
 	reader := &Reader{buffer: bufio.NewReader(content)}
 	encoded, err := transport.ReadFrame(reader.buffer, replication.MaxMessageBytes, nil)
@@ -147,7 +162,6 @@ func NewReader(input io.Reader, identity *membership.Identity) (*Reader, error) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	reader.isRecipient = reader.Header.Recipient == identity.GetName()
 	return reader, nil
 }
 
@@ -175,8 +189,8 @@ func (r *Reader) verifyRecord(payload []byte) error {
 	return err
 }
 
-// readItems calls visit for each item, until visit returns an error.
-func (r *Reader) readItems(visit func(item []byte) error) error {
+// ReadItems calls visit for each item, until visit returns an error.
+func (r *Reader) ReadItems(visit func(item []byte) error) error {
 	for {
 		item, err := transport.ReadFrame(r.buffer, replication.MaxItemBytes, nil)
 		if err == nil {

@@ -82,11 +82,11 @@ type bundleBackfill struct {
 }
 
 // startBundleBackfill first abandons the pending history that the writer has pruned, as a one-shot sync does.
-func startBundleBackfill(ctx context.Context, replica *statesync.Replica, isRecipient bool, header Header) (_ *bundleBackfill, err error) {
+func startBundleBackfill(ctx context.Context, replica *statesync.Replica, header Header) (_ *bundleBackfill, err error) {
 	abandoned := causal.Coverage{}
 	for _, pending := range replica.GetGaps().ListRanges() {
 		for _, pruned := range header.PrunedHistory {
-			if isRecipient && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
+			if header.Recipient == replica.GetOptions().Node && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
 				abandoned.Add(causal.Dot{Epoch: pending.Epoch, Sequence: min(pending.Last, pruned.Sequence)})
 			}
 		}

@@ -9,12 +9,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshdb/internal/base/wire"
 )
 
 // chainVersion is the first byte of an encoded chain.
 const chainVersion = 1
+
+// scopedSuffix follows the encoded name of a scoped member. A release without scopes refuses such a name, whereas it would ignore a flag.
+const scopedSuffix = "/scoped"
 
 const (
 	MaxNameBytes = 64
@@ -37,9 +41,11 @@ type Certificate struct {
 	// generation is the number of revocations of name that the certificate is newer than.
 	generation      uint64
 	IsAdministrator bool
-	ExpiryUnix      int64 // of the invitation, on the issuer's clock
-	InvitationKey   []byte
-	grantSignature  []byte
+	// IsScoped means that the member holds only the rows of the scope that an administrator assigns to it.
+	IsScoped       bool
+	ExpiryUnix     int64 // of the invitation, on the issuer's clock
+	InvitationKey  []byte
+	grantSignature []byte
 
 	NodeKey             []byte
 	acceptanceSignature []byte
@@ -108,7 +114,11 @@ func (c *Certificate) appendGrant(buffer []byte) []byte {
 	if c.IsAdministrator {
 		flags |= 1
 	}
-	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, c.Name), flags), c.ExpiryUnix)
+	name := c.Name
+	if c.IsScoped {
+		name += scopedSuffix
+	}
+	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, name), flags), c.ExpiryUnix)
 	return wire.AppendBytes(buffer, c.InvitationKey)
 }
 
@@ -179,9 +189,10 @@ func DecodeChain(encoded []byte) (*Chain, error) {
 	decoded := &Chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
 	err := ValidateName(decoded.founderName)
 	for err == nil && len(reader.Remaining()) > 0 && len(decoded.certificates) < maxChainLength {
-		name, flags := reader.ReadString(), reader.ReadUvarint()
+		name, isScoped := strings.CutSuffix(reader.ReadString(), scopedSuffix)
+		flags := reader.ReadUvarint()
 		decoded.certificates = append(decoded.certificates, Certificate{
-			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, ExpiryUnix: reader.ReadVarint(),
+			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, IsScoped: isScoped, ExpiryUnix: reader.ReadVarint(),
 			InvitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), NodeKey: reader.ReadBytes(),
 			acceptanceSignature: reader.ReadBytes(), endorsementSignature: reader.ReadBytes(),
 		})

@@ -72,6 +72,8 @@ func loadEarlierIdentity(directory string, granted *Chain) (*Identity, error) {
 	case err == nil && (existing.GetClusterID() != granted.getClusterID() || existing.GetName() != granted.GetLeaf().Name):
 		return nil, fmt.Errorf("%w: it is for %s of cluster %s, but %s holds the data of %s of cluster %s", ErrInvalidInvitation,
 			granted.GetLeaf().Name, granted.getClusterID(), directory, existing.GetName(), existing.GetClusterID())
+	case err == nil && existing.IsScoped() != granted.GetLeaf().IsScoped:
+		return nil, fmt.Errorf("%w: a node cannot change between full and scoped; sync %s, and join in an empty directory", ErrInvalidInvitation, directory)
 	default:
 		return existing, err
 	}
@@ -80,7 +82,11 @@ func loadEarlierIdentity(directory string, granted *Chain) (*Identity, error) {
 // Admit endorses an accepted chain. heads are this node's.
 func (i *Identity) Admit(accepted *Chain, heads []causal.Dot) *Admission {
 	text := accepted.getSignedText(accepted.GetLeaf(), StageEndorsed)
-	return &Admission{ed25519.Sign(ed25519.NewKeyFromSeed(i.endorsementSeed), text), i.endorsementSeed, heads}
+	admission := &Admission{Endorsement: ed25519.Sign(ed25519.NewKeyFromSeed(i.endorsementSeed), text)}
+	if !accepted.GetLeaf().IsScoped {
+		admission.EndorsementSeed, admission.Heads = i.endorsementSeed, heads
+	}
+	return admission
 }
 
 // DescribeEnrolment returns the settings that enrol an accepted chain.

@@ -25,7 +25,7 @@ const identityVersion = 1
 type Identity struct {
 	key   ed25519.PrivateKey
 	chain *Chain
-	// endorsementSeed is the cluster's endorsement key, which every member receives at enrolment.
+	// endorsementSeed is the cluster's endorsement key, which every full node receives at enrolment.
 	endorsementSeed []byte
 	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
 	firstCopy []causal.Dot
@@ -50,6 +50,9 @@ func (i *Identity) GetName() string { return i.chain.GetLeaf().Name }
 
 // IsAdministrator reports whether the member can invite and revoke.
 func (i *Identity) IsAdministrator() bool { return i.chain.GetLeaf().IsAdministrator }
+
+// IsScoped reports whether the member holds only one scope.
+func (i *Identity) IsScoped() bool { return i.chain.GetLeaf().IsScoped }
 
 // IsFounder reports whether the member created the cluster, and has not joined it again.
 func (i *Identity) IsFounder() bool { return len(i.chain.certificates) == 0 }
@@ -167,6 +170,9 @@ func restoreKey(seed, publicKey []byte) (ed25519.PrivateKey, error) {
 }
 
 func (i *Identity) validate() error {
+	if i.IsScoped() {
+		return i.chain.verify(StageEndorsed)
+	}
 	_, endorsementErr := restoreKey(i.endorsementSeed, i.chain.endorsementKey)
 	return errors.Join(i.chain.verify(StageEndorsed), endorsementErr)
 }

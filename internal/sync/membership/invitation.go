@@ -25,7 +25,9 @@ const (
 type InviteOptions struct {
 	Name            string
 	IsAdministrator bool
-	Lifetime        time.Duration // DefaultInvitationLifetime if zero
+	// IsScoped makes a scoped certificate. The caller commits the member's assignment.
+	IsScoped bool
+	Lifetime time.Duration // DefaultInvitationLifetime if zero
 }
 
 // Invite returns the text of an invitation, which is a secret. It fails with ErrNotAdministrator.
@@ -36,6 +38,9 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 	}
 	if err := ValidateNewName(options.Name); err != nil {
 		return "", err
+	}
+	if options.IsAdministrator && options.IsScoped {
+		return "", fmt.Errorf("%w: an administrator is a full node, and cannot have a scope", ErrInvalidInvitation)
 	}
 	if options.Lifetime < 0 {
 		return "", fmt.Errorf("%w: the lifetime %s is negative", ErrInvalidInvitation, options.Lifetime)
@@ -55,7 +60,7 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 		return "", err
 	}
 	granted := r.identity.chain.extend(Certificate{
-		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator,
+		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator, IsScoped: options.IsScoped,
 		ExpiryUnix: r.store.GetOptions().Now().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), InvitationKey: getPublicKey(key),
 	})
 	granted.GetLeaf().grantSignature = ed25519.Sign(r.identity.key, granted.getSignedText(granted.GetLeaf(), stageGranted))

@@ -49,6 +49,14 @@ func (r *Registry) LockEnrolments() (unlock func()) {
 func (r *Registry) GetRoster() (*Roster, error) {
 	view := r.store.AcquireView()
 	defer view.Release()
+	return r.GetRosterOf(view)
+}
+
+// GetLoadedRoster returns the newest result of GetRoster so far, without reading the store.
+func (r *Registry) GetLoadedRoster() *Roster { return r.latest.Load() }
+
+// GetRosterOf returns the membership in a recent view.
+func (r *Registry) GetRosterOf(view *store.View) (*Roster, error) {
 	previous := r.latest.Load()
 	if previous == nil {
 		previous = new(Roster)
@@ -89,7 +97,9 @@ func (r *Registry) GetRoster() (*Roster, error) {
 		}
 	}
 	loaded.ListNames = sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(loaded.Newest)) })
-	r.latest.Store(loaded)
+	if loaded.SettingsGeneration >= previous.SettingsGeneration {
+		r.latest.Store(loaded)
+	}
 	return loaded, nil
 }
 
@@ -108,7 +118,7 @@ func (r *Registry) Authorize(peer *Chain) (uint64, error) {
 
 func (r *Registry) GetRosterAsAdministrator() (*Roster, error) {
 	if !r.identity.IsAdministrator() {
-		return nil, fmt.Errorf("%w: %s cannot invite, revoke or change accounts; `meshdb members` lists the administrators", ErrNotAdministrator, r.identity.GetName())
+		return nil, fmt.Errorf("%w: %s cannot invite, revoke or change accounts or scopes; `meshdb members` lists the administrators", ErrNotAdministrator, r.identity.GetName())
 	}
 	members, err := r.GetRoster()
 	if err != nil {

@@ -75,6 +75,7 @@ func (m *Roster) verifySettings(root *Chain, settings []settingText, cached *ver
 }
 
 func verifySetting(verifier recordVerifier, key string, value []byte) (record membershipRecord) {
+	categoryIndex := slices.IndexFunc(recordCategories, func(category string) bool { return strings.HasPrefix(key, commit.GetImmutablePrefix(category)) })
 	switch {
 	case strings.HasPrefix(key, addressPrefix):
 	case strings.HasPrefix(key, enrolmentCopyPrefix):
@@ -84,8 +85,8 @@ func verifySetting(verifier recordVerifier, key string, value []byte) (record me
 		}
 	case strings.HasPrefix(key, revocationPrefix), strings.HasPrefix(key, commit.GetImmutablePrefix(CategoryRevocation)):
 		record.revocation, record.err = verifyRevocation(verifier, value)
-	case strings.HasPrefix(key, commit.GetImmutablePrefix(CategoryAccount)):
-		record.signed, record.err = verifier.decodeRecord(CategoryAccount, value)
+	case categoryIndex >= 0:
+		record.signed, record.err = verifier.decodeRecord(recordCategories[categoryIndex], key, value)
 	default:
 		record.enrolment, record.err = verifyEnrolment(verifier, key, value)
 	}
@@ -126,7 +127,8 @@ func verifyEnrolment(verifier recordVerifier, key string, value []byte) (*Chain,
 	return accepted, nil
 }
 
-// compareEnrolments ranks two enrolments of one name: by not being revoked, then by generation, then by role.
+// compareEnrolments ranks two enrolments of one name: by not being revoked, then by generation, then by role. A scoped
+// one outranks an ordinary one, so that a bundle for the name discloses less.
 func (m *Roster) compareEnrolments(left, right *Chain) int {
 	getRank := func(enrolled *Chain) []uint64 {
 		rank := []uint64{0, enrolled.GetLeaf().generation, 0}
@@ -134,6 +136,8 @@ func (m *Roster) compareEnrolments(left, right *Chain) int {
 			rank[0] = 1
 		}
 		if enrolled.GetLeaf().IsAdministrator {
+			rank[2] = 2
+		} else if enrolled.GetLeaf().IsScoped {
 			rank[2] = 1
 		}
 		return rank
@@ -155,16 +159,6 @@ func (m *Roster) IsRevoked(name string) bool {
 		return m.getMinGeneration(name) > 0
 	}
 	return m.Newest[name].GetLeaf().generation < m.getMinGeneration(name) || m.checkIssuers(m.Newest[name]) != nil
-}
-
-// ListKeys returns the node keys of the enrolments that are not revoked.
-func (m *Roster) ListKeys() (keys []ed25519.PublicKey) {
-	for _, enrolled := range m.enrolments {
-		if m.CheckRevocations(enrolled) == nil {
-			keys = append(keys, enrolled.GetLeaf().NodeKey)
-		}
-	}
-	return keys
 }
 
 func (m *Roster) IsEnrolled(checked *Certificate) bool {
@@ -193,4 +187,56 @@ func (m *Roster) IsInvitationUsed(leaf *Certificate) bool {
 // DescribeAddress returns the setting that advertises address for the member with name.
 func DescribeAddress(name, address string) commit.Setting {
 	return commit.Setting{Key: addressPrefix + name, Value: []byte(address)}
+}
+
+// ListFullNodeKeys returns the sorted node keys of the selected enrolments that are neither scoped nor revoked.
+func (m *Roster) ListFullNodeKeys(isSelected func(*Certificate) bool) []ed25519.PublicKey {
+	return m.ListKeys(func(leaf *Certificate) bool { return !leaf.IsScoped && isSelected(leaf) })
+}
+
+// ListKeys returns the sorted node keys of the selected enrolments that are not revoked.
+func (m *Roster) ListKeys(isSelected func(*Certificate) bool) (keys []ed25519.PublicKey) {
+	for _, enrolled := range m.enrolments {
+		if isSelected(enrolled.GetLeaf()) && m.CheckRevocations(enrolled) == nil {
+			keys = append(keys, enrolled.GetLeaf().NodeKey)
+		}
+	}
+	slices.SortFunc(keys, func(left, right ed25519.PublicKey) int { return bytes.Compare(left, right) })
+	return keys
+}
+
+// IsScoped reports whether the newest enrolment of name is scoped.
+func (m *Roster) IsScoped(name string) bool {
+	return m.Newest[name] != nil && m.Newest[name].GetLeaf().IsScoped
+}
+
+// ListServers returns the sorted names of the full nodes that advertise an address and are not revoked, except self.
+func (m *Roster) ListServers(self string) (servers []string) {
+	for name := range m.Addresses {
+		if name != self && !m.IsRevoked(name) && !m.IsScoped(name) {
+			servers = append(servers, name)
+		}
+	}
+	slices.Sort(servers)
+	return servers
+}
+
+// ListSettingPrefixes returns the sorted prefixes of the keys of all settings that a Roster reads.
+func ListSettingPrefixes() []string {
+	prefixes := []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(CategoryRevocation)}
+	for _, category := range recordCategories {
+		prefixes = append(prefixes, commit.GetImmutablePrefix(category))
+	}
+	slices.Sort(prefixes)
+	return prefixes
+}
+
+// ListSettingKeys returns the keys of all addresses and revocations, and of the selected enrolments.
+func (m *Roster) ListSettingKeys(isSelected func(*Certificate) bool) (keys []string) {
+	for setting, record := range m.records {
+		if record.revocation != nil || strings.HasPrefix(setting.key, addressPrefix) || record.enrolment != nil && isSelected(record.enrolment.GetLeaf()) {
+			keys = append(keys, setting.key)
+		}
+	}
+	return keys
 }

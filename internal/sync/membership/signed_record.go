@@ -15,7 +15,13 @@ import (
 const (
 	CategoryRevocation = "revocation"
 	CategoryAccount    = "account"
+	CategoryScope      = "scope"
+	// CategoryPin is the only one that any full node can sign.
+	CategoryPin = "pin"
 )
+
+// recordCategories lists the categories of a Record.
+var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin}
 
 // signedRecord is the value of a setting that counts only with an administrator's signature.
 type signedRecord struct {
@@ -63,7 +69,7 @@ func (v recordVerifier) verifyRecord(category string, value []byte, content any)
 		}
 		v.signers[string(signed.Chain)] = signer
 	}
-	if leaf := signer.GetLeaf(); !leaf.IsAdministrator ||
+	if leaf := signer.GetLeaf(); !leaf.IsAdministrator && (category != CategoryPin || leaf.IsScoped) ||
 		!v.skipsSignatures && !IsSignatureValid(leaf.NodeKey, getRecordText(v.root, category, signed.Content), signed.Signature) {
 		return nil, nil, fmt.Errorf("the %s record in the name of %s is not signed by an administrator", category, leaf.Name)
 	}
@@ -73,13 +79,14 @@ func (v recordVerifier) verifyRecord(category string, value []byte, content any)
 // Record is a verified signed record whose content another package interprets.
 type Record struct {
 	ID       string // the last 16 bytes of the signature
+	Key      string // of its setting
 	Category string
 	Signer   *Chain
 	Content  json.RawMessage
 }
 
-func (v recordVerifier) decodeRecord(category string, value []byte) (*Record, error) {
-	record := &Record{Category: category}
+func (v recordVerifier) decodeRecord(category, key string, value []byte) (*Record, error) {
+	record := &Record{Key: key, Category: category}
 	signer, signature, err := v.verifyRecord(category, value, &record.Content)
 	if err != nil {
 		return nil, err

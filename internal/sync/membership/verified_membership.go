@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/base/wire"
-	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/localstate"
@@ -32,8 +31,7 @@ type verifiedMembership struct {
 
 // readMembershipSettings returns the settings in ascending order of their keys, and their verifiedMembership.Digest.
 func readMembershipSettings(view *store.View, root *Chain) (settings []settingText, digest []byte, _ error) {
-	prefixes := []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(CategoryRevocation), commit.GetImmutablePrefix(CategoryAccount)}
-	slices.Sort(prefixes)
+	prefixes := ListSettingPrefixes()
 	groups, digests := make([][]settingText, len(prefixes)), make([][]byte, len(prefixes))
 	var readers errgroup.Group
 	for index, prefix := range prefixes {

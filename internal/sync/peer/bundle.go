@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
+	"meshdb/internal/sync/snapshot"
 )
 
 // byteCounter is a writer that only counts.
@@ -36,7 +37,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if err != nil {
 		return bundle.Report{}, err
 	}
-	readerKeys, err := listBundleReaders(members, recipient, known.Chain)
+	readers, err := listBundleReaders(members, recipient, known.Chain)
 	if err != nil {
 		return bundle.Report{}, err
 	}
@@ -44,9 +45,24 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	n.step(func(time.Duration) { n.applyReadinessEventLocked(readiness.BundleWritten{At: n.getWallTime()}) })
 	graph := n.store.GetGraph()
 	checkReads := graph.WatchReads()
-	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
+	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros}
 	n.step(func(time.Duration) { header.HasLostCommits = n.hasLostCommitsLocked() })
-	header.PendingHistory = n.store.GetGaps().ListRanges()
+	report := bundle.Report{Writer: n.identity.GetName(), Recipient: recipient}
+	startBundle := func(header bundle.Header) (*bundle.Writer, error) {
+		recipients, err := bundle.ConvertPublicKeys(readers.keys)
+		if err != nil {
+			return nil, err
+		}
+		return bundle.NewWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, recipients, header)
+	}
+	if readers.isScoped && n.identity.IsScoped() {
+		return bundle.Report{}, fmt.Errorf("%w: %s and this node are both scoped; write a bundle for a full node, such as %s", membership.ErrInvalidName, recipient, n.GetFullNodeName())
+	} else if readers.isScoped || n.identity.IsScoped() {
+		report.IsSnapshot = readers.isScoped
+		report.CommitCount, err = n.scopeReplica.WriteBundle(ctx, header, startBundle)
+		return report, err
+	}
+	header.Vector, header.PendingHistory = graph.GetVector(), n.store.GetGaps().ListRanges()
 	if header.Base, err = n.loadConfirmed(recipient); err != nil {
 		return bundle.Report{}, err
 	}
@@ -67,13 +83,16 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if err := checkReads(); err != nil {
 		return bundle.Report{}, err
 	}
-	report := bundle.Report{Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: commitCount}
-	writer, err := bundle.NewWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, readerKeys, header)
+	report.IsSnapshot, report.CommitCount = header.IsSnapshot, commitCount
+	writer, err := startBundle(header)
 	if err != nil {
 		return bundle.Report{}, err
 	}
 	if header.IsSnapshot {
-		err = writer.WriteSnapshot(ctx, n.store, base)
+		var exporter snapshot.Exporter
+		if exporter, err = n.store.NewSnapshotExporter(snapshot.Request{Base: base}); err == nil {
+			err = writer.WriteSnapshot(ctx, exporter)
+		}
 	} else if err = writer.WriteSegments(ctx, n.store, missing); err == nil && len(trailing) > 0 {
 		err = writer.WriteSegments(ctx, n.store, trailing)
 	}
@@ -83,25 +102,38 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	return report, err
 }
 
-// listBundleReaders returns the keys that can read a bundle for recipient. encodedChain is from its last bundle, or nil.
-func listBundleReaders(members *membership.Roster, recipient string, encodedChain []byte) ([]ed25519.PublicKey, error) {
-	keys, isMember := members.ListKeys(), members.Newest[recipient] != nil && !members.IsRevoked(recipient)
-	if writer, err := membership.DecodeChain(encodedChain); err == nil && !members.IsEnrolled(writer.GetLeaf()) && members.CheckCredentials(writer) == nil {
-		keys, isMember = append(keys, writer.GetLeaf().NodeKey), true
-	}
+// bundleReaders is the keys that can read a bundle: those of its recipient if that is scoped, and otherwise those of all full nodes.
+type bundleReaders struct {
+	keys     []ed25519.PublicKey
+	isScoped bool
+}
+
+// listBundleReaders takes the encodedChain of the recipient's last bundle, or nil.
+func listBundleReaders(members *membership.Roster, recipient string, encodedChain []byte) (readers bundleReaders, _ error) {
+	readers.isScoped = members.IsScoped(recipient)
+	writer, err := membership.DecodeChain(encodedChain)
 	switch {
-	case isMember:
-		return keys, nil
+	case err == nil && !members.IsEnrolled(writer.GetLeaf()) && members.CheckCredentials(writer) == nil:
+		readers = bundleReaders{[]ed25519.PublicKey{writer.GetLeaf().NodeKey}, writer.GetLeaf().IsScoped}
 	case members.Newest[recipient] == nil:
-		return nil, fmt.Errorf("%w %q", membership.ErrUnknownMember, recipient)
+		return readers, fmt.Errorf("%w %q", membership.ErrUnknownMember, recipient)
+	case members.IsRevoked(recipient):
+		return readers, fmt.Errorf("%w: %s is revoked", membership.ErrRefused, recipient)
 	}
-	return nil, fmt.Errorf("%w: %s is revoked", membership.ErrRefused, recipient)
+	readers.keys = append(readers.keys, members.ListKeys(func(reader *membership.Certificate) bool {
+		return reader.IsScoped == readers.isScoped && (!reader.IsScoped || reader.Name == recipient)
+	})...)
+	return readers, nil
 }
 
 // ApplyBundle applies a bundle. Applying one again changes nothing.
 func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Report, error) {
 	var report bundle.Report
-	reader, err := bundle.NewReader(io.TeeReader(input, byteCounter{&report.ByteCount}), n.identity)
+	key, err := bundle.ConvertPrivateKey(n.identity)
+	if err != nil {
+		return bundle.Report{}, err
+	}
+	reader, err := bundle.NewReader(io.TeeReader(input, byteCounter{&report.ByteCount}), key)
 	if err != nil {
 		return bundle.Report{}, err
 	}
@@ -113,6 +145,13 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	loss, checkReads := n.GetLoss(), graph.WatchReads()
 	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
+	case header.IsScoped || n.identity.IsScoped() || reader.Writer.GetLeaf().IsScoped:
+		err = n.scopeReplica.ApplyBundle(ctx, reader, &report)
+		if n.step(func(time.Duration) { n.machine.NotifyCommit() }); n.identity.IsScoped() && err != nil {
+			return report, err
+		} else if n.identity.IsScoped() {
+			header.Vector = n.scopeReplica.GetBaseVector()
+		}
 	case !n.holdsAll(header.Base):
 		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
 			bundle.ErrOutOfOrder, header.Recipient, report.Writer)
@@ -142,7 +181,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	isCurrent := !isSuperseded && !isOutdated
 	var isNewLoss bool
 	var acceptedErr error
-	if errors.Is(err, bundle.ErrOutOfOrder) && header.Recipient == n.identity.GetName() {
+	if errors.Is(err, bundle.ErrOutOfOrder) && header.Recipient == n.identity.GetName() && (!header.IsScoped || header.ScopeSource == header.Recipient) {
 		isNewLoss, acceptedErr = n.recordRefusal(report.Writer, header)
 	}
 	commonCount, isAhead := countCommon(graph, header.Vector)
@@ -173,7 +212,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	if isLatest && !isOutdated {
 		n.withdrawConfirmations()
 	}
-	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent {
+	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent || header.IsScoped {
 		return report, err
 	}
 	confirmed := graph.Expand(header.Vector)

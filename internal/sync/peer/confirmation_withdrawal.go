@@ -42,7 +42,7 @@ func (n *Network) listOnlyHere(members *membership.Roster) ([]causal.Range, erro
 	n.mutex.Unlock()
 	held := graph.NewSet(nil)
 	for _, member := range contacts {
-		if member == self || members.IsRevoked(member) {
+		if member == self || members.IsRevoked(member) || members.IsScoped(member) && !n.identity.IsScoped() {
 			continue
 		} else if confirmed.CountMissing(held) == 0 {
 			break

@@ -51,6 +51,10 @@ type connection struct {
 	// sentReportNumber is the number of the last contact report that was considered for this connection.
 	sentReportNumber                 uint64
 	sentRelayStatus, peerRelayStatus replication.RelayStatus
+	// callResults has an entry for each unanswered call of this node.
+	callResults      map[uint64]*replication.CallResult
+	lastCallID       uint64
+	runningCallCount int
 
 	queueMutex sync.Mutex
 	queue      []replication.Message
@@ -110,6 +114,7 @@ func (n *Network) dialOneShot(ctx context.Context, address string, waitsForHisto
 // startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
 func (n *Network) startConnection(c *connection) (*connection, error) {
 	c.member, c.closed, c.wakeup = c.Peer.GetLeaf().Name, make(chan struct{}), make(chan struct{}, 1)
+	c.callResults = map[uint64]*replication.CallResult{}
 	var err error
 	if c.authorizedGeneration, err = n.members.Authorize(c.Peer); err != nil {
 		return nil, c.Refuse(err)
@@ -145,6 +150,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
 	options.Confirmed = append(options.Confirmed, n.getContactLocked(c.member).lost...)
 	options.IsSiteFallback = n.isFallback(c) && n.enforced.Addresses[c.member] != ""
+	options.IsPeerScoped, options.PeerBaseCommitCount = c.isPeerScoped(), uint64(n.contacts[c.member].confirmedCount)
 	c.link = n.machine.Connect(now, options)
 	c.vectors = &contactVectors{link: c.link}
 	n.lastConnectionID++
@@ -191,6 +197,9 @@ func (n *Network) readMessages(c *connection) error {
 		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
 			c.link.SetPeerProvisional()
 		}
+		if received.IsOneShot {
+			c.link.SetPeerOneShot()
+		}
 		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
 	})
@@ -218,7 +227,7 @@ func (n *Network) readMessages(c *connection) error {
 			wasCompared, hadLoss := c.link.IsCompared(), len(c.link.ListLostByPeer()) > 0
 			n.machine.Receive(now, c.link, message)
 			hasFoundLoss = !hadLoss && len(c.link.ListLostByPeer()) > 0
-			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() {
+			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() && c.link.GetError() == nil {
 				n.receiveNoticeLocked(c, notice)
 			} else if !wasCompared && c.link.IsCompared() && c.site.Site != "" {
 				n.sendReferralsLocked()
@@ -235,6 +244,10 @@ func (n *Network) receiveNoticeLocked(c *connection, notice replication.Notice) 
 	switch notice := notice.(type) {
 	case *replication.ContactReports:
 		n.receiveReportsLocked(c, notice.Reports)
+	case *replication.Call:
+		n.receiveCallLocked(c, notice)
+	case *replication.CallResult:
+		c.receiveCallResultLocked(notice)
 	case *replication.Referral:
 		n.receiveReferralLocked(c, notice)
 	case *replication.RelayStatus:

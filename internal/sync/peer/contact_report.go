@@ -70,6 +70,9 @@ func (n *Network) exchangeReportsLocked() {
 	n.updateOwnReportsLocked()
 	n.updateReachabilityLocked()
 	for link, c := range n.connections {
+		if c.isPeerScoped() || n.identity.IsScoped() {
+			continue
+		}
 		isLaptop := !c.isOutbound && n.enforced.Addresses[c.member] == "" && !n.isSmallClusterLocked()
 		if c.sentReportNumber == n.reports.lastNumber || c.isOneShot || isLaptop || !link.IsCompared() || !link.IsResponsive() {
 			continue

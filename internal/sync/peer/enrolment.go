@@ -85,8 +85,11 @@ func (n *Network) recordEnrolment(accepted *membership.Chain) error {
 	if err := members.CheckRevocations(accepted); err != nil {
 		return err
 	}
+	if n.identity.IsScoped() {
+		return fmt.Errorf("%s holds only one scope, and enrols no member; join through a full node, such as %s", n.identity.GetName(), n.GetFullNodeName())
+	}
 	// A new member would serve this node's incomplete data as its first copy.
-	if n.GetLoss() != nil || !n.hasFirstCopy() || len(n.store.GetGraph().GetVector()) == 0 {
+	if n.GetLoss() != nil || !n.hasFirstCopy() || n.store.IsEmpty() {
 		return fmt.Errorf("%w: the first copy of %s is incomplete, or it has lost commits", errNotRecorded, n.identity.GetName())
 	}
 	leaf := accepted.GetLeaf()
@@ -155,6 +158,9 @@ func (n *Network) isFirstCopyPending(leaf *membership.Certificate) bool {
 	markedOwnCount, markedTotalCount := reader.ReadUvarint(), reader.ReadUvarint()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if leaf.IsScoped && uint64(n.getContactLocked(leaf.Name).confirmedCount) > markedTotalCount {
+		return false
+	}
 	for key, report := range n.reports.newest {
 		if key.member == leaf.Name && report.CommitCount > markedTotalCount {
 			return false

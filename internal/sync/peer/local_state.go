@@ -22,7 +22,7 @@ func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
-	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: len(source.GetGraph().GetVector()) == 0})
+	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: source.IsEmpty()})
 	if loss != nil {
 		n.reportLoss(loss)
 	}
@@ -48,6 +48,7 @@ func (n *Network) saveStateInBackground() {
 		select {
 		case <-ticker.C:
 			n.logPartialItemFailure(n.removeOldPartialItems())
+			n.maintainScopes()
 			err = n.saveReports()
 		case <-n.stateChanged:
 		case <-n.lifetime.Done():
@@ -73,6 +74,9 @@ func (n *Network) sampleState() {
 		})
 		diskFault := n.findDiskFault()
 		n.step(func(now time.Duration) {
+			for _, c := range n.connections {
+				n.enforceScopeLocked(c)
+			}
 			n.sendRelayStatusLocked(diskFault)
 			n.updateSyncStatusLocked()
 			n.sendingRate.addSample(now, n.syncStatus.Sending.DoneBytes)

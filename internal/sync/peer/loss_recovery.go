@@ -13,7 +13,7 @@ import (
 func (n *Network) updateLossLocked() {
 	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.GetReadiness().AcceptedCommits, dot) }
 	for link, c := range n.connections {
-		if !c.isLossRecorded && slices.ContainsFunc(link.ListLost(), isUnaccepted) {
+		if !c.isLossRecorded && (link.IsBaseOutdated() || slices.ContainsFunc(link.ListLost(), isUnaccepted)) {
 			c.isLossRecorded = true
 			n.applyReadinessEventLocked(readiness.LossReported{Member: c.member, Commits: link.ListLost(), At: n.getWallTime()})
 		}
@@ -46,7 +46,7 @@ func (n *Network) recordCatchUpLocked(event readiness.CaughtUp) {
 }
 
 func (n *Network) hasLostCommitsLocked() bool {
-	return n.GetReadiness().HasLostCommits(func() bool { return len(n.store.GetGraph().GetVector()) == 0 })
+	return n.GetReadiness().HasLostCommits(n.store.IsEmpty)
 }
 
 func (n *Network) endLossIfRecoveredLocked() {
@@ -55,7 +55,8 @@ func (n *Network) endLossIfRecoveredLocked() {
 		return
 	}
 	for link := range n.connections {
-		if len(link.ListLost()) > 0 && !link.HasCaughtUp() && link.IsResponsive() {
+		// A scoped node catches up on only one link.
+		if len(link.ListLost()) > 0 && !link.HasCaughtUp() && link.IsResponsive() && !n.identity.IsScoped() {
 			return
 		}
 	}

@@ -15,6 +15,7 @@ type Member struct {
 	IsSelf          bool   `json:"self"`
 	IsConnected     bool   `json:"connected"`         // to this node
 	Address         string `json:"address,omitempty"` // advertised
+	Scope           string `json:"scope,omitempty"`   // empty for a full node
 	// LastContact is the member's last known connection or bundle with any member, which is LastContactWith.
 	LastContact       time.Time `json:"last_contact,omitzero"`
 	LastContactWith   string    `json:"last_contact_with,omitempty"`
@@ -51,6 +52,9 @@ func (n *Network) ListMembers() ([]Member, error) {
 			Name: name, IsAdministrator: members.Newest[name].GetLeaf().IsAdministrator, IsRevoked: members.IsRevoked(name),
 			IsSelf: name == self, IsConnected: links[name] != nil, Address: members.Addresses[name], Version: n.version,
 		}
+		if members.IsScoped(name) {
+			member.Scope, _ = n.GetScopes().FindAssignment(members, name)
+		}
 		if member.IsSelf {
 			continue
 		}
@@ -68,7 +72,9 @@ func (n *Network) ListMembers() ([]Member, error) {
 			}
 			commonCount, _ = countCommon(graph, confirmed)
 		}
-		member.CommitsBehind = max(0, commitCount-commonCount)
+		if member.CommitsBehind = max(0, commitCount-commonCount); member.IsConnected && member.Scope != "" {
+			member.CommitsBehind = 0 // its base advances only with the changes of its scope
+		}
 	}
 	applyReports(graph, byName, reports, reached, commitCount)
 	return listed, nil

@@ -33,6 +33,7 @@ import (
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/scopelink"
 	"meshdb/internal/sync/snapshot"
 	"meshdb/internal/sync/statesync"
 	"meshdb/internal/sync/transport"
@@ -65,6 +66,7 @@ type Network struct {
 	identity          *membership.Identity
 	members           *membership.Registry
 	accounts          *accounts.Registry
+	scopeReplica      *scopelink.Replica
 	listener          net.Listener
 	advertisedAddress string
 	version           string
@@ -122,6 +124,10 @@ func Start(options Options) (*Network, error) {
 			return nil, fmt.Errorf("expected HOST:PORT: %w", err)
 		}
 	}
+	if options.Identity.IsScoped() && options.AdvertisedAddress != "" {
+		return nil, fmt.Errorf("%s holds only one scope, so it cannot --advertise itself as a server; use a full node, such as %s",
+			options.Identity.GetName(), options.Identity.GetChain().GetIssuer().Name)
+	}
 	replica, err := statesync.OpenReplica(options.Store)
 	if err != nil {
 		return nil, err
@@ -149,6 +155,9 @@ func Start(options Options) (*Network, error) {
 		return nil, err
 	}
 	n.wasDialled.Store(dialled != nil)
+	if err := n.openScopeReplica(); err != nil {
+		return nil, err
+	}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
@@ -158,6 +167,10 @@ func Start(options Options) (*Network, error) {
 	n.workers.Go(func() { n.guardStartup(dialled != nil && n.listener != nil) })
 	if n.listener != nil {
 		n.workers.Go(n.acceptConnections)
+		n.workers.Go(func() {
+			n.WaitUntilReady(n.lifetime)
+			n.maintainScopes()
+		})
 	}
 	return n, nil
 }
@@ -178,6 +191,7 @@ func (n *Network) Close() (err error) {
 	}
 	n.workers.Wait()
 	n.timer.Stop()
+	n.scopeReplica.Close()
 	return errors.Join(err, n.saveState(), n.saveReports())
 }
 
@@ -295,7 +309,8 @@ func (n *Network) setMembershipLocked(members *membership.Roster) {
 }
 
 func (n *Network) enforceMembershipLocked(c *connection) {
-	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.Addresses[c.member] != "")
+	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.Addresses[c.member] != "" && !c.isPeerScoped())
+	n.enforceScopeLocked(c)
 	// The connection can have been authorized by a newer membership than the watcher has seen.
 	if n.enforced.SettingsGeneration < c.authorizedGeneration {
 		return
@@ -308,7 +323,7 @@ func (n *Network) enforceMembershipLocked(c *connection) {
 // getLogLevel rates the cause of a link's end: links come and go, but bad data needs a person.
 func getLogLevel(cause error) slog.Level {
 	level := slog.LevelInfo
-	for _, serious := range []error{membership.ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
+	for _, serious := range []error{membership.ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, replication.ErrScopeFault, disk.ErrFull} {
 		if errors.Is(cause, serious) {
 			level = slog.LevelWarn
 		}

@@ -17,7 +17,7 @@ type reachability struct {
 
 // updateReachabilityLocked records the members to which open links lead now.
 func (n *Network) updateReachabilityLocked() {
-	if n.advertisedAddress == "" && !n.isSmallClusterLocked() {
+	if n.advertisedAddress == "" && !n.isSmallClusterLocked() || n.identity.IsScoped() {
 		return // such a laptop is sent no reports
 	}
 	view := n.store.AcquireView()

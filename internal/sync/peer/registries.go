@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/accounts"
@@ -17,7 +18,9 @@ func (n *Network) GetAccounts() *accounts.Registry { return n.accounts }
 
 // Revoke revokes a member, and keeps the records that it is known to have signed. author is recorded in the commit.
 func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
-	return n.members.Revoke(ctx, name, author, func(members *membership.Roster) []string { return n.accounts.ListSignedChangeIDs(members, name) })
+	return n.members.Revoke(ctx, name, author, func(members *membership.Roster) []string {
+		return slices.Sorted(slices.Values(slices.Concat(n.accounts.ListSignedChangeIDs(members, name), n.GetScopes().ListSignedRecordIDs(members, name))))
+	})
 }
 
 // publishInheritedAccounts precedes each transfer of commits to another node. Until the first one, an upgrade leaves

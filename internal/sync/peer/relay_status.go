@@ -26,7 +26,7 @@ func (n *Network) findDiskFault() string {
 
 // isRelaying reports whether the link works, and its peer passes on commits.
 func (c *connection) isRelaying() bool {
-	return c.link.IsCompared() && c.link.IsResponsive() && c.peerRelayStatus.Fault == ""
+	return c.link.IsCompared() && c.link.IsResponsive() && c.peerRelayStatus.Fault == "" && c.link.GetScopeFault() == ""
 }
 
 // sendRelayStatusLocked sends this node's status on the lasting links on which it has changed.
@@ -57,6 +57,8 @@ func (n *Network) findRelayProblemLocked() (problem *SyncProblem) {
 		}
 		if fault := c.peerRelayStatus.Fault; fault != "" && c.isOutbound && link.IsResponsive() {
 			problem = &SyncProblem{Code: ProblemFailed, Member: c.member, Message: fmt.Sprintf("%s passes on no commits: %.1024q", c.member, fault)}
+		} else if fault := link.GetScopeFault(); fault != "" && c.isOutbound && link.IsResponsive() {
+			problem = &SyncProblem{Code: ProblemFailed, Member: c.member, Message: fmt.Sprintf("%s sends no download: %.1024q", c.member, fault)}
 		}
 	}
 	return problem

@@ -26,7 +26,7 @@ type referral struct {
 
 // getSite returns the name of the site of a node, or "" if it belongs to none.
 func getSite(options Options) string {
-	if options.Listener == nil || options.AdvertisedAddress != "" || len(options.Peers) == 0 {
+	if options.Listener == nil || options.AdvertisedAddress != "" || len(options.Peers) == 0 || options.Identity.IsScoped() {
 		return ""
 	}
 	if address, isTCP := options.Listener.Addr().(*net.TCPAddr); !isTCP || address.IP.IsLoopback() {
@@ -79,7 +79,7 @@ func (n *Network) describeSite(c *connection) siteMember {
 func (n *Network) sendReferralsLocked() {
 	sites := map[string][]*connection{}
 	for _, c := range n.connections {
-		if c.site.Site != "" && n.advertisedAddress != "" && c.isRelaying() {
+		if c.site.Site != "" && !c.isPeerScoped() && n.advertisedAddress != "" && c.isRelaying() {
 			sites[c.site.Site] = append(sites[c.site.Site], c)
 		}
 	}

@@ -115,5 +115,8 @@ func (n *Network) loadFirstCopy() error {
 }
 
 func (n *Network) hasFirstCopy() bool {
+	if n.identity.IsScoped() {
+		return n.scopeReplica.GetScopeBase().Scope != ""
+	}
 	return n.holdsAll(n.identity.GetFirstCopy()) || n.holdsAll(n.storedFirstCopy) || slices.ContainsFunc(n.identity.ListEarlierFirstCopies(), n.holdsAll)
 }

@@ -138,7 +138,9 @@ func (n *Network) WaitForDelivery(ctx context.Context, coverage *causal.CommitSe
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	var pending []*replication.Link
-	n.step(func(time.Duration) { pending = slices.Collect(maps.Keys(n.connections)) })
+	n.step(func(time.Duration) {
+		pending = slices.DeleteFunc(slices.Collect(maps.Keys(n.connections)), func(link *replication.Link) bool { return n.connections[link].isPeerScoped() })
+	})
 	_ = n.waitUntil(ctx, func() bool {
 		pending = slices.DeleteFunc(pending, func(link *replication.Link) bool { return !link.IsResponsive() || link.HoldsAll(coverage) })
 		return len(pending) == 0

@@ -39,13 +39,7 @@ func RankServers(self string, servers []string) (ringOrder, randomOrder []string
 }
 
 func (t *topology) rankServers(self string, members *membership.Roster) {
-	var servers []string
-	for name := range members.Addresses {
-		if name != self && !members.IsRevoked(name) {
-			servers = append(servers, name)
-		}
-	}
-	t.ringOrder, t.randomOrder = RankServers(cmp.Or(t.site, self), servers)
+	t.ringOrder, t.randomOrder = RankServers(cmp.Or(t.site, self), members.ListServers(self))
 }
 
 // updateDialersLocked starts and stops dialers to match the topology.

@@ -45,6 +45,7 @@ func getTip(record causal.EpochRecord) Tip { return Tip{record.GetTip(), getFing
 func (m *Machine) refresh() {
 	paths := m.graph.GetPaths()
 	m.isStale = false
+	m.refreshScopeBase()
 	if m.refreshGaps(); paths == m.localPaths {
 		return
 	}
@@ -69,7 +70,7 @@ func (m *Machine) refresh() {
 	}
 	m.hasUnannounced, m.mayAcceptOffer = true, true
 	for _, link := range m.links {
-		if link.comparison.hasHello {
+		if m.scopes.isScoped || link.comparison.hasHello && !link.options.IsPeerScoped {
 			maps.Copy(link.unannounced, tips)
 			link.unannouncedExpired = append(link.unannouncedExpired, expired...)
 		}

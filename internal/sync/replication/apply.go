@@ -140,7 +140,9 @@ func (m *Machine) decode(segment *pendingSegment) {
 		if segment.state == stateDropped {
 			return
 		}
-		segment.state = stateDecoded
+		if segment.state = stateDecoded; m.scopes.isScoped { // its graph omits most commits of the base
+			segment.dependencies = slices.DeleteFunc(segment.dependencies, func(dot causal.Dot) bool { return !segment.request.link.peerSet.ahead.Covers(dot) })
+		}
 		if err := cmp.Or(err, checkDependencies(segment, m.isClaimed)); err != nil {
 			m.refuseSegment(segment, err)
 			return

@@ -70,7 +70,10 @@ func (b *backfill) stopReceiving() {
 // closed within the gap. The peer sends those that precede its own pending history, and refuses the rest.
 func (h *peerHistory) listHistory() (ranges []causal.Range) {
 	m := h.link.machine
-	if len(m.gaps) == 0 || !h.link.IsCompared() || !h.link.IsResponsive() || h.link.isFinishSent || h.hasRefusedHistory || h.link.drain.receiveErr != nil {
+	if len(m.gaps) == 0 || h.link.scopeExchange.isActive() {
+		return nil
+	}
+	if !h.link.IsCompared() || !h.link.IsResponsive() || h.link.isFinishSent || h.hasRefusedHistory || h.link.drain.receiveErr != nil {
 		return nil
 	}
 	hasAvailable := false

@@ -22,6 +22,9 @@ type Baseline []Tip
 // The first is this node's tips that the peer holds, which equals the peer's if no announcement was on its way. The second is the Summary
 // of the side that accepted the link, which is older and always equal.
 func (l *Link) ListBaselines() []Baseline {
+	if l.scopeExchange.isActive() {
+		return nil
+	}
 	common := slices.DeleteFunc(listTips(cmp.Or(l.finalPaths, l.machine.localPaths)), func(tip Tip) bool { return !l.peerSet.common.Covers(tip.Dot) })
 	return []Baseline{common, l.comparison.acceptorTips}
 }

@@ -55,6 +55,10 @@ func (c *comparison) receiveHello(hello *Hello) error {
 		return fmt.Errorf("%w: %s speaks version %d and its peer version %d; upgrade the node with the lower one",
 			ErrVersionMismatch, c.link.options.Member, hello.Version, ProtocolVersion)
 	}
+	if c.link.scopeExchange.isActive() {
+		c.hasHello = true
+		return nil
+	}
 	m := c.link.machine
 	m.refresh()
 	tips := listTips(m.localPaths)
@@ -80,8 +84,11 @@ func (c *comparison) receiveSummary(summary *Summary) error {
 	if err != nil {
 		return err
 	}
-	c.hasSummary, c.roundTrip, c.receivedTips, c.link.checkpoint.awaitedHere, c.link.options.Baselines = true, m.now-c.link.openedAt, tips, getVector(tips), nil
-	if c.link.options.IsOutbound {
+	c.hasSummary, c.receivedTips, c.link.checkpoint.awaitedHere, c.link.options.Baselines = true, tips, getVector(tips), nil
+	if c.link.scopeExchange.isActive() {
+		return nil // its Ancestry follows
+	}
+	if c.roundTrip = m.now - c.link.openedAt; c.link.options.IsOutbound {
 		c.acceptorTips = tips
 	}
 
@@ -138,7 +145,8 @@ func (c *comparison) compare(ancestry []causal.Dot) error {
 	}
 	lost := causal.Coverage{}
 	for _, dot := range c.link.options.Confirmed {
-		if !c.link.peerSet.common.Covers(dot) && m.local.Covers(dot) {
+		// A scoped peer cannot tell whether it holds another node's commit, so it gets ScopeStatus.IsBaseOutdated instead.
+		if !c.link.options.IsPeerScoped && !c.link.peerSet.common.Covers(dot) && m.local.Covers(dot) {
 			lost.Add(dot)
 		}
 	}
@@ -148,6 +156,11 @@ func (c *comparison) compare(ancestry []causal.Dot) error {
 	c.link.requester.mayOffer, m.output.HasLinkChanged = true, true
 	c.link.queueConfirmation(nil)
 	c.lostByPeer = listDots(lost)
+	if c.link.scopeExchange.isClient() {
+		return nil // it has sent its Comparison
+	} else if c.link.scopeExchange.isServer() {
+		c.link.scopeExchange.sendStatus("", true)
+	}
 	c.link.blockExchange.offerAllSegments() // before the peer can request their commits from the log
 	c.link.send(&Comparison{Lost: c.lostByPeer, SentAtMillis: m.getTimestamp()})
 	return nil

@@ -22,7 +22,7 @@ type drain struct {
 // failReceiving ends link with cause: at once, or after its sending if the disk is full.
 func (m *Machine) failReceiving(link *Link, cause error) {
 	switch {
-	case !errors.Is(cause, disk.ErrFull):
+	case !errors.Is(cause, disk.ErrFull) || link.scopeExchange.isServer(): // a scoped peer keeps no commit safe
 		m.Abort(link, cause)
 	case link.drain.receiveErr == nil:
 		link.drain = drain{link: link, receiveErr: cause, drainTarget: m.local, failedAt: m.now, lastRespondedAt: m.now}

@@ -25,6 +25,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[ContactReports](), reflect.TypeFor[Offer](), reflect.TypeFor[Availability](), reflect.TypeFor[BlockRequest](),
 	reflect.TypeFor[Block](), reflect.TypeFor[Referral](), reflect.TypeFor[PendingHistory](),
 	reflect.TypeFor[AbbreviationRequest](), reflect.TypeFor[RebuildRequest](), reflect.TypeFor[RelayStatus](), reflect.TypeFor[ExpiredCommits](),
+	reflect.TypeFor[ScopeBase](), reflect.TypeFor[ScopeStatus](), reflect.TypeFor[ScopeRequest](), reflect.TypeFor[Call](), reflect.TypeFor[CallResult](),
 }
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/sync/snapshot"
 )
 
@@ -43,6 +44,11 @@ var (
 		&RebuildRequest{Offer{7, 100_000, 3, []causal.Range{{Epoch: 9, First: 2, Last: 5}}, []causal.Dot{{Epoch: 9, Sequence: 1}}}},
 		&RelayStatus{"its disk is full", true},
 		&ExpiredCommits{[]causal.Dot{exampleTip.Dot}},
+		&ScopeBase{Scope: "east", Heads: []causal.Dot{exampleTip.Dot}, CommitCount: 3, Digest: causal.Hash{1}, Cursor: scope.Cursor{Run: 1, Sequence: 2}, HasSealedCopies: true},
+		&ScopeStatus{[]causal.Dot{exampleTip.Dot}, "fault", true},
+		&ScopeRequest{1, ScopeQuery{[]byte("query"), 2, 3}, []causal.Dot{exampleTip.Dot}, true, ResumePoint{4, 5}},
+		&Call{1, "procedure", []byte("argument")},
+		&CallResult{1, []byte("result"), "error"},
 	}
 )
 

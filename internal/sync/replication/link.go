@@ -27,6 +27,9 @@ type LinkOptions struct {
 	Confirmed []causal.Dot
 	// Baselines is the last Link.ListBaselines of an earlier link to the member.
 	Baselines []Baseline
+	// IsPeerScoped says that the member's certificate is a scoped one. PeerBaseCommitCount is then the last Link.CountConfirmed.
+	IsPeerScoped        bool
+	PeerBaseCommitCount uint64
 }
 
 // Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
@@ -49,19 +52,21 @@ type Link struct {
 	// confirmationNumber names the last task that carries what the peer has confirmed.
 	confirmationNumber uint64
 
-	tipDictionary                                     tipDictionary
-	checkpoint                                        checkpoint
-	liveness                                          liveness
-	requester                                         requester
-	receiver                                          receiver
-	window                                            window
-	responder                                         responder
-	blockExchange                                     blockExchange
-	holderTracker                                     holderTracker
-	peerHistory                                       peerHistory
-	drain                                             drain
-	isBetweenServers, isFinishSent, isFinishRequested bool
-	peerWaitsForHistory, isPeerProvisional            bool
+	tipDictionary tipDictionary
+	checkpoint    checkpoint
+	liveness      liveness
+	requester     requester
+	receiver      receiver
+	window        window
+	responder     responder
+	blockExchange blockExchange
+	holderTracker holderTracker
+	peerHistory   peerHistory
+	drain         drain
+	scopeExchange scopeExchange
+
+	isBetweenServers, isFinishSent, isFinishRequested     bool
+	peerWaitsForHistory, isPeerProvisional, isPeerOneShot bool
 }
 
 func newLink(m *Machine, options LinkOptions) *Link {
@@ -81,8 +86,16 @@ func newLink(m *Machine, options LinkOptions) *Link {
 		holderTracker: holderTracker{link: l, queriedEpochs: map[causal.Epoch]bool{}, reportedHolders: map[causal.Epoch][]Holder{}},
 		peerHistory:   peerHistory{link: l},
 		drain:         drain{link: l},
+		scopeExchange: scopeExchange{link: l, faultlessAt: m.now},
 	}
+	l.isPeerProvisional = l.scopeExchange.isServer()
 	return l
+}
+
+// SetPeerOneShot records that the peer has set LinkOptions.IsOneShot.
+func (l *Link) SetPeerOneShot() {
+	l.isPeerOneShot = true
+	l.RequestDownload()
 }
 
 // SetPeerProvisional records, before the comparison, that what the peer holds confirms nothing: it is a copy of this node, or
@@ -112,7 +125,7 @@ func (l *Link) ListLost() []causal.Dot { return l.comparison.lost }
 func (l *Link) ListLostByPeer() []causal.Dot { return l.comparison.lostByPeer }
 
 func (l *Link) send(message Message) {
-	if !l.isClosed {
+	if !l.isClosed && isAllowed(message, l.machine.scopes.isScoped, l.options.IsPeerScoped) {
 		l.liveness.observeSent(message)
 		l.machine.output.Messages = append(l.machine.output.Messages, Envelope{l, message})
 	}
@@ -128,15 +141,20 @@ func (l *Link) addCounts(added Counts) {
 
 // isExpected reports whether the link's state allows the peer to send message.
 func (l *Link) isExpected(message Message) bool {
+	if !isAllowed(message, l.options.IsPeerScoped, l.machine.scopes.isScoped) {
+		return false
+	}
 	switch message.(type) {
 	case *Close, *Ping, *Pong, *Credit:
 		return true
 	case *Hello:
 		return !l.comparison.hasHello
-	case *PendingHistory:
+	case *PendingHistory, *ScopeBase:
 		return l.comparison.hasHello
 	case *Summary:
-		return l.comparison.hasHello && !l.comparison.hasSummary
+		return l.comparison.hasHello && !l.comparison.hasSummary && (!l.options.IsPeerScoped || l.scopeExchange.peerBase != nil)
+	case *ScopeStatus:
+		return l.comparison.hasHello && l.scopeExchange.isClient() || l.IsCompared()
 	case *AncestryQuery:
 		return l.comparison.hasSummary && !l.comparison.isQueryAnswered
 	case *Ancestry:
@@ -161,7 +179,9 @@ func (l *Link) finish() {
 	if l.options.IsOneShot && !l.isFinishSent && l.checkpoint.hasCompleted && m.isConfirmed(l) && !isJoining && !l.peerHistory.isNeededForHistory() {
 		l.flushAnnouncement()
 		l.send(&Finish{})
-		l.isFinishSent = true
+		if l.isFinishSent = true; l.scopeExchange.isClient() {
+			m.Disconnect(l, nil) // the peer has no confirmation to record
+		}
 	}
 	if l.isFinishRequested && m.isConfirmed(l) && !l.peerHistory.isNeededForHistory() {
 		l.send(&Close{})

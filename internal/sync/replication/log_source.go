@@ -58,7 +58,9 @@ type readPosition struct{ byteCount, commitCount, remainingCommitCount, unreadPa
 var errStopped = errors.New("the response was dropped")
 
 func (s *logSource) prepare(link *Link) bool {
-	if s.shared != nil {
+	if link.scopeExchange.refusal != nil {
+		return false
+	} else if s.shared != nil {
 		return true
 	}
 	m := link.machine

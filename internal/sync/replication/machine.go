@@ -4,7 +4,8 @@
 //
 // Two nodes first compare version vectors (comparison.go). From then on each announces what becomes durable
 // (announcement.go), and requests what a neighbour has announced and no other was asked for (request.go).
-// Large segments spread as a swarm instead, before they are merged (relay.go).
+// Large segments spread as a swarm instead, before they are merged (relay.go). A scoped node downloads rows in place of
+// commits (scope_link.go).
 //
 // Invariants:
 //   - What is held or requested is causally closed: a request covers all of a neighbour's announced set that was
@@ -70,6 +71,8 @@ type Machine struct {
 	backfill *backfill // nil unless history is being received
 	// historyStoppedAt is when a response with history was last interrupted. Its peer is likely to return.
 	historyStoppedAt time.Duration
+
+	scopes scopeState
 }
 
 // Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
@@ -117,11 +120,17 @@ func (m *Machine) GetTotals() Counts { return m.totals }
 // Connect adds a link to an authenticated member. Times are on any monotonic scale that starts at or above zero.
 func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	m.now = now
+	if m.scopes.isScoped {
+		m.refreshAndScheduleAnnouncement()
+	}
 	link := newLink(m, options)
 	// Nodes must choose different blocks, and equal inputs give equal outputs, so the inputs are the seed.
 	m.random = rand.New(rand.NewPCG(m.random.Uint64()+uint64(now), xxhash.Sum64String(options.Member)))
 	m.links = append(m.links, link)
 	link.comparison.sendHello()
+	if link.scopeExchange.isActive() {
+		link.scopeExchange.sendOpening()
+	}
 	return link
 }
 
@@ -161,7 +170,7 @@ func (m *Machine) Shutdown(cause error) {
 
 // HasUnstoredData reports whether segments or snapshot chunks have arrived whole, and will be stored without further data.
 func (m *Machine) HasUnstoredData() bool {
-	return m.backfill != nil || m.snapshotImport != nil || m.applying != nil || len(m.requests) > 0 && len(m.requests[0].segments) > 0
+	return m.backfill != nil || len(m.scopes.imports) > 0 || m.snapshotImport != nil || m.applying != nil || len(m.requests) > 0 && len(m.requests[0].segments) > 0
 }
 
 // NotifyCommit tells the machine that the replica's graph may have changed.
@@ -211,7 +220,20 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		link.responder.receiveCancel(message)
 	case *Data:
 		return link.receiver.receiveData(message)
+	case *ScopeBase:
+		link.scopeExchange.receiveBase(message)
+	case *ScopeStatus:
+		return link.scopeExchange.receiveStatus(message)
+	case *ScopeRequest:
+		return link.responder.receiveScopeRequest(message)
+	case *Pong:
+		if link.scopeExchange.isActive() && link.comparison.roundTrip == 0 {
+			link.comparison.roundTrip = max(1, m.now-link.openedAt)
+		}
 	case *Pruned:
+		if link.options.IsPeerScoped {
+			return link.scopeExchange.receivePruned(message)
+		}
 		link.requester.receivePruned(message)
 	case *PendingHistory:
 		link.peerHistory.receivePendingHistory(message)
@@ -245,6 +267,7 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 func (m *Machine) Advance(now time.Duration) Output {
 	m.now = now
 	m.scheduleBackfill() // its end can let a link finish
+	m.advanceScopes()
 	for _, link := range m.links {
 		link.liveness.detectFailure()
 		link.finish()

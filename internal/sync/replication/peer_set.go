@@ -96,18 +96,27 @@ func (p *peerSet) getPeerSet() *causal.CommitSet {
 	return peer
 }
 
-// GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
+// GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison. With a scoped node at
+// either end, it has only the epochs of that node, and then the heads of its base.
 func (l *Link) GetConfirmed() causal.Vector {
 	if l.peerSet.common == nil {
 		return nil
 	}
-	return l.peerSet.common.ListCommonTips(l.peerSet.common)
+	return append(l.peerSet.common.ListCommonTips(l.peerSet.common), l.scopeExchange.listCommonHeads()...)
 }
 
-// CountConfirmed returns the number of commits in GetConfirmed. isKnown is false before the comparison.
+// CloneConfirmed returns the commits that both sides of a compared link hold.
+func (l *Link) CloneConfirmed() *causal.CommitSet { return l.peerSet.common.Clone() }
+
+// CountConfirmed returns the number of commits in GetConfirmed, or in the base of a scoped node. isKnown is false before the comparison.
 func (l *Link) CountConfirmed() (commitCount int64, isKnown bool) {
 	if l.peerSet.common == nil {
 		return 0, false
+	}
+	if l.options.IsPeerScoped {
+		return int64(l.scopeExchange.peerBase.CommitCount), true
+	} else if l.scopeExchange.isClient() {
+		return int64(l.machine.scopes.base.CommitCount), true
 	}
 	return l.peerSet.common.CountCommits(), true
 }
@@ -119,6 +128,9 @@ func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
 	}
 	for epoch, last := range l.peerSet.ahead {
 		onlyThere += int64(last - min(last, l.machine.local.GetLast(epoch)))
+	}
+	if l.scopeExchange.isServer() {
+		return 0, onlyThere
 	}
 	return l.machine.local.CountCommits() - l.peerSet.common.CountCommits(), onlyThere
 }

@@ -50,16 +50,16 @@ func (l *Link) ListAwaited() []causal.Dot { return slices.Clone(l.checkpoint.awa
 func (c *checkpoint) advanceCheckpoint() {
 	m := c.link.machine
 	c.awaitedHere, c.awaitedThere = dropSatisfied(c.awaitedHere, m.local.Covers), dropSatisfied(c.awaitedThere, c.link.peerSet.holds)
-	if !c.hasCaughtUp && len(c.awaitedHere) == 0 {
+	if !c.hasCaughtUp && len(c.awaitedHere) == 0 && c.link.scopeExchange.hasCaughtUp() {
 		c.hasCaughtUp, m.output.HasLinkChanged = true, true
 	}
-	if len(c.awaitedHere)+len(c.awaitedThere) > 0 {
+	if len(c.awaitedHere)+len(c.awaitedThere) > 0 || !c.link.scopeExchange.isComplete() || c.isDownloading() {
 		return
 	}
 	m.output.HasLinkChanged = m.output.HasLinkChanged || !c.hasCompleted
 	c.hasCompleted, c.completeAsOf = true, max(c.completeAsOf, min(c.checkpointAt, c.link.liveness.lastReceivedAt))
 	c.link.responder.sentBacklogBytes, c.link.receiver.receivedBacklogBytes = 0, 0
-	if len(c.link.peerSet.ahead) == 0 && c.link.peerSet.common.CountCommits() == m.local.CountCommits() {
+	if len(c.link.peerSet.ahead) == 0 && (c.link.peerSet.common.CountCommits() == m.local.CountCommits() || c.link.scopeExchange.isServer()) {
 		c.completeAsOf = c.link.liveness.lastReceivedAt
 	} else if m.isDue(c.checkpointAt + checkpointInterval) {
 		c.takeCheckpoint()
@@ -68,7 +68,14 @@ func (c *checkpoint) advanceCheckpoint() {
 
 func (c *checkpoint) takeCheckpoint() {
 	c.checkpointAt = c.link.machine.now
-	c.awaitedHere, c.awaitedThere = listDots(c.link.peerSet.ahead), c.link.machine.local.ListMissingTips(c.link.peerSet.common)
+	if c.awaitedHere = listDots(c.link.peerSet.ahead); !c.link.scopeExchange.isServer() {
+		c.awaitedThere = c.link.machine.local.ListMissingTips(c.link.peerSet.common)
+	}
+}
+
+func (c *checkpoint) isDownloading() bool {
+	download := c.link.machine.findScopeImport(c.link)
+	return download != nil && download.hasData
 }
 
 // dropSatisfied removes satisfied dots from the end of dots, so that repeated calls take linear time in total.
@@ -105,6 +112,10 @@ func (l *Link) GetProgress() Progress {
 	progress := Progress{CompleteAsOf: l.checkpoint.completeAsOf}
 	progress.IsComplete = l.checkpoint.hasCompleted &&
 		(len(l.checkpoint.awaitedHere)+len(l.checkpoint.awaitedThere) == 0 || l.machine.now < l.checkpoint.checkpointAt+maxCompleteLag)
+	download := l.machine.findScopeImport(l)
+	if l.GetScopeFault() != "" || l.checkpoint.isDownloading() && l.machine.now >= download.firstDataAt+maxCompleteLag {
+		progress.IsComplete = false
+	}
 	if progress.IsComplete {
 		return progress
 	}
@@ -124,6 +135,10 @@ func (l *Link) GetProgress() Progress {
 		}
 		progress.Receiving.RemainingBytes += l.blockExchange.countRelayedBytes()
 		progress.Receiving.IsSizeUnknown = l.machine.snapshotImport.isReceivingFrom(l)
+	}
+	if download != nil {
+		progress.Receiving.DoneBytes = l.receiver.receivedBacklogBytes
+		progress.Receiving.RemainingBytes += download.remainingBytes
 	}
 	return progress
 }

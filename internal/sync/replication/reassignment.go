@@ -100,6 +100,9 @@ func (r *requester) startRatePeriod() {
 
 // stopTransfers ends what is arriving from link.
 func (m *Machine) stopTransfers(link *Link) {
+	if current := m.findScopeImport(link); current != nil {
+		current.stopReceiving()
+	}
 	for _, stopped := range slices.Backward(link.requester.listTransfers()) {
 		stopped.stopReceiving()
 	}
@@ -159,7 +162,7 @@ func (r *requester) canTakeOver(pending *request) bool {
 func (p *peerSet) holdsMissing(pending *request) bool {
 	for epoch, missing := range pending.missing {
 		if p.ahead[epoch] >= missing.First {
-			return len(p.expired) == 0 // or else its listed commits are not causally closed
+			return len(p.expired) == 0 && !p.link.scopeExchange.lacksPeerBase() // or else its listed commits are not causally closed
 		}
 	}
 	return false

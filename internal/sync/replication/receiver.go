@@ -58,6 +58,9 @@ func (r *receiver) receiveData(data *Data) error {
 	if history := r.link.machine.backfill; history.isReceivingFrom(r.link) && history.requestID == data.ID {
 		return history.receiveData(data)
 	}
+	if download := r.link.machine.findScopeImport(r.link); download != nil && download.requestID == data.ID && !download.isStopped {
+		return download.receiveData(data)
+	}
 	current := r.link.machine.snapshotImport
 	if !current.isReceivingFrom(r.link) || current.requestID != data.ID {
 		return nil // sent before the peer received Cancel

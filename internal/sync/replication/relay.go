@@ -82,7 +82,8 @@ func compareRanks(left, right *relayedSegment) int {
 
 // lacksAll reports whether the peer has announced no commit in ranges.
 func (p *peerSet) lacksAll(ranges []causal.Range) bool {
-	return p.common != nil && !p.link.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return p.getHeld(held.Epoch) >= held.First })
+	return p.common != nil && !p.link.isClosed && !p.link.scopeExchange.isActive() &&
+		!slices.ContainsFunc(ranges, func(held causal.Range) bool { return p.getHeld(held.Epoch) >= held.First })
 }
 
 // relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response.

@@ -104,7 +104,7 @@ func (b *blockExchange) answerRebuildRequest(digest uint64) {
 // keepActiveWhileRelaying keeps a laptop's link from becoming idle, so that the laptop notices within seconds if this node dies
 // before it has passed on the laptop's commits.
 func (b *blockExchange) keepActiveWhileRelaying() {
-	if m := b.link.machine; len(m.relayed) > len(m.unaccepted) && !b.link.options.IsOutbound && !b.link.isBetweenServers {
+	if m := b.link.machine; len(m.relayed) > len(m.unaccepted) && !b.link.options.IsOutbound && !b.link.isBetweenServers && !b.link.options.IsPeerScoped {
 		b.link.liveness.isHeartbeatPending = true
 		m.isDue(m.now + heartbeatInterval)
 	}

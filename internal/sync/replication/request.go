@@ -67,7 +67,7 @@ func (m *Machine) canRequest(link *Link) bool {
 	if m.isRecovering || m.snapshotImport != nil && (m.local.IsEmpty() || link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits()) {
 		return false
 	}
-	return link.requester.isUsable() && len(link.requester.unanswered) < maxRequestCount
+	return link.requester.isUsable() && !link.scopeExchange.lacksPeerBase() && len(link.requester.unanswered) < maxRequestCount
 }
 
 func (r *requester) isUsable() bool {
@@ -100,7 +100,7 @@ func (m *Machine) requestOffered(link *Link) {
 	switch {
 	case len(ranges) == 0:
 		link.requester.needsSnapshot = false
-	case link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits() || m.local.IsEmpty():
+	case !link.scopeExchange.isActive() && (link.requester.needsSnapshot || link.peerSet.hasUnlistedCommits() || m.local.IsEmpty()):
 		m.startImport(link)
 	default:
 		link.requester.lastRequestAt = m.now

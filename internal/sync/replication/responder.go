@@ -94,12 +94,18 @@ func (r *responder) receiveLogRequest(received *LogRequest) error {
 	if err := r.link.machine.checkRequestedRanges(received.Ranges); err != nil {
 		return err
 	}
+	if r.link.options.IsPeerScoped && !r.link.scopeExchange.isTailRequest(received) {
+		r.link.machine.refreshAndScheduleAnnouncement() // sends the base that has the commits
+		r.link.send(&Pruned{ID: received.ID})
+		return nil
+	}
 	if early := r.lastAbbreviationRequest; early != nil && early.ID == received.ID {
 		defer r.receiveAbbreviationRequest(early)
 	}
 	return r.addResponse(received.ID, received.Order, received.Resume, &logSource{
 		replica: r.link.machine.replica, ranges: received.Ranges, isHistory: received.Order == backfillOrder,
-		isBacklog: !r.link.checkpoint.hasCompleted && !r.link.options.IsOutbound && !r.link.peerWaitsForHistory && received.Order != backfillOrder,
+		isBacklog: !r.link.checkpoint.hasCompleted && !r.link.options.IsOutbound && !r.link.peerWaitsForHistory && received.Order != backfillOrder &&
+			!r.link.scopeExchange.isActive(),
 	})
 }
 

@@ -33,7 +33,8 @@ func (i *snapshotImport) getWaitStart() time.Duration {
 }
 
 func (i *snapshotImport) canMoveTo(other *Link) bool {
-	return other.requester.isUsable() && (other.requester.needsSnapshot || other.peerSet.hasUnlistedCommits() || other.machine.local.IsEmpty()) &&
+	return other.requester.isUsable() && !other.scopeExchange.isActive() &&
+		(other.requester.needsSnapshot || other.peerSet.hasUnlistedCommits() || other.machine.local.IsEmpty()) &&
 		len(other.requester.listOffered()) > 0
 }
 

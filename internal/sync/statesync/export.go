@@ -120,6 +120,11 @@ type encodedFrame struct {
 // frameEncoder does not read the view, so it can outlive the exporter.
 type frameEncoder func() ([]byte, error)
 
+// ExportView returns an exporter of view, of which it takes its own reference.
+func ExportView(view *store.View, request snapshot.Request) (snapshot.Exporter, error) {
+	return newExporter(view.Retain(), request)
+}
+
 // newExporter takes over the reference to view.
 func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) {
 	graph := view.Store.GetGraph()

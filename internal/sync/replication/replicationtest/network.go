@@ -83,6 +83,7 @@ type Node struct {
 
 	network   *Network
 	ends      map[*replication.Link]*End
+	isScoped  bool
 	lastLinks map[string]*replication.Link // by member
 	deadline  time.Duration
 	isPaused  bool
@@ -106,6 +107,12 @@ func (n *Node) SetPaused(isPaused bool) {
 		n.deferred = n.deferred[1:]
 		n.Step(applyInput)
 	}
+}
+
+// EnableScopes is that of the machine.
+func (n *Node) EnableScopes(replica replication.ScopeReplica) {
+	n.isScoped = replica.IsScoped()
+	n.Machine.EnableScopes(replica)
 }
 
 // NotifyCommit tells the machine of a local commit.
@@ -204,10 +211,13 @@ func (n *Network) Connect(from, to *Node, path Path, isOneShot bool) *End {
 
 // ConnectWithOptions is Connect with the dialling side's options, of which it sets Member and IsOutbound.
 func (n *Network) ConnectWithOptions(from, to *Node, path Path, options replication.LinkOptions) *End {
-	options.Member, options.IsOutbound = to.Name, true
+	options.Member, options.IsOutbound, options.IsPeerScoped = to.Name, true, to.isScoped
 	near, far := &End{node: from, Path: path}, &End{node: to, Path: path}
 	near.Peer, far.Peer = far, near
-	far.open(replication.LinkOptions{Member: from.Name})
+	far.open(replication.LinkOptions{Member: from.Name, IsPeerScoped: from.isScoped})
+	if options.IsOneShot && to.isScoped {
+		to.Step(func() { far.Link.SetPeerOneShot() })
+	}
 	near.open(options)
 	return near
 }

@@ -1,0 +1,111 @@
+package accounts
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
+)
+
+// A scope can name its accounts. Its nodes then get only the records without a password hash of another, and verify them as usual.
+// So no record holds the hashes of two users.
+
+// getCredentialsUser returns the user whose password hash the write holds.
+func (w accountWrite) getCredentialsUser() (user string, hasCredentials bool) {
+	suffix, isAccount := strings.CutPrefix(w.Key, "account/")
+	if !isAccount || len(w.Value) == 0 {
+		return "", false
+	}
+	quoted, _ := strconv.QuotedPrefix(suffix)
+	if user, err := strconv.Unquote(quoted); err == nil {
+		return user, true
+	}
+	return suffix, true
+}
+
+// splitByUser returns changes with the same effect, each of which has the credentials of one user or no credentials.
+func (c *accountChange) splitByUser() (parts []*accountChange) {
+	type owner struct {
+		user           string
+		hasCredentials bool
+	}
+	byOwner := map[owner]*accountChange{}
+	for _, write := range c.Writes {
+		var key owner
+		if key.user, key.hasCredentials = write.getCredentialsUser(); byOwner[key] == nil {
+			byOwner[key] = &accountChange{Order: c.Order, KeepsRemovals: c.KeepsRemovals}
+			parts = append(parts, byOwner[key])
+		}
+		byOwner[key].Writes = append(byOwner[key].Writes, write)
+	}
+	if len(parts) == 0 {
+		return []*accountChange{c}
+	}
+	return parts
+}
+
+// ListRecordKeys returns the setting keys of the records that a node with only the accounts of users may hold. nil allows all.
+func (r *Registry) ListRecordKeys(members *membership.Roster, users []string) (keys []string) {
+	for _, record := range members.ListRecords(membership.CategoryAccount) {
+		change := r.decodeChange(record)
+		if change != nil && (users == nil || !slices.ContainsFunc(change.Writes, func(write accountWrite) bool {
+			user, hasCredentials := write.getCredentialsUser()
+			return hasCredentials && !slices.Contains(users, user) && !isRole(write.Value)
+		})) {
+			keys = append(keys, record.Key)
+		}
+	}
+	return keys
+}
+
+// isRole reports whether an account's setting is locked and has no password hash. The listed users can need its privileges.
+func isRole(encoded []byte) bool {
+	loaded, roleCount, otherCount := mysql_db.CreateEmptyMySQLDb(), 0, 0
+	if loaded.LoadData(nil, encoded) != nil {
+		return false
+	}
+	reader := loaded.Reader()
+	defer reader.Close()
+	reader.VisitUsers(func(user *mysql_db.User) {
+		if user.Locked && user.AuthString == "" {
+			roleCount++
+		} else {
+			otherCount++
+		}
+	})
+	return roleCount > 0 && otherCount == 0
+}
+
+// SplitRecords signs the parts of each record in which an earlier release put credentials beside other writes. It fails with
+// membership.ErrNotAdministrator.
+func (r *Registry) SplitRecords(ctx context.Context) error {
+	members, err := r.members.GetRosterAsAdministrator()
+	if err != nil {
+		return err
+	}
+	changes, isSigned := r.listChanges(members), map[string]bool{}
+	for _, change := range changes {
+		content, _ := json.Marshal(change) // cannot fail
+		isSigned[string(content)] = true
+	}
+	var settings []commit.Setting
+	for _, change := range changes {
+		for _, part := range change.splitByUser() {
+			if content, _ := json.Marshal(part); !isSigned[string(content)] {
+				isSigned[string(content)], settings = true, append(settings, membership.SignRecord(r.members.GetIdentity(), membership.CategoryAccount, part))
+			}
+		}
+	}
+	if len(settings) > 0 {
+		options := store.CommitOptions{Kind: commit.KindAccount, Author: r.members.GetIdentity().GetName(), Message: "Sign each account separately", Settings: settings}
+		_, err = r.store.Begin().Commit(ctx, options)
+	}
+	return err
+}

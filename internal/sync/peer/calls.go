@@ -1,0 +1,140 @@
+package peer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/scopelink"
+)
+
+// This file runs procedures on a connected peer.
+
+const (
+	// procedureFetchRow takes a scopelink.FetchRequest from a scoped node.
+	procedureFetchRow = "fetch_row"
+	// procedureUnwrapKey takes the envelope of a sealed copy from a full node.
+	procedureUnwrapKey = "unwrap_key"
+
+	// maxRunningCallCount bounds the calls of one connection that run at once.
+	maxRunningCallCount = 32
+	keyRequestTimeout   = 10 * time.Second
+	// fetchLinkTimeout is how long mesh_fetch_row waits for a link that is being dialled.
+	fetchLinkTimeout = 3 * time.Second
+)
+
+// callPeer returns the result of a procedure on the peer of c.
+func (n *Network) callPeer(ctx context.Context, c *connection, procedure string, argument []byte) ([]byte, error) {
+	var id uint64
+	n.step(func(time.Duration) {
+		c.lastCallID++
+		id, c.callResults[c.lastCallID] = c.lastCallID, nil
+		c.link.SendNotice(&replication.Call{ID: id, Procedure: procedure, Argument: argument})
+	})
+	err := n.waitUntil(ctx, func() bool { return c.callResults[id] != nil || c.isEnded() })
+	n.mutex.Lock()
+	result := c.callResults[id]
+	delete(c.callResults, id)
+	n.mutex.Unlock()
+	switch {
+	case err != nil:
+		return nil, err
+	case result == nil:
+		return nil, fmt.Errorf("the link to %s has ended", c.member)
+	case result.Error != "":
+		return nil, fmt.Errorf("%s answers: %s", c.member, result.Error)
+	}
+	return result.Result, nil
+}
+
+func (c *connection) receiveCallResultLocked(result *replication.CallResult) {
+	if _, isAwaited := c.callResults[result.ID]; isAwaited {
+		c.callResults[result.ID] = result
+	}
+}
+
+func (n *Network) receiveCallLocked(c *connection, call *replication.Call) {
+	if c.runningCallCount == maxRunningCallCount || c.isEnded() {
+		c.link.SendNotice(&replication.CallResult{ID: call.ID, Error: fmt.Sprintf("%d calls are running, which is the limit", maxRunningCallCount)})
+		return
+	}
+	c.runningCallCount++
+	n.workers.Go(func() {
+		result, err := n.runProcedure(c, call)
+		answer := &replication.CallResult{ID: call.ID, Result: result}
+		if err != nil {
+			answer.Error = err.Error()
+		}
+		n.step(func(time.Duration) {
+			c.runningCallCount--
+			c.link.SendNotice(answer)
+		})
+	})
+}
+
+func (n *Network) runProcedure(c *connection, call *replication.Call) ([]byte, error) {
+	var request scopelink.FetchRequest
+	switch {
+	case n.identity.IsScoped():
+	case call.Procedure == procedureUnwrapKey && !c.isPeerScoped():
+		return n.scopeReplica.UnwrapKey(call.Argument)
+	case call.Procedure == procedureFetchRow && c.isPeerScoped() && json.Unmarshal(call.Argument, &request) == nil:
+		return nil, n.scopeReplica.PinForMember(n.lifetime, c.member, request)
+	}
+	return nil, fmt.Errorf("%s cannot call the procedure %.64q", c.member, call.Procedure)
+}
+
+// listFullPeersLocked returns the working connections to full nodes.
+func (n *Network) listFullPeersLocked() (connections []*connection) {
+	for link, c := range n.connections {
+		if !c.isPeerScoped() && link.IsCompared() && link.IsResponsive() {
+			connections = append(connections, c)
+		}
+	}
+	return connections
+}
+
+// FetchRow makes a connected full node pin a root row to this node's scope, and returns once the row is shown here.
+func (n *Network) FetchRow(ctx context.Context, database, table, column, value string) error {
+	if !n.identity.IsScoped() {
+		return errors.New("mesh_fetch_row runs on a scoped node; this node holds every row")
+	}
+	c := n.waitForFullPeer(ctx)
+	if c == nil {
+		return errors.New("mesh_fetch_row needs a link to a server, and this node has none")
+	}
+	argument, _ := json.Marshal(scopelink.FetchRequest{Database: database, Table: table, Column: column, Value: []byte(value)}) // cannot fail
+	if _, err := n.callPeer(ctx, c, procedureFetchRow, argument); err != nil {
+		return err
+	}
+	var round uint64
+	var isShown bool
+	n.step(func(time.Duration) { round = c.link.RequestDownload() })
+	err := n.waitUntil(ctx, func() bool {
+		isShown = c.link.HasDownloaded(round)
+		return isShown || c.isEnded() || c.link.GetScopeFault() != ""
+	})
+	if err == nil && !isShown {
+		err = fmt.Errorf("%s has added the row to the scope, but its download failed; the row arrives with the next sync", c.member)
+	}
+	return err
+}
+
+// waitForFullPeer returns a lasting connection that delivers downloads, preferably that of the last one, or nil.
+func (n *Network) waitForFullPeer(ctx context.Context) (selected *connection) {
+	ctx, cancel := context.WithTimeout(ctx, fetchLinkTimeout)
+	defer cancel()
+	source := n.scopeReplica.GetScopeBase().Source
+	_ = n.waitUntil(ctx, func() bool {
+		for _, c := range n.listFullPeersLocked() {
+			if !c.isOneShot && c.link.GetScopeFault() == "" && (selected == nil || c.member == source) {
+				selected = c
+			}
+		}
+		return selected != nil || len(n.dialers) == 0
+	})
+	return selected
+}

@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"meshdb/internal/model/causal"
+)
+
+const (
+	// downloadInterval is the least time between two searches for the changes that a request waits for.
+	downloadInterval = time.Second
+	// confirmationTimeout is how long a download waits for another server to confirm its commits, before they are sealed.
+	confirmationTimeout = 2 * time.Second
+)
+
+// scopeSource reads the chunks of a ScopeRequest.
+type scopeSource struct {
+	request *ScopeRequest
+	// searched is the state of the machine at the last search that found no change.
+	searched              [2]uint64
+	isOpening, isReleased bool
+
+	export      ScopeExport
+	awaited     *causal.CommitSet
+	openedAt    time.Duration
+	unreadBytes int64
+	// maySeal is set before a read. isSealed belongs to the task that reads.
+	maySeal, isSealed bool
+}
+
+func (r *responder) receiveScopeRequest(received *ScopeRequest) error {
+	return r.addResponse(received.ID, math.MaxUint64, received.Resume, &scopeSource{request: received})
+}
+
+func (s *scopeSource) prepare(link *Link) bool {
+	if s.export == nil {
+		if s.isOpeningDue(link) {
+			s.openExport(link)
+		}
+		return false
+	}
+	s.maySeal = s.maySeal || !s.isAwaitingConfirmation(link.machine)
+	return s.maySeal || s.unreadBytes > 0
+}
+
+func (s *scopeSource) isOpeningDue(link *Link) bool {
+	m, exchange := link.machine, &link.scopeExchange
+	if s.isOpening || exchange.lacksPeerBase() || exchange.refusal != nil || m.scopes.openingCount >= m.decoderCount || !m.holdsAll(s.request.After) {
+		return false
+	}
+	if !s.request.WaitsForChanges {
+		return true
+	}
+	// A confirmation can let the peer drop its sealed copies.
+	current := [2]uint64{m.localPaths.CountCommits(), m.finishedConfirmationCount}
+	if current == s.searched || !m.isDue(exchange.nextExportAt) {
+		return false
+	}
+	s.searched, exchange.nextExportAt = current, m.now+downloadInterval
+	return true
+}
+
+func (s *scopeSource) openExport(link *Link) {
+	m := link.machine
+	options := ScopeExportOptions{
+		Member: link.options.Member, Query: s.request.ScopeQuery, NeedsChanges: s.request.WaitsForChanges,
+		Held: link.peerSet.common.ListCommonTips(link.peerSet.common),
+	}
+	var export ScopeExport
+	var err error
+	s.isOpening = true
+	m.scopes.openingCount++
+	m.startTask(func(ctx context.Context) { export, err = m.scopes.replica.OpenExport(ctx, options) }, func() {
+		m.scopes.openingCount--
+		if s.isOpening = false; err != nil {
+			m.Abort(link, fmt.Errorf("reading data for %s: %w", options.Member, err))
+		} else if export != nil {
+			s.export, s.awaited, s.openedAt, s.unreadBytes = export, export.GetAwaitedCommits(), m.now, export.CountUnreadBytes()
+			if s.isReleased {
+				s.release(m)
+			}
+		}
+	})
+}
+
+func (s *scopeSource) isAwaitingConfirmation(m *Machine) (hasServer bool) {
+	for _, other := range m.links {
+		if s.awaited != nil && other.isBetweenServers && other.IsCompared() && other.IsResponsive() {
+			if hasServer = true; s.awaited.CountMissing(other.peerSet.common) == 0 {
+				return false
+			}
+		}
+	}
+	return hasServer && !m.isDue(s.openedAt+confirmationTimeout)
+}
+
+func (s *scopeSource) readItem(ctx context.Context) (item, bool, error) {
+	if s.maySeal && !s.isSealed {
+		s.isSealed = true
+		if err := s.export.Seal(ctx); err != nil {
+			return item{}, false, err
+		}
+	}
+	chunk, isLast, err := s.export.ReadChunk()
+	return newItem(chunk, 0), isLast, err
+}
+
+func (s *scopeSource) finishReading() { s.unreadBytes = s.export.CountUnreadBytes() }
+
+func (s *scopeSource) estimateUnreadBytes() (int64, bool) { return s.unreadBytes, true }
+
+// release completes the export, so that a later link can resume it.
+func (s *scopeSource) release(m *Machine) {
+	if s.isReleased = true; s.export == nil {
+		return
+	}
+	m.startTask(func(ctx context.Context) {
+		if !s.isSealed {
+			_ = s.export.Seal(ctx) // after a failure, the later link gets a new export
+		}
+		s.export.Close()
+	}, func() {})
+}

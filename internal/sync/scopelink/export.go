@@ -1,0 +1,210 @@
+package scopelink
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/scopesync"
+	"meshdb/internal/sync/snapshot"
+)
+
+// chunkBytes is the payload of a chunk:
+//
+//	chunk = transfer ID (8 bytes), offset, 1 for the last chunk or else 0, payload
+const chunkBytes = 64 << 10
+
+// export implements replication.ScopeExport.
+type export struct {
+	id      uint64
+	file    *transferFile
+	offset  int64
+	awaited *causal.CommitSet
+	// seal is nil once the file is complete.
+	seal func(ctx context.Context) error
+	// download, unless nil, holds the view that seal needs.
+	download *scopesync.Download
+}
+
+// OpenExport answers a ScopeRequest. The result is nil if options.NeedsChanges is set and there are none.
+func (r *Replica) OpenExport(ctx context.Context, options replication.ScopeExportOptions) (replication.ScopeExport, error) {
+	open := r.openDownload
+	if r.IsScoped() {
+		r.installMutex.RLock()
+		defer r.installMutex.RUnlock()
+		if len(options.Query.Request) == 0 {
+			open = r.openStoredCopies
+		}
+	}
+	e := new(export)
+	if err := open(ctx, e, options); err != nil || e.file == nil {
+		e.Close()
+		return nil, err
+	}
+	if e.id == options.Query.StagedID && options.Query.StagedBytes <= uint64(e.file.size) {
+		e.offset = int64(options.Query.StagedBytes)
+	}
+	return e, nil
+}
+
+// createSentFile replaces the earlier transfers to member.
+func (r *Replica) createSentFile(member, suffix string) (*transferFile, error) {
+	r.files.removeFiles(sentPrefix + getMemberTag(member))
+	return r.files.openFile(sentPrefix + getMemberTag(member) + suffix)
+}
+
+func (r *Replica) generateID() (uint64, error) {
+	var random [8]byte
+	err := r.Store.ReadRandom(random[:])
+	return binary.BigEndian.Uint64(random[:]) | 1, err
+}
+
+// openStoredCopies gives equal copies an equal ID, so that a server receives them once.
+func (r *Replica) openStoredCopies(_ context.Context, e *export, options replication.ScopeExportOptions) error {
+	last := r.receipt.Load()
+	e.id = xxhash.Sum64String(fmt.Sprint(last.copySummary, last.FirstBlock, last.ByteCount)) | 1
+	suffix, err := r.generateID()
+	if err == nil {
+		e.file, err = r.createSentFile(options.Member, fmt.Sprint(suffix))
+	}
+	if err != nil {
+		return err
+	}
+	output := newTransferWriter(e.file)
+	return cmp.Or(r.writeStoredCopies(output), output.writeFooter())
+}
+
+func (r *Replica) findAssignment(member string) (string, error) {
+	roster, err := r.Members.GetRoster()
+	if err != nil {
+		return "", err
+	}
+	return r.Authority.FindAssignment(roster, member)
+}
+
+func (r *Replica) exportRows(ctx context.Context, member, scopeName string, request scopesync.Request) (*scopesync.Download, error) {
+	request.Member = member
+	return r.exporter.Export(ctx, scopeName, request, func(view *store.View) ([]snapshot.Setting, error) { return r.selectSettings(view, scopeName) })
+}
+
+// resumeDownload opens the file of an earlier download, if that is complete.
+func (r *Replica) resumeDownload(name string) *transferFile {
+	file, err := r.files.openFile(name)
+	if err != nil {
+		return nil
+	}
+	if _, err := file.readTransfer(0); err != nil {
+		file.close()
+		return nil
+	}
+	return file
+}
+
+func (r *Replica) openDownload(ctx context.Context, e *export, options replication.ScopeExportOptions) error {
+	q, queryErr := decodeQuery(options.Query.Request)
+	scopeName, err := r.findAssignment(options.Member)
+	if err := cmp.Or(queryErr, err); err != nil {
+		return err
+	}
+	getSuffix := func(id uint64) string {
+		return fmt.Sprintf("%x-%x-%x", xxhash.Sum64String(scopeName), q.rows.Base.Digest[:8], id)
+	}
+	if e.id = options.Query.StagedID; e.id != 0 {
+		if e.file = r.resumeDownload(sentPrefix + getMemberTag(options.Member) + getSuffix(e.id)); e.file != nil {
+			return nil
+		}
+	}
+	for _, tip := range options.Held { // the member can have committed since its query, and needs no rows that it wrote itself
+		if !slices.Contains(q.rows.Base.Vector, tip) {
+			q.rows.TailTips = append(q.rows.TailTips, tip)
+		}
+	}
+	if e.download, err = r.exportRows(ctx, options.Member, scopeName, q.rows); err != nil {
+		return err
+	}
+	view := e.download.GetView()
+	if !r.IsScoped() {
+		_ = r.saveQuery(options.Member, options.Query.Request) // only a bundle needs it
+		plan, err := r.planSeal(view, &q)
+		if err != nil || options.NeedsChanges && !e.download.HasChanges() && !plan.invalidates(&q) {
+			return err
+		}
+		// On a lasting link, a copy would cost another download to drop it.
+		if plan.PublicKey != "" && (options.NeedsChanges || !plan.isSmall(view)) {
+			e.awaited = view.SelectCommits()
+		}
+	}
+	if e.id, err = r.generateID(); err == nil {
+		e.file, err = r.createSentFile(options.Member, getSuffix(e.id))
+	}
+	if err != nil {
+		return err
+	}
+	output := newTransferWriter(e.file)
+	if err := cmp.Or(e.download.Write(ctx, output), output.finishRows()); err != nil {
+		return err
+	}
+	e.seal = func(ctx context.Context) error { return r.finishDownload(ctx, output, view, &q) }
+	if r.IsScoped() {
+		return e.Seal(ctx)
+	}
+	return nil
+}
+
+// finishDownload writes what follows the rows of a download of view.
+func (r *Replica) finishDownload(ctx context.Context, output *transferWriter, view *store.View, q *query) (err error) {
+	if r.IsScoped() {
+		err = r.writeStoredCopies(output)
+	} else {
+		err = r.writeSeal(ctx, output, view, q)
+	}
+	if err != nil {
+		return err
+	}
+	return output.writeFooter()
+}
+
+func (e *export) GetAwaitedCommits() *causal.CommitSet { return e.awaited }
+
+func (e *export) Seal(ctx context.Context) (err error) {
+	if e.seal != nil {
+		err, e.seal = e.seal(ctx), nil
+	}
+	e.closeDownload()
+	return err
+}
+
+func (e *export) CountUnreadBytes() int64 { return e.file.size - e.offset }
+
+func (e *export) ReadChunk() (chunk []byte, isLast bool, err error) {
+	length := min(e.CountUnreadBytes(), chunkBytes)
+	chunk = append(binary.AppendUvarint(binary.BigEndian.AppendUint64(make([]byte, 0, length+32), e.id), uint64(e.offset)), 0)
+	if isLast = e.seal == nil && length == e.CountUnreadBytes(); isLast {
+		chunk[len(chunk)-1] = 1
+	}
+	payload := chunk[len(chunk) : len(chunk)+int(length)]
+	_, err = io.ReadFull(io.NewSectionReader(e.file.file, e.offset, length), payload)
+	e.offset += length
+	return chunk[:len(chunk)+len(payload)], isLast, err
+}
+
+func (e *export) closeDownload() {
+	if e.download != nil {
+		e.download.Close()
+		e.download = nil
+	}
+}
+
+func (e *export) Close() {
+	if e.closeDownload(); e.file != nil {
+		e.file.close()
+	}
+}

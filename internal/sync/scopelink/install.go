@@ -1,0 +1,132 @@
+package scopelink
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/scopesync"
+)
+
+// A staged file is the ID of a transfer, and as much of it as has arrived.
+const idBytes = 8
+
+func getStagedName(member string) string { return stagedPrefix + getMemberTag(member) }
+
+// readID returns zero for a file without one.
+func (f *transferFile) readID() uint64 {
+	var id [idBytes]byte
+	if byteCount, _ := f.file.ReadAt(id[:], 0); byteCount < idBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(id[:])
+}
+
+// BuildQuery asks member for a download or, on a full node, for its sealed copies.
+func (r *Replica) BuildQuery(member string) (built replication.ScopeQuery, _ error) {
+	staged, err := r.files.openFile(getStagedName(member))
+	if err != nil {
+		return built, err
+	}
+	defer staged.close()
+	if built.StagedID = staged.readID(); built.StagedID != 0 {
+		built.StagedBytes = uint64(staged.size - idBytes)
+	}
+	if !r.IsScoped() {
+		return built, nil
+	}
+	r.installMutex.RLock()
+	defer r.installMutex.RUnlock()
+	q, err := r.newQuery()
+	built.Request = q.encode()
+	return built, err
+}
+
+// StageChunk adds a chunk to the staged transfer from member. One at offset zero replaces that.
+func (r *Replica) StageChunk(member string, chunk []byte) (isComplete bool, _ error) {
+	reader := wire.NewReader(chunk)
+	id, offset, isLast := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadUint8() == 1
+	if offset == 0 {
+		r.files.removeFiles(getStagedName(member))
+	}
+	staged, err := r.files.openFile(getStagedName(member))
+	if err != nil {
+		return false, err
+	}
+	defer staged.close()
+	if offset == 0 {
+		if _, err := staged.Write(binary.BigEndian.AppendUint64(nil, id)); err != nil {
+			return false, err
+		}
+	}
+	if reader.Err() != nil || id != staged.readID() || offset != uint64(staged.size-idBytes) {
+		return false, fmt.Errorf("%w: a chunk at offset %d does not continue the staged transfer", replication.ErrProtocol, offset)
+	}
+	_, err = staged.Write(reader.Remaining())
+	return isLast, err
+}
+
+// InstallStaged installs the complete transfer from member, and removes it unless a retry can succeed.
+func (r *Replica) InstallStaged(ctx context.Context, member string) (result replication.ScopeResult, _ error) {
+	staged, err := r.files.openFile(getStagedName(member))
+	if err != nil {
+		return result, err
+	}
+	result.TransferID = staged.readID()
+	received, err := staged.readTransfer(idBytes)
+	if err == nil {
+		result.CommitCount, err = r.installTransfer(ctx, member, received)
+	}
+	staged.close()
+	if err == nil && !r.IsScoped() && result.CommitCount == 0 {
+		err = fmt.Errorf("%w: they hold no missing commit", errCopyDeferred)
+	}
+	if !errors.Is(err, errCopyDeferred) && !errors.Is(err, disk.ErrFull) && ctx.Err() == nil || err == nil {
+		r.files.removeFiles(getStagedName(member))
+	}
+	for _, temporary := range []error{errCopyDeferred, errDamagedTransfer, scopesync.ErrStaleDownload, scopesync.ErrUploadFirst, scopesync.ErrNeedsWholeCopy} {
+		if errors.Is(err, temporary) {
+			result.Deferral, err = err, nil
+		}
+	}
+	return result, err
+}
+
+// installTransfer installs a download on a scoped node, or applies sealed copies on a full one. It returns the number of added commits.
+func (r *Replica) installTransfer(ctx context.Context, member string, received *transfer) (commitCount int64, err error) {
+	if !r.IsScoped() {
+		graph := r.Store.GetGraph()
+		before := graph.SelectAll()
+		if err := r.applyCopies(ctx, received); err != nil || !graph.CoversAll(received.Tips) {
+			return 0, err
+		}
+		return graph.Expand(received.Tips).CountMissing(before), nil
+	}
+	r.installMutex.Lock()
+	defer r.installMutex.Unlock()
+	var next *receipt
+	knownCount := int64(r.GetScopeBase().CommitCount)
+	var coveredCount int64
+	_, err = scopesync.Install(ctx, r.Store.Store, bufio.NewReaderSize(received.rows, chunkBytes), scopesync.InstallOptions{
+		PrepareLocalValues: func(before *store.View, covered []causal.Range) (values map[string][]byte, err error) {
+			coveredCount = causal.CountCommits(covered)
+			next, values, err = r.prepareReceipt(before, member, received)
+			return values, err
+		},
+	})
+	if err == nil || errors.Is(err, scopesync.ErrNeedsWholeCopy) {
+		r.needsWholeCopy.Store(err != nil)
+	}
+	if err != nil || next == nil {
+		return 0, err
+	}
+	r.receipt.Store(next)
+	return int64(r.GetScopeBase().CommitCount) - knownCount - coveredCount, nil
+}

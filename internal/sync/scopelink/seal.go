@@ -1,0 +1,199 @@
+package scopelink
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"filippo.io/age"
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/bundle"
+	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/snapshot"
+	"meshdb/internal/sync/statesync"
+)
+
+// This file makes sealed copies on a full node; see journal/scoped-sync.md.
+
+const (
+	// A copy of which the server sends up to maxPromptCopyBytes is sealed without waiting for a confirmation.
+	maxPromptCopyBytes = 8 << 10
+	// Copies are replaced once they hold minReplacedCommitCount replicated commits, and more of those than of others.
+	minReplacedCommitCount = 1024
+)
+
+// sealingKey is the age key of the copies that one process makes, while its recipients stay the same and no commit stops being replicated.
+type sealingKey struct {
+	identity   *age.X25519Identity
+	generation uint64
+	readerKeys []ed25519.PublicKey
+	// wrapKey returns the key, encrypted to each of readerKeys.
+	wrapKey func() ([]byte, error)
+}
+
+type sealer struct {
+	mutex      sync.Mutex
+	key        *sealingKey
+	replicated *causal.CommitSet // when key was last used
+}
+
+func newSealingKey(readerKeys []ed25519.PublicKey) (*sealingKey, error) {
+	identity, err := age.GenerateX25519Identity()
+	if err != nil {
+		return nil, err
+	}
+	return &sealingKey{identity, xxhash.Sum64String(identity.Recipient().String()), readerKeys, sync.OnceValues(func() ([]byte, error) {
+		recipients, err := bundle.ConvertPublicKeys(readerKeys)
+		if err != nil {
+			return nil, err
+		}
+		var envelope bytes.Buffer
+		encryptor, err := age.Encrypt(&envelope, recipients...)
+		if err != nil {
+			return nil, err
+		}
+		_, err = io.WriteString(encryptor, identity.String())
+		err = cmp.Or(err, encryptor.Close())
+		return envelope.Bytes(), err
+	})}, nil
+}
+
+// getSealingKey returns the current key, and the result of Servers.GetReplicated.
+func (r *Replica) getSealingKey() (*sealingKey, *causal.CommitSet, error) {
+	s := &r.sealer
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	roster, rosterErr := r.Members.GetRoster()
+	replicated, err := r.Servers.GetReplicated()
+	if err := cmp.Or(rosterErr, err); err != nil {
+		return nil, nil, err
+	}
+	readerKeys := roster.ListFullNodeKeys(func(reader *membership.Certificate) bool {
+		return reader.IsAdministrator || roster.Addresses[reader.Name] != "" || reader.Name == r.Members.GetIdentity().GetName()
+	})
+	isWithdrawn := s.replicated != nil && (replicated == nil || s.replicated.CountMissing(replicated) > 0) || s.replicated == nil && replicated != nil
+	if s.key == nil || isWithdrawn || !slices.EqualFunc(readerKeys, s.key.readerKeys, func(left, right ed25519.PublicKey) bool { return left.Equal(right) }) {
+		if s.key, err = newSealingKey(readerKeys); err != nil {
+			return nil, nil, err
+		}
+	}
+	s.replicated = replicated
+	return s.key, replicated, nil
+}
+
+// sealPlan is the sealed copy that makes one download complete.
+type sealPlan struct {
+	trailer
+	key *sealingKey
+	// required is the commits that are replicated or in the kept copies. sentRanges and TailRanges are the rest of the download's base.
+	required   *causal.CommitSet
+	sentRanges []causal.Range
+	// isRowForm is set if the log lacks a part of sentRanges.
+	isRowForm bool
+}
+
+func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
+	key, replicated, err := r.getSealingKey()
+	if err != nil {
+		return nil, err
+	}
+	plan := &sealPlan{key: key, trailer: trailer{copySummary: copySummary{Generation: key.generation}, IsSourceIsolated: r.Servers.IsIsolated()}}
+	if replicated == nil {
+		return plan, nil
+	}
+	graph, base := r.Store.GetGraph(), view.SelectCommits()
+	checkReads := graph.WatchReads()
+	plan.required, plan.Tips = replicated.Clone(), base.ListMissingTips(replicated)
+	if sealed := graph.Expand(q.Tips); q.Generation == key.generation {
+		neededCount := sealed.CountMissing(replicated)
+		if plan.KeepsCopies = neededCount > 0 && q.CommitCount-neededCount < max(neededCount, minReplacedCommitCount); plan.KeepsCopies {
+			plan.required.Unite(sealed)
+			plan.CommitCount = q.CommitCount
+		}
+	}
+	if addedCount := base.CountMissing(plan.required); addedCount > 0 {
+		plan.CommitCount += addedCount
+		plan.PublicKey, plan.isRowForm = key.identity.Recipient().String(), r.Store.NeedsStateSync(plan.required)
+		if !plan.isRowForm {
+			plan.divideRanges(base.ListMissing(plan.required), q.tail)
+		}
+	}
+	return plan, checkReads()
+}
+
+// divideRanges leaves to the receiver the start of each of missing that is in its tail.
+func (p *sealPlan) divideRanges(missing, tail []causal.Range) {
+	tailByEpoch := make(map[causal.Epoch]causal.Range, len(tail))
+	for _, held := range tail {
+		tailByEpoch[held.Epoch] = held
+	}
+	for _, sealed := range missing {
+		if held := tailByEpoch[sealed.Epoch]; held.Contains(causal.Dot{Epoch: sealed.Epoch, Sequence: sealed.First}) {
+			p.TailRanges = append(p.TailRanges, causal.Range{Epoch: sealed.Epoch, First: sealed.First, Last: min(sealed.Last, held.Last)})
+			sealed.First = min(sealed.Last, held.Last) + 1
+		}
+		if sealed.First <= sealed.Last {
+			p.sentRanges = append(p.sentRanges, sealed)
+		}
+	}
+}
+
+// invalidates reports whether the node that sent q needs a download although its rows are unchanged.
+func (p *sealPlan) invalidates(q *query) bool {
+	return q.Generation != p.Generation || q.hasCopies() && !p.KeepsCopies || q.isSourceIsolated != p.IsSourceIsolated
+}
+
+var errLargeCopy = errors.New("the copy is above maxPromptCopyBytes")
+
+func (p *sealPlan) isSmall(view *store.View) bool {
+	if p.isRowForm || len(p.sentRanges) == 0 {
+		return !p.isRowForm
+	}
+	byteCount := 0
+	return causal.CountCommits(p.sentRanges) <= maxPromptCopyBytes && view.StreamSegments(p.sentRanges, func(segment *commit.Segment) error {
+		if byteCount += len(segment.Headers) + len(segment.Bodies); byteCount > maxPromptCopyBytes {
+			return errLargeCopy
+		}
+		return nil
+	}, func([]byte, commitlog.BodyParts) error { return errLargeCopy }) == nil
+}
+
+// writeSeal writes the trailer of a download of view, and the server's section of its copy.
+func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, view *store.View, q *query) error {
+	plan, err := r.planSeal(view, q)
+	if err == nil && plan.PublicKey != "" && q.envelopeGeneration != plan.Generation {
+		plan.Envelope, err = plan.key.wrapKey()
+	}
+	if err != nil {
+		return err
+	}
+	if err := output.writeTrailer(&plan.trailer); err != nil || plan.PublicKey == "" {
+		return err
+	}
+	return writeSection(output.Writer, func(section io.Writer) error {
+		header := bundle.Header{IsSnapshot: plan.isRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
+		writer, err := bundle.NewWriter(section, r.Members.GetIdentity(), []age.Recipient{plan.key.identity.Recipient()}, header)
+		switch {
+		case err != nil:
+			return err
+		case plan.isRowForm:
+			var exporter snapshot.Exporter
+			if exporter, err = statesync.ExportView(view, snapshot.Request{Base: plan.required}); err == nil {
+				err = writer.WriteSnapshot(ctx, exporter)
+			}
+		case len(plan.sentRanges) > 0:
+			err = writer.WriteSegments(ctx, r.Store, plan.sentRanges)
+		}
+		return cmp.Or(err, writer.Finish())
+	})
+}
