@@ -95,7 +95,8 @@ func (s *session) runScript(script string) (results []string) {
 		rows, err := s.connection.QueryContext(s.ctx, statement)
 		for err == nil && rows.Next() {
 			var text sql.NullString
-			err = rows.Scan(&text)
+			names, _ := rows.Columns() // it fails only after Close
+			assert.NoError(s.t, rows.Scan(append([]any{&text}, slices.Repeat([]any{new(any)}, len(names)-1)...)...))
 			results = append(results, text.String)
 		}
 		if err == nil {

@@ -155,7 +155,7 @@ type nestedViewDatabase struct {
 
 func (d nestedViewDatabase) GetViewDefinition(_ *sql.Context, name string) (sql.ViewDefinition, bool, error) {
 	query := strings.TrimSuffix("SELECT 1 FROM "+name[1:], " FROM ")
-	d.depths[name] = CountEnclosingViews()
+	d.depths[name] = CountExpandingViews() - 1
 	return sql.ViewDefinition{Name: name, TextDefinition: query, CreateViewStatement: "CREATE VIEW " + name + " AS " + query}, true, nil
 }
 

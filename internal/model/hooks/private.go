@@ -89,9 +89,9 @@ func CopyTable(table sql.Table) sql.Table {
 	return copied.Interface().(sql.Table)
 }
 
-// CountEnclosingViews is for sql.ViewDatabase.GetViewDefinition. It reads the call stack, because the library
+// CountExpandingViews includes the view of a running sql.ViewDatabase.GetViewDefinition. It reads the call stack, because the library
 // reports the start of a view's expansion but not its end.
-func CountEnclosingViews() (viewCount int) {
+func CountExpandingViews() (viewCount int) {
 	var callers [256]uintptr
 	for skipCount := 0; ; skipCount += len(callers) {
 		callerCount := runtime.Callers(skipCount, callers[:])
@@ -101,7 +101,7 @@ func CountEnclosingViews() (viewCount int) {
 			}
 		}
 		if callerCount < len(callers) {
-			return max(0, viewCount-1) // the innermost call is for the view itself
+			return viewCount
 		}
 	}
 }

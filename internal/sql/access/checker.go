@@ -77,6 +77,8 @@ type scope struct {
 	databaseName string
 	// definer is that of the innermost enclosing view that has one.
 	definer viewDefiner
+	// hidesTemporaryTables is true in a view, and for the parent of a foreign key.
+	hidesTemporaryTables bool
 	// expressionNames lists the visible common table expressions, and recursiveNames those whose definition is being visited.
 	expressionNames, recursiveNames []string
 	// writtenTables lists the targets of the enclosing write, and innerTables the tables of the queries that hide their columns.
@@ -89,11 +91,19 @@ type table struct {
 	// definition is nil unless a stored table has the name.
 	definition *schema.Table
 	view       *schema.StoredObject
+	// isTemporary is true for a table of the session, which needs no privilege.
+	isTemporary bool
 }
 
 func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (table, error) {
 	found := table{databaseName: cmp.Or(name.DbQualifier.String(), s.databaseName), name: name.Name.String()}
 	found.alias = cmp.Or(alias.String(), found.name)
+	if !s.hidesTemporaryTables {
+		found.definition = backend.FindTemporaryDefinition(s.ctx, backend.TableName{Database: found.databaseName, Name: found.name})
+		if found.isTemporary = found.definition != nil; found.isTemporary {
+			return found, nil
+		}
+	}
 	database, err := backend.FindDatabaseDefinition(s.ctx, found.databaseName)
 	if err == nil {
 		found.definition, found.view = database.GetTable(found.name), database.GetObject(schema.ObjectView, found.name)
@@ -103,7 +113,7 @@ func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (
 
 // requirePrivileges checks all of privileges on one table.
 func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType) error {
-	if checked.databaseName == "" || strings.EqualFold(checked.databaseName, sql.InformationSchemaDatabaseName) {
+	if checked.isTemporary || checked.databaseName == "" || strings.EqualFold(checked.databaseName, sql.InformationSchemaDatabaseName) {
 		return nil
 	}
 	for _, privilege := range privileges {
@@ -261,7 +271,7 @@ func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
 	if err := s.requirePrivileges(read, privilege); err != nil || read.view == nil {
 		return err
 	}
-	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer}
+	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer, hidesTemporaryTables: true}
 	if read.view.Definer != "" {
 		inner.definer.account = s.FindDefiner(read.view.Definer)
 		_, inner.definer.branchName = backend.SplitDatabaseName(read.databaseName)

@@ -65,7 +65,7 @@ func (s scope) checkParent(childName sqlparser.TableName, key *sqlparser.Foreign
 	}
 	child, err := s.findTable(childName, sqlparser.TableIdent{})
 	for _, databaseName := range []string{child.databaseName, s.databaseName} {
-		s.databaseName = databaseName
+		s.databaseName, s.hidesTemporaryTables = databaseName, true
 		parent, findErr := s.findTable(key.ReferencedTable, sqlparser.TableIdent{})
 		isSelf := parent.databaseName == child.databaseName && child.hasAlias(key.ReferencedTable)
 		if err = cmp.Or(err, findErr); !isSelf && (parent.definition != nil || databaseName == child.databaseName) &&
@@ -102,7 +102,7 @@ func (s scope) checkShow(show *sqlparser.Show) error {
 		s.databaseName = cmp.Or(show.ShowTablesOpt.DbName, s.databaseName)
 	}
 	shown, err := s.findTable(show.Table, sqlparser.TableIdent{})
-	if (shown.view != nil || shown.definition != nil) && !s.Account.HasAnyPrivilege(shown.databaseName, shown.name) {
+	if (shown.view != nil || shown.definition != nil) && !shown.isTemporary && !s.Account.HasAnyPrivilege(shown.databaseName, shown.name) {
 		return s.newDenial("SHOW", shown)
 	}
 	return err

@@ -108,7 +108,7 @@ func (a alteration) requireEmpty(feature, alternative string) error {
 // replacePrimaryKey recreates the table. Rows on other nodes are identified by the old key, so that is
 // possible only while there are none here; any that arrive later are schema conflicts.
 func (a alteration) replacePrimaryKey(edit func(*schema.TableDefinition)) error {
-	if err := a.requireEmpty("changing the primary key", "create a table under a new name and copy the rows with INSERT ... SELECT"); err != nil {
+	if err := a.requireEmpty("changing the primary key", "create a table under a new name and copy the rows with INSERT ... SELECT"); err != nil && !isTemporary(a.branchName) {
 		return err
 	}
 	definition := a.table.GetDefinition()
@@ -153,7 +153,7 @@ func (a alteration) addColumn(node *plan.AddColumn) error {
 // derive it. It refuses a column whose value would differ between rows.
 func (a alteration) computeFill(definition schema.ColumnDefinition, declared *sql.ColumnDefaultValue) (value.Value, error) {
 	switch {
-	case definition.AutoIncrement:
+	case definition.AutoIncrement && !isTemporary(a.branchName):
 		return nil, a.requireEmpty("adding an AUTO_INCREMENT column", "create a table under a new name and copy the rows with INSERT ... SELECT")
 	case declared == nil || declared.Literal:
 		return nil, nil

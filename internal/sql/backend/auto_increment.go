@@ -20,13 +20,16 @@ type keyAllocator struct {
 	isBigint  bool
 	written   keyReader
 	// onNode is set on a branch whose node has the column too, and can have received keys since the fork.
-	onNode *keyReader
+	onNode     *keyReader
+	branchName string
 }
 
 func (p *Provider) newKeyAllocator(target *source, table *schema.Table) keyAllocator {
 	position := findAutoIncrementPosition(table)
-	allocator := keyAllocator{generator: p.keys, isBigint: table.Columns[position].GeneratesBigintKeys(), written: newKeyReader(target.Transaction, table, position)}
-	if target.branchName != "" {
+	allocator := keyAllocator{
+		generator: p.keys, isBigint: table.Columns[position].GeneratesBigintKeys(), written: newKeyReader(target.Transaction, table, position), branchName: target.branchName,
+	}
+	if target.branchName != "" && !isTemporary(target.branchName) {
 		node, columnID := p.store.Begin(), table.Columns[position].ID
 		if nodeTable := node.GetCatalog().Tables[table.ID]; nodeTable != nil && nodeTable.Drop == nil && nodeTable.GetPosition(columnID) >= 0 {
 			allocator.onNode = new(newKeyReader(node, nodeTable, nodeTable.GetPosition(columnID)))
@@ -46,6 +49,11 @@ func (a keyAllocator) close() {
 
 // generateKeys returns the first of count consecutive keys.
 func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStatement bool) (uint64, error) {
+	if isTemporary(a.branchName) {
+		temporary := getTransaction(ctx).temporaryTables[a.branchName]
+		temporary.lastKey += count
+		return temporary.lastKey - count + 1, nil
+	}
 	table, position := a.written.table, a.written.position
 	request := autoincrement.Request{
 		Table: table.ID, IsBigint: a.isBigint, Count: count, ContinuesStatement: continuesStatement,
@@ -135,19 +143,30 @@ func (t *Transaction) recordWrittenKey(table *schema.Table, before, after []valu
 		ids.next = key + 1
 		return nil
 	}
-	isAdvanced, err := t.provider.advanceKeysPast(table, key)
+	isAdvanced, err := t.advanceKeysPast(table, key)
 	if isAdvanced && key >= ids.end {
 		ids.next = ids.end
 	}
 	return err
 }
 
-// advanceKeysPast is autoincrement.Generator.AdvancePast for any table.
+// advanceKeysPast is autoincrement.Generator.AdvancePast for any permanent table.
 func (p *Provider) advanceKeysPast(table *schema.Table, key uint64) (isAdvanced bool, _ error) {
 	if table.IsLocal {
 		return true, p.keys.AdvanceLocalPast(table.ID, key)
 	}
 	return p.keys.AdvancePast(table.ID, table.Columns[findAutoIncrementPosition(table)].GeneratesBigintKeys(), key)
+}
+
+// advanceKeysPast is that of Provider, and also takes a temporary table.
+func (t *Transaction) advanceKeysPast(table *schema.Table, key uint64) (isAdvanced bool, _ error) {
+	for _, temporary := range t.temporaryTables {
+		if getOnlyTable(temporary.GetCatalog()) == table {
+			temporary.lastKey = max(temporary.lastKey, key)
+			return true, nil
+		}
+	}
+	return t.provider.advanceKeysPast(table, key)
 }
 
 // setNextKey applies the table option AUTO_INCREMENT = nextKey.
@@ -156,7 +175,7 @@ func setNextKey(ctx *sql.Context, table *schema.Table, branchName string, nextKe
 	if _, err := transaction.openForWrite(ctx, branchName); err != nil || position < 0 || nextKey <= 1 {
 		return err
 	}
-	isAdvanced, err := transaction.provider.advanceKeysPast(table, nextKey-1)
+	isAdvanced, err := transaction.advanceKeysPast(table, nextKey-1)
 	if !isAdvanced {
 		ctx.Warn(mysql.ERUnknownError, "AUTO_INCREMENT = %d has no effect on table %s: it applies only to the founder's keys, below %d",
 			nextKey, table.Name, autoincrement.FounderRangeEnd)

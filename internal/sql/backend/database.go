@@ -66,16 +66,19 @@ func (d *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table
 	if err != nil {
 		return nil, false, err
 	}
-	tableDefinition := definition.GetTable(name)
+	tableDefinition, branchName := definition.GetTable(name), d.branchName
+	if temporary := resolveTemporaryTable(ctx, TableName{d.Name(), name}); temporary != nil && !d.showsDeclarations {
+		tableDefinition, branchName = getOnlyTable(temporary.GetCatalog()), temporary.branchName
+	}
 	if tableDefinition == nil {
 		found, ok := findSystemTable(d, name)
 		return found, ok, nil
 	}
 	transaction := getTransaction(ctx)
 	if d.showsDeclarations || transaction.Statement.NeedsDeclarations {
-		return newDeclaredTable(ctx, tableDefinition, d.branchName), true, nil
+		return newDeclaredTable(ctx, tableDefinition, branchName), true, nil
 	}
-	found, err := transaction.getTable(ctx, tableDefinition, d.branchName)
+	found, err := transaction.getTable(ctx, tableDefinition, branchName)
 	return found, err == nil, err
 }
 

@@ -38,6 +38,9 @@ func NewOkIterator() sql.RowIter { return sql.RowsToRowIter(sql.Row{types.NewOkR
 
 // changeSchema applies changes to the transaction's catalog, and warns of each column that they widen.
 func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change) error {
+	if temporary := getTransaction(ctx).temporaryTables[branchName]; temporary != nil {
+		return getTransaction(ctx).alterTemporaryTable(ctx, temporary, changes)
+	}
 	source, err := getTransaction(ctx).openForWrite(ctx, branchName)
 	if err != nil {
 		return err
@@ -96,6 +99,9 @@ func findDatabaseDefinition(ctx *sql.Context, name string) (_ *schema.Database, 
 
 // findTableDefinition returns the current definition of a table, and the branch that it is on.
 func findTableDefinition(ctx *sql.Context, databaseName, tableName string) (_ *schema.Table, branchName string, _ error) {
+	if temporary := resolveTemporaryTable(ctx, TableName{databaseName, tableName}); temporary != nil {
+		return getOnlyTable(temporary.GetCatalog()), temporary.branchName, nil
+	}
 	database, branchName, err := findDatabaseDefinition(ctx, databaseName)
 	if err != nil {
 		return nil, "", err
@@ -112,7 +118,7 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	if err != nil {
 		return err
 	}
-	if database.GetTable(node.Name()) != nil || database.GetObject(schema.ObjectView, node.Name()) != nil {
+	if database.GetTable(node.Name()) != nil && !node.Temporary() || database.GetObject(schema.ObjectView, node.Name()) != nil {
 		if node.IfNotExists() {
 			return nil
 		}
@@ -127,13 +133,16 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	} else {
 		definition, err = defineTable(ctx, node, cmp.Or(node.Collation, parseCollation(database.Collation)))
 	}
-	if err == nil {
+	if err == nil && !node.Temporary() {
 		err = matchReferencedCollations(ctx, database, branchName, &definition)
 	}
 	if err != nil {
 		return err
 	}
 	nextKey, hasNextKey := node.TableOpts["auto_increment"].(uint64)
+	if node.Temporary() {
+		return getTransaction(ctx).createTemporaryTable(node.Db.Name(), definition, nextKey)
+	}
 	if err := changeSchema(ctx, branchName, schema.CreateTable(database.ID, definition)); err != nil || !hasNextKey {
 		return err
 	}

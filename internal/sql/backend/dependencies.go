@@ -12,8 +12,9 @@ import (
 
 // Dependencies is what a plan was told about the snapshots that it was made on. It pins none of them.
 type Dependencies struct {
-	catalogs []catalogDependency
-	tables   []tableDependency
+	catalogs           []catalogDependency
+	tables             []tableDependency
+	temporaryNameCount int
 	// UsesRows is true if the planner read rows to choose an index. That choice suits only its statement.
 	UsesRows bool
 }
@@ -38,7 +39,7 @@ const (
 
 // RecordDependencies calls makePlan, during which no table reports an exact row count, and returns what it read.
 func RecordDependencies(ctx *sql.Context, makePlan func()) *Dependencies {
-	t, recorded := getTransaction(ctx), &Dependencies{}
+	t, recorded := getTransaction(ctx), &Dependencies{temporaryNameCount: getTransaction(ctx).temporaryNameCount}
 	t.dependencies = recorded
 	defer func() { t.dependencies = nil }()
 	makePlan()
@@ -66,6 +67,9 @@ func (d *Dependencies) addTable(added tableDependency) {
 // snapshots that planning would. After an error it returns false, and planning reports that error.
 func (d *Dependencies) AreCurrent(ctx *sql.Context) bool {
 	t := getTransaction(ctx)
+	if d.temporaryNameCount != t.temporaryNameCount {
+		return false
+	}
 	for _, expected := range d.catalogs {
 		if opened, err := t.open(ctx, expected.branchName); err != nil || opened.GetCatalog() != expected.catalog {
 			return false
@@ -105,7 +109,7 @@ func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, b
 			}
 		}
 	}
-	return tableDependency{branchName, definition, broken, float64(view.GetTableCounts(definition.ID).Rows)}, err
+	return tableDependency{branchName, definition, broken, float64(opened.countRows(definition))}, err
 }
 
 // IsStoredTable reports whether candidate is a table of a store, rather than a system table or one of

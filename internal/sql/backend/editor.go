@@ -181,6 +181,9 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 	if err := writer.lockRow(e.table.definition, key, rowlock.Exclusive); err != nil {
 		return writer, nil, err
 	}
+	if temporary := writer.transaction.temporaryTables[e.table.branchName]; temporary != nil {
+		temporary.replacedRowCount++
+	}
 	values, err := writer.source.Get(e.table.definition, key)
 	return writer, values, err
 }

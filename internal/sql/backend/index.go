@@ -156,11 +156,11 @@ func (i *Index) Covers(scanned sql.Table) bool {
 // columns, which is the table's size if columnCount is zero. It needs no statistics beyond row counts: the
 // children of a foreign key are taken to be spread evenly over its parents.
 func (i *Index) EstimateRowCount(ctx *sql.Context, columnCount int) float64 {
-	view, err := getTransaction(ctx).TakeSnapshot(ctx, i.table.branchName)
+	opened, err := getTransaction(ctx).open(ctx, i.table.branchName)
 	if err != nil {
 		return 1 // the scan will report the error
 	}
-	countRows := func(table *schema.Table) float64 { return max(1, float64(view.GetTableCounts(table.ID).Rows)) }
+	countRows := func(table *schema.Table) float64 { return max(1, float64(opened.countRows(table))) }
 	estimate := countRows(i.table.definition)
 	if i.definition.Unique && columnCount == len(i.definition.Positions) {
 		return 1

@@ -63,6 +63,8 @@ func SplitDatabaseName(name string) (databaseName, branchName string) {
 func joinDatabaseName(databaseName, branchName string) string {
 	if branchName == "" {
 		return databaseName
+	} else if isTemporary(branchName) {
+		return strings.TrimPrefix(databaseName, temporaryPrefix)
 	}
 	return databaseName + branchSeparator + branchName
 }

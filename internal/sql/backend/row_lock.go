@@ -69,7 +69,7 @@ const kindReference = 'f'
 // isEnabled is false under LOCK TABLES, because the holder of a row lock can be waiting for the table's at its commit.
 func (l rowLocker) isEnabled() bool {
 	policy := l.transaction.Statement.WaitPolicy
-	return policy == ReturnOnRowLock || policy == WaitForRowLocks && len(l.transaction.lockedTables) == 0
+	return (policy == ReturnOnRowLock || policy == WaitForRowLocks && len(l.transaction.lockedTables) == 0) && !isTemporary(l.source.branchName)
 }
 
 func (l rowLocker) getSpace(table *schema.Table, index *schema.Index) rowlock.Space {
@@ -213,7 +213,7 @@ func (l rowLocker) lockRemovedReferences(table *schema.Table, before, after []va
 func (l rowLocker) checksStaleness() bool {
 	attempt, statement := &l.transaction.attempt, &l.transaction.Statement
 	return (attempt.checksStaleness || statement.LocksRows) && !attempt.isStale && attempt.restartCost < maxRestartCost &&
-		statement.WaitPolicy == WaitForRowLocks
+		statement.WaitPolicy == WaitForRowLocks && !isTemporary(l.source.branchName)
 }
 
 func (l rowLocker) checkRow(table *schema.Table, key []byte) error {

@@ -41,7 +41,7 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	isRead := statement.LocksRows && (statement.ReadLock.TableNames == nil || slices.ContainsFunc(statement.ReadLock.TableNames, hasName))
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
-	if !isRead && (!hasName(statement.SearchedTable) || isWholeTable && (t.isolation != RepeatableRead || statement.HasSubquery)) {
+	if s.table.IsTemporary() || !isRead && (!hasName(statement.SearchedTable) || isWholeTable && (t.isolation != RepeatableRead || statement.HasSubquery)) {
 		return nil
 	}
 	locks := &scanLocks{rowLocker: rowLocker{ctx, t, s.source}, mode: rowlock.Exclusive, isRead: isRead, waitsForRanges: !statement.ReadLock.SkipsLocked}

@@ -100,7 +100,7 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 			column.Generated, column.OnUpdate = nil, nil
 		}
 	}
-	if len(inspected.broken) == 0 {
+	if len(inspected.broken) == 0 && !isTemporary(branchName) {
 		t.provider.tables.Store(key, created)
 	}
 	return created, nil
@@ -311,7 +311,7 @@ func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err erro
 	}
 	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil &&
 		transaction.checkInScope(t) == nil
-	return uint64(source.GetView().GetTableCounts(t.definition.ID).Rows), isExact, nil
+	return uint64(source.countRows(t.definition)), isExact, nil
 }
 
 // estimatedValueBytes is the size of a value in DataLength, which only information_schema shows.

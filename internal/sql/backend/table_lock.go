@@ -53,7 +53,9 @@ func (p *Provider) getTableLock(name TableIdentity) *tableLock {
 // ListStoredTables returns the tables that resolve, which binds a statement, uses directly or through views.
 func ListStoredTables(ctx *sql.Context, resolve func()) (names []TableIdentity) {
 	for _, used := range RecordDependencies(ctx, resolve).tables {
-		names = append(names, TableIdentity{used.branchName, used.definition.ID})
+		if !isTemporary(used.branchName) {
+			names = append(names, TableIdentity{used.branchName, used.definition.ID})
+		}
 	}
 	return names
 }
@@ -147,6 +149,9 @@ func (*TableLockedError) Error() string {
 // checkReadable fails if the snapshot can hold partial work under a WRITE lock on a table, and the statement can still take
 // another. If it cannot, and writes or locks rows, the transaction's commit will fail.
 func (t *Transaction) checkReadable(name TableIdentity) error {
+	if isTemporary(name.branchName) {
+		return nil
+	}
 	lock := t.provider.getTableLock(name)
 	if t.unlockCount >= lock.readableFrom.Load() || slices.Contains(t.lockedTables, name) || slices.Contains(t.readableTables, name) {
 		return nil

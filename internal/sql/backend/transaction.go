@@ -96,6 +96,8 @@ type Statement struct {
 	TemplateTable TableName
 	// DefinesColumns is true while a query is planned only for the columns of a new table.
 	DefinesColumns bool
+	// DefinesStoredObject is true if the statement creates a view, trigger or routine, and IsNested if it is a part of another.
+	DefinesStoredObject, IsNested bool
 	// HasHandlers is true for a statement of a trigger if a handler of any enclosing routine can catch its error.
 	HasHandlers bool
 
@@ -157,6 +159,11 @@ type Transaction struct {
 	attempt     statementAttempt
 	entryBuffer []byte
 
+	// temporaryTables is indexed by branchName. temporaryNameCount counts the names that they have taken, each of which can hide a table.
+	temporaryTables    map[string]*temporaryTable
+	provisionalTable   *temporaryTable
+	temporaryNameCount int
+
 	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
 	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot.
 	lockedTables, readableTables []TableIdentity
@@ -201,6 +208,10 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 			return opened, nil
 		}
 	}
+	if temporary := t.temporaryTables[branchName]; temporary != nil {
+		t.dependencies.addCatalog(&temporary.source)
+		return &temporary.source, nil
+	}
 	target, release, err := t.provider.AcquireStore(branchName)
 	if err != nil {
 		return nil, err
@@ -244,6 +255,10 @@ func (t *Transaction) CheckWritable(branchName string) error {
 
 // openForWrite is open for a caller that is about to write or lock.
 func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source, error) {
+	if temporary := t.temporaryTables[branchName]; temporary != nil {
+		t.hasUsedTable, temporary.isChanged = true, true
+		return &temporary.source, nil
+	}
 	if t.Statement.IsReadOnly {
 		return nil, sql.ErrReadOnlyTransaction.New()
 	}
@@ -297,20 +312,22 @@ func (t *Transaction) CloseCursors() {
 
 // Savepoint is the uncommitted state of a Transaction. The zero value is the state without changes.
 type Savepoint struct {
-	written *source
-	state   store.Savepoint
+	written   *source
+	state     store.Savepoint
+	temporary map[*temporaryTable]temporaryState
 }
 
 // CreateSavepoint returns the current state.
 func (t *Transaction) CreateSavepoint() Savepoint {
 	if written := t.findWritten(); written != nil {
-		return Savepoint{written, written.CreateSavepoint()}
+		return Savepoint{written, written.CreateSavepoint(), t.listTemporaryStates()}
 	}
-	return Savepoint{}
+	return Savepoint{temporary: t.listTemporaryStates()}
 }
 
 // RollbackTo undoes the changes made after savepoint, and keeps the snapshots.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	t.restoreTemporaryTables(savepoint.temporary)
 	for _, opened := range t.sources {
 		if opened == savepoint.written {
 			opened.RollbackTo(savepoint.state)
@@ -341,6 +358,7 @@ func (t *Transaction) Rollback() {
 		opened.release()
 	}
 	t.rowLocks.ReleaseAll()
+	t.restoreTemporaryTables(nil)
 	clear(t.sources)
 	t.sources, t.hasUsedTable, t.hasSeenPartialWork = t.sources[:0], false, false
 }
@@ -358,9 +376,12 @@ type CommitResult struct {
 
 // Commit ends the transaction, and returns once its changes are durable. It fails with store.ErrSerialization if it lost a
 // race. If the wait for a table lock times out or is cancelled, the transaction stays open.
-func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitResult, error) {
+func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ CommitResult, err error) {
 	staysOpen := false
 	defer func() {
+		if err == nil {
+			t.commitTemporaryTables(ctx)
+		}
 		if !staysOpen {
 			t.Rollback()
 		}

@@ -130,7 +130,7 @@ func (t TriggerTable) UpdateRow(ctx *sql.Context, oldRow, newRow sql.Row) error 
 // the snapshot's values writes nothing, and must not be acknowledged if the row has other values by then.
 func (t TriggerTable) LockRow(ctx *sql.Context, key []byte) error {
 	source, err := getTransaction(ctx).openForWrite(ctx, t.stored.branchName)
-	if err != nil {
+	if err != nil || t.stored.IsTemporary() {
 		return err
 	}
 	if err := (rowLocker{ctx, getTransaction(ctx), source}).lockRow(t.stored.definition, key, rowlock.Exclusive); err != nil {

@@ -19,7 +19,7 @@ const ErrorRecursiveView = 1462
 // checkViewNesting is called before go-mysql-server expands the view name. Views that two nodes changed while apart
 // can form a cycle, so a check at their creation is not enough.
 func checkViewNesting(ctx *sql.Context, name string) error {
-	statement, depth := &getTransaction(ctx).Statement, hooks.CountEnclosingViews()
+	statement, depth := &getTransaction(ctx).Statement, max(0, hooks.CountExpandingViews()-1) // the innermost call is for the view itself
 	if statement.viewExpansionCount++; depth == 0 {
 		statement.viewExpansionCount = 0
 	}

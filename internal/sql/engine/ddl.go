@@ -14,9 +14,6 @@ import (
 
 // runDDL ends the open transaction and runs a schema change as one commit.
 func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
-	if err := s.commitImplicitly(ctx); err != nil {
-		return resultSet{}, err
-	}
 	definition, _ := tree.(*sqlparser.DDL)
 	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
 	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
@@ -29,7 +26,18 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		template := definition.OptLike.LikeTables[0]
 		properties.TemplateTable = backend.TableName{Database: cmp.Or(template.DbQualifier.String(), ctx.GetCurrentDatabase()), Name: template.Name.String()}
 	}
+	if definition != nil && definition.Temporary {
+		return s.createTemporaryTable(ctx, statement, definition, properties)
+	} else if err := s.commitImplicitly(ctx); err != nil {
+		return resultSet{}, err
+	}
+	properties.DefinesStoredObject = definition != nil && (definition.ViewSpec != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
 	return s.runAndCommit(ctx, properties, func() (resultSet, error) {
+		// go-mysql-server would apply the foreign keys of a hidden table.
+		if definition != nil && definition.Action == sqlparser.TruncateStr && s.transaction.HasTemporaryTable(resolveTableName(ctx, definition.Table)) {
+			s.transaction.TruncateTemporaryTable(resolveTableName(ctx, definition.Table))
+			return newOkResult(), nil
+		}
 		if definition != nil && definition.Action == sqlparser.RenameStr {
 			return newOkResult(), s.renameTables(ctx, definition)
 		}
@@ -93,6 +101,12 @@ func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
 	}
 	for i, from := range rename.FromTables {
 		to := rename.ToTables[i]
+		if oldName := resolveTableName(ctx, from); s.transaction.HasTemporaryTable(oldName) {
+			if err := backend.RenameTemporaryTable(ctx, oldName, resolveTableName(ctx, to)); err != nil {
+				return err
+			}
+			continue
+		}
 		names := []string{resolveDatabase(from), from.Name.String(), resolveDatabase(to), to.Name.String()}
 		request := sqlparser.AuthInformation{AuthType: sqlparser.AuthType_RENAME, TargetType: sqlparser.AuthTargetType_Ignore, TargetNames: names}
 		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, request); err != nil {
@@ -116,6 +130,11 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStateme
 	if s.transaction.Statement.DefinesColumns = false; err != nil || !s.transaction.HasChanges() {
 		return newOkResult(), err
 	}
+	return s.insertQueryResult(ctx, statement, definition)
+}
+
+// insertQueryResult fills the new table of CREATE TABLE ... AS SELECT.
+func (s *Session) insertQueryResult(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
 	builder := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil)
 	builder.SetBindings(statement.bindings)
 	query, _, err := builder.BindOnly(definition.OptSelect.Select, statement.text, nil)

@@ -44,7 +44,6 @@ func TestUnreplicableStatementsAreRefusedByName(t *testing.T) {
 		"ALTER TABLE t MODIFY id VARCHAR(9)":                        "changing the primary key",
 		"ALTER TABLE t ADD token CHAR(36) DEFAULT (UUID())":         "default differs between rows",
 		"RENAME TABLE t TO old, twin TO t":                          "another table once had the name",
-		"CREATE TEMPORARY TABLE scratch (id INT)":                   "TEMPORARY",
 		"CREATE TABLE d (p POINT NOT NULL SRID 0, SPATIAL KEY (p))": "SPATIAL",
 		"CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM t":   "event",
 		"CREATE DATABASE `main@x`":                                  "mesh_branch",

@@ -132,7 +132,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), WaitPolicy: enclosing.WaitPolicy,
 	}
 	nested = withRowLocks(nested, tree)
-	nested.HasHandlers = enclosing.HasHandlers || r.program.HasHandlers
+	nested.IsNested, nested.HasHandlers = true, enclosing.HasHandlers || r.program.HasHandlers
 	execute := s.collectResult
 	switch tree := tree.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Set:

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
 )
 
 // This file checks the verbs of the statements that name databases or tables and write no rows. go-mysql-server would
@@ -18,6 +20,7 @@ var privilegesByVerb = map[string][]sql.PrivilegeType{
 	sqlparser.AuthType_ALTER_ROUTINE:  {sql.PrivilegeType_AlterRoutine},
 	sqlparser.AuthType_CREATE:         {sql.PrivilegeType_Create},
 	sqlparser.AuthType_CREATE_ROUTINE: {sql.PrivilegeType_CreateRoutine},
+	sqlparser.AuthType_CREATE_TEMP:    {sql.PrivilegeType_CreateTempTable},
 	sqlparser.AuthType_DROP:           {sql.PrivilegeType_Drop},
 	sqlparser.AuthType_FOREIGN_KEY:    {sql.PrivilegeType_Alter}, // of the child
 	sqlparser.AuthType_INDEX:          {sql.PrivilegeType_Index},
@@ -32,6 +35,8 @@ func (p Privileges) checkTargets(ctx *sql.Context, request sqlparser.AuthInforma
 		databaseName = cmp.Or(databaseName, ctx.GetCurrentDatabase())
 		switch {
 		case strings.EqualFold(databaseName, sql.InformationSchemaDatabaseName):
+			return nil
+		case request.AuthType != sqlparser.AuthType_RENAME && backend.FindTemporaryDefinition(ctx, backend.TableName{Database: databaseName, Name: tableName}) != nil:
 			return nil
 		case !p.HasAnyPrivilege(databaseName, ""):
 			return sql.ErrDatabaseAccessDeniedForUser.New(p.GetName(), databaseName)

@@ -154,6 +154,7 @@ func (s *Session) releaseResources() {
 	if s.releaseLocks(); s.state != nil {
 		s.state.keptMemory.releaseAll()
 	}
+	s.transaction.DropTemporaryTables()
 }
 
 // releaseLocks also rolls back the open transaction.

@@ -93,6 +93,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
 			return changeAccounts()
+		} else if ok && definition.Action == sqlparser.DropStr && len(definition.FromTables) > 0 {
+			return s.dropTables(ctx, statement, definition)
 		}
 		return s.runDDL(ctx, statement, tree)
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,

@@ -110,10 +110,8 @@ func TestUnimplementedSyntaxIsRefusedBeforeAnyChange(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute(drugsTable)
 	for _, statement := range []string{
-		"DROP TEMPORARY TABLE IF EXISTS drugs",
 		"UPDATE drugs SET dose = DEFAULT(dose) + 1",
 		"CREATE USER clerk IDENTIFIED BY 'x' PASSWORD EXPIRE",
-		"CREATE TEMPORARY TABLE t (id INT)",
 		"DELETE FROM drugs PARTITION (p)",
 		"UPDATE drugs PARTITION (p) SET dose = 1",
 		"INSERT INTO drugs PARTITION (p) VALUES (9, '', 1)",

@@ -65,10 +65,7 @@ func (s *Session) runAfterTableLocks(ctx *sql.Context, execute func() (resultSet
 	properties.CanRestart = !s.transaction.HasSnapshot()
 	defer func() { s.transaction.Statement.CanRestart = false }()
 	var names []backend.TableIdentity
-	var savepoint backend.Savepoint
-	if properties.WaitPolicy != backend.IgnoreRowLocks {
-		savepoint = s.transaction.CreateSavepoint()
-	}
+	savepoint := s.transaction.CreateSavepoint()
 	for restoreSession := s.state.saveStatementEffects(ctx); ; restoreSession() {
 		s.transaction.Statement = properties
 		result, err := execute()

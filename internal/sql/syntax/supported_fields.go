@@ -29,7 +29,6 @@ var (
 	errReadLock         = NewUnsupportedError("FLUSH TABLES WITH READ LOCK", "use meshdb backup, or START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	errReplication      = NewUnsupportedError("MySQL's replication", "use meshdb sync")
 	errSpatialReference = NewUnsupportedError("CREATE SPATIAL REFERENCE SYSTEM", "use the SRID 0, 3857 or 4326")
-	errTemporaryTable   = NewUnsupportedError("a TEMPORARY table", "use a common table expression, or create the table on a branch")
 	errZerofill         = NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
 )
 
@@ -117,10 +116,10 @@ var nodeRules = []nodeRule{
 		read: `Auth Authentication ColumnOrder ViewSpec IndexSpec DefaultSpec TriggerSpec ProcedureSpec AlterCollationSpec
 			AlterCommentSpec EventSpec OptSelect OptLike TableSpec AccountLimits Table ToColumn Column Action ColumnAction
 			ConstraintAction SubStatementStr User FromViews FromTables ToTables SubStatementPositionStart SubStatementPositionEnd
-			IfExists IfNotExists OrReplace ConstraintIfExists`,
+			IfExists IfNotExists OrReplace ConstraintIfExists Temporary`,
 		ignored: "AutoIncSpec SpecialCommentMode",
 		refused: refusedFields{
-			"Temporary": errTemporaryTable, "PartitionSpec": errPartitioning, "NotNullSpec": errOtherDialect,
+			"PartitionSpec": errPartitioning, "NotNullSpec": errOtherDialect,
 			"ColumnTypeSpec": errOtherDialect,
 		},
 	},

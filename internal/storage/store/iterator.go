@@ -50,11 +50,11 @@ func (t *Transaction) newIterator(view *View, table *schema.Table, index *schema
 	snapshot := view.state.Snapshot
 	iterator := &Iterator{
 		view: view.Retain(), file: t.file.Retain(), table: table, index: index, isStarted: true,
-		stored: visibleCursor{
-			PebbleCursor: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
-			emptyRanges:  kv.GetEmptyRanges(snapshot),
-		},
-		rows: kv.PebbleCursor{Reader: snapshot, Target: kv.GetRowSpace(table.ID)},
+		stored: visibleCursor{PebbleCursor: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)}},
+		rows:   kv.PebbleCursor{Reader: snapshot, Target: kv.GetRowSpace(table.ID)},
+	}
+	if iterator.skipsStored = view.isDetached; !view.isDetached {
+		iterator.stored.emptyRanges = kv.GetEmptyRanges(snapshot)
 	}
 	if positions == nil || !IsCoveringIndex(table, index, positions) {
 		iterator.decoder = merge.NewValueReader(table, positions)

@@ -85,8 +85,11 @@ const (
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
-func (s *Store) Begin() *Transaction {
-	transaction := &Transaction{store: s, view: s.AcquireView(), file: kv.BlockFile{Database: s.database}, checkEpochReads: s.graph.WatchReads()}
+func (s *Store) Begin() *Transaction { return s.beginOnView(s.AcquireView()) }
+
+// beginOnView takes over the reference to view.
+func (s *Store) beginOnView(view *View) *Transaction {
+	transaction := &Transaction{store: s, view: view, file: kv.BlockFile{Database: s.database}, checkEpochReads: s.graph.WatchReads()}
 	transaction.file.Retain()
 	transaction.DiscardChanges()
 	return transaction

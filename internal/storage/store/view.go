@@ -24,6 +24,8 @@ type View struct {
 	conflictLog    *conflictLogEntry
 	// writeCount is recentWrites.count after the view's last write.
 	writeCount uint64
+	// isDetached is true for the view of BeginDetached, which has no rows.
+	isDetached bool
 }
 
 // AcquireView returns the latest view.

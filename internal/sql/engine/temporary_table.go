@@ -1,0 +1,68 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
+)
+
+func resolveTableName(ctx *sql.Context, name sqlparser.TableName) backend.TableName {
+	return backend.TableName{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Name: name.Name.String()}
+}
+
+// createTemporaryTable leaves the open transaction open. A rollback removes the rows of AS SELECT, and not the table.
+func (s *Session) createTemporaryTable(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL, properties backend.Statement) (resultSet, error) {
+	name := resolveTableName(ctx, definition.Table)
+	if isTaken := s.transaction.HasTemporaryTable(name); isTaken && definition.IfNotExists {
+		return newOkResult(), nil
+	} else if isTaken {
+		return resultSet{}, sql.ErrTableAlreadyExists.New(name.Name)
+	}
+	properties.Lock, properties.IsWrite = backend.LockNone, false
+	if definition.OptSelect == nil {
+		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	}
+	// The query can read a permanent table of the same name, so the rows are inserted under a provisional one.
+	return s.runWrite(ctx, properties, func() (result resultSet, err error) {
+		provisional := *definition
+		provisional.Table.Name, provisional.IfNotExists = sqlparser.NewTableIdent(backend.ProvisionalTableName), false
+		defer func() {
+			if s.transaction.NameProvisionalTable(); err != nil {
+				s.transaction.DropTemporaryTable(name)
+			}
+		}()
+		s.transaction.Statement.DefinesColumns = true
+		_, err = s.collectResult(ctx, statement)
+		if s.transaction.Statement.DefinesColumns = false; err == nil {
+			result, err = s.insertQueryResult(ctx, statement, &provisional)
+		}
+		return result, cmp.Or(err, ctx.Err())
+	})
+}
+
+// dropTables runs DROP TABLE, which prefers a temporary table to a permanent one. With TEMPORARY, it leaves the open transaction open.
+func (s *Session) dropTables(ctx *sql.Context, statement parsedStatement, drop *sqlparser.DDL) (result resultSet, err error) {
+	permanent := *drop
+	permanent.FromTables = slices.DeleteFunc(slices.Clone(drop.FromTables), func(name sqlparser.TableName) bool {
+		return s.transaction.HasTemporaryTable(resolveTableName(ctx, name))
+	})
+	switch result = newOkResult(); {
+	case drop.Temporary && len(permanent.FromTables) > 0 && !drop.IfExists:
+		err = mysql.NewSQLError(mysql.ERBadTable, "42S02", "Unknown temporary table '%s'", permanent.FromTables[0].Name)
+	case drop.Temporary:
+	case len(permanent.FromTables) == 0:
+		err = s.commitImplicitly(ctx)
+	default:
+		permanent.Auth.TargetNames, statement.tree = permanent.FromTables.AuthMultipleTableIdentifiers(), &permanent
+		result, err = s.runDDL(ctx, statement, &permanent)
+	}
+	for index := 0; index < len(drop.FromTables) && err == nil; index++ {
+		s.transaction.DropTemporaryTable(resolveTableName(ctx, drop.FromTables[index]))
+	}
+	return result, err
+}
