@@ -1,6 +1,8 @@
 export GOFLAGS := -tags=gms_pure_go
 
 VERSION ?= $(shell git describe --tags --always --dirty)
+# Debian orders packages by version, so theirs starts with the time of the commit.
+PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
 .PHONY: build install demo test known-bugs lint release
@@ -37,9 +39,9 @@ lint:
 	cd test/knownbugs/testdata && flake8
 	flake8 --max-line-length 140 experiments
 	mypy --strict --cache-dir /dev/null experiments/fleet
-	shellcheck .ci/run experiments/*/*.sh
+	shellcheck .ci/run deploy/debian/*.sh experiments/*/*.sh
 
-# Writes an archive for each platform, and their checksums, to dist/. Without cgo, they need no C library.
+# Writes an archive for each platform, a Debian package for each Linux one, and their checksums, to dist/. Without cgo, they need no C library.
 release: $(addprefix release-,$(PLATFORMS))
 	cd dist && shasum -a 256 meshdb-$(VERSION)-* > SHA256SUMS
 
@@ -49,4 +51,6 @@ release-%:
 		go build -trimpath -ldflags=-s -o dist/meshdb-$(VERSION)-$*/ ./cmd/meshdb
 	cp -R $(wildcard README.md CHANGELOG.md LICENSE*) docs deploy dist/meshdb-$(VERSION)-$*/
 	tar -C dist -czf dist/meshdb-$(VERSION)-$*.tar.gz meshdb-$(VERSION)-$*
+	$(if $(filter linux-%,$*),cd dist/meshdb-$(VERSION)-$* && PACKAGE_VERSION=$(PACKAGE_VERSION) PACKAGE_ARCHITECTURE=$(*:linux-%=%) \
+		go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2 package --config deploy/debian/nfpm.yaml --target ../meshdb-$(VERSION)-$*.deb)
 	rm -r dist/meshdb-$(VERSION)-$*

@@ -35,6 +35,8 @@ require (
 
 require github.com/sergi/go-diff v1.4.0
 
+require github.com/kardianos/service v1.3.0
+
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect

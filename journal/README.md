@@ -36,6 +36,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 ## Storage
 
 - [Windows and other file systems](platforms.md)
+- [Installing a node as a service](installation.md)
 - [When a restored node may answer](restore-witness.md)
 - [Storage engine: Pebble, not SQLite](storage-engine.md)
 - [Splitting the store](store-split.md)

@@ -60,6 +60,7 @@ collation, so the packing of UUIDs applies without knowing the type: 24 bytes.
 | `utf8mb4_0900_ai_ci`, version 2 | 1.52, 1.73, 1.88 | 61 | 149 |
 
 The goal was 1.1 times the binary collation. The disk has 1.09, from 1.58. The median CPU has 1.13, from 1.42, which is a narrow miss within the noise. The codes and the packing were not measured apart.
+At full size (3,362,675 rows, four pinned cores, five runs each, not alternating) the laptop took 5.84 to 6.84 CPU seconds against 5.49 to 6.06. The medians give 1.05, and its writes 1.07.
 A collated primary key still stores its spelling in each row, and its index cannot cover a query. Omitting the spelling of a lowercase UUID was not tried.
 
 ## Open

@@ -48,7 +48,7 @@ Run "meshdb demo" for a tour.`,
 	}
 	root.SetFlagErrorFunc(addUsageHint)
 	cobra.EnableCommandSorting = false
-	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newStatusCommand(),
+	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newServiceCommand(), newStatusCommand(),
 		newSyncCommand(), newMembersCommand(), newBundleCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),

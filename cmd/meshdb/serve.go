@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -14,6 +13,7 @@ import (
 
 	"meshdb/internal/app/node"
 	"meshdb/internal/app/server"
+	"meshdb/internal/app/service"
 	"meshdb/internal/base/memory"
 )
 
@@ -42,7 +42,9 @@ SQL and HTTP need --tls-cert and --tls-key to listen beyond loopback. Sync alway
   meshdb serve --data north --sync-listen :7470 --advertise north.example:7470
   meshdb serve --config /etc/meshdb/meshdb.toml`,
 		Args: acceptArguments(0, 0),
-		RunE: func(command *cobra.Command, _ []string) error { return runServe(command, &options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return service.Run(command.Context(), func(ctx context.Context, log io.Writer) error { return runServe(ctx, command, &options, log) })
+		},
 	}
 	options.directory, options.Retention = addDataFlag(command), node.DefaultRetention
 	flags := command.Flags()
@@ -65,7 +67,7 @@ SQL and HTTP need --tls-cert and --tls-key to listen beyond loopback. Sync alway
 	return command
 }
 
-func runServe(command *cobra.Command, options *serveFlags) error {
+func runServe(ctx context.Context, command *cobra.Command, options *serveFlags, log io.Writer) error {
 	if options.configPath != "" {
 		if err := applyConfigFile(command.Flags(), options.configPath); err != nil {
 			return fmt.Errorf("--config %s: %w", options.configPath, err)
@@ -83,8 +85,8 @@ func runServe(command *cobra.Command, options *serveFlags) error {
 			return err
 		}
 	}
-	options.Node.Logger = newLogger(options.logLevel, options.logsJSON)
-	ctx, cancel := context.WithCancel(command.Context())
+	options.Node.Logger = newLogger(log, options.logLevel, options.logsJSON)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if options.exitsOnInputClose {
 		go func() {
@@ -95,12 +97,12 @@ func runServe(command *cobra.Command, options *serveFlags) error {
 	return server.Serve(ctx, options.Options)
 }
 
-func newLogger(level slog.Level, isJSON bool) *slog.Logger {
+func newLogger(log io.Writer, level slog.Level, isJSON bool) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	if isJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(log, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(log, options))
 }
 
 // applyConfigFile sets each flag that the file has a key for and the command line does not give.

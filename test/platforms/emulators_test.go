@@ -51,9 +51,12 @@ func setUpWine(t *testing.T) []string {
 	runWithoutOutput := func(arguments ...string) {
 		require.NoError(t, exec.Command("env", append(environment, arguments...)...).Run(), arguments)
 	}
+	// The first boot starts two service managers, so it ends before the test begins.
+	runWithoutOutput(wine, "wineboot", "--init")
+	runWithoutOutput(server, "--wait")
 	runWithoutOutput(server, fmt.Sprint("--persistent=", testTimeout.Seconds()))
 	t.Cleanup(func() { runWithoutOutput(server, "--kill") })
-	runWithoutOutput(wine, "wineboot", "--init")
+	runWithoutOutput(wine, "cmd", "/c", "exit")
 	definition := filepath.Join(prefix, "bcryptprimitives.def")
 	require.NoError(t, os.WriteFile(definition, []byte(randomLibraryDefinition), 0o600))
 	runProgram(t, nil, "x86_64-w64-mingw32-ld", "--shared", "--entry", "0", "-o", filepath.Join(prefix, "drive_c/windows/system32/bcryptprimitives.dll"), definition)

@@ -89,7 +89,9 @@ func TestMixedCluster(t *testing.T) {
 			check(member, native)
 			member.syncAndCompare(native)
 		}
-		members = append(members, member)
+		if members = append(members, member); nodes == windowsNodes {
+			checkService(member, native, nodes)
+		}
 	}
 	members[0].syncAndCompare(members[1])
 }
@@ -132,6 +134,18 @@ func checkBackupAndCrash(member, _ testNode) {
 	laterID := member.queryValue(insertNote)
 	require.Equal(member.t, "2", member.queryValue(fmt.Sprintf("SELECT COUNT(*) FROM notes WHERE id BETWEEN %s AND %s", earlierID, laterID)))
 	member.runCommand("gc", "--older-than", "1s")
+}
+
+// checkService uses the service manager of the test's own wine prefix.
+func checkService(member, native testNode, nodes *cluster.Cluster) {
+	t := member.t
+	require.NoError(t, member.Stop(member.ctx))
+	member.runCommand("service", "install", "--sync-listen", member.SyncAddress, "--sql-listen", member.SQLAddress, "--http-listen", member.HTTPAddress)
+	native.runCommand("sql", "INSERT INTO notes (body) VALUES ('for the service')")
+	native.syncAndCompare(member)
+	_, err := nodes.RunCommand(member.ctx, nil, "service", "uninstall")
+	require.NoError(t, err)
+	member.startProcess()
 }
 
 func checkRepair(member, native testNode) {

@@ -55,7 +55,7 @@ func Connect(ctx context.Context, options node.Options) (*Connection, error) {
 // OpenExclusively calls open, again while another command has the directory open. It fails if a node serves it.
 func OpenExclusively[Result any](ctx context.Context, options node.Options, open func(node.Options) (Result, error)) (Result, error) {
 	return retryWhileLocked(ctx, options, func() (result Result, _ error) {
-		if err := checkNotServed(options.Directory); err != nil {
+		if err := CheckNotServed(options.Directory); err != nil {
 			return result, err
 		}
 		return open(options)

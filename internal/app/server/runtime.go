@@ -1,16 +1,19 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
 	"meshdb/internal/app/node"
+	"meshdb/internal/base/concurrent"
 )
 
 // A serving node announces its address in runtimeFileName. The file alone proves nothing: a copy of the
@@ -78,7 +81,20 @@ func findRuntime(directory string) (*runtimeInfo, error) {
 	return info, nil
 }
 
-func checkNotServed(directory string) error {
+// WaitUntilServed returns once another process serves directory. It fails if none does within lockTimeout.
+func WaitUntilServed(ctx context.Context, directory string) error {
+	for start := time.Now(); time.Since(start) < lockTimeout; {
+		if info, err := findRuntime(directory); err != nil || info != nil {
+			return err
+		} else if err := concurrent.Sleep(ctx, lockRetryInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("no node is serving %s after %s", directory, lockTimeout)
+}
+
+// CheckNotServed fails if a node is serving directory.
+func CheckNotServed(directory string) error {
 	info, err := findRuntime(directory)
 	if err != nil || info == nil {
 		return err

@@ -40,7 +40,7 @@ func Serve(ctx context.Context, options Options) error {
 		return err
 	}
 	// The ports of a node that is already running would be reported as the cause otherwise.
-	if err := checkNotServed(options.Node.Directory); err != nil {
+	if err := CheckNotServed(options.Node.Directory); err != nil {
 		return err
 	}
 	listeners, err := openListeners(options)
