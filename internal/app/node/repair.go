@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
@@ -18,6 +20,7 @@ import (
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 	"meshdb/internal/sync/readiness"
+	"meshdb/internal/sync/scopelink"
 )
 
 // keptDirectoryName is the entry of a data directory that holds the stores which Repair has replaced.
@@ -107,7 +110,7 @@ func (r *nodeRepair) repairStore() error {
 		Store: r.storeOptions, KeptDirectory: filepath.Join(r.branches.KeptDirectory, storeDirectoryName), IsOffline: r.IsOffline, BranchStores: branchStores,
 	}
 	if r.PeerAddress != "" {
-		options.Sync = r.syncWithPeer
+		options.Sync, options.QueryHeld = r.syncWithPeer, r.queryHeld
 	}
 	replacement, err := repair.Prepare(r.ctx, options)
 	if replacement == nil {
@@ -189,4 +192,20 @@ func (r *nodeRepair) syncWithPeer(target *store.Store) error {
 	}
 	_, err = network.Sync(r.ctx, r.PeerAddress, nil)
 	return errors.Join(err, network.Close())
+}
+
+// queryHeld connects with an empty store, because the damaged one may not open.
+func (r *nodeRepair) queryHeld(epochs []causal.Epoch) (held scopelink.HeldCommits, err error) {
+	options := r.storeOptions
+	options.Directory, options.FileSystem = storeDirectoryName, vfs.NewMem()
+	empty, err := store.Open(options)
+	if err != nil {
+		return held, err
+	}
+	network, err := peer.Start(peer.Options{Store: empty, Identity: r.identity, Version: GetVersion(), IsTemporary: true})
+	if err == nil {
+		held, err = network.QueryHeld(r.ctx, r.PeerAddress, epochs)
+		err = errors.Join(err, network.Close())
+	}
+	return held, errors.Join(err, empty.Close())
 }

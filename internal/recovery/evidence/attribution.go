@@ -33,7 +33,9 @@ func (e *Evidence) AttributeEpochs() {
 func (e *Evidence) IsOwnUnsentEpoch(epoch causal.Epoch) bool {
 	known := e.Epochs[epoch]
 	record := e.held[epoch]
-	if e.mayBePrunedUnsent(epoch) {
+	if e.ScopeBase != nil {
+		return e.IsOwnEpoch(epoch) && known.confirmedSequence <= record.Last
+	} else if e.mayBePrunedUnsent(epoch) {
 		return false
 	} else if e.HasPeer && (known.Record.Node == e.Node || record.Node == e.Node) {
 		return true
@@ -41,9 +43,17 @@ func (e *Evidence) IsOwnUnsentEpoch(epoch causal.Epoch) bool {
 	return known.isWrittenHere || known.isOnOwnPath && (e.HasPeer || !e.HasNewBase)
 }
 
+// IsOwnEpoch reports whether the files show that this node wrote epoch.
+func (e *Evidence) IsOwnEpoch(epoch causal.Epoch) bool {
+	known := e.findEpoch(epoch)
+	return known.Record.Node == e.Node || known.isWrittenHere || known.isOnOwnPath
+}
+
 // GetLastHeldElsewhere returns the last sequence number of an epoch that another node is known to hold.
 func (e *Evidence) GetLastHeldElsewhere(epoch causal.Epoch) uint64 {
 	switch known := e.findEpoch(epoch); {
+	case e.ScopeBase != nil: // the server that confirmed a commit can be the one that has lost it
+		return 0
 	case known.isWrittenHere && !e.IsBranch: // or by a revoked member, whose commits no other node has confirmed
 		return known.confirmedSequence
 	case known.isOfOtherStore, known.Record.Node != "" && known.Record.Node != e.Node:

@@ -28,6 +28,8 @@ type Evidence struct {
 	Commits map[causal.Dot]*Commit
 	// CommitCount is how many commits the damaged store has held, at least.
 	CommitCount uint64
+	// ScopeBase is nil unless the store is scoped. It has commits that the target includes, although its graph can lack them.
+	ScopeBase causal.Coverage
 	// The format versions are zero if they are unreadable.
 	InitialFormatVersion, FormatVersion uint64
 
@@ -46,6 +48,11 @@ func (e *Evidence) SetHeld(records []causal.EpochRecord) {
 	e.held = make(causal.Records, len(records))
 	for _, record := range records {
 		e.held[record.Epoch] = record
+	}
+	for epoch, last := range e.ScopeBase {
+		if e.held[epoch].Last == 0 {
+			e.held[epoch] = causal.EpochRecord{Epoch: epoch, Last: last}
+		}
 	}
 	maps.DeleteFunc(e.Commits, func(dot causal.Dot, _ *Commit) bool { return e.IsHeld(dot) })
 }

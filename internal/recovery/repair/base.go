@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/recovery/evidence"
@@ -113,7 +114,9 @@ func (r *storeRepair) isBasedOnReplacedCommit() bool {
 func (r *storeRepair) restoreLocalValues() error {
 	entries, err := evidence.LoadLocalValues(r.ctx, r.damaged)
 	for key, entry := range entries {
-		err = errors.Join(err, r.target.SetLocal(key, entry.Value, false))
+		if !r.Store.IsScoped || !strings.HasPrefix(key, "scope/") { // those describe the old base
+			err = errors.Join(err, r.target.SetLocal(key, entry.Value, false))
+		}
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (r *logRestoration) restoreCommits(branchStores []damage.Directory) error {
 
 // applyCommits applies the commits of source whose dependencies the target has, and passes the others to visitRejected.
 func (r *logRestoration) applyCommits(source damage.Directory, visitRejected func(*commit.Commit)) error {
-	before := r.target.getCoverage()
+	before := r.evidence.GetHeldCoverage()
 	entries, err := evidence.LoadLogEntries(r.ctx, source, func(stored causal.Range) bool { return stored.Last > before[stored.Epoch] })
 	if err != nil {
 		return err

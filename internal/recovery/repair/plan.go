@@ -67,15 +67,15 @@ func (p *plan) classifyMissingCommits() {
 			p.unsent = appendRange(p.unsent, epoch, first, known.LastSequence)
 			hasUnattributedEpoch = hasUnattributedEpoch || p.branch == nil && !p.evidence.IsOwnUnsentEpoch(epoch)
 			// Only its record names the epoch that this one continues.
-			p.mayOmitLostCommits = p.mayOmitLostCommits || known.Record.Node == "" && !isEveryCommitNamed
+			p.mayOmitLostCommits = p.mayOmitLostCommits || known.Record.Node == "" && !isEveryCommitNamed && p.evidence.ScopeBase == nil
 		}
 	}
 	// This node's own commits are all known, unless mayOmitLostCommits is set.
-	if p.branch == nil && !p.mayOmitLostCommits {
+	if p.branch == nil && !p.mayOmitLostCommits && p.evidence.ScopeBase == nil {
 		p.unnamedReceivedCommitCount = p.evidence.CountUnnamedCommits(held)
 	}
 	lacksCommits := len(p.heldElsewhere) > 0 || p.branch != nil && p.branch.IsNodeIncomplete || hasUnattributedEpoch
-	p.needsPeer = lacksCommits && len(p.salvaged) > 0
+	p.needsPeer = lacksCommits && (len(p.salvaged) > 0 || p.evidence.ScopeBase != nil)
 }
 
 // translateDot returns the target's commit for a commit of the damaged store, or the zero Dot if it has none. A

@@ -24,6 +24,7 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/scopelink"
 )
 
 // ErrNeedsPeer reports unsent edits that build on commits which only other nodes hold. Nothing was changed.
@@ -37,6 +38,8 @@ type Options struct {
 	KeptDirectory string
 	// Sync, if not nil, syncs the replacement with a peer.
 	Sync func(*store.Store) error
+	// QueryHeld asks that peer which commits of epochs it holds. A scoped store needs it with Sync.
+	QueryHeld func(epochs []causal.Epoch) (scopelink.HeldCommits, error)
 	// IsOffline continues instead of failing with ErrNeedsPeer.
 	IsOffline bool
 	// BranchStores are those of the node's branches, whose logs have copies of its commits.
@@ -84,6 +87,9 @@ type storeRepair struct {
 	report   Report
 	// nodeHistory is that of a branch's node; see historyKey.
 	nodeHistory Report
+	// These are set for a scoped store.
+	lostRows               lostRows
+	mayOtherServerHoldMore bool
 }
 
 // Prepare checks a store. It returns a replacement, or nil if the store needs none.
@@ -112,13 +118,19 @@ func (r *storeRepair) buildReplacement() (err error) {
 		}
 	}
 	isUsable, err := r.openClone()
-	if err != nil || len(r.report.Problems) == 0 {
+	if err == nil && r.Store.IsScoped {
+		return r.buildScopedReplacement(isUsable)
+	} else if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
 	steps := []func() error{r.scanEpochs, r.syncWithPeer, r.restoreLogAndHistory, r.salvageCommits, r.restoreLocalTables, r.saveHistory, r.finishTarget}
 	if r.evidence.HasNewBase = !isUsable; !isUsable {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}
+	return runSteps(steps)
+}
+
+func runSteps(steps []func() error) error {
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
 			return err
@@ -144,7 +156,7 @@ func (r *storeRepair) restoreLogAndHistory() error {
 	}
 	r.report.RestoredCommitCount = log.appliedCount
 	hasSkippedCommits := slices.ContainsFunc(r.target.GetGraph().ListRecords(), func(record causal.EpochRecord) bool { return record.Pruned > 0 })
-	if r.Branch != nil || !r.evidence.HasNewBase || !hasSkippedCommits {
+	if r.Branch != nil || r.Store.IsScoped || !r.evidence.HasNewBase || !hasSkippedCommits {
 		return nil
 	}
 	kept := log.listKeptCommits()
@@ -164,10 +176,15 @@ func (r *storeRepair) salvageCommits() error {
 		return err
 	}
 	r.evidence.AttributeEpochs()
+	if r.Store.IsScoped {
+		if err := r.restrictForeignCommits(); err != nil {
+			return err
+		}
+	}
 	planned, err := makePlan(planInput{r.evidence, r.Branch, r.nodeHistory, r.report.MayOmitLostCommits})
 	if err != nil {
 		return err
-	} else if planned.needsPeer && !r.IsOffline {
+	} else if planned.needsPeer && !r.IsOffline && (!r.Store.IsScoped || r.mayOtherServerHoldMore) {
 		return ErrNeedsPeer
 	}
 	if err := applyPlan(planned, r.target, &r.report); err != nil || r.Branch != nil {

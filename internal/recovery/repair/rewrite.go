@@ -203,6 +203,9 @@ func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Opera
 func (r *rewriter) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Record) commit.Reference {
 	translated := reference
 	translated.ID.Dot = r.translateDot(reference.ID.Dot)
+	if salvaged := findSalvagedVersion(stored, reference); salvaged != nil && r.evidence.ScopeBase != nil && !r.evidence.IsHeld(reference.ID.Dot) && !r.evidence.IsOwnEpoch(reference.ID.Dot.Epoch) {
+		return salvaged.GetReference()
+	}
 	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.Operations[row] != nil {
 		original := merged.Operations[row].Writes[reference]
 		for _, version := range stored.GetRegister(reference.Column) {

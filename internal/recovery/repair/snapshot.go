@@ -30,7 +30,7 @@ func (r *rewriter) addSnapshotSetting(settings []commit.Setting, salvaged *salva
 func (r *rewriter) translateHeads(heads []causal.Dot) causal.Coverage {
 	translated := causal.Coverage{}
 	for _, head := range heads {
-		for !r.target.GetGraph().Covers(head) && r.salvaged[head] == nil {
+		for !r.target.GetGraph().Covers(head) && !r.evidence.IsHeld(head) && r.salvaged[head] == nil {
 			head = r.evidence.FindPredecessor(head)
 		}
 		salvaged := r.salvaged[head]

@@ -1,14 +1,17 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/scopelink"
+	"meshdb/internal/sync/transport"
 )
 
 // This file runs procedures on a connected peer.
@@ -16,6 +19,8 @@ import (
 const (
 	// procedureFetchRow takes a scopelink.FetchRequest from a scoped node.
 	procedureFetchRow = "fetch_row"
+	// procedureFindHeld takes a list of epochs from a scoped node.
+	procedureFindHeld = "find_held"
 	// procedureUnwrapKey takes the envelope of a sealed copy from a full node.
 	procedureUnwrapKey = "unwrap_key"
 
@@ -77,8 +82,13 @@ func (n *Network) receiveCallLocked(c *connection, call *replication.Call) {
 
 func (n *Network) runProcedure(c *connection, call *replication.Call) ([]byte, error) {
 	var request scopelink.FetchRequest
+	var epochs []causal.Epoch
 	switch {
 	case n.identity.IsScoped():
+	case call.Procedure == procedureFindHeld && json.Unmarshal(call.Argument, &epochs) == nil:
+		held, err := n.scopeReplica.FindHeldCommits(epochs)
+		encoded, _ := json.Marshal(held) // cannot fail
+		return encoded, err
 	case call.Procedure == procedureUnwrapKey && !c.isPeerScoped():
 		return n.scopeReplica.UnwrapKey(call.Argument)
 	case call.Procedure == procedureFetchRow && c.isPeerScoped() && json.Unmarshal(call.Argument, &request) == nil:
@@ -95,6 +105,36 @@ func (n *Network) listFullPeersLocked() (connections []*connection) {
 		}
 	}
 	return connections
+}
+
+// QueryHeld asks the full node at address which commits of epochs it holds.
+func (n *Network) QueryHeld(ctx context.Context, address string, epochs []causal.Epoch) (held scopelink.HeldCommits, _ error) {
+	opened, err := transport.DialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
+	if err != nil {
+		return held, err
+	} else if leaf := opened.Peer.GetLeaf(); leaf.IsScoped {
+		opened.Close()
+		return held, fmt.Errorf("%s is a scoped node; name a server", leaf.Name)
+	}
+	c, err := n.startConnection(&connection{Channel: opened, address: address, isOutbound: true, isForCalls: true})
+	if err != nil {
+		return held, err
+	}
+	defer n.disconnect(c, errLinkReplaced)
+	var linkErr error
+	err = n.waitUntil(ctx, func() bool {
+		linkErr = c.link.GetError()
+		return linkErr != nil || c.link.IsCompared()
+	})
+	if err != nil || linkErr != nil {
+		return held, cmp.Or(err, linkErr)
+	}
+	argument, _ := json.Marshal(epochs) // cannot fail
+	result, err := n.callPeer(ctx, c, procedureFindHeld, argument)
+	if err == nil {
+		err = json.Unmarshal(result, &held)
+	}
+	return held, err
 }
 
 // FetchRow makes a connected full node pin a root row to this node's scope, and returns once the row is shown here.

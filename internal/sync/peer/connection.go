@@ -26,6 +26,8 @@ type connection struct {
 	member     string
 	address    string
 	isOutbound bool
+	// isForCalls is set on a connection on which a scoped node downloads nothing.
+	isForCalls bool
 	// waitsForHistory and greetedAtMillis are fields of the greeting that this node sends.
 	waitsForHistory bool
 	greetedAtMillis int64

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
 )
 
@@ -14,7 +15,10 @@ func (n *Network) updateLossLocked() {
 	isUnaccepted := func(dot causal.Dot) bool { return !slices.Contains(n.GetReadiness().AcceptedCommits, dot) }
 	for link, c := range n.connections {
 		if !c.isLossRecorded && (link.IsBaseOutdated() || slices.ContainsFunc(link.ListLost(), isUnaccepted)) {
-			c.isLossRecorded = true
+			if c.isLossRecorded = true; c.isPeerScoped() && !n.identity.IsScoped() && !n.hasOtherFullNodeLocked() {
+				n.reportPermanentLossLocked(c.member)
+				continue
+			}
 			n.applyReadinessEventLocked(readiness.LossReported{Member: c.member, Commits: link.ListLost(), At: n.getWallTime()})
 		}
 	}
@@ -24,6 +28,18 @@ func (n *Network) updateLossLocked() {
 		}
 	}
 	n.endLossIfRecoveredLocked()
+}
+
+func (n *Network) hasOtherFullNodeLocked() bool {
+	return len(n.enforced.ListFullNodeKeys(func(other *membership.Certificate) bool { return other.Name != n.identity.GetName() })) > 0
+}
+
+// reportPermanentLossLocked takes the place of a Loss that nothing could end, since the only full node seals no commits.
+func (n *Network) reportPermanentLossLocked(member string) {
+	n.logger.Warn("this node has lost commits that no other holds; run `meshdb repair --peer` on the scoped node", "member", member)
+	if n.handleLoss != nil {
+		n.handleLoss()
+	}
 }
 
 // recordCatchUpLocked applies event with the current membership. While that is unreadable, no member is a witness.

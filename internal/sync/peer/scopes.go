@@ -54,7 +54,7 @@ func (n *Network) isUploadOnlyLocked(c *connection) bool {
 
 // enforceScopeLocked tells the link of c what it may transfer.
 func (n *Network) enforceScopeLocked(c *connection) {
-	c.link.SetUploadOnly(n.isUploadOnlyLocked(c))
+	c.link.SetUploadOnly(c.isForCalls || n.isUploadOnlyLocked(c))
 	if c.isPeerScoped() {
 		_, refusal := n.GetScopes().FindAssignment(n.enforced, c.member)
 		c.link.SetScopeRefusal(refusal)

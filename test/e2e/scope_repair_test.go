@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRepairRewritesScopedEditsAfterTheOnlyServerIsRestored(t *testing.T) {
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema)
+	laptop, other := c.joinScoped("laptop", "east", east), c.joinScoped("other", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	east.startServer().runSQL("INSERT INTO patients VALUES (5, 1, 'c5', 'e'); INSERT INTO visits VALUES (50, 5, 'server'), (51, 5, 'deleted'), (52, 5, 'server')")
+	laptop.runSQL("INSERT INTO visits VALUES (11, 1, 'uploaded')")
+	laptop.syncWith(east)
+	east.runSQL("DELETE FROM visits WHERE id = 51")
+	laptop.syncWith(east)
+	other.syncWith(east)
+	laptop.runSQL("UPDATE visits SET note = 'laptop' WHERE id IN (10, 50); DELETE FROM visits WHERE id = 20")
+	other.runSQL("INSERT INTO visits VALUES (53, 5, 'other'); UPDATE visits SET note = 'other' WHERE id = 52")
+
+	east.replaceDirectory(image.Directory)
+	east.startServer()
+	laptop.requireFailure("repair --peer", "sync", "--peer", east.SyncAddress)
+	for _, repaired := range []testNode{laptop, other} {
+		require.Contains(t, repaired.runCommand("repair", "--peer", east.SyncAddress), "commits that the servers have lost")
+		repaired.requireScopeOf(east)
+	}
+	require.Equal(t, "10|laptop; 11|uploaded; 30|v; 40|v; 50|laptop; 52|other; 53|other", east.runSQL(listVisits))
+	require.Empty(t, east.runSQL("SELECT kind, row_key FROM mesh_conflicts"))
+}
+
+func TestRepairOfAScopedNodeKeepsItsCommitIDs(t *testing.T) {
+	c, east, west := newScopedCluster(t)
+	laptop := c.joinScoped("laptop", "east", east)
+	c.requireConverged(east, west)
+	west.stop()
+	east.runSQL("INSERT INTO visits VALUES (11, 1, 'server')")
+	laptop.syncWith(east)
+	require.Contains(t, laptop.runCommand("repair", "--peer", east.SyncAddress), "Found no damage")
+	unsent := laptop.commitSQL("UPDATE visits SET note = 'laptop'")
+	east.runSQL("UPDATE patients SET clinic = 2 WHERE id = 2")
+	east.stop()
+	laptop.removeManifests("store")
+	laptop.requireFailure("add --peer", "repair", "--offline")
+	laptop.requireFailure("name another --peer", "repair", "--peer", west.startServer().SyncAddress)
+
+	require.Contains(t, laptop.runCommand("repair", "--peer", east.startServer().SyncAddress), "No edit is lost")
+	require.Equal(t, "1", east.runSQL("SELECT COUNT(*) FROM mesh_commits WHERE id = '"+unsent+"'"))
+	require.Equal(t, "10|laptop; 11|laptop; 20|laptop; 30|v; 40|v", east.runSQL(listVisits))
+	laptop.requireScopeOf(east)
+}
+
+func TestBackupOfAScopedNodeHasItsSealedCopies(t *testing.T) {
+	c, east, west := newScopedCluster(t)
+	laptop, backup := editOnIsolatedServer(c, east, west, func() {}), filepath.Join(t.TempDir(), "backup")
+	laptop.runCommand("backup", backup)
+	laptop.replaceDirectory(backup)
+	laptop.start(west.startServer())
+	west.waitForRows(listVisits, visitsAfterIsolation)
+}
