@@ -5,7 +5,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
-.PHONY: build install demo test known-bugs lint release
+.PHONY: build install demo test test-short known-bugs lint release
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -23,6 +23,10 @@ test: export GORACE += clear_shadow_mmap_threshold=1073741824
 # The timeout is for each package, on a machine with two cores.
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...
+
+# For use while editing. It omits the tests that start processes, and by their names those that try many seeds or every crash point.
+test-short:
+	go test -skip 'Histories|Random|PowerLoss|AtAny|DeliveryOrder|IOErrors|FlippedBit|FromItsSeed|Regressions|IntentCases|NeverChangeTheResult|WhatMergeDelivers|LossOfAnyServer' $(TESTFLAGS) ./cmd/... ./internal/...
 
 # The scripts measure memory and time, so they run without the race detector and apart from the other tests.
 known-bugs:

@@ -45,6 +45,7 @@ func deleteDuplicateOnBranch(t *testing.T, manager testManager, name, key string
 }
 
 func TestMergedResolutionConflictsWithRemovalOfKeptRow(t *testing.T) {
+	t.Parallel()
 	for name, remove := range map[string]func(*testing.T, *storetest.Node){
 		"deletion":    func(_ *testing.T, node *storetest.Node) { deleteRow(node, "patients", 1) },
 		"replacement": func(_ *testing.T, node *storetest.Node) { ht.Replace(node, "patients", 1, "other") },
@@ -209,6 +210,7 @@ func describeSchema(t *testing.T, node *storetest.Node) (statements []string) {
 
 // TestMergeOmitsSchemaChangesThatCancelOut runs ddl on the node, and on a branch that then undoes it.
 func TestMergeOmitsSchemaChangesThatCancelOut(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		ddl string
 		// opposite is empty for a revert.
@@ -327,6 +329,7 @@ func TestRevertKeepsMergedValueThatHadLostHidden(t *testing.T) {
 }
 
 func TestRestoreShowsEditThatMergeOrRevertMadeToDeletedRow(t *testing.T) {
+	t.Parallel()
 	for _, isRevert := range []bool{false, true} {
 		for _, isEditedSince := range []bool{false, true} {
 			runWithAndWithoutRefresh(t, fmt.Sprintf("isRevert=%t,isEditedSince=%t", isRevert, isEditedSince), func(t *testing.T, refresh func(testManager)) {

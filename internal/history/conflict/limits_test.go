@@ -17,6 +17,7 @@ import (
 // A deletion leaves the losing writes of a group, and a restore repeats them. Each round may add a version
 // for each distinct write, and must keep both writes whole.
 func TestVersionsOfAGroupGrowLinearly(t *testing.T) {
+	t.Parallel()
 	const roundCount, distinctWriteCount = 12, 2
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

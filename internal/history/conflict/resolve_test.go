@@ -35,6 +35,7 @@ func findVersion(t *testing.T, open conflict.Conflict, expected any) string {
 
 // Every action either closes a conflict, and then its revert reopens it, or is refused without a commit.
 func TestEveryActionOnEveryKind(t *testing.T) {
+	t.Parallel()
 	allowed := map[string][]conflict.Action{
 		"update": {"keep", "choose", "combine", "delete"}, "delete": {"keep", "restore", "delete"}, "foreign_key": {"restore", "delete"},
 		"unique": {"delete"}, "check": {"delete"}, "schema": {"keep", "restore", "delete"},

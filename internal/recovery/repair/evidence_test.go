@@ -44,6 +44,7 @@ func damageLog(t *testing.T, disk vfs.FS, kind damagetest.Kind, text string) {
 }
 
 func TestUpgradeOfDamagedRowsIsCorrectedOrRepairable(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []damagetest.Kind{damagetest.FlipBit, damagetest.ZeroSector} {
 		t.Run(string(kind), func(t *testing.T) {
 			f := newFixture(t)
@@ -70,6 +71,7 @@ func TestUpgradeOfDamagedRowsIsCorrectedOrRepairable(t *testing.T) {
 }
 
 func TestLostCommitsAreListedAfterAFailedStart(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	disk := damagetest.CloneDisk(f.laptop.Disk)
 	damageLog(t, disk, damagetest.Truncate, "logged-update-11-")
@@ -98,6 +100,7 @@ func TestLossOfAWholeEpochAdmitsUnknownLosses(t *testing.T) {
 }
 
 func TestCommitOfAnotherNodeIsNeverRewritten(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"offline", "peer"} {
 		t.Run(mode, func(t *testing.T) {
 			f := newFixture(t)
@@ -185,6 +188,7 @@ func TestWritesToALostColumnAreReported(t *testing.T) {
 }
 
 func TestConfirmedCommitsAreNotRewrittenAfterACompaction(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.laptop.Restart()
 	f.server.Pull(f.laptop)
@@ -249,6 +253,7 @@ func TestUnreadableEpochRecordAdmitsNoLossIfEveryCommitIsNamed(t *testing.T) {
 }
 
 func TestLostWatermarkAdmitsUnknownLossesAfterAFailedStart(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	disk := f.getStoppedDisk()
 	for _, path := range damagetest.ListFiles(t, disk, "store") {
@@ -358,6 +363,7 @@ func TestLostEndOfALogWithoutWatermarkAdmitsUnknownLosses(t *testing.T) {
 }
 
 func TestSecondRepairReportsTheUnsentCommitsThatTheFirstRestored(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	disk := f.getStoppedDisk()
 	removeFiles := func(isRemoved func(path string) bool) {
@@ -491,6 +497,7 @@ func TestCheckpointFollowsAStartThatHadNoLogToFlush(t *testing.T) {
 }
 
 func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	padding := " COMMENT '" + strings.Repeat("x", 600) + "'"
 	for name, testCase := range map[string]struct {
 		lost, drop, creation string

@@ -37,6 +37,7 @@ func damageContent(t *testing.T, disk *vfs.MemFS, content []byte, canOpen bool) 
 }
 
 func TestRepairFillsHistoryThatIsPendingOnThePeer(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ hasRowHistory, canOpen bool }{"log": {true, true}, "row history": {false, true}, "no manifest": {false, false}} {
 		t.Run(name, func(t *testing.T) {
 			deferEveryLog := func(options *store.Options) { options.MinDeferredWeight = 1 }
@@ -75,6 +76,7 @@ func TestRepairFillsHistoryThatIsPendingOnThePeer(t *testing.T) {
 }
 
 func TestRewrittenCommitKeepsTheValuesThatThePeerHasCollected(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		dose       string
 		isDeletion bool
@@ -119,6 +121,7 @@ func TestRewrittenCommitKeepsTheValuesThatThePeerHasCollected(t *testing.T) {
 }
 
 func TestRestoreIsRefusedWithoutTheHistoryOfAnUnreadableChild(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		action, keyType    string
 		canOpen, isExpired bool

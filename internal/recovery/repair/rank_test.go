@@ -15,6 +15,7 @@ import (
 )
 
 func TestRewrittenCommitRanksAsItsOriginal(t *testing.T) {
+	t.Parallel()
 	setDose := func(node *storetest.Node, id int, dose string) {
 		node.Write(func(writer *storetest.Writer) { writer.Update("doses", id, "dose", dose) })
 	}
@@ -75,6 +76,7 @@ func TestRewrittenCommitRanksAsItsOriginal(t *testing.T) {
 
 // The server has received a commit that the laptop's repair makes again, and has changed its row since.
 func TestRewrittenCommitYieldsToWhatFollowedItsOriginal(t *testing.T) {
+	t.Parallel()
 	update := func(writer *storetest.Writer) { writer.Update("doses", 2, "dose", "mistake") }
 	deletion := func(writer *storetest.Writer) { writer.Remove("doses", 2) }
 	for name, testCase := range map[string]struct {

@@ -35,6 +35,7 @@ func listHistoryValues(t *testing.T, node *storetest.Node, id int) (values []str
 }
 
 func TestRepairKeepsTheHistoryThatThePeerHasCollected(t *testing.T) {
+	t.Parallel()
 	t.Run("unreadable value", func(t *testing.T) { checkRepairedHistory(t, true, 1) })
 	t.Run("two repairs", func(t *testing.T) { checkRepairedHistory(t, true, 2) })
 	t.Run("no manifest", func(t *testing.T) { checkRepairedHistory(t, false, 1) })

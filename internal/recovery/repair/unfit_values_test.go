@@ -12,6 +12,7 @@ import (
 )
 
 func TestValueOfALostTypeOpensAConflict(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		columns, retype, laterChange string
 		values                       []any

@@ -151,6 +151,7 @@ func TestRevokeReportsTheAccessThatRemains(t *testing.T) {
 
 // Either order on the clock must give the same grants.
 func TestConcurrentGrantsAndRevocations(t *testing.T) {
+	t.Parallel()
 	const grantSelect, revokeSelect, recreate = "GRANT SELECT ON main.* TO ada;", "REVOKE SELECT ON main.* FROM ada;", "DROP USER ada; CREATE USER ada;"
 	const revokeAll = "REVOKE ALL, GRANT OPTION FROM ada;"
 	for _, testCase := range []struct {

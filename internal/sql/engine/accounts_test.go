@@ -130,6 +130,7 @@ func TestAccountCannotChangeAnotherPassword(t *testing.T) {
 }
 
 func TestConcurrentCredentialsOpenAConflict(t *testing.T) {
+	t.Parallel()
 	const rotate = "ALTER USER ada IDENTIFIED BY 'secret';"
 	for _, testCase := range []struct {
 		serverScript, laptopScript, conflictAccount string

@@ -96,6 +96,7 @@ func formatGrant(privilege string) string {
 }
 
 func TestStatementsNeedExactlyTheirPrivileges(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range privilegeCases {
 		t.Run(testCase.script, func(t *testing.T) {
 			node := newTestNode(t)

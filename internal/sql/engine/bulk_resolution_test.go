@@ -15,6 +15,7 @@ const (
 )
 
 func TestBulkResolutionRefusesALaterVersionOfAnUnshownConflict(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name, first, later, action string
 		isOfThirdNode              bool
@@ -68,6 +69,7 @@ func TestBulkResolutionAcceptsNewConflictsOnceTheyAreCounted(t *testing.T) {
 }
 
 func TestBulkResolutionRefusesAReplacedVersionWithoutItsHistory(t *testing.T) {
+	t.Parallel()
 	const setAmounts, replaceAmount = "UPDATE stock SET amount = 2", "UPDATE stock SET amount = 777 WHERE id = 3"
 	for _, test := range []struct{ kind, setup, first, second, later string }{
 		{"update", "", "UPDATE stock SET amount = 1", setAmounts, replaceAmount},

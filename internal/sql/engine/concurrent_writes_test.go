@@ -18,6 +18,7 @@ func mergeScripts(t *testing.T, setup, left, right string) (node, peer *testNode
 }
 
 func TestEqualWritesConflictOnlyIfComputedFromTheCell(t *testing.T) {
+	t.Parallel()
 	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT, highest INT COMMENT 'mesh:merge=max'); INSERT INTO t VALUES (1, 10, 10, 1);
 		CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (1, 3);
 		CREATE TABLE orders (id INT PRIMARY KEY, n INT);

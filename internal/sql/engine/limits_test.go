@@ -22,6 +22,7 @@ func joinTerms(termCount int, pattern, separator string) string {
 }
 
 func TestOversizedStatementsAreRefused(t *testing.T) {
+	t.Parallel()
 	node := newTestNode(t)
 	node.root.execute(accountsTable)
 	for statement, number := range map[string]int{
@@ -149,6 +150,7 @@ func TestKillEndsFunctionsOverRowsInMemory(t *testing.T) {
 }
 
 func TestKillEndsOneLongEvaluation(t *testing.T) {
+	t.Parallel()
 	for name, call := range map[string]string{
 		"LIKE":                 "REPEAT('a', 3000000) LIKE CONCAT('%', REPEAT('a', 100000), GET_LOCK('started', 0))",
 		"REGEXP":               "REPEAT('a', 30000000) REGEXP CONCAT('(a{1,30}){1,30}', GET_LOCK('started', 0))",
@@ -170,6 +172,7 @@ func TestKillEndsOneLongEvaluation(t *testing.T) {
 }
 
 func TestKillEndsEvaluationOfStoredExpression(t *testing.T) {
+	t.Parallel()
 	const slowText = "CONCAT('[', REPEAT('1,', 400000), GET_LOCK('started', 0), ']')"
 	for _, declaration := range []string{
 		"CHECK (note NOT LIKE CONCAT('%', LEFT(RIGHT(note, 400001), 400000), 'x'))",

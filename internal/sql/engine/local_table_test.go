@@ -117,6 +117,7 @@ func TestLocalTableInDefinitionsTriggersAndBranches(t *testing.T) {
 
 // The replicated table mirror gets the same statements as cache.
 func TestLocalTableMatchesReplicatedOneUnderRandomOperations(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var duringMerge func()

@@ -130,6 +130,7 @@ func TestPreparedStatementRunsInTheDatabaseOfItsPreparation(t *testing.T) {
 }
 
 func TestPreparedStatementsAreLimited(t *testing.T) {
+	t.Parallel()
 	client := connectPacketClient(t, newTestNode(t))
 	for range MaxPreparedStatementCount {
 		require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComPrepare, []byte("COMMIT"))[0])

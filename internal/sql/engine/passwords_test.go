@@ -21,6 +21,7 @@ func TestNewPasswordsAreSalted(t *testing.T) {
 }
 
 func TestSaltedPasswordLogsInWithAndWithoutTLS(t *testing.T) {
+	t.Parallel()
 	for _, parameters := range []string{"tls=false", "tls=skip-verify"} {
 		node := newTestNode(t)
 		node.root.execute(`CREATE USER ada IDENTIFIED BY 'longer than the nonce of 20 bytes', bob IDENTIFIED WITH mysql_native_password BY 'native';

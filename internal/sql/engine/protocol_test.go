@@ -95,6 +95,7 @@ func TestRemoteClientNeedsTLS(t *testing.T) {
 }
 
 func TestLimitsAreRefusedClearly(t *testing.T) {
+	t.Parallel()
 	node := newTestNode(t)
 	address := node.listen()
 	pool := node.connect(address, RootAccount, testPassword, "maxAllowedPacket=200000000")

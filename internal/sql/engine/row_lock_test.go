@@ -196,6 +196,7 @@ func (w lockWorkload) runTransaction(isRepeatable bool) {
 }
 
 func TestConcurrentTransactionsKeepInvariants(t *testing.T) {
+	t.Parallel()
 	const clientCount, transactionCount = 8, 120
 	for seed := range *lockSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

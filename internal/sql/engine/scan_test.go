@@ -98,6 +98,7 @@ var scanningQueries = []string{
 }
 
 func TestQueriesOfFewRowsNeitherScanNorSort(t *testing.T) {
+	t.Parallel()
 	session := newScanSession(t)
 	for _, query := range indexedQueries {
 		require.NotRegexp(t, `─ Table\s*\n|MergeJoin|TopN|Sort`, strings.Join(session.execute("EXPLAIN PLAN "+query), "\n"), query)
@@ -139,6 +140,7 @@ func TestExistsOfAggregateIsAlwaysTrue(t *testing.T) {
 
 // TestFilterMatchesProjectedCondition relies on a select list being evaluated by go-mysql-server's own comparisons.
 func TestFilterMatchesProjectedCondition(t *testing.T) {
+	t.Parallel()
 	session, _ := newSessionPair(t, `CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, u BIGINT UNSIGNED, f DOUBLE, d DECIMAL(4,1), s TEXT, e DATE, w DATETIME(3));
 		INSERT INTO t VALUES (1, -1, 0, -1, -1, '', '2024-01-01', '2024-01-01'), (2, 2, 2, 1.5, 1.5, 'é', '2024-01-02', '2024-01-01 00:00:00.5'),
 			(3, 127, 18446744073709551615, 2, 2, 'z', '1999-12-31', '2025-01-01'), (4, NULL, NULL, NULL, NULL, NULL, NULL, NULL)`)

@@ -43,6 +43,7 @@ func TestDistinctOfIndexedColumnsMatchesTableScan(t *testing.T) {
 }
 
 func TestDisjunctionWithRangeUsesIndexes(t *testing.T) {
+	t.Parallel()
 	session := newIndexedCopy(t)
 	for _, condition := range []string{"id < 10 OR many IN (7, 300)", "many > 5 OR id = 0", "many > 380 OR id >= 5 AND id < 9 OR few = 2"} {
 		assert.Contains(t, strings.Join(session.execute("EXPLAIN PLAN SELECT * FROM t WHERE "+condition), ""), "IndexedTableAccess", condition)

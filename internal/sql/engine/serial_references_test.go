@@ -130,6 +130,7 @@ func runSerialHistory(t *testing.T, steps []string) error {
 }
 
 func TestRevertsAndMergesKeepEveryParent(t *testing.T) {
+	t.Parallel()
 	const swapKeys, disableChecks = "UPDATE p SET id = id + 10; UPDATE p SET id = 12 - id", "SET foreign_key_checks = 0"
 	const replaceParent = "REPLACE INTO p VALUES (1, 1, 2)"
 	for name, steps := range map[string][]string{

@@ -26,6 +26,7 @@ var storedExpressions = []string{
 
 // The result of a query is the reference for the same expression in each kind of definition, and in each copy of that.
 func TestStoredExpressionKeepsItsMeaning(t *testing.T) {
+	t.Parallel()
 	node := newTestNode(t)
 	session := node.root
 	session.execute("CREATE TABLE source (" + operandColumns + "); INSERT INTO source " + operandRows)

@@ -153,6 +153,7 @@ func TestColumnDefinitionsNameTheirOrigin(t *testing.T) {
 }
 
 func TestExecutionTakesTheGreatestParameterCounts(t *testing.T) {
+	t.Parallel()
 	client := driverClient{t: t, parameters: "maxAllowedPacket=1000000000"}.connectToNode(newTestNode(t))
 	for count, textLength := range map[int]int{65_528: 1, 65_529: 1, 65_535: 300} { // the last needs two packets
 		arguments := slices.Repeat([]any{strings.Repeat("x", textLength)}, count)

@@ -242,6 +242,7 @@ func TestSealedLogServesAnyRange(t *testing.T) {
 }
 
 func TestSealLogLeavesNewestCommitsUncombined(t *testing.T) {
+	t.Parallel()
 	clinic, _ := newClinicAndLaptop(t)
 	const rowsPerCommit = 400
 	var dots []causal.Dot

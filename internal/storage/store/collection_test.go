@@ -282,6 +282,7 @@ func TestThinnedArrivalsExpireLateButNeverEarly(t *testing.T) {
 }
 
 func TestCollectorCollectsInTheBackground(t *testing.T) {
+	t.Parallel()
 	clinic := newWard(t, "clinic", 1, func(options *store.Options) { options.DisableBackgroundWork = false })
 	deletePatients(clinic, 0, 1)
 	confirmAll(t, clinic)

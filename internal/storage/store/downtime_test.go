@@ -51,6 +51,7 @@ func runLaptopDays(t *testing.T, readWallClock, readServerUptime func(now time.D
 }
 
 func TestConfirmedDowntimeExpiresCommitsButNeverEarly(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	readRealTime := func(now time.Duration) time.Duration { return now }
 	readRandomTime := func(time.Duration) time.Duration { return time.Duration(random.Uint64()) }

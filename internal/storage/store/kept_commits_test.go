@@ -25,6 +25,7 @@ func renamePatient(node *storetest.Node, id int, name string) causal.Dot {
 }
 
 func TestStateSyncKeepsTheCommitsThatItsReceiverHolds(t *testing.T) {
+	t.Parallel()
 	for name, skipHistory := range map[string]func(archive, server *storetest.Node, skipped causal.Dot){
 		"pruned by the sender": func(archive, server *storetest.Node, _ causal.Dot) {
 			confirmAll(t, server)
@@ -187,6 +188,7 @@ func TestRowHistoryHasTheValuesThatASkippedCommitSuperseded(t *testing.T) {
 }
 
 func TestRebuildOfTheLogIndexKeepsTheCommitsBeforeASkippedOne(t *testing.T) {
+	t.Parallel()
 	server := newWard(t, "server", 4, deferEveryLog)
 	kept := renamePatient(server, 0, "kept")
 	archive := newReplica(t, "archive", server)

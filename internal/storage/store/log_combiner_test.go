@@ -63,6 +63,7 @@ func TestRequestsForTheSameCommitsShareOneEncoding(t *testing.T) {
 
 // The log is one entry of 20 commits, and then 22 entries of one.
 func TestRequestsThatDifferAtTheirEndsShareTheRest(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := newClinicAndLaptop(t)
 	var written []causal.Dot
 	for index := range 42 {
@@ -94,6 +95,7 @@ func TestRequestsThatDifferAtTheirEndsShareTheRest(t *testing.T) {
 }
 
 func TestSegmentsEndWherePeersDeparted(t *testing.T) {
+	t.Parallel()
 	clinic, _ := newClinicAndLaptop(t)
 	var written []causal.Dot
 	for range 40 {

@@ -40,6 +40,7 @@ func editManifestChunk(t *testing.T, chunks [][]byte, edit func(*snapshot.Manife
 }
 
 func TestPartThatGrewAfterItsContinuationOmitsNoRow(t *testing.T) {
+	t.Parallel()
 	for _, grownChunkCount := range []int{6, 9, 20} {
 		north, south, laptop := newLateLaptop(t)
 		first := exportRows(laptop, north)
@@ -53,6 +54,7 @@ func TestPartThatGrewAfterItsContinuationOmitsNoRow(t *testing.T) {
 }
 
 func TestRandomlyInterruptedTransfersBringEveryRow(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		north, south, laptop := newLateLaptop(t)
@@ -80,6 +82,7 @@ func TestRandomlyInterruptedTransfersBringEveryRow(t *testing.T) {
 }
 
 func TestJoinRefusesPartsThatDoNotCoverAllRows(t *testing.T) {
+	t.Parallel()
 	lastRow := snapshot.RowPosition{Table: 1<<64 - 1, Key: []byte{0xff}}
 	for name, edit := range map[string]func(*snapshot.Manifest){
 		"continuation of version 2": func(m *snapshot.Manifest) { m.AssumedParts = nil },
@@ -112,6 +115,7 @@ func TestJoinRefusesPartsThatDoNotCoverAllRows(t *testing.T) {
 }
 
 func TestTransferAdvancesWithEveryPart(t *testing.T) {
+	t.Parallel()
 	north, _, laptop := newLateLaptop(t)
 	frameCount := len(exportRows(laptop, north))
 	require.Greater(t, frameCount, snapshot.MaxPartCount+2)
@@ -130,6 +134,7 @@ func TestTransferAdvancesWithEveryPart(t *testing.T) {
 }
 
 func TestRequestListsTheTransferThatItsSenderCanContinue(t *testing.T) {
+	t.Parallel()
 	north, south, laptop := newLateLaptop(t)
 	north.Write(func(w *storetest.Writer) { w.Update("patients", 0, "name", "only on north") })
 	laptop.StageSnapshot(exportRows(laptop, north)[:20])

@@ -50,6 +50,7 @@ func TestNodeThatLacksACommitOfAPartStartsOver(t *testing.T) {
 }
 
 func TestReturningLaptopsShareExports(t *testing.T) {
+	t.Parallel()
 	clinic, laptops := newWard(t, "clinic", 4, useSmallSteps, deferEveryLog), make([]*storetest.Node, 15)
 	updatePatient := func(node *storetest.Node, index int) {
 		node.Write(func(w *storetest.Writer) { w.Update("patients", index%4, "name", fmt.Sprint("name ", index)) })

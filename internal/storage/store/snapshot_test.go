@@ -40,6 +40,7 @@ func TestFirstCopyHasRowsHistoryAndLog(t *testing.T) {
 }
 
 func TestLateLaptopRevivesNoRowAndLosesNoEdit(t *testing.T) {
+	t.Parallel()
 	for _, isRelayed := range []bool{false, true} {
 		t.Run(fmt.Sprint("relayed ", isRelayed), func(t *testing.T) {
 			clinic := newWard(t, "clinic", 200, useSmallSteps)

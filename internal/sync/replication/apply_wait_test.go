@@ -71,6 +71,7 @@ func TestLaptopsThatReturnTogetherShareAMerge(t *testing.T) {
 }
 
 func TestLaptopWithTwoLinksFetchesNothingElseWhileItMergesItsBacklog(t *testing.T) {
+	t.Parallel()
 	const backlogCommitCount = 64
 	f := newFleet(t, 1, 3)
 	laptop := f.nodes[1]

@@ -121,6 +121,7 @@ func TestFaultyLaptopDelaysOnlyItself(t *testing.T) {
 
 // The server's buffer for node 2 fills with commits that depend on one which node 1 fails to deliver.
 func TestStalledLaptopTakesNoReservedCapacity(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 4)
 	f.write(3, 1, 10)
 	dropData(f.link(3, 0, localPath))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestLoadedNodesMergeOncePerAnnouncementAndQuietOnesAtOnce(t *testing.T) {
+	t.Parallel()
 	const nodeCount, loadSeconds, applyDuration = 12, 4, 30 * time.Millisecond
 	f := newFleet(t, 1, nodeCount)
 	writtenAt, applyCount := map[causal.Dot]time.Duration{}, 0

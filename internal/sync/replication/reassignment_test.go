@@ -104,6 +104,7 @@ func newServers(t *testing.T, configure ...func(*store.Options)) (f storeFleet, 
 }
 
 func TestSlowSnapshotMovesToAnotherPeer(t *testing.T) {
+	t.Parallel()
 	for name, interfere := range map[string]func(end *replicationtest.End){
 		"trickle": func(*replicationtest.End) {},
 		"no data": func(end *replicationtest.End) { dropData(end.Peer) },
@@ -173,6 +174,7 @@ func TestPeerWithPendingHistorySendsWhatPrecedesIt(t *testing.T) {
 }
 
 func TestSlowSnapshotsDoNotDelayAnother(t *testing.T) {
+	t.Parallel()
 	f, north, _, _ := newServers(t)
 	for index := range 17 {
 		f.Connect(f.addNode(fmt.Sprint("slow-", index)).driver, north.driver, tricklePath, false)

@@ -142,6 +142,7 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 }
 
 func TestLargeApplyTakesSegmentsThatArriveWhileItDecodes(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 600, 100_000)
 	f.link(0, 1, replicationtest.Path{Delay: time.Millisecond, BytesPerSecond: 200 << 20})
@@ -156,6 +157,7 @@ func TestLargeApplyTakesSegmentsThatArriveWhileItDecodes(t *testing.T) {
 }
 
 func TestSegmentsThatAnApplyDidNotTakeSurviveACut(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 600, 100_000)
 	end := f.link(0, 1, replicationtest.Path{Delay: time.Millisecond, BytesPerSecond: 200 << 20})
@@ -173,6 +175,7 @@ func TestSegmentsThatAnApplyDidNotTakeSurviveACut(t *testing.T) {
 }
 
 func TestSlowResponseIsAppliedEarlyAndThenInLargerBatches(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 3000, 10_000)
 	start := f.Now

@@ -12,6 +12,7 @@ import (
 
 // TestCopyMigrationOrders runs the three steps of a copy migration on two nodes, in each of their 20 orders.
 func TestCopyMigrationOrders(t *testing.T) {
+	t.Parallel()
 	const deleteAll = "DELETE FROM t;"
 	for _, test := range []struct {
 		name, deletion string

@@ -30,6 +30,7 @@ func runIntentHistory(t testing.TB, seed uint64) PathCounts {
 
 // In these histories a resolution or an erasure reaches a hidden row through the conflict of its previous key.
 func TestIntentHistoriesWithSuppressedRows(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1044, 1576, 5449, 5479} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runIntentHistory(t, seed) })
 	}

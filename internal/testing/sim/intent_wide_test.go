@@ -23,6 +23,7 @@ func TestWideIntentHistories(t *testing.T) {
 
 // TestWideIntentRegressions replays histories that showed a bug.
 func TestWideIntentRegressions(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{
 		13202, 14263, 14839, 15638, 22596, 31715, 32905, 33203, 33621, 37139, 37375, 37502, 38678, 40789, 43313, 44886, 45478, 46683, 52947, 53714,
 		72465, 40259, 53476, 72215, 36791, 50817, 53277, 60799, 70519,

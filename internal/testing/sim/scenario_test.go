@@ -26,6 +26,7 @@ import (
 // node is also checked against the reference. Scripts run one at a time, because creating an engine writes
 // global variables of go-mysql-server.
 func TestScenarios(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var current *scenario
 		datadriven.RunTest(t, path, func(_ *testing.T, command *datadriven.TestData) string {
