@@ -29,9 +29,10 @@ func (p *Plan) applyForeignKeys(ctx context.Context) error {
 			deleted[name] = append(deleted[name], parent)
 		}
 	}
-	needed, err := p.findParentsOfUnplannedChildren(ctx)
+	isReplaced := p.findReplacedRows(deleted)
+	needed, err := p.findParentsOfUnplannedChildren(ctx, isReplaced)
 	removals := removalIndex{plan: p, parents: deleted}
-	holders, isReplaced := valueHolders{plan: p}, p.findReplacedRows(deleted)
+	holders := valueHolders{plan: p}
 	for pending := p.selectRows(func(row *plannedRow) bool { return row.isLive || row.isWithheld }); err == nil && len(pending)+len(needed) > 0; {
 		var changed []rowHandle
 		if len(needed) > 0 {
@@ -68,7 +69,7 @@ func (p *Plan) withholdDeletion(row rowHandle) ([]rowHandle, error) {
 }
 
 // findParentsOfUnplannedChildren returns the deleted rows that a shown child outside the change set needs.
-func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context) ([]rowHandle, error) {
+func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context, isReplaced map[rowHandle]bool) ([]rowHandle, error) {
 	found := make([][]rowHandle, len(p.chunks))
 	holders := valueHolders{plan: p}
 	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) (err error) {
@@ -77,7 +78,8 @@ func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context) ([]rowHandle,
 			search := childSearch{plan: p, key: key, holders: &holders}
 			for position := range chunk.records {
 				for _, row := range chunk.records[position].rows {
-					if err == nil && row.wasLive && !row.isLive && search.hasUnplannedChild(&row, &err) {
+					losesChildren := row.wasLive && !row.isLive && (!isReplaced[row.rowHandle] || cascade.RefersToPrimaryKey(key))
+					if err == nil && losesChildren && search.hasUnplannedChild(&row, &err) {
 						found[index] = append(found[index], row.rowHandle)
 					}
 				}

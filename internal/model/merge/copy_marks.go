@@ -221,6 +221,6 @@ func (r *Row) HasDeletedCopy() bool {
 	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.Kind != commit.KindResolution
 	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.isEffectiveDeletion() && !version.HasFlag(FlagDeletesCopy|FlagRowless)
+		return version.isEffectiveDeletion() && !version.HasFlag(FlagDeletesCopy) && (!version.HasFlag(FlagRowless) || version.HasFlag(FlagFolded))
 	})
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -42,6 +43,7 @@ func (c *BranchChange) addLegacyDeletions(written, superseded *Record) {
 	end := written.getLegacyGeneration()
 	earlier := slices.IndexFunc(superseded.GetPresence(), func(version Version) bool { return version.Generation < end && version.Priority != commit.Pending })
 	if earlier < 0 {
+		c.addMoveOfDeletedRow(written)
 		return
 	}
 	deletion := superseded.Versions[earlier]
@@ -54,6 +56,17 @@ func (c *BranchChange) addLegacyDeletions(written, superseded *Record) {
 	// Without the record of the branch's key update, a concurrent deletion of the moved row would not compete with it.
 	deletion.Value = replaceMoveRecord(deletion.Value, legacymove.ReadRecord(written.GetPresence()[0].Value))
 	written.AddVersion(deletion.WithRange(deletion.Generation, end))
+}
+
+// addMoveOfDeletedRow applies to a key update that a refresh has carried onto the node's deletion of its row, so that it superseded nothing.
+func (c *BranchChange) addMoveOfDeletedRow(written *Record) {
+	end := written.getLegacyGeneration()
+	index := slices.IndexFunc(written.GetPresence(), func(version Version) bool { return version.hidesEarlierRows() && version.HasMovedRow(end-1) })
+	if index >= 0 && !slices.ContainsFunc(c.Before.GetPresence(), func(held Version) bool {
+		return bytes.Equal(legacymove.ReadRecord(held.Value), legacymove.ReadRecord(written.Versions[index].Value))
+	}) {
+		written.AddVersion(written.Versions[index].WithRange(end-1, end).WithFlag(FlagRowless, false))
+	}
 }
 
 // addMissingRow makes the change write the whole row of the given generation, which the node lacks because a merge omitted it.

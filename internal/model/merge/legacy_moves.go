@@ -110,6 +110,9 @@ func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
 // FindSuppressedKeys is legacymove.Presence.FindSuppressedRows for r, the record at key. getRecord needs to return only
 // presence versions, valid until its next call.
 func (r *Record) FindSuppressedKeys(key []byte, getRecord func(key []byte) (*Record, error)) (ids []RowID, untraced []legacymove.SourceName, _ error) {
+	if !r.hasRowWithCompetingMoves() {
+		return nil, nil, nil
+	}
 	arrivals, untraced, err := r.ReadMoves().FindSuppressedRows(key, func(key []byte) (stored legacymove.StoredRecord, _ error) {
 		record, err := getRecord(key)
 		if err != nil {
@@ -138,3 +141,14 @@ func (r *Record) HasPreviousKey() bool { return r.asRow().HasPreviousKey() }
 
 // ListSuppressingVersions is Row.ListSuppressingVersions for all rows.
 func (r *Record) ListSuppressingVersions() []Version { return r.asRow().ListSuppressingVersions() }
+
+// hasRowWithCompetingMoves reports whether the record is in a delete conflict over a move, by which package derive finds it. In format 4,
+// two of its rows can have different records without one.
+func (r *Record) hasRowWithCompetingMoves() bool {
+	for row := range r.IterateRows() {
+		if row.HasCompetingMoves() {
+			return true
+		}
+	}
+	return false
+}

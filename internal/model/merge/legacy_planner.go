@@ -74,3 +74,16 @@ func (p *Planner) revertSettledMoves(target *RevertTarget) {
 func (p *Planner) HasMoveData() bool {
 	return p.storedRecord.ReadMoves() != nil || p.row.ReadMoves() != nil || (&Row{Versions: p.otherRows}).ReadMoves() != nil
 }
+
+// omitOwnMove returns deletion, of the row that the target put in place of one that it moved, with the record from before that move.
+// The revert returns the moved row itself, so a deletion of that must no longer follow the record.
+func (t *RevertTarget) omitOwnMove(deletion Version) Version {
+	if !deletion.HasMovedRow(deletion.Generation-1) || !slices.ContainsFunc(t.Written.GetPresence(), func(written Version) bool {
+		return written.HasMovedRow(deletion.Generation - 1)
+	}) {
+		return deletion
+	}
+	prior, _ := t.Superseded.ReadMoves().RepeatRecord()
+	deletion.Value = replaceMoveRecord(deletion.Value, prior)
+	return deletion
+}

@@ -63,7 +63,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	}
 	if len(undone) == 0 {
 		// A key update of formats 1 to 3 made a copy too.
-		undone = []Version{p.NewDeletion(p.birthKey).WithFlag(FlagDeletesCopy, target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey())}
+		undone = []Version{target.omitOwnMove(p.NewDeletion(p.birthKey)).WithFlag(FlagDeletesCopy, target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey())}
 	}
 	if p.hasMovedAway() && !target.undidDeletion {
 		p.contestMove(undone)

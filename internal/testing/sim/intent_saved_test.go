@@ -109,14 +109,18 @@ func TestSavedStores(t *testing.T) {
 func TestSavedStoreRegressions(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"pending deletion of a moved row outlasts the key's next row":   227,
-		"undoing one deletion of a replaced row leaves the replacement": 269,
-		"pending deletion hides no earlier moved row":                   329,
-		"merged key swap competes with a concurrent deletion":           703,
-		"kept parent keeps the children of its deleted copy":            777,
-		"restore shows the values of a row without an insert":           1114,
-		"revert of a key update keeps its restored row":                 1448,
-		"revert of a resolution hides the moved row again":              1463,
+		"pending deletion of a moved row outlasts the key's next row":       227,
+		"undoing one deletion of a replaced row leaves the replacement":     269,
+		"pending deletion hides no earlier moved row":                       329,
+		"merged key swap competes with a concurrent deletion":               703,
+		"kept parent keeps the children of its deleted copy":                777,
+		"restore shows the values of a row without an insert":               1114,
+		"revert of a key update keeps its restored row":                     1448,
+		"revert of a resolution hides the moved row again":                  1463,
+		"record without a conflict hides no row":                            864,
+		"revert of a key update conflicts with the replacement of its copy": 4255,
+		"revert of a key swap shows the returned row":                       4839,
+		"refreshed key update competes with the node's deletion":            5713,
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), seed, nil))
