@@ -133,6 +133,12 @@ func (h *intentHistory) recordResolution(next *event, step intent.Step) []intent
 	// The branch can hold the same deletion as the conflict, with nothing left to merge.
 	step.Knows = h.getKnowledge(slices.Concat(next.Known, next.BranchWork))
 	selectsValues := next.Action == conflict.ActionChoose || next.Action == conflict.ActionRestore
-	step.RecordResolution(slices.Concat(resolved, decided), h.listKeptRows(next.Before, next.After, resolved[0].Kind), selectsValues)
+	var kept []intent.Cell
+	// Showing a hidden duplicate, also by the deletion of a child, closes the conflicts of other rows without deciding them.
+	if slices.ContainsFunc(resolved, func(open intent.Conflict) bool { return !open.IsDuplicateKey }) &&
+		(resolved[0].Kind != "foreign_key" || next.Action != conflict.ActionDelete) {
+		kept = h.listKeptRows(next.Before, next.After, resolved[0].Kind)
+	}
+	step.RecordResolution(slices.Concat(resolved, decided), kept, selectsValues)
 	return losses
 }

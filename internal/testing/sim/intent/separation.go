@@ -3,8 +3,11 @@ package intent
 import "slices"
 
 // CheckSeparation judges a resolution that gave the insert with the value tag, which collision held, the new key. Each insert must
-// keep a row, and the children whose authors had seen only that insert.
+// keep a row, and the children whose authors had seen only that insert. One that was separated before keeps its key.
 func (s Step) CheckSeparation(collision Conflict, tag Value, key int) (losses []Loss) {
+	if keys := s.Before.listKeys(tag.Number); len(keys) == 1 && keys[0] != collision.Key {
+		key = keys[0]
+	}
 	separated, remaining := s.After.getTag(rowKey{tag.Table, key}), s.After.getTag(collision.getKey())
 	if separated != tag.Number || remaining == tag.Number {
 		return []Loss{newLoss(IncompleteSeparation, "%s keys %d and %d show rows %d and %d; expected row %d under only the first",
