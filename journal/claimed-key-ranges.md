@@ -63,4 +63,8 @@ replaces and records the `instance` file.
   Every upgraded directory now takes a random owner. The cost is that an upgraded founder never counts from 1. Comparing a file's birth time with the first commit was not built, since it trusts the clock.
 - One invitation, redeemed through two disconnected servers, gave both directories the same first key. An enrolment now omits up to 8,191 keys, by a hash of the node's key. Two directories that each insert
   n rows into one table before the servers sync still collide with a probability of about 2n / 8,192. A range for each server cannot be checked by the inviter, and a larger offset makes every member claim twice.
+- The inviter needs no proposal for its own enrolments, so it now gives them another range, which ends that collision whenever one of the two servers is the inviter. For two other servers
+  it remains. Neither can know of the other, so an exact rule must reserve a range for each pair of an invitation and a server, which 2^31 keys do not hold. Random ranges in place of all proposals would lower the
+  probability to 2n / 260,000,000, but give it to every pair of concurrent enrolments: by calculation, 1,000 laptops that join through 40 disconnected servers and insert 100 rows each would have
+  a collision in about 30% of such rollouts, and now have none.
 - A new `BIGINT` cursor started at random, so a copied table could continue below the node's own keys. It now jumps from the node's highest cursor. Starting above the table's rows would put all nodes close together.

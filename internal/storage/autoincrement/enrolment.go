@@ -20,7 +20,7 @@ const proposalPrefix = "keys/proposal/"
 const maxProposalAttemptCount = 4096
 
 // enrolmentOffsetLimit bounds the keys that an enrolment omits at the start of its proposal. Two directories that redeem one invitation
-// through disconnected servers then count from different keys, until a sync shows that their claims overlap.
+// through other, disconnected servers then count from different keys, until a sync shows that their claims overlap.
 const enrolmentOffsetLimit = minClaimLength / 8
 
 func getProposal(invitationKey []byte) keyRange {
@@ -54,7 +54,7 @@ func ProposeRange(node *store.Store, member string, generateInvitationKey func()
 }
 
 // ClaimForEnrolment returns the settings by which the enrolment of member claims the range that invitationKey proposes, or another
-// if that is taken. There are none if nodeKey has a claim, or the key space is full.
+// if that is taken or node made the invitation. There are none if nodeKey has a claim, or the key space is full.
 func ClaimForEnrolment(node *store.Store, member string, invitationKey, nodeKey []byte) ([]commit.Setting, error) {
 	space, err := loadKeySpace(node)
 	owner := getInitialOwner(nodeKey)
@@ -67,7 +67,10 @@ func ClaimForEnrolment(node *store.Store, member string, invitationKey, nodeKey 
 		return nil, err
 	}
 	proposal := getProposal(invitationKey)
-	if chosen.owner = owner; !slices.ContainsFunc(space.claims, func(existing claim) bool { return existing.overlaps(proposal) }) {
+	if chosen.owner = owner; slices.Contains(space.proposals, proposal) {
+		// The inviter has checked chosen as it checked the proposal, which a disconnected server can have given to another directory.
+		return []commit.Setting{chosen.encodeSetting()}, node.SetLocal(proposalPrefix+member, nil, false)
+	} else if !slices.ContainsFunc(space.claims, func(existing claim) bool { return existing.overlaps(proposal) }) {
 		chosen.keyRange = keyRange{proposal.start + owner%enrolmentOffsetLimit, proposal.end}
 	}
 	return []commit.Setting{chosen.encodeSetting()}, nil

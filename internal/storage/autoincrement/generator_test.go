@@ -154,6 +154,26 @@ func TestReusedInvitationGivesDistinctFirstKeys(t *testing.T) {
 	require.NotEqual(t, generateFirstKey("first disk"), generateFirstKey("second disk"))
 }
 
+func TestInviterAndDisconnectedServerGiveOneInvitationDistinctRanges(t *testing.T) {
+	inviter, server := storetest.NewNode(t, "inviter"), storetest.NewNode(t, "server")
+	var invitationKey []byte
+	require.NoError(t, ProposeRange(inviter.Store, "laptop", func() []byte {
+		invitationKey = append(invitationKey, 1)
+		return invitationKey
+	}))
+	enrolThrough := func(node *storetest.Node, nodeKey string) keySpace {
+		settings, err := ClaimForEnrolment(node.Store, "laptop", invitationKey, []byte(nodeKey))
+		require.NoError(t, err)
+		require.NoError(t, node.CommitSettings(store.CommitOptions{Settings: settings}))
+		space, err := loadKeySpace(node.Store)
+		require.NoError(t, err)
+		return space
+	}
+	first, second := enrolThrough(inviter, "first disk"), enrolThrough(server, "second disk")
+	require.False(t, first.claims[0].overlaps(second.claims[0].keyRange))
+	require.Empty(t, first.proposals)
+}
+
 func TestNewBigintTableContinuesAboveTheKeysOfOtherTables(t *testing.T) {
 	node, request := storetest.NewNode(t, "laptop"), newRequest(1)
 	request.IsBigint = true

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A laptop joins through one server, inserts 8,192 patients, syncs and loses its disk. It does the same with the same invitation through a second server, which
-has not received the first enrolment. Both count from an offset below 8,192 in one range, so some patients share a key, in an `update` conflict.
+has not received the first enrolment. Neither made the invitation.
+Both count from an offset below 8,192 in one range, so some patients share a key, in an `update` conflict.
 
 CASE_CONTROL=1 uses a new invitation.
 """
@@ -11,13 +12,13 @@ import shutil
 from harness import Node, create_cluster, report_result, sync_nodes
 
 ROW_COUNT = 8192
-north, south = create_cluster(2, "CREATE TABLE patients (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20))")
+inviter, north, south = create_cluster(3, "CREATE TABLE patients (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20))")
 laptop, invitation = Node("laptop"), ""
 for server, patient in ((north, "Ann"), (south, "Bob")):
     laptop.stop_process()
     shutil.rmtree(laptop.directory)
     if not invitation or os.environ.get("CASE_CONTROL"):
-        invitation = north.run_command("invite", "--name", laptop.name).stdout.strip()
+        invitation = inviter.run_command("invite", "--name", laptop.name).stdout.strip()
     laptop.run_command("join", "--invite", invitation, "--peer", server.sync_address).check_returncode()
     laptop.start_process()
     laptop.run_query("INSERT INTO patients (name) VALUES " + ",".join([f"('{patient}')"] * ROW_COUNT))
