@@ -1,4 +1,4 @@
-# A merged scratch column splits a later migration (open)
+# A merged scratch column splits a later migration (partly fixed)
 
 The core tester, a model, found it on running nodes. One `ADD COLUMN` on two nodes gives two columns and a `schema` conflict. Format 2 has it too.
 
@@ -6,7 +6,7 @@ The core tester, a model, found it on running nodes. One `ADD COLUMN` on two nod
 
 A branch that recreates a scratch table before its merge, while its node creates the table once, gets two tables for the same reason.
 
-**Fix.** None. The branch's next `ADD COLUMN` cannot take the ID of its dropped column, and the offline node takes just that one. So the node can agree with only one of them, and without the reservation
+**Fix in format 3.** None. The branch's next `ADD COLUMN` cannot take the ID of its dropped column, and the offline node takes just that one. So the node can agree with only one of them, and without the reservation
 [the other bug](scratch-column-duplicates-later-migration.md) returns. Agreeing with both needs a lasting map from the branch's IDs to the node's, applied to every merged row, mark and
 schema change. It was not built.
 
@@ -22,4 +22,13 @@ In format 2 the script ends with one column, and the offline node's value only i
 
 A conflict that holds both values is better than either. Refusing the branch's second creation until a refresh would avoid both, but would refuse a migration that works now; it was not built.
 
-**Test.** `merged_scratch_column_splits_fleet_migration.py`, expected to fail.
+**Fix in format 4.** Those attempts took the reservation for a service to the branch alone, which a map of IDs could replace. That was wrong. If the offline node has run the branch's `ADD` and `DROP` too, as steps of one
+migration, its next `ADD` takes the second ID. A node without the reservation would take the first, and the offline node's drop would then remove its column. So no map can serve both offline nodes.
+
+They differ in how the branch removed the column. A `DROP` is a step that other nodes can repeat, and reserves the name. A revert says that the step was never made, and now reserves nothing. The script passes, and no scenario changed.
+
+**Open.** The branch itself still holds the reverted column, so its own second `ADD` gets another ID than a node's, until a refresh. Format 3 had that too, except after a merge between the revert and that `ADD`, for a node with the merge;
+that one order has become worse. A map of IDs would fix this part. It was designed, and not built: the IDs of indexes, constraints and changes hash the column's, so the merge must plan them again, and the subject of each reference mark hashes the IDs of
+its foreign key together with the value. A mark that the map missed would give a child another parent without a conflict, where today both values are in one.
+
+**Test.** The last two scenarios of `branch_scratch_objects`; `branch_repeats_reverted_migration.py`, expected to fail.

@@ -18,6 +18,9 @@ The writer cannot tell these three apart, and the last two are ordinary migratio
 **Attempt in format 4.** A random part in each table's ID makes the script pass, and fails all 100 seeds of `TestIdenticalMigrationsCountOnce`. No rule for IDs can pass both: until the rename,
 a node has the same history in either case. Separate IDs would need replay to join the rows of two tables, and to part them again when a rename arrives.
 
+**Translating IDs in rows** was worked through, and not built. It cannot happen where a commit is written, for the reason above. A rename could carry its table's rows, to apply only if it loses; but the node's later writes
+still name the shared table, and every rename would copy its table. So it must happen where commits are applied, as follows. If both nodes inserted one key, that also means dividing a record.
+
 **Next.** Replay can tell them apart, but would have to divide the stored rows by the creation that their author had seen. A version does not record that, and the rename that loses can change with
 each late commit. Every operation would have to name the creation, and keep that through collection and state sync. It was not built.
 

@@ -168,7 +168,12 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 		if err != nil {
 			return nil, err
 		}
-		changes = append(changes, added...)
+		for _, change := range added {
+			if commits[index].Kind == commit.KindRevert {
+				change.MarkInverse()
+			}
+			changes = append(changes, change)
+		}
 	}
 	for _, change := range changes {
 		if change.SeenDropCount > 0 {

@@ -8,7 +8,8 @@ import (
 )
 
 // The ID of a new table or column hashes how many have had its name. A merge that omits a scratch object reserves its names
-// instead, so that the same statement goes on to get the same ID on the branch and on its node.
+// instead, so that the same statement goes on to get the same ID on the branch, on its node, and on a node that has run the branch's statements itself.
+// A creation that the branch has reverted is no step of a migration, and reserves nothing.
 
 // reservation is a lowercase name that the scratch object holder has had: a table in database, or a column in table.
 type reservation struct {
@@ -20,6 +21,9 @@ type reservation struct {
 
 // IsReservation reports whether c only reserves the name of a scratch object.
 func (c Change) IsReservation() bool { return c.Kind == KindReserveName }
+
+// MarkInverse records that a revert made c, which its encoding omits.
+func (c *Change) MarkInverse() { c.isInverse = true }
 
 // newReservation returns the reservation of the name that c gives to the object of drop, if it gives one.
 func (c *Change) newReservation(drop *Change) (reserving Change, hasName bool) {

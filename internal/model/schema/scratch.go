@@ -42,7 +42,7 @@ func (n *netChanges) omitScratchObject(index int) bool {
 	for position, change := range n.detachScratchColumn(index) {
 		if position <= index && change.isVoidedBy(&drop) {
 			omitted = append(omitted, change)
-			if reserving, hasName := change.newReservation(&drop); hasName {
+			if reserving, hasName := change.newReservation(&drop); hasName && !drop.isInverse {
 				remaining = append(remaining, reserving)
 			}
 		} else {
