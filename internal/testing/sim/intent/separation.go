@@ -18,8 +18,11 @@ func (s Step) CheckSeparation(collision Conflict, tag Value, key int) (losses []
 			continue
 		}
 		var meantTags []int
+		isChoice := func(other *Request) bool {
+			return other != s.Request && s.Knows(other) && !other.step.keepsParent(actual)
+		}
 		for _, meant := range s.references {
-			if s.Knows(meant.author) && !slices.ContainsFunc(meant.replacedBy, s.Knows) && len(meant.acceptances) == 0 && s.isSameForeignKey(meant.Reference, actual) {
+			if isChoice(meant.author) && !slices.ContainsFunc(meant.replacedBy, isChoice) && len(meant.acceptances) == 0 && s.isSameForeignKey(meant.Reference, actual) {
 				meantTags = append(meantTags, meant.ParentTag)
 			}
 		}
@@ -28,6 +31,16 @@ func (s Step) CheckSeparation(collision Conflict, tag Value, key int) (losses []
 		}
 	}
 	return losses
+}
+
+// keepsParent reports whether the request is a transaction after which the child of reference has the parent that it had, as after a cascade.
+func (s Step) keepsParent(reference Reference) bool {
+	return s.Request.isWrite && slices.ContainsFunc(s.Before.References, func(before Reference) bool {
+		return s.isSameForeignKey(before, reference) &&
+			slices.ContainsFunc(s.After.References, func(after Reference) bool {
+				return s.isSameForeignKey(after, before) && after.ParentTag == before.ParentTag
+			})
+	})
 }
 
 // RecordSeparation records the separation of the row with tag. It decides the keys of the rows that it moves, and discards no value.
