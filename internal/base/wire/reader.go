@@ -140,3 +140,11 @@ func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
 func AppendBytes[T ~[]byte | ~string](buffer []byte, data T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }
+
+// AppendFlag appends 1 if isSet is true, and else 0.
+func AppendFlag(buffer []byte, isSet bool) []byte {
+	if isSet {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}

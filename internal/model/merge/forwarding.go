@@ -160,7 +160,7 @@ func (r *Record) ListKeyHolders() []RowID {
 func (r *Row) GetEntryMarks(table *schema.Table, index *schema.Index, birthKey []byte) ReferenceMarks {
 	marks := r.GetReferenceMarks(table, index, birthKey)
 	if r.Verdicts != nil {
-		marks = append(marks, commit.Mark{Subject: verdictSubject, Identity: hashNonzero(AppendVerdicts(nil, r.Verdicts))})
+		marks = append(marks, commit.Mark{Subject: verdictSubject, Identity: hashNonzero(AppendVerdicts(nil, r.Verdicts)) + r.GetGeneration()})
 	}
 	if index.Unique && r.MayHaveCollision() {
 		marks = append(marks, commit.Mark{Subject: tagSubject, Identity: uint32((&Row{Versions: r.Versions}).GetFingerprint())})

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"math"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -31,14 +32,17 @@ func (a *Access) AddGrant(row *merge.Row, version *merge.Version) {
 	if a.IsMember && !a.isLimited {
 		return
 	}
-	if a.IsMember, a.isLimited = true, row.MayHaveUncertainChildren() || row.IsDeleted() && len(row.Versions) > 1; !a.isLimited {
+	if !row.MayHaveUncertainChildren() && (!row.IsDeleted() || len(row.Versions) == 1) {
+		*a = FullAccess
 		return
 	}
 	granted, _ := listSeenTags(row, version)
 	if version.Column == commit.PresenceColumn && version.IsDeletion() && version.Priority != commit.Pending {
 		granted = subtractTags(granted, row.GetTags()) // it has superseded the inserts that its author saw
 	}
-	a.tags = a.tags.Add(subtractTags(granted, row.GetSeparatedTags())...)
+	if granted = subtractTags(granted, row.GetSeparatedTags()); !row.IsShown() || granted.Intersects(row.GetTags()) {
+		a.IsMember, a.isLimited, a.tags = true, true, a.tags.Add(granted...)
+	}
 }
 
 // listSeenTags returns the inserts that the author of version saw. Unless isExact is true, it saw one of them, which can be superseded.
@@ -94,11 +98,19 @@ func (p *Parent) GetFingerprint() uint64 {
 	if p.Row != nil && p.Access.isLimited {
 		for _, tags := range []merge.Tags{p.Access.tags, p.Row.GetTags(), p.Row.GetSeparatedTags()} {
 			for _, tag := range append(slices.Clip(tags), merge.Tag(len(tags))) {
-				fingerprint = fingerprint*prime + uint64(tag) + 1
+				fingerprint = (fingerprint*prime + uint64(tag) + 1) | 1<<63
 			}
 		}
 	}
 	return fingerprint
+}
+
+// DecodeParent returns a parent with the same children as the one with the given fingerprint, or nil if those depend on its inserts.
+func DecodeParent(fingerprint uint64) *Parent {
+	if fingerprint > math.MaxUint32 {
+		return nil
+	}
+	return &Parent{Identity: uint32(fingerprint), Access: FullAccess}
 }
 
 // HasWithheldInsert reports whether the parent's key also belongs to an entity outside the scope.

@@ -66,9 +66,13 @@ func (p *pass) addWholeScope() {
 }
 
 func (p *pass) addScannedKeys(rule *scope.Rule, isCandidate func(key, stored []byte) bool) error {
+	return p.scanKeys(rule, func(key []byte) { p.addKey(rule.Table.ID, string(key)) }, isCandidate)
+}
+
+func (p *pass) scanKeys(rule *scope.Rule, visit func(key []byte), isCandidate func(key, stored []byte) bool) error {
 	return p.View.GetState().ScanPrefix(kv.GetRowSpace(rule.Table.ID), nil, func(key, stored []byte) error {
 		if isCandidate(key, stored) {
-			p.addKey(rule.Table.ID, string(key))
+			visit(key)
 		}
 		return p.ctx.Err()
 	})
@@ -101,8 +105,21 @@ func (p *pass) scanHidingConflicts(rule *scope.Rule, visit func(store.Conflict))
 	return err
 }
 
-// addReferringRows adds the rows that tableWork.references describes.
-func (p *pass) addReferringRows(rule *scope.Rule, references map[string]bool) (err error) {
+// addReferringRows adds the rows that the tableWork.references of the tables of level describe.
+func (p *pass) addReferringRows(level []*scope.Rule) {
+	level = slices.DeleteFunc(slices.Clone(level), func(rule *scope.Rule) bool { return len(p.tables[rule.Table.ID].references) == 0 })
+	found := make([][]string, len(level))
+	p.runTasks(len(level), func(index int) error {
+		return p.scanReferringRows(level[index], p.tables[level[index].Table.ID].references, func(key []byte) { found[index] = append(found[index], string(key)) })
+	})
+	for index, keys := range found {
+		for _, key := range keys {
+			p.addKey(level[index].Table.ID, key)
+		}
+	}
+}
+
+func (p *pass) scanReferringRows(rule *scope.Rule, references map[string]bool, visit func(key []byte)) (err error) {
 	selector, index := p.NewSelector(), rule.FindIndex()
 	isListed := func(reference []byte) bool { _, isListed := references[string(reference)]; return isListed }
 	hasListedReference := func(record *merge.Record) bool {
@@ -111,7 +128,7 @@ func (p *pass) addReferringRows(rule *scope.Rule, references map[string]bool) (e
 		})
 	}
 	if index == nil {
-		err = p.addScannedKeys(rule, func(key, stored []byte) bool {
+		err = p.scanKeys(rule, visit, func(key, stored []byte) bool {
 			return isListed(rule.ExtractReference(key)) || hasListedReference(selector.decodeRecord(rule.Table, key, stored, false))
 		})
 		return cmp.Or(err, selector.err)
@@ -122,16 +139,16 @@ func (p *pass) addReferringRows(rule *scope.Rule, references map[string]bool) (e
 	for _, reference := range slices.Sorted(maps.Keys(references)) {
 		includesHidden = includesHidden || references[reference]
 		for valid := entries.Seek([]byte(reference)); valid && bytes.HasPrefix(entries.GetKey(), []byte(reference)); valid = entries.Next() {
-			p.addKey(rule.Table.ID, string(derive.GetRowKey(rule.Table, index, entries.GetKey())))
+			visit(derive.GetRowKey(rule.Table, index, entries.GetKey()))
 		}
 	}
 	if includesHidden && hasScatteredMarkers(rule) {
-		err = p.addScannedKeys(rule, func(key, stored []byte) bool { return mayHaveMarker(stored) && isListed(rule.ExtractReference(key)) })
+		err = p.scanKeys(rule, visit, func(key, stored []byte) bool { return mayHaveMarker(stored) && isListed(rule.ExtractReference(key)) })
 	}
 	if includesHidden && !p.isWhole && err == nil {
 		err = p.scanHidingConflicts(rule, func(open store.Conflict) {
 			if hasListedReference(selector.loadRecord(rule.Table, string(open.RowKey))) {
-				p.addKey(rule.Table.ID, string(open.RowKey))
+				visit(open.RowKey)
 			}
 		})
 	}

@@ -270,9 +270,11 @@ func (i *index) trimChanges(parts *kv.Run) (err error) {
 }
 
 func (i *index) listEntries() (changes []Change, err error) {
-	err = i.indexer.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, _ []byte) error {
-		changes = append(changes, Change{RowID: decodeEntryKey(key)})
-		return nil
+	err = i.indexer.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, stored []byte) error {
+		id := decodeEntryKey(key)
+		held, err := decodeEntry(id.Key, stored)
+		changes = append(changes, Change{RowID: id, IsUnaltered: held.isUnaltered()})
+		return err
 	})
 	return changes, err
 }
@@ -290,7 +292,7 @@ func (i *index) listChanges(sequence uint64) (combined []Change, err error) {
 			} else if earlier := &combined[position]; len(earlier.Writers) > 0 && len(change.Writers) > 0 {
 				earlier.Writers, earlier.Fingerprint = append(earlier.Writers, change.Writers...), change.Fingerprint
 			} else {
-				earlier.Writers = nil
+				earlier.Writers, earlier.IsUnaltered = nil, change.IsUnaltered
 			}
 		})
 	}

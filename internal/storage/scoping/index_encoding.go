@@ -73,6 +73,8 @@ func newEntry(table commit.TableID, selection Selection) entry {
 	return entry{true, selection.Record.Verdicts != nil || selection.isAbridged, GetFingerprint(table, selection.Record), selection.parents}
 }
 
+func (e entry) isUnaltered() bool { return e.isHeld && !e.isAltered }
+
 func encodeEntryKey(id derive.RowID) []byte {
 	return append(kv.EncodeNumbers(uint64(id.Table)), id.Key...)
 }
@@ -86,10 +88,7 @@ func (e entry) encode(birthKey string) []byte {
 	if !e.isHeld {
 		return nil
 	}
-	encoded := append(kv.EncodeNumbers(e.fingerprint), 0)
-	if e.isAltered {
-		encoded[len(encoded)-1] = 1
-	}
+	encoded := wire.AppendFlag(kv.EncodeNumbers(e.fingerprint), e.isAltered)
 	for _, parent := range e.parents {
 		if parent.key == birthKey {
 			parent.key = ""
@@ -114,6 +113,8 @@ func decodeEntry(birthKey string, encoded []byte) (entry, error) {
 // Change is a record that a scoped node must replace or evict.
 type Change struct {
 	derive.RowID
+	// IsUnaltered is true if the scope holds exactly the stored versions, without a verdict.
+	IsUnaltered bool
 	// Writers is not empty if a node that had the record's previous Selection, and has applied these commits, has computed the new one by itself.
 	// Fingerprint is then its GetFingerprint.
 	Writers     []causal.Dot
@@ -121,7 +122,7 @@ type Change struct {
 }
 
 func (c *Change) appendTo(buffer []byte) []byte {
-	if buffer = causal.AppendDots(wire.AppendBytes(buffer, encodeEntryKey(c.RowID)), c.Writers); len(c.Writers) > 0 {
+	if buffer = causal.AppendDots(wire.AppendFlag(wire.AppendBytes(buffer, encodeEntryKey(c.RowID)), c.IsUnaltered), c.Writers); len(c.Writers) > 0 {
 		buffer = binary.BigEndian.AppendUint64(buffer, c.Fingerprint)
 	}
 	return buffer
@@ -131,8 +132,8 @@ func decodeChanges(encoded []byte, visit func(Change)) error {
 	reader := wire.NewReader(encoded)
 	for len(reader.Remaining()) > 0 {
 		key := wire.NewReader(reader.ReadBytes())
-		change := Change{RowID: derive.RowID{Table: commit.TableID(key.ReadUint64()), Key: string(key.Remaining())}, Writers: causal.ReadDots(&reader)}
-		if len(change.Writers) > 0 {
+		change := Change{RowID: derive.RowID{Table: commit.TableID(key.ReadUint64()), Key: string(key.Remaining())}}
+		if change.IsUnaltered, change.Writers = reader.ReadUint8() != 0, causal.ReadDots(&reader); len(change.Writers) > 0 {
 			change.Fingerprint = reader.ReadUint64()
 		}
 		visit(change)

@@ -15,8 +15,8 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// minKeysPerWorker is where a further worker, which must read the parents again, saves time.
-const minKeysPerWorker = 1024
+// keysPerTask is about 10 ms of work.
+const keysPerTask = 1024
 
 // pass is one update of an index. It decides its candidates, parents first, and adds the records that a changed decision can affect.
 type pass struct {
@@ -40,6 +40,8 @@ type tableWork struct {
 	// isWritten has every candidate's birth key. It is true if a new commit of the scope's own nodes wrote there.
 	isWritten map[string]bool
 	pending   []string
+	// parents has the entry.parents of the decided candidates.
+	parents map[string][]parentKey
 	// references has the parents' keys, or root values, whose rows are to be added. It is true if that includes rows without an index entry.
 	references map[string]bool
 }
@@ -47,7 +49,7 @@ type tableWork struct {
 func newPass(ctx context.Context, updated *index, membership *Membership) *pass {
 	p := &pass{Membership: membership, ctx: ctx, index: updated, tables: map[commit.TableID]*tableWork{}, scannedPrefixes: map[derive.RowID]bool{}}
 	for id := range membership.Rules.ByTable {
-		p.tables[id] = &tableWork{isWritten: map[string]bool{}, references: map[string]bool{}}
+		p.tables[id] = &tableWork{isWritten: map[string]bool{}, references: map[string]bool{}, parents: map[string][]parentKey{}}
 	}
 	return p
 }
@@ -72,22 +74,22 @@ func (p *pass) addChildren(parent *scope.Rule, presentKey string, includesHidden
 }
 
 func (p *pass) run() error {
-	for hasWork := true; hasWork && p.err == nil; {
-		hasWork = false
-		for _, rule := range p.Rules.Ordered {
-			work := p.tables[rule.Table.ID]
-			if len(work.references) > 0 {
-				p.recordError(p.addReferringRows(rule, work.references))
-				clear(work.references)
-			}
-			for len(work.pending) > 0 && p.err == nil {
-				keys := work.pending
-				work.pending, hasWork = nil, true
-				p.recordError(p.decideRecords(rule, keys))
-			}
+	level := slices.DeleteFunc(slices.Clone(p.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Parent != nil })
+	for len(level) > 0 && p.err == nil {
+		p.addReferringRows(level)
+		for p.err == nil && p.decidePending(level) {
 		}
+		var children []*scope.Rule
+		for _, rule := range level {
+			children = append(children, rule.Children...)
+		}
+		level = children
 	}
 	return p.err
+}
+
+func (p *pass) runTasks(taskCount int, runTask func(index int) error) {
+	p.recordError(concurrent.Pool{Context: p.ctx, Size: p.View.Store.GetOptions().WorkerCount}.Run(taskCount, runTask))
 }
 
 // decision is the result for one candidate.
@@ -101,22 +103,37 @@ type decision struct {
 	isNew bool
 }
 
-func (p *pass) decideRecords(rule *scope.Rule, keys []string) error {
-	slices.Sort(keys)
-	decisions := make([]decision, len(keys))
-	workerCount := min(p.View.Store.GetOptions().WorkerCount, 1+len(keys)/minKeysPerWorker)
-	err := concurrent.Pool{Context: p.ctx, Size: workerCount}.Run(workerCount, func(worker int) error {
-		start, end := worker*len(keys)/workerCount, (worker+1)*len(keys)/workerCount
-		return p.decideRange(rule, keys[start:end], decisions[start:end], len(keys))
-	})
-	for index := 0; index < len(keys) && err == nil; index++ {
-		p.addDecision(rule, keys[index], &decisions[index])
+// decidePending decides the pending keys of the tables of level, and returns false if there were none. A decision can add keys of its own table.
+func (p *pass) decidePending(level []*scope.Rule) bool {
+	type task struct {
+		rule          *scope.Rule
+		keys          []string
+		decisions     []decision
+		tableKeyCount int
 	}
-	return err
+	var tasks []task
+	for _, rule := range level {
+		work := p.tables[rule.Table.ID]
+		slices.Sort(work.pending)
+		for keys := range slices.Chunk(work.pending, keysPerTask) {
+			tasks = append(tasks, task{rule, keys, make([]decision, len(keys)), len(work.pending)})
+		}
+		work.pending = nil
+	}
+	p.runTasks(len(tasks), func(index int) error {
+		return p.decideRange(tasks[index].rule, tasks[index].keys, tasks[index].decisions, tasks[index].tableKeyCount)
+	})
+	for _, done := range tasks {
+		for index := 0; index < len(done.keys) && p.err == nil; index++ {
+			p.addDecision(done.rule, done.keys[index], &done.decisions[index])
+		}
+	}
+	return len(tasks) > 0
 }
 
 func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision, tableKeyCount int) (err error) {
 	selector, table := p.NewSelector(), rule.Table.ID
+	selector.findKnownParent = p.findIndexedParent
 	rows := selector.state.NewLookupCursor(kv.GetRowSpace(table), tableKeyCount, selector.state.Counts[table].Rows)
 	defer kv.CloseCursor(rows, &err)
 	entries := p.View.Store.ReadScopeIndex().NewCursor(p.index.entrySpace)
@@ -141,6 +158,24 @@ func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision
 		}
 	}
 	return selector.err
+}
+
+// findIndexedParent returns the usual parent, which has its birth key and one insert, without reading it or its ancestors. Its table is decided.
+func (p *pass) findIndexedParent(id derive.RowID) (*scope.Parent, error) {
+	parents := p.tables[id.Table].parents[id.Key]
+	if _, isCandidate := p.tables[id.Table].isWritten[id.Key]; !isCandidate {
+		encoded, readErr := p.View.Store.ReadScopeIndex().Get(p.index.entrySpace, encodeEntryKey(id))
+		held, err := decodeEntry(id.Key, encoded)
+		if parents = held.parents; readErr != nil || err != nil {
+			return nil, cmp.Or(readErr, err)
+		}
+	}
+	for _, parent := range parents {
+		if parent.key == id.Key {
+			return scope.DecodeParent(parent.fingerprint), nil
+		}
+	}
+	return nil, nil
 }
 
 // findWriters sets the writers and isNew of result, whose entry after is that of record.
@@ -178,6 +213,9 @@ func (s *Selector) listUniquePrefixes(rule *scope.Rule, key string) (prefixes []
 
 func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
 	id, before, after := derive.RowID{Table: rule.Table.ID, Key: key}, result.before, result.after
+	if after.parents != nil {
+		p.tables[id.Table].parents[key] = after.parents
+	}
 	for _, linked := range result.linkedKeys {
 		p.addKey(id.Table, linked)
 	}
@@ -185,8 +223,8 @@ func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
 		p.addConflictingRows(id.Table, string(prefix))
 	}
 	// A node that has written a record keeps it until a download names it.
-	if before.fingerprint != after.fingerprint || p.tables[id.Table].isWritten[key] {
-		p.changes = append(p.changes, Change{id, result.writers, after.fingerprint})
+	if before.fingerprint != after.fingerprint || before.isAltered != after.isAltered || p.tables[id.Table].isWritten[key] {
+		p.changes = append(p.changes, Change{id, after.isUnaltered(), result.writers, after.fingerprint})
 	}
 	if encoded := after.encode(key); !bytes.Equal(before.encode(key), encoded) {
 		p.entries.Add(encodeEntryKey(id), encoded)

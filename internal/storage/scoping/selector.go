@@ -59,14 +59,16 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 // Selector decides the records of a Membership. It is not safe for concurrent use.
 type Selector struct {
 	*Membership
-	state       derive.State
-	parents     map[derive.RowID]*scope.Parent // by present key; nil if that shows no member
-	epochs      epochScopes
-	constraints map[*schema.Table][]constraint
-	duplicates  map[derive.RowID]bool // caches holdsAllDuplicates
-	projection  merge.Projection
-	checkReads  func() error
-	err         error // the first
+	state   derive.State
+	parents map[derive.RowID]*scope.Parent // by present key; nil if that shows no member
+	// findKnownParent, if set, is a shortcut for findParent. It returns nil if the row must be read.
+	findKnownParent func(derive.RowID) (*scope.Parent, error)
+	epochs          epochScopes
+	constraints     map[*schema.Table][]constraint
+	duplicates      map[derive.RowID]bool // caches holdsAllDuplicates
+	projection      merge.Projection
+	checkReads      func() error
+	err             error // the first
 }
 
 // NewSelector returns a selector for one goroutine.
@@ -208,8 +210,14 @@ func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent
 	if isCached {
 		return parent
 	}
-	if row := s.loadShownRow(rule.Table, id.Key); row != nil {
-		parent = newParent(row, s.findAccess(rule, row))
+	if s.findKnownParent != nil {
+		known, err := s.findKnownParent(id)
+		parent, s.err = known, cmp.Or(s.err, err)
+	}
+	if parent == nil {
+		if row := s.loadShownRow(rule.Table, id.Key); row != nil {
+			parent = newParent(row, s.findAccess(rule, row))
+		}
 	}
 	if len(s.parents) >= maxCachedParentCount {
 		clear(s.parents)

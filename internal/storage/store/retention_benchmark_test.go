@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/snapshot"
 	"meshdb/internal/sync/statesync"
 	"meshdb/internal/testing/bench/workload"
+	"meshdb/internal/testing/bench/workload/workloadtest"
 )
 
 // prepareRetentionStores returns a directory with three stores of the full clinic workload: "laptop" and
@@ -39,16 +38,9 @@ func prepareRetentionStores(b *testing.B) string {
 		Seed: 1, Scale: 1, Backlog: 1_000_000, LaptopBacklog: 50_000, LaptopCount: 1,
 	})
 	require.NoError(b, err)
-	statements, err := clinic.ReadSchema()
-	require.NoError(b, err)
 	useDefaults := func(options *store.Options) { options.CacheBytes, options.WorkerCount = 0, 0 }
 	server, laptop := storetest.OpenNode(b, "server", vfs.NewMem(), useDefaults), storetest.OpenNode(b, "laptop", vfs.NewMem(), useDefaults)
-	server.ChangeSchema(strings.Join(statements, ";"))
-	for _, table := range clinic.Tables {
-		server.Write(func(w *storetest.Writer) {
-			require.NoError(b, clinic.ScanBaseRows(table, func(row []string) { w.Insert(table.Name, convertTexts(row)...) }))
-		})
-	}
+	workloadtest.WriteBase(b, server, clinic)
 	laptop.PullSnapshot(server)
 	save := func(node *storetest.Node, name string) {
 		require.NoError(b, node.SealLog(context.Background(), 0))
@@ -56,48 +48,14 @@ func prepareRetentionStores(b *testing.B) string {
 		_, err := vfs.Clone(node.Disk, vfs.Default, name, filepath.Join(directory, name))
 		require.NoError(b, err)
 	}
-	writeStream(b, laptop, clinic, clinic.GetLaptopStreams()[0])
+	workloadtest.WriteStream(b, laptop, clinic, clinic.GetLaptopStreams()[0])
 	save(laptop, "laptop")
-	writeStream(b, server, clinic, workload.ServerStream)
+	workloadtest.WriteStream(b, server, clinic, workload.ServerStream)
 	require.NoError(b, server.Confirm(server.GetCoverage()))
 	save(server, "server")
 	server.CollectAll()
 	save(server, "collected")
 	return directory
-}
-
-func convertTexts(texts []string) []any {
-	sqlValues := make([]any, len(texts))
-	for index, text := range texts {
-		if text != "" {
-			sqlValues[index] = text
-		}
-	}
-	return sqlValues
-}
-
-func writeStream(b *testing.B, node *storetest.Node, clinic *workload.Workload, stream string) {
-	for transaction, err := range clinic.ReadStream(stream) {
-		require.NoError(b, err)
-		node.Write(func(w *storetest.Writer) {
-			for _, operation := range transaction {
-				table, key := w.GetTable(operation.Table.Name), w.EncodeKey(operation.Table.Name, convertTexts(workload.SplitKey(operation.Key)))
-				if operation.Action == workload.Delete || operation.Action == workload.Cascade {
-					require.NoError(b, w.Delete(table, key))
-					continue
-				}
-				values := make([]value.Value, len(table.Columns))
-				stored, err := w.Get(table, key)
-				require.NoError(b, err)
-				copy(values, stored)
-				for _, cell := range operation.Cells {
-					values[cell.Position], err = table.Columns[cell.Position].Type.Encode(convertTexts([]string{cell.Value})[0])
-					require.NoError(b, err)
-				}
-				require.NoError(b, w.Put(table, values))
-			}
-		})
-	}
 }
 
 // openCopy opens a copy of a prepared store, or an empty store if there is none of that name.

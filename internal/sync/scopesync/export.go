@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/snapshot"
@@ -48,7 +47,7 @@ type Download struct {
 	view   *store.View
 	header header
 	// keys has the records to send or evict, in order.
-	keys []derive.RowID
+	keys []scoping.Change
 	// newSelector returns the source of those records for one goroutine.
 	newSelector func() recordSelector
 	// known is the part of the base that the receiver's graph has after the install.
@@ -97,7 +96,7 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 		if len(change.Writers) > 0 && !slices.ContainsFunc(change.Writers, func(writer causal.Dot) bool { return !held.Covers(writer) }) {
 			d.header.omittedChecksum += change.Fingerprint
 		} else {
-			d.keys = append(d.keys, change.RowID)
+			d.keys = append(d.keys, change)
 		}
 	}
 	// The graph of a scoped node keeps the nodes that it has, whatever they write later.

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 )
 
@@ -32,7 +33,7 @@ func startFromBase(source *store.Store, scopeName string, request Request) (_ *D
 	d := &Download{header: header{base: *base, isWhole: true}, known: view.SelectBase(), newSelector: func() recordSelector { return selectRecord }}
 	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
 		err := state.ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, _ []byte) error {
-			d.keys = append(d.keys, derive.RowID{Table: table.ID, Key: string(key)})
+			d.keys = append(d.keys, scoping.Change{RowID: derive.RowID{Table: table.ID, Key: string(key)}})
 			return nil
 		})
 		if err != nil {

@@ -15,6 +15,9 @@ import (
 	"meshdb/internal/sync/snapshot"
 )
 
+// maxFrameKeyCount lets the workers of both nodes share a table.
+const maxFrameKeyCount = snapshot.MaxBlockRowCount / 2
+
 // recordSelector returns what the receiver gets of the record that table stores at key, or nil.
 type recordSelector func(table commit.TableID, key, stored []byte) (*merge.Record, error)
 
@@ -26,39 +29,58 @@ func newMemberSelector(membership *scoping.Membership) recordSelector {
 	}
 }
 
-// Write writes the download to target, one frame of about 4 MiB of rows at a time. Each call writes the same bytes.
+// Write writes the download to target. Each worker holds one frame of about 4 MiB of rows. Each call writes the same bytes.
 func (d *Download) Write(ctx context.Context, target io.Writer) error {
-	writer, selectRecord := frameWriter{target: target}, d.newSelector()
+	writer := frameWriter{target: target}
 	if err := writer.writeFrame(d.header.encode()); err != nil {
 		return err
 	}
-	for keys := d.keys; len(keys) > 0; {
-		frame, keyCount, err := d.encodeRecordFrame(selectRecord, keys)
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			err = writer.writeFrame(frame)
+	var parts [][]scoping.Change
+	for start, end := 0, 1; start < len(d.keys); end++ {
+		if end == len(d.keys) || d.keys[end].Table != d.keys[start].Table || end-start == maxFrameKeyCount {
+			parts, start = append(parts, d.keys[start:end]), end
 		}
-		if keys = keys[keyCount:]; err != nil {
+	}
+	order := concurrent.NewSequence(len(parts))
+	err := concurrent.Pool{Context: ctx, Size: d.view.Store.GetOptions().WorkerCount}.Run(len(parts), func(index int) error {
+		selectRecord := d.newSelector()
+		frame, keyCount, err := d.encodeRecordFrame(selectRecord, parts[index])
+		return order.Run(ctx, index, func() error {
+			for keys := parts[index]; err == nil; frame, keyCount, err = d.encodeRecordFrame(selectRecord, keys) {
+				concurrent.RunWithoutCore(func() { err = cmp.Or(writer.writeFrame(frame), ctx.Err()) })
+				if keys = keys[keyCount:]; len(keys) == 0 || err != nil {
+					break
+				}
+			}
 			return err
-		}
+		})
+	})
+	if err != nil {
+		return err
 	}
 	return writer.writeFrame(nil)
 }
 
-// encodeRecordFrame returns the frame of the first keyCount of keys.
-func (d *Download) encodeRecordFrame(selectRecord recordSelector, keys []derive.RowID) (_ []byte, keyCount int, err error) {
-	defer concurrent.AcquireCore()()
+// encodeRecordFrame returns the frame of the first keyCount of keys, which are of one table.
+func (d *Download) encodeRecordFrame(selectRecord recordSelector, keys []scoping.Change) (_ []byte, keyCount int, err error) {
 	table, state := keys[0].Table, d.view.GetState()
 	frame := recordFrame{table: table, verdicts: map[string][]merge.Verdict{}, names: nodeNames{}}
 	rows := state.NewLookupCursor(kv.GetRowSpace(table), len(keys), state.Counts[table].Rows)
 	defer kv.CloseCursor(rows, &err)
 	var encoder snapshot.RowEncoder
+	var unaltered merge.Record
 	maxBytes := min(d.view.Store.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
-	for byteCount := 0; keyCount < min(len(keys), snapshot.MaxBlockRowCount) && keys[keyCount].Table == table && byteCount <= maxBytes; keyCount++ {
+	for byteCount := 0; keyCount < len(keys) && byteCount <= maxBytes; keyCount++ {
 		key := []byte(keys[keyCount].Key)
-		record, err := selectRecord(table, key, rows.Lookup(key))
+		record := &unaltered
+		if keys[keyCount].IsUnaltered {
+			err = derive.DecodeRow(record, &state, table, key, rows.Lookup(key), derive.SelectAllValues)
+		} else {
+			record, err = selectRecord(table, key, rows.Lookup(key))
+		}
 		if byteCount += len(key); err != nil {
 			return nil, 0, err
-		} else if record == nil {
+		} else if record == nil || len(record.Versions) == 0 { // the cursor reports a failed read when it is closed
 			frame.evictedKeys = append(frame.evictedKeys, string(key))
 			continue
 		}

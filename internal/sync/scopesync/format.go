@@ -120,7 +120,7 @@ type header struct {
 }
 
 func (h *header) encode() []byte {
-	encoded := appendFlag(append(h.previousCursor.Append(h.base.Append([]byte{formatVersion})), h.previousDigest[:]...), h.isWhole)
+	encoded := wire.AppendFlag(append(h.previousCursor.Append(h.base.Append([]byte{formatVersion})), h.previousDigest[:]...), h.isWhole)
 	encoded = binary.BigEndian.AppendUint64(binary.AppendUvarint(encoded, h.changeCount), h.omittedChecksum)
 	encoded = binary.AppendUvarint(encoded, uint64(len(h.earlierCursors)))
 	for _, cursor := range h.earlierCursors {

@@ -17,7 +17,7 @@ import (
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
-func export(t *testing.T, source *scopetest.Node, request scopesync.Request) []byte {
+func export(t testing.TB, source *scopetest.Node, request scopesync.Request) []byte {
 	t.Helper()
 	download, err := source.Export(request)
 	require.NoError(t, err)

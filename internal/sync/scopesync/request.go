@@ -78,16 +78,9 @@ func digestSchema(view *store.View) (digest uint64, err error) {
 	return digest, err
 }
 
-func appendFlag(buffer []byte, isSet bool) []byte {
-	if isSet {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
-}
-
 // Encode returns the request's encoding.
 func (r Request) Encode() []byte {
-	encoded := causal.AppendDots(r.Base.Append(appendFlag(wire.AppendBytes(nil, r.Member), r.NeedsWholeCopy)), r.TailTips)
+	encoded := causal.AppendDots(r.Base.Append(wire.AppendFlag(wire.AppendBytes(nil, r.Member), r.NeedsWholeCopy)), r.TailTips)
 	for _, digest := range slices.Concat([]uint64{r.schemaDigest}, r.settings[:]) {
 		encoded = binary.AppendUvarint(encoded, digest)
 	}
