@@ -101,6 +101,7 @@ func (h *randomHistory) runStep() {
 		h.requireEditsKept(node, before, 0, func(version merge.Version) bool { return h.bases[index].Covers(version.Dot) })
 	case draw < 51:
 		manager.refresh("work")
+		manager.useBranch("work", func(branch *storetest.Node) { readRows(h.t, branch) })
 		h.bases[index] = node.GetCoverage()
 	case draw < 54:
 		h.checkFastForward(index)
@@ -185,7 +186,7 @@ type storedRow struct {
 	records []merge.Supersession
 }
 
-// readRows returns every row by the text of its table and ID, and requires that shown rows are whole.
+// readRows returns every row by the text of its table and ID, and requires that shown rows are whole, and that scans return them.
 func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	view := node.AcquireView()
 	defer view.Release()
@@ -218,6 +219,13 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 			}
 			return err
 		}))
+		shownCount := 0
+		for _, row := range rows {
+			if row.table == table && row.IsVisible() && !row.isHiddenDuplicate {
+				shownCount++
+			}
+		}
+		require.Len(t, node.ListRows(table.Name), shownCount, "a scan of %s differs from its records", table.Name)
 	}
 	return rows
 }
@@ -295,7 +303,10 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				// Undoing a restore and its deletion gives the state before both, in which the edit had lost.
 				require.Equal(h.t, deleted.Value, register[0].Value, "a deleted value did not return: %s", change)
 				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
-			case isFirst && row.IsShown() && len(after[name].GetSeparatedTags()) < len(row.GetSeparatedTags()) && row.findWinner(version, mayReplace).GetID() != version.GetID():
+			case slices.ContainsFunc(after[name].Strays, func(stray merge.Version) bool { return stray.GetReference() == version.GetReference() }):
+				// A merged separation had not seen the edit, which is in a conflict as if it had arrived later.
+			case isFirst && row.IsShown() && len(after[name].GetSeparatedTags()) < len(row.GetSeparatedTags()) &&
+				(row.findWinner(version, mayReplace).GetID() != version.GetID() || row.WithStrays().GetRegister(version.Column)[0].GetID() == register[0].GetID()):
 				// Undoing a separation returns the value to which the edit had lost.
 				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
 			case isFirst && row.IsShown() && version.Column == commit.KeyColumn && after[name].isHiddenDuplicate && version.Clock < undoneClock:
@@ -433,6 +444,7 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 		return
 	}
 	open := conflicts[h.random.IntN(len(conflicts))]
+	h.requireListedByKey(node, conflicts, open)
 	request := conflict.Request{Action: open.Actions[h.random.IntN(len(open.Actions))]}
 	if versions := ht.ListVersions(h.t, open); len(versions) > 0 {
 		request.Version = versions[h.random.IntN(len(versions))].ID
@@ -466,6 +478,24 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 
 func hasConflict(conflicts []conflict.Conflict, kind, table string) bool {
 	return slices.ContainsFunc(conflicts, func(open conflict.Conflict) bool { return open.Kind == kind && open.Table == table })
+}
+
+// requireListedByKey requires that the filter for the key of open selects those of conflicts that have that key.
+func (h *randomHistory) requireListedByKey(node *storetest.Node, conflicts []conflict.Conflict, open conflict.Conflict) {
+	view := node.AcquireView()
+	defer view.Release()
+	listing, err := conflict.List(ctx, view, conflict.Filter{Table: open.Table, RowKey: string(open.Key)}, history.Page{})
+	require.NoError(h.t, err)
+	var expectedIDs, actualIDs []string
+	for _, other := range conflicts {
+		if strings.EqualFold(other.String(), open.String()) {
+			expectedIDs = append(expectedIDs, other.ID)
+		}
+	}
+	for _, listed := range listing.Conflicts {
+		actualIDs = append(actualIDs, listed.ID)
+	}
+	require.ElementsMatch(h.t, expectedIDs, actualIDs, "the conflicts of %s", open.RowName)
 }
 
 func isOpen(conflicts []conflict.Conflict, id string) bool {
@@ -534,5 +564,5 @@ func (s resolutionStep) explainsViolation(opened conflict.Conflict, after map[st
 	case conflict.ActionDelete:
 		return detail.Cause == "concurrent_inserts" && s.hadDuplicate(opened)
 	}
-	return detail.Cause == "concurrent_inserts" && (isResolvedRow || isResolvedParent) // the chosen value joins a child to an insert that its author had not seen
+	return detail.Cause == "concurrent_inserts" && (opened.Table == s.resolved.Table || isResolvedParent) // the chosen value joins a child to an insert that its author had not seen
 }

@@ -76,7 +76,11 @@ func (p *Plan) isOlderChild(key *schema.ForeignKey, child *merge.Row) bool {
 // getLastRow returns the row as the author of its deletion saw it, as far as the view has the versions that the change lacks.
 func (r draftedRow) getLastRow() *merge.Row {
 	last := merge.Row{Versions: r.LastValues}
+	hasInsert := len(r.before.GetPresence()) > 1 && len(r.before.GetTags()) > 0
 	row := &merge.Row{Versions: slices.DeleteFunc(slices.Clone(r.before.Versions), func(version merge.Version) bool {
+		if hasInsert && version.Covers(r.generation) {
+			return true // the author had not seen that deletion
+		}
 		return len(last.GetRegister(version.Column)) > 0 && (version.Column != commit.PresenceColumn || !r.before.IsShown())
 	})}
 	for _, version := range r.LastValues {

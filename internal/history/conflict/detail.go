@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
@@ -33,6 +34,8 @@ type detail struct {
 	ParentMovedTo json.RawMessage `json:"parent_moved_to,omitempty"`
 	// SeparatedTo has the keys of the separated inserts that a deletion or an edit of the row was meant for too.
 	SeparatedTo []json.RawMessage `json:"separated_to,omitempty"`
+	// ReturnedTables names the tables that can show the original of a deleted copy.
+	ReturnedTables []string `json:"returned_tables,omitempty"`
 
 	Versions []versionDetail `json:"versions"`
 	// Insertions and Deletions hold the row's presence. In a foreign_key conflict, Deletions is the parent's.
@@ -148,6 +151,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		b.describeSeparatedInserts()
 		if b.row.HasDeletedCopy() {
 			b.Cause, b.Reason = "copied_and_deleted", "a node deleted this row while another reverted a commit that can have copied it; the original is shown again"
+			b.addReturnedTables()
 		}
 		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:
@@ -165,6 +169,19 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		b.describeSchema(open.RowKey, column)
 	}
 	return b.err
+}
+
+func (b *detailBuilder) addReturnedTables() {
+	for _, deletion := range b.row.GetPresence() {
+		for _, table := range b.view.GetCatalog().ListRestoredTables(deletion.Dot) {
+			if deletion.HasFlag(merge.FlagDeletesCopy) && !slices.Contains(b.ReturnedTables, table.Name) {
+				b.ReturnedTables = append(b.ReturnedTables, table.Name)
+			}
+		}
+	}
+	if b.ReturnedTables != nil {
+		b.Reason += " in table " + strings.Join(b.ReturnedTables, " or ")
+	}
 }
 
 // findByID returns the constraint or index that is the subject of a conflict, or nil.

@@ -72,9 +72,7 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 
 // scanCandidates calls visit, which filters and counts, for conflicts of table. It adds to cursor the selected ones that it omits.
 func (r *reader) scanCandidates(ctx context.Context, table *schema.Table, selected *selection, cursor *pageCursor, visit func(store.Conflict) error) error {
-	if selected.rowKey != nil && r.view.GetTableCounts(table.ID).Marked > 0 {
-		return r.view.ScanConflicts(table, visit) // no index leads from a key to the deleted rows that had moved there
-	} else if selected.rowKey != nil {
+	if selected.rowKey != nil {
 		return r.view.ScanRowConflicts(table, selected.rowKey, visit)
 	}
 	var prefix []byte

@@ -151,7 +151,9 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 			p.withholdDeletion(deletion)
 		}
 	default:
-		p.removeContent()
+		if !constraint.WithholdsDeletion { // or else another deletion hides the row, and its conflict keeps the values
+			p.removeContent()
+		}
 		p.mergePresence(&change.written)
 		p.visitCells(&change.written, new(Row), func(column *schema.Column) { p.writeSurvivors(column, change.written.GetRegister(column.ID)) })
 		if !outcome.IsPrivate || constraint.NeedsValues || change.IsRefresh || slices.ContainsFunc(p.row.Versions, isContent) {

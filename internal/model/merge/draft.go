@@ -181,6 +181,8 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 		}
 		if version.Column = column.ID; isAgreed || index == 0 && d.stamp.Kind != commit.KindResolution {
 			version = combineEqualReferences(register, version)
+		} else if d.stamp.Kind == commit.KindRevert && version.Priority == commit.Pending && hasReferenceMarks(register) {
+			version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(restoreSubject, version.getResolutionMarks()...)) // see listEqualReferences
 		}
 		if d.rewrite(version, priority); !isAgreed {
 			priority = commit.Pending

@@ -201,7 +201,7 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 func listEqualReferences(register []Version, shown *Version) []Version {
 	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
 		return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
-			version.Priority == commit.Pending && shown.Priority != commit.Pending && version.Kind == commit.KindResolution
+			version.Priority == commit.Pending && shown.Priority != commit.Pending && version.isDecided()
 	})
 }
 

@@ -135,7 +135,9 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 		for _, deletion := range record.removeVersions(func(version *Version) bool {
 			return before.isHiddenBy(d.generation, version) || version.Generation == d.generation && !isColumn(version.Column)
 		}) {
-			if deletion.Generation < d.generation && deletion.GetRangeEnd() == OpenRangeEnd {
+			if before.isSalvagedOriginal(&deletion) {
+				deletion = deletion.WithRange(deletion.Generation, d.generation+1)
+			} else if deletion.Generation < d.generation && deletion.GetRangeEnd() == OpenRangeEnd {
 				d.addToRecord(record, deletion.WithRange(deletion.Generation, d.generation), deletion.Priority)
 				deletion = deletion.WithRange(d.generation, OpenRangeEnd)
 			}

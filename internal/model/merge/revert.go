@@ -235,7 +235,7 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 		return false // a revert and a restore return a row independently
 	case !p.hasGroupOf(version, target, written[index].GetID()):
 		return false
-	case target.showsRow():
+	case target.showsRow() && (live.Priority != commit.Pending || version.Priority == commit.Pending || target.Kind != commit.KindResolution): // see Draft.UndoDeletions
 		return true
 	}
 	if editor, isDemoted := p.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {

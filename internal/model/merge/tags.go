@@ -240,29 +240,32 @@ func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
 	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool { return !version.isKeyWrite() })
 }
 
-// ListParentTags returns Version.ListParentTags for each author of the reference by key that the row shows, or the tags that it has accepted.
-func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) (tagSets []Tags) {
-	for _, version := range r.GetPresence() {
-		if accepted := version.getMarks().toTags(GetParentTagSubject(key)); len(accepted) > 0 && version.isAcceptance() &&
-			slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return mark.Identity == parent.GetIdentity(parent.BirthKey) }) {
-			tagSets = append(tagSets, accepted)
-		}
-	}
-	if tagSets != nil {
-		return tagSets
-	}
-	for _, version := range r.ListReferenceVersions(key) {
-		tagSets = append(tagSets, version.ListParentTags(key, parent))
-	}
-	return tagSets
+// ListParentTags returns Version.ListParentTags for each author of the reference by key that the row shows. If one saw other inserts
+// than parent has, the tags with which the row has accepted parent replace them.
+func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) []Tags {
+	return r.listMeantInserts(r.ListReferenceVersions(key), key, parent)
 }
 
 // ListParentTagsOf is ListParentTags for one version of the reference, which need not be shown.
 func (r *Row) ListParentTagsOf(version *Version, key *schema.ForeignKey, parent *Row) Tags {
-	if accepted := r.listAcceptedParents().toTags(GetParentTagSubject(key)); accepted.Intersects(parent.GetTags()) {
+	return Tags(nil).Add(slices.Concat(r.listMeantInserts([]Version{*version}, key, parent)...)...)
+}
+
+func (r *Row) listMeantInserts(references []Version, key *schema.ForeignKey, parent *Row) []Tags {
+	var seen, accepted []Tags
+	for _, version := range references {
+		seen = append(seen, version.ListParentTags(key, parent))
+	}
+	isOfParent := func(mark commit.Mark) bool { return mark.Identity == parent.GetIdentity(parent.BirthKey) }
+	for _, version := range r.GetPresence() {
+		if tags := version.getMarks().toTags(GetParentTagSubject(key)); len(tags) > 0 && version.isAcceptance() && slices.ContainsFunc(version.getMarks(), isOfParent) {
+			accepted = append(accepted, tags)
+		}
+	}
+	if accepted != nil && slices.ContainsFunc(seen, func(tags Tags) bool { return !slices.Equal(tags, parent.GetTags()) }) {
 		return accepted
 	}
-	return version.ListParentTags(key, parent)
+	return seen
 }
 
 // MayHaveUncertainChildren is a test for HasUncertainChildren that needs no table, and also takes a record.

@@ -1,8 +1,10 @@
 package schema
 
 import (
+	"slices"
 	"strings"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 )
 
@@ -80,4 +82,16 @@ func (c *Catalog) ListDeclaredForeignKeys(id commit.TableID) (keys []ForeignKeyD
 		}
 	}
 	return keys
+}
+
+// ListRestoredTables returns the tables whose drop the commit dot has undone.
+func (c *Catalog) ListRestoredTables(dot causal.Dot) (tables []*Table) {
+	if index := slices.IndexFunc(c.records, func(record Record) bool { return record.Dot == dot }); index >= 0 {
+		for _, change := range c.records[index].Changes {
+			if table := c.Tables[change.Table]; change.Kind == KindRestoreTable && table != nil {
+				tables = append(tables, table)
+			}
+		}
+	}
+	return tables
 }

@@ -217,7 +217,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 			return isInVariable
 		case *plan.Subquery:
 			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name) ||
-				isInVariable && t.containsVariable(inspected.Query)
+				isInVariable && t.containsVariable(inspected.Query) || t.totalsEditedRows(inspected.Query)
 		case *expression.GetField:
 			for index, assignment := range earlier {
 				if isFieldNamed(assignment.Children()[0], inspected.Table(), inspected.Name()) && t.dependsOn(assignment.Children()[1], earlier[:index], table, column) {
@@ -320,4 +320,25 @@ func (t assignmentTracer) listReadColumns(root sql.Node) (read columnSet) {
 		read.addReadColumns(scanned)
 	}
 	return read
+}
+
+func (t *Transaction) recordEditedTable(table commit.TableID) {
+	if index, isFound := slices.BinarySearch(t.editedTables, table); !isFound {
+		t.editedTables = slices.Insert(t.editedTables, index, table)
+	}
+}
+
+// totalsEditedRows reports whether query counts or sums rows of a table that the session has written. Two nodes that each add a row, and store
+// the new total, have both missed a row. A migration that only derives totals gives the right ones on every node.
+func (t assignmentTracer) totalsEditedRows(query sql.Node) (hasTotal bool) {
+	if !slices.ContainsFunc(t.listTables(query), func(read *table) bool { return slices.Contains(getTransaction(t.ctx).editedTables, read.definition.ID) }) {
+		return false
+	}
+	transform.InspectExpressions(t.ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
+		if function, isFunction := inspected.(sql.FunctionExpression); isFunction {
+			hasTotal = hasTotal || slices.Contains([]string{"count", "countdistinct", "sum"}, strings.ToLower(function.FunctionName()))
+		}
+		return !hasTotal
+	})
+	return hasTotal
 }

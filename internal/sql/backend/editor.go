@@ -22,12 +22,13 @@ type editor struct {
 	// savepoint precedes the first write since StatementBegin, and follows its BEFORE triggers, whose effects stay.
 	savepoint  Savepoint
 	hasWritten bool
+	isReplace  bool
 }
 
 func (t *table) Inserter(*sql.Context) sql.RowInserter { return &editor{table: t} }
 func (t *table) Updater(*sql.Context) sql.RowUpdater   { return &editor{table: t} }
 func (t *table) Deleter(*sql.Context) sql.RowDeleter   { return &editor{table: t} }
-func (t *table) Replacer(*sql.Context) sql.RowReplacer { return &editor{table: t} }
+func (t *table) Replacer(*sql.Context) sql.RowReplacer { return &editor{table: t, isReplace: true} }
 
 // StatementBegin is called for each row of an IGNORE statement, whose failed rows must leave no
 // cascades behind. The caller of go-mysql-server undoes a statement that fails as a whole.
@@ -53,10 +54,11 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
+	getTransaction(ctx).recordEditedTable(e.table.definition.ID)
 	statement := &getTransaction(ctx).Statement
 	return rowWriter{
 		rowLocker: rowLocker{ctx, getTransaction(ctx), source}, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
-		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows,
+		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows, isReplace: e.isReplace,
 	}, err
 }
 

@@ -46,6 +46,11 @@ func newDuplicateError(table *schema.Table, index *schema.Index, values []value.
 	return sql.NewUniqueKeyErr(message, index == table.Primary, existing)
 }
 
+func newSharedValueError(table *schema.Table, index *schema.Index, values []value.Value) error {
+	return mysql.NewSQLError(mysql.ERDupEntry, mysql.SSDupKey, "Duplicate entry '%s' for key '%s.%s'; REPLACE would delete another row of its unique conflict, "+
+		"so use UPDATE or resolve that first", formatValues(values, index.Positions), table.Name, index.Name)
+}
+
 func newMissingParentError(key *schema.ForeignKey, childValues []value.Value, suffix string) error {
 	return sql.ErrForeignKeyChildViolation.New(key.Name, key.Child.Name, key.ParentTable,
 		"["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]"+suffix)

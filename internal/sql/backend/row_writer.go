@@ -27,6 +27,7 @@ type rowWriter struct {
 	allowsDuplicates  bool
 	allowsInvalidRows bool
 	path              cascade.Path
+	isReplace         bool
 }
 
 // writeRow replaces the row before, which is nil for an insert, by after. The caller has locked before.
@@ -124,11 +125,24 @@ func (w rowWriter) checkUniqueness(table *schema.Table, before, after []value.Va
 		}
 		for _, holder := range holders {
 			if before == nil || !hasSameKey(table, table.Primary, before, holder) {
-				return w.reportDuplicate(table, index, after, holder)
+				return cmp.Or(w.checkReplaceable(table, index, after), w.reportDuplicate(table, index, after, holder))
 			}
 		}
 	}
 	return nil
+}
+
+// checkReplaceable keeps REPLACE from deleting a row for a value of index that is in a unique conflict. The statement's author takes
+// that value for the key of one entity.
+func (w rowWriter) checkReplaceable(table *schema.Table, index *schema.Index, values []value.Value) error {
+	if !w.isReplace || !w.source.HasConflicts(table.ID) {
+		return nil
+	}
+	holderCount, err := w.source.CountCommittedRows(table, index, table.AppendKey(nil, index, values))
+	if holderCount > 1 {
+		return newSharedValueError(table, index, values)
+	}
+	return err
 }
 
 func (w rowWriter) reportDuplicate(table *schema.Table, index *schema.Index, values, existing []value.Value) (err error) {

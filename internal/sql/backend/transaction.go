@@ -152,7 +152,9 @@ type Transaction struct {
 	dependencies *Dependencies
 	// variableColumns holds the columns that the session has read into variables.
 	variableColumns columnSet
-	readNumbers     readNumbers
+	// editedTables holds the tables in which the session has written a row.
+	editedTables []commit.TableID
+	readNumbers  readNumbers
 
 	rowLocks    *rowlock.Owner
 	isolation   Isolation

@@ -54,7 +54,8 @@ var (
 		{Name: "foreign_key", Type: types.TinyText}, {Name: "parent_table", Type: types.TinyText}, {Name: "parent_key", Type: types.LongText},
 		{Name: "commit", Type: types.TinyText},
 	}
-	resolutionColumns = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
+	resolutionColumns       = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
+	singleResolutionColumns = append(slices.Clip(resolutionColumns), &sql.Column{Name: "separated_key", Type: types.LongText, Nullable: true})
 )
 
 // commitUsage names the options of each procedure that commits.
@@ -63,7 +64,7 @@ const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
 var procedures = map[string]procedure{
 	"mesh_revert":  {"id [, id ...]" + commitUsage, 1, 0, revertColumns, (*procedureCall).revert},
 	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
-	"mesh_resolve": {"id, action [, version [, key]]" + commitUsage, 2, 4, resolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve": {"id, action [, version [, key]]" + commitUsage, 2, 4, singleResolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all": {
 		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--skip-changed']" + commitUsage,
 		1, 2, resolutionColumns, (*procedureCall).resolveAll,
@@ -262,9 +263,18 @@ func (c *procedureCall) setLocal() ([]sql.Row, error) {
 }
 
 func (c *procedureCall) resolve() ([]sql.Row, error) {
-	return c.runResolution(c.arguments[1:], func(target *store.Store, request conflict.Request) (conflict.Result, error) {
-		return conflict.Resolve(c.ctx, target, c.arguments[0], request)
+	var separatedKey any
+	rows, err := c.runResolution(c.arguments[1:], func(target *store.Store, request conflict.Request) (conflict.Result, error) {
+		result, err := conflict.Resolve(c.ctx, target, c.arguments[0], request)
+		if result.SeparatedKey != nil {
+			separatedKey = string(result.SeparatedKey)
+		}
+		return result, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return []sql.Row{append(rows[0], separatedKey)}, nil
 }
 
 func (c *procedureCall) resolveAll() ([]sql.Row, error) {

@@ -153,7 +153,8 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		defer parents.close(&err)
 		defer kv.CloseCursor(children.Cursor, &err)
 		for group := range groupByValue(changes, key.ColumnCount) {
-			if (group.hasAddition || after.IsScoped) && stored.hasConflicts(group.value) {
+			// The removal of one holder of a UNIQUE value can end the collision that made a child of both uncertain.
+			if (group.hasAddition || after.IsScoped || key.RefersToUniqueIndex()) && stored.hasConflicts(group.value) {
 				stored.reportObsolete(report, group.value)
 			} else if !checksAdditions &&
 				!slices.ContainsFunc(changes.Entries[group.start:group.end], func(change kv.Entry) bool { return isRemovedOrMarked(changes, change) }) {

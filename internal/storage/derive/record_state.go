@@ -27,8 +27,9 @@ type rowConflict struct {
 	merge.Conflict
 	generation uint32
 	isLegacy   bool // see encodeRowConflict
-	// displacedKey is the primary key of a row with merge.VerdictDisplaced, in the conflict of that.
-	displacedKey string
+	// presentKey is the primary key of a row with merge.VerdictDisplaced, in the conflict of that. It is also set in the delete
+	// conflict of a hidden row that had left its birth key, because no merge.Forwarding leads to that row.
+	presentKey string
 }
 
 // keyClaim is a live row that a merge.Forwarding lists, or must list.
@@ -90,10 +91,13 @@ func (f *RowUpdater) addRowState(state *recordState, row *merge.Row, isResident,
 				continue
 			}
 			state.conflicts = append(state.conflicts, rowConflict{Conflict: conflict, generation: row.GetGeneration(), isLegacy: row.HasLegacyGeneration()})
+			if key := row.GetKey(row.BirthKey); conflict.Kind == merge.ConflictDelete && !row.IsVisible() && !bytes.Equal(key, row.BirthKey) {
+				state.conflicts[len(state.conflicts)-1].presentKey = string(key)
+			}
 		}
 		if row.Verdicts != nil && values != nil && f.Table.Drop == nil && row.HasVerdict(merge.VerdictDisplaced) {
 			duplicate := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(f.Table.Primary.ID)}
-			state.conflicts = append(state.conflicts, rowConflict{Conflict: duplicate, generation: row.GetGeneration(), displacedKey: string(row.GetKey(row.BirthKey))})
+			state.conflicts = append(state.conflicts, rowConflict{Conflict: duplicate, generation: row.GetGeneration(), presentKey: string(row.GetKey(row.BirthKey))})
 		}
 	}
 	return nil
@@ -130,13 +134,13 @@ func mayHoldReference(table *schema.Table, id commit.ColumnID) bool {
 func (f *RowUpdater) deriveConflictChanges(key []byte) {
 	for _, conflict := range f.before.conflicts {
 		if !slices.Contains(f.after.conflicts, conflict) {
-			conflictKey, _ := encodeRowConflict(conflict, []byte(conflict.displacedKey), key)
+			conflictKey, _ := encodeRowConflict(conflict, []byte(conflict.presentKey), key)
 			f.output.conflicts.obsolete.Add(conflictKey, nil)
 		}
 	}
 	for _, conflict := range f.after.conflicts {
 		if !slices.Contains(f.before.conflicts, conflict) {
-			f.output.conflicts.required.Add(encodeRowConflict(conflict, []byte(conflict.displacedKey), key))
+			f.output.conflicts.required.Add(encodeRowConflict(conflict, []byte(conflict.presentKey), key))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -90,24 +91,49 @@ func countFirstPart(conflicts *kv.PebbleCursor) (part conflictPart, remaining []
 	return part, []KeyRange{{Lower: firstKey, Upper: upper}}
 }
 
-// ScanRowConflicts is ScanConflicts for the row at rowKey. It takes one lookup for each kind and subject that the table has open.
-func (v *View) ScanRowConflicts(table *schema.Table, rowKey []byte, visit func(Conflict) error) (err error) {
+// ScanRowConflicts is ScanConflicts for the rows that have presentKey, or were deleted under it. It can visit those of other rows too.
+// It takes a lookup for each such row, and each kind and subject that the table has open.
+func (v *View) ScanRowConflicts(table *schema.Table, presentKey []byte, visit func(Conflict) error) (err error) {
+	holders, err := v.ListKeyHolders(table.ID, presentKey)
+	keys := []string{string(presentKey)}
+	for _, holder := range holders {
+		keys = append(keys, holder.Key)
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
 	conflicts := v.state.NewCursor(kv.GetConflictSpace(table.ID))
 	defer kv.CloseCursor(conflicts, &err)
-	for valid := conflicts.Seek(nil); valid; {
-		subject := derive.DecodeConflict(table, conflicts.GetKey(), conflicts.GetValue()).Conflict
-		// An ID does not depend on the constraint's value.
-		open, isOpen, err := v.GetConflict(derive.DecodeConflict(table, derive.EncodeConflictKey(subject, nil, rowKey), nil).ID)
-		if err == nil && isOpen {
-			err = visit(open)
+	visitPrefix := func(prefix []byte) {
+		for valid := conflicts.Seek(prefix); valid && err == nil && bytes.HasPrefix(conflicts.GetKey(), prefix); valid = conflicts.Next() {
+			err = v.visitConflict(table, conflicts.GetKey(), conflicts.GetValue(), visit)
 		}
-		if err != nil {
-			return err
+	}
+	for valid := conflicts.Seek(nil); valid && err == nil; {
+		first := derive.DecodeConflict(table, conflicts.GetKey(), conflicts.GetValue())
+		subject := first.Conflict
+		switch {
+		case first.IsOfIndexEntry():
+			err = v.visitEntryConflict(table, subject, presentKey, visit)
+		case v.state.Counts[table.ID].Marked > 0 && (first.IsOfDroppedObject() || table.Drop != nil || v.state.IsScoped):
+			visitPrefix(derive.EncodeConflictKey(subject, nil, nil)) // no merge.Forwarding need lead to the row
+		default:
+			for _, key := range keys {
+				visitPrefix(derive.EncodeConflictKey(subject, nil, []byte(key)))
+			}
 		}
 		if subject.Subject++; subject.Subject == 0 {
 			subject.Kind++
 		}
 		valid = conflicts.Seek(derive.EncodeConflictKey(subject, nil, nil))
 	}
-	return nil
+	return err
+}
+
+func (v *View) visitEntryConflict(table *schema.Table, subject merge.Conflict, presentKey []byte, visit func(Conflict) error) error {
+	// An ID does not depend on the constraint's value.
+	open, isOpen, err := v.GetConflict(derive.DecodeConflict(table, derive.EncodeConflictKey(subject, nil, presentKey), nil).ID)
+	if err != nil || !isOpen {
+		return err
+	}
+	return visit(open)
 }

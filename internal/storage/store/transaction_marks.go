@@ -199,3 +199,9 @@ func (t *Transaction) VisitCommittedRow(table *schema.Table, values []value.Valu
 	}
 	return visit(record.SelectRow(id.Generation))
 }
+
+// CountCommittedRows returns the number of the snapshot's rows whose entries in index start with prefix.
+func (t *Transaction) CountCommittedRows(table *schema.Table, index *schema.Index, prefix []byte) (rowCount int, _ error) {
+	err := t.view.FindRows(table, index, prefix, func([]byte) error { rowCount++; return nil })
+	return rowCount, err
+}

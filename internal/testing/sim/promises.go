@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/history/conflict"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
@@ -152,6 +153,9 @@ func tryReadSnapshot(source *store.Store) (reference.Snapshot, error) {
 	for _, table := range derive.ListTables(snapshot.Catalog) {
 		err := transaction.GetView().ScanConflicts(table, func(open store.Conflict) error {
 			id := reference.RowID{Table: table.ID, Key: string(open.RowKey), Generation: open.Generation}
+			if open.Kind == merge.ConflictDelete {
+				open.ConstraintValue = nil // it only indexes the conflict
+			}
 			snapshot.Conflicts[reference.Conflict{
 				Kind: open.Kind.String(), Row: id, Subject: open.Subject, Value: string(open.ConstraintValue),
 			}] = true

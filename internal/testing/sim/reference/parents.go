@@ -85,7 +85,7 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
 			registers = append(registers, slices.DeleteFunc(child.listCurrent(key.Child.Columns[position]), func(version Version) bool {
 				return !slices.Equal(version.Value, shown.Value) ||
-					isPending(version) && !isPending(*shown) && version.Writer.Kind == commit.KindResolution
+					isPending(version) && !isPending(*shown) && (version.Writer.Kind == commit.KindResolution || len(listIdentities(version, restoreSubject)) > 0)
 			}))
 		}
 	}
@@ -169,15 +169,19 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 			authors = append(authors, version)
 		}
 	}
-	if len(acceptances) > 0 {
-		return slices.ContainsFunc(acceptances, func(version Version) bool { return isUncertain(listIdentities(version, subject)) })
-	} else if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
+	if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
 		authors = listEqualVersions(child[commit.KeyColumn])
 	}
 	for _, column := range slices.Backward(key.Columns) {
 		if len(child[column.ID]) > 0 {
 			authors = listEqualVersions(child[column.ID])
 		}
+	}
+	if len(acceptances) > 0 && slices.ContainsFunc(authors, func(version Version) bool {
+		seen := parent.listSeenTags(version, subject)
+		return !parent.hasSeenAllInserts(seen) || slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(parent.listTags(), tag) })
+	}) {
+		authors = acceptances
 	}
 	return slices.ContainsFunc(authors, func(version Version) bool { return isUncertain(parent.listSeenTags(version, subject)) })
 }

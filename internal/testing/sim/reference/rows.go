@@ -19,6 +19,7 @@ const (
 	flagTagged, flagDeleted, flagRowless, flagHasKey, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 128, 256
 
 	minReservedSubject, tagSubject, contentSubject, sourceSubject = 1<<32 - 11, 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
+	restoreSubject                                                = minReservedSubject + 1
 	greatestSubject                                               = minReservedSubject
 )
 
@@ -138,7 +139,7 @@ func (r Row) listKeys(table *schema.Table, birthKey string) []Version {
 	hasReference := slices.ContainsFunc(table.ForeignKeys, isInPrimaryKey)
 	for _, insert := range r[commit.PresenceColumn] {
 		isSeen := slices.ContainsFunc(r[commit.KeyColumn], func(key Version) bool { return slices.Contains(r.listSeenTags(key, tagSubject), getInsertTag(insert)) })
-		if _, spelling := decodePresence(insert.Value); isInsert(insert) && (len(r[commit.KeyColumn]) == 0 || hasReference && !isSeen) {
+		if _, spelling := decodePresence(insert.Value); isInsert(insert) && (len(r[commit.KeyColumn]) == 0 || hasReference && !isSeen && slices.Contains(r.listTags(), getInsertTag(insert))) {
 			insert.Column, insert.Value = commit.KeyColumn, encodeKeyValue(birthKey, spelling)
 			keys = append(keys, insert)
 		}
