@@ -10,10 +10,12 @@ linters:
       forbid:
         - pattern: ^pebble\.(Sync|WriteOptions)$
           msg: Pebble's syncs do not reach the disk; use kv.DB.CommitDurably or SyncLog
+        - pattern: \.GetDatabase$
+          msg: outside tests, use a method of store.Store, or store.Ingest
   exclusions:
     presets: [std-error-handling]
     rules:
-      - { path: _test\.go, linters: [forbidigo] }
+      - { path: _test\.go|^experiments/, linters: [forbidigo] }
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

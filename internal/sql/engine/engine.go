@@ -105,7 +105,7 @@ func New(options Options) (_ *Engine, err error) {
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches, options.Keys), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
 	e.provider.SetScopeAuthority(options.Scopes)
-	e.memory.MaxSpilledBytes, e.memory.NewSorter = maxSpilledBytes, options.Store.GetDatabase().NewRecordSorter
+	e.memory.MaxSpilledBytes, e.memory.NewSorter = maxSpilledBytes, options.Store.NewRecordSorter
 	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})

@@ -31,7 +31,7 @@ func (s *Session) runLoadData(ctx *sql.Context, statement parsedStatement, tree 
 	if tree.IgnoreNum != nil {
 		ignoredLineCount, _ = strconv.ParseUint(string(tree.IgnoreNum.Val), 10, 64) // one out of range gives the maximum
 	}
-	file := clientFile{blocks: (&kv.BlockFile{Database: s.engine.options.Store.GetDatabase()}).Retain()}
+	file := clientFile{blocks: s.engine.options.Store.NewBlockFile().Retain()}
 	defer file.blocks.Release()
 	if err := sendOrDisconnect(ctx, func() error { return s.requestFile(tree.Infile, &file) }, s.disconnect); err != nil {
 		return resultSet{}, err

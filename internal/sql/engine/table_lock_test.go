@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/storage/store"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/assert"
@@ -84,10 +85,8 @@ func TestSchemaChangeLocksItsStoreBeforeResolvingNames(t *testing.T) {
 		_, err := node.root.runAndCommit(ctx, backend.Statement{Lock: backend.LockSerial, LockedBranch: new("")}, func() (resultSet, error) {
 			waiting, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 			defer cancel()
-			unlock, err := node.options.Store.LockMerges(waiting)
-			if !assert.ErrorIs(t, err, context.DeadlineExceeded) {
-				unlock()
-			}
+			err := node.options.Store.Ingest(waiting, store.SourceFunc(func(*store.Ingestion) error { return store.ErrNoChange }))
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
 			return newOkResult(), nil
 		})
 		return err

@@ -15,9 +15,9 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// Admission accumulates the commits that one atomic write adds to the commit set, and everything that
+// admission accumulates the commits that one atomic write adds to the commit set, and everything that
 // follows from their headers.
-type Admission struct {
+type admission struct {
 	graph         recordSource
 	Commits       []*commit.Commit
 	Records       map[causal.Epoch]causal.EpochRecord // only the changed ones
@@ -47,11 +47,11 @@ type recordSource interface {
 	WatchReads() (checkReads func() error)
 }
 
-func NewAdmission(graph recordSource) *Admission {
-	return &Admission{graph: graph, checkReads: graph.WatchReads(), Records: map[causal.Epoch]causal.EpochRecord{}, Referenced: causal.Coverage{}}
+func newAdmission(graph recordSource) *admission {
+	return &admission{graph: graph, checkReads: graph.WatchReads(), Records: map[causal.Epoch]causal.EpochRecord{}, Referenced: causal.Coverage{}}
 }
 
-func (a *Admission) GetRecord(epoch causal.Epoch) causal.EpochRecord {
+func (a *admission) GetRecord(epoch causal.Epoch) causal.EpochRecord {
 	if record, found := a.Records[epoch]; found {
 		return record
 	} else if stored := a.graph.FindRecord(epoch); stored != nil {
@@ -61,7 +61,7 @@ func (a *Admission) GetRecord(epoch causal.Epoch) causal.EpochRecord {
 }
 
 // admit adds a sealed commit, or returns false if the set already holds it.
-func (a *Admission) admit(added *commit.Commit) (bool, error) {
+func (a *admission) admit(added *commit.Commit) (bool, error) {
 	dot := added.Dot
 	record := a.GetRecord(dot.Epoch)
 	if dot.Sequence == record.Last && !record.Hash.Matches(added.Hash) || dot.Sequence == record.Last+1 && !record.Hash.Matches(added.PreviousHash) {
@@ -105,12 +105,12 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 }
 
 // trustsParents reports whether the store is scoped. It then cannot test a commit against its base, so the sender of a tail must.
-func (a *Admission) trustsParents() bool {
+func (a *admission) trustsParents() bool {
 	graph, _ := a.graph.(writtenGraph)
 	return graph.store != nil && graph.store.options.IsScoped
 }
 
-func (a *Admission) addDependency(dependent, dependency causal.Dot) error {
+func (a *admission) addDependency(dependent, dependency causal.Dot) error {
 	if dependency.Sequence > a.GetRecord(dependency.Epoch).Last {
 		return &MissingDependencyError{dependent, dependency}
 	}
@@ -118,7 +118,7 @@ func (a *Admission) addDependency(dependent, dependency causal.Dot) error {
 	return nil
 }
 
-func (a *Admission) AddSetting(key string, version SettingVersion) {
+func (a *admission) AddSetting(key string, version SettingVersion) {
 	if a.Settings == nil {
 		a.Settings = map[string]SettingVersion{}
 	}
@@ -128,7 +128,7 @@ func (a *Admission) AddSetting(key string, version SettingVersion) {
 }
 
 // getHeads returns the heads after the admission. Only the last commit of an epoch can be one.
-func (a *Admission) getHeads(previous []causal.Dot) []causal.Dot {
+func (a *admission) getHeads(previous []causal.Dot) []causal.Dot {
 	heads := slices.Clone(previous)
 	for epoch, record := range a.Records {
 		if a.Referenced.Covers(record.GetTip()) {
@@ -144,7 +144,7 @@ func (a *Admission) getHeads(previous []causal.Dot) []causal.Dot {
 
 // write adds to batch the metadata that takes the store from the current view to the state after, and
 // returns the new summary. The caller holds the write lock.
-func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State) (summary, error) {
+func (a *admission) write(batch *pebble.Batch, current *View, after derive.State) (summary, error) {
 	next := current.summary
 	next.clock, next.heads = max(next.clock, a.Clock), a.getHeads(next.heads)
 	if a.base != nil {
@@ -210,8 +210,8 @@ func writeDerivedMetadata(batch *pebble.Batch, before, after derive.State) error
 	return nil
 }
 
-// AdmitBatch admits the commits of batch and returns those that are new.
-func (s *Store) AdmitBatch(admitted *Admission, batch commit.Batch) (commit.Batch, error) {
+// admitBatch admits the commits of batch and returns those that are new.
+func (s *Store) admitBatch(admitted *admission, batch commit.Batch) (commit.Batch, error) {
 	first := len(admitted.Commits)
 	localEpoch := s.GetLocalEpoch()
 	for index := range batch.Commits {

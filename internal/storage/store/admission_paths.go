@@ -19,11 +19,11 @@ var ErrPathsChanged = errors.New("a local commit has changed the paths that the 
 
 // LocateEpochs gives the job's admitted records, which must not change afterwards, and runs their locations. It writes the runs to spilled,
 // which the caller installs with the job. It returns the graph of the resulting commit set.
-func (j *MergeJob) LocateEpochs(runs []causal.Run, spilled *kv.Spill) (_ *causal.Graph, err error) {
+func (j *mergeJob) LocateEpochs(runs []causal.Run, spilled *kv.Spill) (_ *causal.Graph, err error) {
 	base, stored := j.Base.NewGraph(), j.Base.state.NewCursor(kv.EpochSpace)
 	defer kv.CloseCursor(stored, &err)
 	checkReads := base.WatchReads()
-	if err := j.Admission.extendPaths(base.GetPaths(), base, runs); checkReads() != nil || err != nil {
+	if err := j.admission.extendPaths(base.GetPaths(), base, runs); checkReads() != nil || err != nil {
 		return nil, cmp.Or(checkReads(), err)
 	}
 	var pending kv.Run
@@ -34,7 +34,7 @@ func (j *MergeJob) LocateEpochs(runs []causal.Run, spilled *kv.Spill) (_ *causal
 		writes.AddRun(pendingTarget, &pending)
 		return spilled.AddLayer(j.Pool, writes)
 	}
-	extension := j.Admission.extension
+	extension := j.admission.extension
 	if extension.HasRuns() {
 		err = epochstore.WriteBlocks(extension, func(target kv.Space, key, value []byte) (err error) {
 			if target == kv.EpochSpace && j.Base.GetCommitCount() > 0 && stored.Lookup(key) != nil {
@@ -50,7 +50,7 @@ func (j *MergeJob) LocateEpochs(runs []causal.Run, spilled *kv.Spill) (_ *causal
 }
 
 // extendPaths sets a.extension. source has the records of paths.
-func (a *Admission) extendPaths(paths *causal.Paths, source recordSource, runs []causal.Run) (err error) {
+func (a *admission) extendPaths(paths *causal.Paths, source recordSource, runs []causal.Run) (err error) {
 	records := make([]causal.LocatedRecord, 0, len(a.Records))
 	for _, record := range a.Records {
 		records = append(records, causal.LocatedRecord{EpochRecord: record})
@@ -60,7 +60,7 @@ func (a *Admission) extendPaths(paths *causal.Paths, source recordSource, runs [
 }
 
 // writeEpochs adds the changed records and paths to batch, and updates next.
-func (a *Admission) writeEpochs(batch *pebble.Batch, next *summary) (err error) {
+func (a *admission) writeEpochs(batch *pebble.Batch, next *summary) (err error) {
 	if a.extension == nil {
 		err = a.extendPaths(next.paths, a.graph, nil)
 	}

@@ -67,9 +67,9 @@ func (s *Store) mergeLeadingBatches(
 
 // runRemoteMerge installs what apply computes, adds its counts to total, and returns the batches that it left.
 func (s *Store) runRemoteMerge(ctx context.Context, total *commit.ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
-	job := s.StartMergeJob(ctx)
+	job := s.startMergeJob(ctx)
 	job.isUncompressed = true
-	merging := &remoteMerge{MergeJob: job, spilled: job.NewSpill()}
+	merging := &remoteMerge{mergeJob: job, spilled: job.NewSpill()}
 	defer merging.Close()
 	defer merging.spilled.RemoveFiles()
 	err := apply(merging)
@@ -86,7 +86,7 @@ func (s *Store) runRemoteMerge(ctx context.Context, total *commit.ApplyResult, a
 
 // remoteMerge is the merge job of an Apply.
 type remoteMerge struct {
-	*MergeJob
+	*mergeJob
 	spilled *kv.Spill
 	counts  commit.ApplyResult
 	// Once isFull is set, the batches that are not yet admitted go to remaining.
@@ -103,11 +103,11 @@ func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 	if err != nil || m.counts.AppliedCount == 0 {
 		return err
 	}
-	if err := m.ApplySchema(m.Admission.SchemaRecords); err != nil {
+	if err := m.ApplySchema(m.admission.SchemaRecords); err != nil {
 		return err
 	}
-	for index := range m.Admission.LogEntries {
-		m.Store.log.MoveBodies(&m.Admission.LogEntries[index], m.Result.Writes)
+	for index := range m.admission.LogEntries {
+		m.Store.log.MoveBodies(&m.admission.LogEntries[index], m.Result.Writes)
 	}
 	return m.applyOperations(slices.Concat(admitted...))
 }
@@ -133,12 +133,12 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	}
 	// A peer can have received a local commit, and overwritten it in one of the later batches.
 	m.advanceBase()
-	if err := m.ApplySchema(m.Admission.SchemaRecords); err != nil {
+	if err := m.ApplySchema(m.admission.SchemaRecords); err != nil {
 		return err
 	}
 	var logging errgroup.Group
 	logging.Go(func() error {
-		return m.Store.log.SpillBodies(concurrent.Pool{Context: m.Pool.Context, Size: 1}, m.spilled, m.Admission.LogEntries)
+		return m.Store.log.SpillBodies(concurrent.Pool{Context: m.Pool.Context, Size: 1}, m.spilled, m.admission.LogEntries)
 	})
 	fold := m.NewSteppedFold(m.spilled)
 	steps := operations.PlanSteps(m.Result.After.Catalog)
@@ -195,12 +195,12 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concu
 			}
 			offeredCount := len(batch.Commits)
 			if err == nil {
-				batch, err = m.Store.AdmitBatch(m.Admission, batch)
+				batch, err = m.Store.admitBatch(m.admission, batch)
 			}
 			if err != nil {
-				return cmp.Or[error](m.Admission.checkReads(), &commit.SegmentError{Segment: batches[index].Segment, Err: err})
+				return cmp.Or[error](m.admission.checkReads(), &commit.SegmentError{Segment: batches[index].Segment, Err: err})
 			}
-			commits, m.Admission.Commits = m.Admission.Commits, nil
+			commits, m.admission.Commits = m.admission.Commits, nil
 			m.counts.AppliedCount += len(commits)
 			m.counts.DuplicateCount += offeredCount - len(commits)
 			return nil
@@ -213,6 +213,6 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concu
 		}
 		return visit(pool, index, commits)
 	})
-	m.Admission.LogEntries = append(m.Admission.LogEntries, slices.Concat(entries...)...)
+	m.admission.LogEntries = append(m.admission.LogEntries, slices.Concat(entries...)...)
 	return err
 }

@@ -10,15 +10,15 @@ import (
 // ChainVerifier checks the hash chains and the causal order of the commits that an ingestion adds to the log. It starts each epoch where the log will
 // continue it, and must end at the records of Ingestion.SetEpoch.
 type ChainVerifier struct {
-	job    *MergeJob
-	chains *Admission
+	job    *mergeJob
+	chains *admission
 }
 
 // graphWithRuns is the store's graph with the epochs of a snapshot's runs, on which the logged commits can depend.
 type graphWithRuns struct {
 	*causal.Graph
 	joined   *causal.Graph
-	admitted *Admission
+	admitted *admission
 }
 
 // FindRecord implements recordSource.
@@ -31,7 +31,7 @@ func (g graphWithRuns) FindRecord(epoch causal.Epoch) *causal.LocatedRecord {
 
 // NewChainVerifier takes the result of LocateEpochs.
 func (i *Ingestion) NewChainVerifier(joined *causal.Graph) *ChainVerifier {
-	chains := NewAdmission(graphWithRuns{i.job.Store.graph, joined, i.job.Admission})
+	chains := newAdmission(graphWithRuns{i.job.Store.graph, joined, i.job.admission})
 	for record := range i.IterateEpochs() {
 		if record.Pruned > chains.GetRecord(record.Epoch).Last {
 			record.Last = record.Pruned
@@ -51,14 +51,14 @@ func (v *ChainVerifier) VerifyBatch(batch commit.Batch) (commit.Batch, error) {
 			v.chains.Records[first.Dot.Epoch] = record
 		}
 	}
-	admitted, err := v.job.Store.AdmitBatch(v.chains, batch)
+	admitted, err := v.job.Store.admitBatch(v.chains, batch)
 	v.chains.Commits, v.chains.SchemaRecords, v.chains.Settings = nil, nil, nil
 	return admitted, err
 }
 
 // Finish fails unless the verified commits are exactly those that the ingestion's records need.
 func (v *ChainVerifier) Finish() error {
-	expected := v.job.Admission.Records
+	expected := v.job.admission.Records
 	for _, records := range [...]map[causal.Epoch]causal.EpochRecord{expected, v.chains.Records} {
 		for epoch := range records {
 			if v.chains.Records[epoch] != expected[epoch] {

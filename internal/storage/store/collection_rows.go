@@ -96,14 +96,14 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 		return nil, err
 	}
 	defer c.store.mergeLock.release()
-	job := c.store.StartMergeJob(ctx)
+	job := c.store.startMergeJob(ctx)
 	defer job.Close()
 	if len(job.Base.GetGaps().SelectLackingRowHistory()) > 0 {
 		// A missing record can need a value in an expired one, and the pins depend on missing records.
 		c.isIncomplete = true
 		return nil, nil
 	}
-	job.Admission.isCollection = true
+	job.admission.isCollection = true
 	base := job.Base.state
 	if base.Counts[tableID].Tombstones > 0 || len(base.Catalog.Tables[tableID].ForeignKeys) > 0 {
 		if err := c.pins.update(job.Base); err != nil {

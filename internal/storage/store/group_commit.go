@@ -97,7 +97,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 			return false, err
 		}
 	}
-	admitted := NewAdmission(writtenGraph{s})
+	admitted := newAdmission(writtenGraph{s})
 	for _, local := range group {
 		if !local.isReplicated() {
 			continue

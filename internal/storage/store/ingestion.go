@@ -50,7 +50,7 @@ func (s *Store) Ingest(ctx context.Context, source Source) error {
 }
 
 func (s *Store) ingestLocked(ctx context.Context, source Source) error {
-	job := s.StartMergeJob(ctx)
+	job := s.startMergeJob(ctx)
 	defer job.Close()
 	ingestion := newIngestion(job)
 	defer ingestion.removeFiles()
@@ -63,12 +63,12 @@ func (s *Store) ingestLocked(ctx context.Context, source Source) error {
 
 // Ingestion receives the change of a Source. Unless a method says otherwise, it is not safe for concurrent use.
 type Ingestion struct {
-	job *MergeJob
+	job *mergeJob
 	// rowSpill belongs to the fold. sideSpill has the log, the epochs and the writes of SpillWrites.
 	rowSpill, sideSpill *kv.Spill
 }
 
-func newIngestion(job *MergeJob) *Ingestion { return &Ingestion{job, job.NewSpill(), job.NewSpill()} }
+func newIngestion(job *mergeJob) *Ingestion { return &Ingestion{job, job.NewSpill(), job.NewSpill()} }
 
 func (i *Ingestion) removeFiles() {
 	i.rowSpill.RemoveFiles()
@@ -80,7 +80,7 @@ type PreparedChange struct{ ingestion *Ingestion }
 
 // PrepareChange runs source on base, and takes over the reference to that.
 func (s *Store) PrepareChange(ctx context.Context, base *View, source Source) (*PreparedChange, error) {
-	prepared := &PreparedChange{newIngestion(s.NewMergeJob(ctx, base))}
+	prepared := &PreparedChange{newIngestion(s.newMergeJob(ctx, base))}
 	if err := source.AddTo(prepared.ingestion); err != nil {
 		prepared.Discard()
 		return nil, err
@@ -100,7 +100,7 @@ func (i *Ingestion) Adopt(prepared *PreparedChange) bool {
 	if other.job.Base != i.job.Base {
 		return false
 	}
-	i.job.Admission, i.job.Result = other.job.Admission, other.job.Result
+	i.job.admission, i.job.Result = other.job.admission, other.job.Result
 	i.rowSpill, i.sideSpill, other.rowSpill, other.sideSpill = other.rowSpill, other.sideSpill, i.rowSpill, i.sideSpill
 	return true
 }
@@ -119,17 +119,17 @@ func (i *Ingestion) ClaimResources() { i.job.ClaimResources() }
 
 // GetEpoch returns the record of epoch after the change.
 func (i *Ingestion) GetEpoch(epoch causal.Epoch) causal.EpochRecord {
-	return i.job.Admission.GetRecord(epoch)
+	return i.job.admission.GetRecord(epoch)
 }
 
 // SetEpoch adds or replaces a record.
 func (i *Ingestion) SetEpoch(record causal.EpochRecord) {
-	i.job.Admission.Records[record.Epoch] = record
+	i.job.admission.Records[record.Epoch] = record
 }
 
 // IterateEpochs yields the records of SetEpoch.
 func (i *Ingestion) IterateEpochs() iter.Seq[causal.EpochRecord] {
-	return maps.Values(i.job.Admission.Records)
+	return maps.Values(i.job.admission.Records)
 }
 
 // LocateEpochs adds runs, and returns the graph of the resulting commit set. No SetEpoch may follow.
@@ -139,17 +139,17 @@ func (i *Ingestion) LocateEpochs(runs []causal.Run) (*causal.Graph, error) {
 
 // DescribeCommits gives the highest clock of the added commits, and the commits that are no heads afterwards.
 func (i *Ingestion) DescribeCommits(clock causal.Clock, referenced causal.Coverage) {
-	i.job.Admission.Clock, i.job.Admission.Referenced = clock, referenced
+	i.job.admission.Clock, i.job.admission.Referenced = clock, referenced
 }
 
 // AddSetting writes a replicated setting, unless the store has a newer version.
 func (i *Ingestion) AddSetting(key string, version SettingVersion) {
-	i.job.Admission.AddSetting(key, version)
+	i.job.admission.AddSetting(key, version)
 }
 
 // ApplySchema adds schema commits that the store lacks. It precedes every change of rows.
 func (i *Ingestion) ApplySchema(records []schema.Record) error {
-	i.job.Admission.SchemaRecords = records
+	i.job.admission.SchemaRecords = records
 	return i.job.ApplySchema(records)
 }
 
@@ -175,18 +175,18 @@ func (i *Ingestion) SpillWrites(writes kv.Layer) error {
 }
 
 // AddGap reserves positions in the log for added commits that arrive later.
-func (i *Ingestion) AddGap(gap *commitlog.Gap) { i.job.Admission.AddedGap = gap }
+func (i *Ingestion) AddGap(gap *commitlog.Gap) { i.job.admission.AddedGap = gap }
 
 // FillFirstGap directs the entries of AppendLog into the log's first gap, of which remaining is left.
-func (i *Ingestion) FillFirstGap(remaining *commitlog.Gap) { i.job.Admission.RemainingGap = remaining }
+func (i *Ingestion) FillFirstGap(remaining *commitlog.Gap) { i.job.admission.RemainingGap = remaining }
 
 // ReserveLogPositions leaves the next positionCount positions of the log free.
 func (i *Ingestion) ReserveLogPositions(positionCount uint64) {
-	i.job.Admission.SkippedPositionCount = positionCount
+	i.job.admission.SkippedPositionCount = positionCount
 }
 
 // FillReservedPositions directs the entries of AppendLog to the reserved positions from first on.
-func (i *Ingestion) FillReservedPositions(first uint64) { i.job.Admission.FirstEntryPosition = &first }
+func (i *Ingestion) FillReservedPositions(first uint64) { i.job.admission.FirstEntryPosition = &first }
 
 // AppendLog adds one log entry for each batch, without applying its commits. It can run concurrently with the fold.
 func (i *Ingestion) AppendLog(batches []commit.Batch) error {
@@ -199,6 +199,6 @@ func (i *Ingestion) AppendLog(batches []commit.Batch) error {
 		return err
 	}
 	err = i.job.Store.log.SpillBodies(i.job.Pool, i.sideSpill, entries)
-	i.job.Admission.LogEntries = slices.Concat(i.job.Admission.LogEntries, entries)
+	i.job.admission.LogEntries = slices.Concat(i.job.admission.LogEntries, entries)
 	return cmp.Or(err, i.job.Pool.Context.Err())
 }

@@ -21,7 +21,7 @@ const maxLargeCommitWorkerCount = 6
 
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
 // take much memory, they go to spilled, to which the log's encoder adds tables until waitForEncoder returns.
-func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
+func (j *mergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
 	stepBytes := j.Store.options.StepBytes
 	isLarge := func(part *localCommit) bool {
 		return part.spilled != nil || max(len(part.commit.Body), part.rowBytes) > stepBytes
@@ -51,7 +51,7 @@ func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, w
 	return err
 }
 
-func (j *MergeJob) planLocalSteps(local *localCommit) (steps []derive.FoldStep, _ error) {
+func (j *mergeJob) planLocalSteps(local *localCommit) (steps []derive.FoldStep, _ error) {
 	if local.spilled != nil {
 		return local.spilled.planSteps(j, local.commit.Header), nil
 	}

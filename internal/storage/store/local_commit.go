@@ -105,7 +105,7 @@ func (s *Store) findContinuedCommit(lastLocal causal.Dot) causal.Dot {
 }
 
 // admitLocalLocked completes and admits a commit whose dot and time are set.
-func (s *Store) admitLocalLocked(admitted *Admission, local *localCommit, current *View) error {
+func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, current *View) error {
 	header := &local.commit.Header
 	header.Parents = current.summary.heads
 	if !admitted.lastLocal.IsZero() {
@@ -152,7 +152,7 @@ func (c *localCommit) validateConstraints(before derive.State, applied *derive.D
 
 // validateReplayedConflicts fails if the job, which opens no refused conflict in its snapshot, opens one in
 // current. Only a conflict that the commits in between touched can be such a one.
-func (c *localCommit) validateReplayedConflicts(job *MergeJob, current *View) error {
+func (c *localCommit) validateReplayedConflicts(job *mergeJob, current *View) error {
 	for _, writes := range job.concurrentWrites {
 		for target, runs := range writes {
 			if target.Kind != kv.KindConflict {
@@ -178,7 +178,7 @@ func (c *localCommit) validateReplayedConflicts(job *MergeJob, current *View) er
 // The commit's dot is written into its rows while small commits keep taking sequence numbers, so it opens
 // a new epoch. That epoch continues whichever local commit is last when the job installs.
 func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error {
-	job := s.StartMergeJob(ctx)
+	job := s.startMergeJob(ctx)
 	defer job.Close()
 	if len(local.changes) > 0 && job.Base.GetCatalog() != local.base.GetCatalog() {
 		return ErrSerialization
@@ -237,11 +237,11 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		if err := local.validateReplayedConflicts(job, current); err != nil || !local.isReplicated() {
 			return err
 		}
-		if err := s.admitLocalLocked(job.Admission, local, current); err != nil {
+		if err := s.admitLocalLocked(job.admission, local, current); err != nil {
 			return err
 		}
 		entry.Segment.Headers = commit.EncodeHeaders([]commit.Commit{local.commit})
-		job.Admission.LogEntries = []commitlog.Entry{entry}
+		job.admission.LogEntries = []commitlog.Entry{entry}
 		return nil
 	}
 	if err := job.Install(); err != nil || !local.isReplicated() {

@@ -21,7 +21,7 @@ func (s *Store) GetGaps() commitlog.Gaps {
 // AbandonHistory gives up the pending commits in coverage, because no peer retains them. The log keeps the commits that it has.
 func (s *Store) AbandonHistory(ctx context.Context, coverage causal.Coverage) error {
 	prunedCount, err := s.runWithRecordsLocked(ctx, func() (int64, error) {
-		admitted, gaps := NewAdmission(writtenGraph{s}), s.GetGaps()
+		admitted, gaps := newAdmission(writtenGraph{s}), s.GetGaps()
 		admitted.abandoned = coverage
 		for epoch, last := range coverage {
 			record := admitted.GetRecord(epoch)
@@ -38,7 +38,7 @@ func (s *Store) AbandonHistory(ctx context.Context, coverage causal.Coverage) er
 }
 
 // writeLog adds the log entries and the changed gaps to batch, and updates next.
-func (a *Admission) writeLog(batch *pebble.Batch, next *summary) error {
+func (a *admission) writeLog(batch *pebble.Batch, next *summary) error {
 	previous, position := next.gaps, &next.nextPosition
 	if a.RemainingGap != nil {
 		remaining := *a.RemainingGap

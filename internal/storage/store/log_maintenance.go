@@ -97,7 +97,7 @@ func (s *Store) runWithRecordsLocked(ctx context.Context, prune func() (int64, e
 
 // pruneCommitsLocked is pruneCommits for the holder of the merge lock and the write lock.
 func (s *Store) pruneCommitsLocked(expired []causal.Range) (prunedCount int64, err error) {
-	view, admitted := s.AcquireView(), NewAdmission(writtenGraph{s})
+	view, admitted := s.AcquireView(), newAdmission(writtenGraph{s})
 	defer view.Release()
 	for _, commits := range expired {
 		epoch, last := commits.Epoch, commits.Last
@@ -117,7 +117,7 @@ func (s *Store) pruneCommitsLocked(expired []causal.Range) (prunedCount int64, e
 }
 
 // commitRecordsLocked writes an admission that only prunes.
-func (s *Store) commitRecordsLocked(admitted *Admission) error {
+func (s *Store) commitRecordsLocked(admitted *admission) error {
 	if len(admitted.Records) == 0 {
 		return nil
 	}

@@ -36,7 +36,7 @@ type localGroup struct {
 	delta   derive.Delta
 }
 
-// MergeJob applies a change of any size without making local writers wait for it.
+// mergeJob applies a change of any size without making local writers wait for it.
 //
 // The job computes its writes from a snapshot. Local commits continue meanwhile, and the job's writes
 // would overwrite theirs. Concurrent operations commute, so the job undoes each such commit's keys, applies
@@ -45,11 +45,11 @@ type localGroup struct {
 // commit on which one of the job's commits depends.
 //
 // One job runs at a time: its caller holds the merge lock.
-type MergeJob struct {
+type mergeJob struct {
 	Store            *Store
 	Pool             concurrent.Pool
 	Base             *View
-	Admission        *Admission
+	admission        *admission
 	Result           derive.Delta
 	releaseResources func() // nil unless the job is large
 	// isUncompressed is set for commits from peers, whose tables are on the critical path of a return.
@@ -69,10 +69,10 @@ type MergeJob struct {
 	finalize func(current *View, batch *pebble.Batch) error
 }
 
-// StartMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
-func (s *Store) StartMergeJob(ctx context.Context) *MergeJob {
+// startMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
+func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 	concurrent.AddBusyCores(1)
-	return s.NewMergeJob(ctx, s.acquireMergeBase())
+	return s.newMergeJob(ctx, s.acquireMergeBase())
 }
 
 // acquireMergeBase returns the latest view, and from then on collects the local commits that it lacks.
@@ -88,21 +88,21 @@ func (s *Store) acquireMergeBase() *View {
 	return s.view.Retain()
 }
 
-func (s *Store) NewMergeJob(ctx context.Context, base *View) *MergeJob {
-	return &MergeJob{
+func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
+	return &mergeJob{
 		Store: s, Pool: concurrent.Pool{Context: ctx, Size: s.options.WorkerCount}, Base: base,
-		Admission: NewAdmission(writtenGraph{s}), Result: derive.Delta{Writes: kv.Layer{}, After: s.observeState(base.state)},
+		admission: newAdmission(writtenGraph{s}), Result: derive.Delta{Writes: kv.Layer{}, After: s.observeState(base.state)},
 	}
 }
 
 // advanceBase moves a job that has computed no write yet to the latest view.
-func (j *MergeJob) advanceBase() {
+func (j *mergeJob) advanceBase() {
 	j.Base.Release()
 	j.Base = j.Store.acquireMergeBase()
 	j.Result.After = j.Store.observeState(j.Base.state)
 }
 
-func (j *MergeJob) Close() {
+func (j *mergeJob) Close() {
 	concurrent.AddBusyCores(-1)
 	j.Store.viewMutex.Lock()
 	j.Store.isMerging, j.Store.concurrentGroups = false, nil
@@ -118,7 +118,7 @@ func (j *MergeJob) Close() {
 
 // ApplySchema adds the effect of schema commits. It precedes the row operations of the same job, which
 // is valid because the state is a function of the commit set, not of its order.
-func (j *MergeJob) ApplySchema(records []schema.Record) error {
+func (j *mergeJob) ApplySchema(records []schema.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -128,7 +128,7 @@ func (j *MergeJob) ApplySchema(records []schema.Record) error {
 }
 
 // deriveIndexes adds the result of deriveDelta, which is the job's first change.
-func (j *MergeJob) deriveIndexes(deriveDelta func(derive.StepSize, *kv.Spill) (derive.Delta, error)) (err error) {
+func (j *mergeJob) deriveIndexes(deriveDelta func(derive.StepSize, *kv.Spill) (derive.Delta, error)) (err error) {
 	j.indexSpill = j.NewSpill()
 	if err = j.Result.Add(deriveDelta(derive.StepSize(j.Store.options.StepBytes), j.indexSpill)); j.Result.After.Spilled == nil {
 		j.indexSpill.RemoveFiles()
@@ -137,7 +137,7 @@ func (j *MergeJob) deriveIndexes(deriveDelta func(derive.StepSize, *kv.Spill) (d
 }
 
 // completeIndexSpill adds the job's index writes to the spilled entries of new indexes, since ingested tables cannot overlap.
-func (j *MergeJob) completeIndexSpill() error {
+func (j *mergeJob) completeIndexSpill() error {
 	if j.indexSpill == nil || len(j.indexSpill.Tables) == 0 {
 		return nil
 	}
@@ -150,7 +150,7 @@ func (j *MergeJob) completeIndexSpill() error {
 }
 
 // applyOperations adds the effect of the row operations of commits, or fails with derive.ErrRowsExceedMemory.
-func (j *MergeJob) applyOperations(commits []*commit.Commit) error {
+func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
 	if derive.CountOperations(commits) >= minLargeOperationCount {
 		j.ClaimResources()
 	}
@@ -158,14 +158,14 @@ func (j *MergeJob) applyOperations(commits []*commit.Commit) error {
 }
 
 // ClaimResources marks the job as large until it is closed.
-func (j *MergeJob) ClaimResources() {
+func (j *mergeJob) ClaimResources() {
 	if j.releaseResources == nil {
 		j.releaseResources = j.Store.database.ClaimResources()
 	}
 }
 
 // Install makes the job's result durable and visible, atomically.
-func (j *MergeJob) Install() error {
+func (j *mergeJob) Install() error {
 	if err := j.completeIndexSpill(); err != nil {
 		return err
 	}
@@ -213,11 +213,11 @@ func (j *MergeJob) Install() error {
 			return err
 		}
 	}
-	return s.commitLocked(batch, tables, j.Admission, j.Result.After, nil)
+	return s.commitLocked(batch, tables, j.admission, j.Result.After, nil)
 }
 
 // findRedefinedTables returns the tables in which the job's schema changes can suppress a row, or end that.
-func (j *MergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
+func (j *mergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
 	before, after := j.Base.GetState(), j.Result.After
 	if before.Catalog == after.Catalog {
 		return scope
@@ -247,7 +247,7 @@ func (s *Store) takeConcurrentGroups() []*localGroup {
 }
 
 // replay adds to batch the corrections for local commits that Pebble holds and the job's snapshot does not.
-func (j *MergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
+func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	if len(groups) == 0 {
 		return nil
 	}
@@ -261,7 +261,7 @@ func (j *MergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 			}
 		}
 	}
-	if j.Admission.Referenced.Covers(commits[0].Dot) {
+	if j.admission.Referenced.Covers(commits[0].Dot) {
 		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[0].Dot)
 	}
 	replayed, err := derive.ApplyCommits(j.Pool, j.Result.After, commits, 0)
@@ -301,18 +301,13 @@ func undoStaleWrites(batch *pebble.Batch, original kv.Layer, replayed derive.Del
 // ExpectMerge reports that commits have arrived for a later Apply, so the store is not idle even if nothing is written.
 func (s *Store) ExpectMerge() { s.database.Disk.Compactions.ExpectWrite() }
 
-// LockMerges acquires the merge lock, which the caller of StartMergeJob must hold.
-func (s *Store) LockMerges(ctx context.Context) (unlock func(), err error) {
-	return s.mergeLock.release, s.mergeLock.acquire(ctx)
-}
-
 // NewSpill returns an empty spill, whose files the caller removes.
-func (j *MergeJob) NewSpill() *kv.Spill {
+func (j *mergeJob) NewSpill() *kv.Spill {
 	return kv.NewSpill(j.Store.database, j.Store.options.StepBytes/4, j.isUncompressed)
 }
 
 // NewSteppedFold returns a fold on top of the job's result.
-func (j *MergeJob) NewSteppedFold(spilled *kv.Spill) *derive.SteppedFold {
+func (j *mergeJob) NewSteppedFold(spilled *kv.Spill) *derive.SteppedFold {
 	size := derive.StepSize(j.Store.options.StepBytes)
 	if j.hasLargeCommit {
 		size /= 3

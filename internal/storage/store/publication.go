@@ -23,7 +23,7 @@ import (
 // unpublishedWrite is a write that Pebble holds and readers do not see.
 type unpublishedWrite struct {
 	view     *View
-	admitted *Admission
+	admitted *admission
 	local    *localGroup // nil unless the write is a group commit
 }
 
@@ -67,7 +67,7 @@ func (s *Store) readLatestEpochs(read func(epochstore.Reader) error) error {
 
 // commitLocked writes batch and tables atomically with the admission's metadata; after is the resulting state.
 // The caller holds the write lock, and releases it with unlockAndPublish.
-func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted *Admission, after derive.State, local *localGroup) error {
+func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted *admission, after derive.State, local *localGroup) error {
 	next, err := admitted.write(batch, s.written, after)
 	if err != nil {
 		return err
@@ -181,5 +181,5 @@ func (s *Store) refreshView(ctx context.Context) error {
 }
 
 func (s *Store) refreshViewLocked() {
-	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(Admission)})
+	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(admission)})
 }

@@ -123,7 +123,7 @@ func BenchmarkCollectGarbage(b *testing.B) {
 		b.ReportMetric(measureMegabytes(b, server), "before-MB")
 		b.StartTimer()
 		stopWriter := startLatencyProbe(b, server)
-		result, err := server.CollectGarbage(context.Background(), 0)
+		result, err := server.Store.CollectGarbage(context.Background(), 0)
 		stopWriter()
 		require.NoError(b, err)
 		b.ReportMetric(measureMegabytes(b, server), "after-MB")
@@ -139,7 +139,7 @@ func startLatencyProbe(b *testing.B, probed *statesync.Replica) (stop func()) {
 	writer.Go(func() (err error) {
 		for ; err == nil && !isStopped.Load(); time.Sleep(time.Second / 300) {
 			start := time.Now()
-			_, err = probed.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "probe"}}})
+			_, err = probed.Store.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "probe"}}})
 			latencies = append(latencies, time.Since(start).Seconds()*1000)
 		}
 		return err
@@ -154,7 +154,7 @@ func startLatencyProbe(b *testing.B, probed *statesync.Replica) (stop func()) {
 }
 
 func measureMegabytes(b *testing.B, measured *statesync.Replica) (megabytes float64) {
-	require.NoError(b, filepath.WalkDir(measured.GetOptions().Directory, func(_ string, entry fs.DirEntry, err error) error {
+	require.NoError(b, filepath.WalkDir(measured.Store.GetOptions().Directory, func(_ string, entry fs.DirEntry, err error) error {
 		// Pebble can delete a file between the listing and this call.
 		if info, infoErr := entry.Info(); infoErr == nil {
 			megabytes += float64(info.Size()) / 1e6

@@ -100,7 +100,7 @@ func (v *View) ListTail() []causal.Range {
 	return v.SelectCommits().ListMissing(v.SelectBase())
 }
 
-// baseChange is the part of an Admission that only a scope's download has.
+// baseChange is the part of an admission that only a scope's download has.
 type baseChange struct {
 	state                    *ScopeState
 	addedHeads, removedHeads []causal.Dot
@@ -128,9 +128,9 @@ func (r BaseReplacement) ReplaceSetting(key string, version *SettingVersion) {
 // ReplaceBase makes state, whose highest clock is given, the base of a scoped store. It follows the last SetEpoch. tail has the commits of the
 // ingestion's view that state lacks.
 func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []commit.Commit) (BaseReplacement, error) {
-	view, admitted := i.job.Base, i.job.Admission
+	view, admitted := i.job.Base, i.job.admission
 	// Local commits change both sides of the offsets alike, so the view's paths serve.
-	trial := Admission{Records: admitted.Records}
+	trial := admission{Records: admitted.Records}
 	if err := trial.extendPaths(view.summary.paths, view.NewGraph(), nil); err != nil {
 		return BaseReplacement{}, err
 	}

@@ -61,7 +61,7 @@ func (s *Store) rebuildDerivedData() error {
 }
 
 func (s *Store) rebuildForwarding(table *schema.Table) error {
-	job := s.StartMergeJob(s.lifetime)
+	job := s.startMergeJob(s.lifetime)
 	defer job.Close()
 	if err := job.Result.Add(derive.ComputeForwarding(job.Result.After, table)); err != nil || len(job.Result.Writes) == 0 {
 		return err
@@ -70,7 +70,7 @@ func (s *Store) rebuildForwarding(table *schema.Table) error {
 }
 
 func (s *Store) rebuildTable(table *schema.Table) error {
-	job := s.StartMergeJob(s.lifetime)
+	job := s.startMergeJob(s.lifetime)
 	defer job.Close()
 	err := job.deriveIndexes(func(size derive.StepSize, spilled *kv.Spill) (derive.Delta, error) {
 		return derive.RebuildTable(job.Pool, size, spilled, job.Result.After, table)
@@ -82,7 +82,7 @@ func (s *Store) rebuildTable(table *schema.Table) error {
 }
 
 func (s *Store) rebuildSuppression(tables []*schema.Table) error {
-	job := s.StartMergeJob(s.lifetime)
+	job := s.startMergeJob(s.lifetime)
 	defer job.Close()
 	if err := job.Result.UpdateSuppression(job.Pool, derive.NewFullScope(tables...)); err != nil || len(job.Result.Writes) == 0 {
 		return err

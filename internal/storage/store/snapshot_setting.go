@@ -31,7 +31,7 @@ func FindSnapshotHeads(header *commit.Header) (heads []causal.Dot, isFound bool)
 }
 
 // recordSnapshot gives the commit a NewSnapshotSetting if a revert was applied, or is in admitted, since its snapshot.
-func (c *localCommit) recordSnapshot(admitted *Admission, current *View) {
+func (c *localCommit) recordSnapshot(admitted *admission, current *View) {
 	header := &c.commit.Header
 	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(header.Settings) == 0 &&
 		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0) {
@@ -40,7 +40,7 @@ func (c *localCommit) recordSnapshot(admitted *Admission, current *View) {
 }
 
 // countReverts returns how many commits the admission marks as reverted, or unmarks.
-func (a *Admission) countReverts() (revertCount uint64) {
+func (a *admission) countReverts() (revertCount uint64) {
 	for key := range a.Settings {
 		if strings.HasPrefix(key, RevertKeyPrefix) {
 			revertCount++

@@ -98,7 +98,7 @@ func (c *localCommit) loadBodyIf(isNeeded func(*commit.Commit) bool) error {
 }
 
 // planSteps returns a step for each part.
-func (b *spilledBody) planSteps(job *MergeJob, header commit.Header) (steps []derive.FoldStep) {
+func (b *spilledBody) planSteps(job *mergeJob, header commit.Header) (steps []derive.FoldStep) {
 	pool, catalog := concurrent.Pool{Context: job.Pool.Context, Size: 1}, job.Result.After.Catalog
 	for _, part := range b.parts {
 		steps = append(steps, func(run func(derive.FoldTask) error) error {

@@ -22,6 +22,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/epochstore"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/migration"
@@ -181,7 +182,24 @@ func (s *Store) ReleaseMemory(ctx context.Context) {
 	s.database.ReleaseMemory(ctx)
 }
 
-// GetDatabase returns the database under the store, for staging the files of a merge job.
+// GetDisk returns the guard of the store's free space.
+func (s *Store) GetDisk() *disk.Guard { return s.database.Disk }
+
+// NewStagingPath returns an unused path for a temporary file, which the next start deletes.
+func (s *Store) NewStagingPath(extension string) string { return s.database.NewStagingPath(extension) }
+
+// NewBlockFile returns an empty temporary file.
+func (s *Store) NewBlockFile() *kv.BlockFile { return &kv.BlockFile{Database: s.database} }
+
+// NewRecordSorter returns a sorter that spills to temporary files.
+func (s *Store) NewRecordSorter(maxBytes int) *kv.RecordSorter {
+	return s.database.NewRecordSorter(maxBytes)
+}
+
+// ShrinkCache lends the memory of the block cache to a large merge, until restore is called.
+func (s *Store) ShrinkCache() (restore func()) { return s.database.ShrinkCache() }
+
+// GetDatabase returns the database under the store, for tests and experiments that damage or measure it. The linter refuses other uses.
 func (s *Store) GetDatabase() *kv.DB { return s.database }
 
 // GetLog returns the commit log.

@@ -68,7 +68,7 @@ func (r *Reader) ApplySegments(ctx context.Context, replica *statesync.Replica, 
 		return err
 	}
 	applyBatches := func() error {
-		result, err := replica.Apply(ctx, batches)
+		result, err := replica.Store.Apply(ctx, batches)
 		if err == nil {
 			err = history.addBatches(ctx, batches)
 		}

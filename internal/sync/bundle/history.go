@@ -14,7 +14,7 @@ import (
 
 // SelectHistory sets History, PrunedHistory and WithheldHistory in the header of a bundle for a member that reported pending.
 func (h *Header) SelectHistory(replica *statesync.Replica, pending []causal.Range) error {
-	view, graph := replica.AcquireView(), replica.GetGraph()
+	view, graph := replica.Store.AcquireView(), replica.GetGraph()
 	defer view.Release()
 	base, held := graph.Expand(h.Base), graph.Expand(h.Vector)
 	omitted, pruned := base.Clone(), causal.Coverage{}
@@ -86,7 +86,7 @@ func startBundleBackfill(ctx context.Context, replica *statesync.Replica, header
 	abandoned := causal.Coverage{}
 	for _, pending := range replica.GetGaps().ListRanges() {
 		for _, pruned := range header.PrunedHistory {
-			if header.Recipient == replica.GetOptions().Node && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
+			if header.Recipient == replica.Store.GetOptions().Node && pruned.Epoch == pending.Epoch && pruned.Sequence >= pending.First {
 				abandoned.Add(causal.Dot{Epoch: pending.Epoch, Sequence: min(pending.Last, pruned.Sequence)})
 			}
 		}

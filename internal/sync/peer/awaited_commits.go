@@ -49,5 +49,5 @@ func (n *Network) saveAwaited() error {
 		return nil
 	}
 	n.savedAwaited = awaited
-	return localstate.Save(n.store.Store, awaitedKey, awaited)
+	return localstate.Save(n.store, awaitedKey, awaited)
 }

@@ -69,9 +69,9 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	header.Base = slices.DeleteFunc(header.Base, func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
 	commitCount := held.CountMissing(base)
-	header.IsSnapshot = commitCount > 0 && n.store.NeedsStateSync(base)
+	header.IsSnapshot = commitCount > 0 && n.replica.NeedsStateSync(base)
 	if !header.IsSnapshot && n.needsBundleHistory(recipient, known) {
-		if err := header.SelectHistory(n.store, known.PendingHistory); err != nil {
+		if err := header.SelectHistory(n.replica, known.PendingHistory); err != nil {
 			return bundle.Report{}, err
 		}
 	}
@@ -90,11 +90,11 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	}
 	if header.IsSnapshot {
 		var exporter snapshot.Exporter
-		if exporter, err = n.store.NewSnapshotExporter(snapshot.Request{Base: base}); err == nil {
+		if exporter, err = n.replica.NewSnapshotExporter(snapshot.Request{Base: base}); err == nil {
 			err = writer.WriteSnapshot(ctx, exporter)
 		}
-	} else if err = writer.WriteSegments(ctx, n.store, missing); err == nil && len(trailing) > 0 {
-		err = writer.WriteSegments(ctx, n.store, trailing)
+	} else if err = writer.WriteSegments(ctx, n.replica, missing); err == nil && len(trailing) > 0 {
+		err = writer.WriteSegments(ctx, n.replica, trailing)
 	}
 	if err == nil {
 		err = writer.Finish()
@@ -156,11 +156,11 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
 			bundle.ErrOutOfOrder, header.Recipient, report.Writer)
 	case !header.IsSnapshot:
-		err = reader.ApplySegments(ctx, n.store, &report)
+		err = reader.ApplySegments(ctx, n.replica, &report)
 	case n.holdsAll(header.Vector):
 		report.DuplicateCount = graph.Expand(header.Vector).CountMissing(graph.Expand(header.Base))
 	default:
-		err = reader.ApplySnapshot(ctx, n.store, &report)
+		err = reader.ApplySnapshot(ctx, n.replica, &report)
 	}
 	if readErr := checkReads(); readErr != nil {
 		return report, readErr

@@ -52,18 +52,18 @@ func (n *Network) recordRefusal(writer string, header bundle.Header) (isNewLoss 
 	if err != nil {
 		return true, err
 	}
-	isAccepted, err := readiness.IsLossAccepted(n.store.Store, header.Base)
+	isAccepted, err := readiness.IsLossAccepted(n.store, header.Base)
 	if latest := record.Refused; header.UnixMicros >= latest.UnixMicros || header.AnsweredMicros > latest.AnsweredMicros {
 		record.Refused = refusedBundle{header.Base, header.UnixMicros, header.AnsweredMicros}
-		err = cmp.Or(err, localstate.Save(n.store.Store, bundleWriterKeyPrefix+writer, record))
+		err = cmp.Or(err, localstate.Save(n.store, bundleWriterKeyPrefix+writer, record))
 	} else if !isAccepted && err == nil && !n.holdsAll(latest.Base) {
-		isAccepted, err = readiness.IsLossAccepted(n.store.Store, latest.Base)
+		isAccepted, err = readiness.IsLossAccepted(n.store, latest.Base)
 	}
 	return !isAccepted, err
 }
 
 func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {
-	err := localstate.Load(n.store.Store, bundleWriterKeyPrefix+member, &record)
+	err := localstate.Load(n.store, bundleWriterKeyPrefix+member, &record)
 	return record, err
 }
 
@@ -86,7 +86,7 @@ func (n *Network) isAnswerSince(header bundle.Header, instant time.Time) bool {
 func (n *Network) recordBundle(writer string, header bundle.Header, isApplied bool) (isLatest, isSuperseded bool, _ error) {
 	var latestMicros int64
 	record, err := n.loadBundleWriter(writer)
-	if err = cmp.Or(err, localstate.Load(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros)); err != nil {
+	if err = cmp.Or(err, localstate.Load(n.store, bundleTimeKeyPrefix+writer, &latestMicros)); err != nil {
 		return false, true, err
 	}
 	// A writer whose clock was once ahead must not make its later bundles look old.
@@ -95,11 +95,11 @@ func (n *Network) recordBundle(writer string, header bundle.Header, isApplied bo
 		!record.LatestAppliedAt.IsZero() && n.isAnswerSince(header, record.LatestAppliedAt)
 	if record.Chain, record.LastReadMicros = header.Chain, header.UnixMicros; isLatest && isApplied {
 		record.LatestAppliedAt = n.getWallTime().Round(0)
-		err = localstate.Save(n.store.Store, bundleTimeKeyPrefix+writer, header.UnixMicros)
+		err = localstate.Save(n.store, bundleTimeKeyPrefix+writer, header.UnixMicros)
 	}
 	if isSuperseded = !isLatest && latestMicros != 0; !isSuperseded {
 		record.PendingHistory = header.PendingHistory
 		record.PendingHistoryMicros, record.PendingHistoryAnsweredMicros = header.UnixMicros, header.AnsweredMicros
 	}
-	return isLatest, isSuperseded, cmp.Or(err, localstate.Save(n.store.Store, bundleWriterKeyPrefix+writer, record))
+	return isLatest, isSuperseded, cmp.Or(err, localstate.Save(n.store, bundleWriterKeyPrefix+writer, record))
 }

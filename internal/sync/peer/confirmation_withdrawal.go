@@ -74,7 +74,7 @@ func (n *Network) saveLinkTime(member string, linkedAt time.Time) error {
 func (n *Network) precedesLastLink(member string, header bundle.Header) bool {
 	known := n.getContact(member)
 	linkedMicros := known.linkedAt.UnixMicro()
-	if known.linkedAt.IsZero() && localstate.Load(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
+	if known.linkedAt.IsZero() && localstate.Load(n.store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
 		return false
 	}
 	return linkedMicros <= n.getWallTime().UnixMicro() && header.UnixMicros < linkedMicros+known.clockSkew.Microseconds() &&

@@ -170,10 +170,10 @@ func (n *Network) saveReports() error {
 	n.mutex.Unlock()
 	var err error
 	if hasReachabilityChanged {
-		err = localstate.Save(n.store.Store, reachabilityKey, reached)
+		err = localstate.Save(n.store, reachabilityKey, reached)
 	}
 	if lastNumber != n.savedReportNumber {
-		n.savedReportNumber, err = lastNumber, errors.Join(err, localstate.Save(n.store.Store, reportsKey, reports))
+		n.savedReportNumber, err = lastNumber, errors.Join(err, localstate.Save(n.store, reportsKey, reports))
 	}
 	return err
 }

@@ -110,7 +110,7 @@ func (n *Network) recordEnrolment(accepted *membership.Chain) error {
 	}
 	var claims []commit.Setting
 	if err == nil {
-		claims, err = autoincrement.ClaimForEnrolment(n.store.Store, leaf.Name, leaf.InvitationKey, leaf.NodeKey)
+		claims, err = autoincrement.ClaimForEnrolment(n.store, leaf.Name, leaf.InvitationKey, leaf.NodeKey)
 	}
 	if err == nil {
 		settings := append(membership.DescribeEnrolment(accepted), claims...)

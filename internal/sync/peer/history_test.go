@@ -213,7 +213,7 @@ func checkKeptHistoryDelivery(t *testing.T, transferHistory func(laptop, archive
 					continue
 				}
 				require.NoError(t, server.ReadSegments(getRange(index), func(segment *commit.Segment) error {
-					return archive.network.store.Backfill(t.Context(), []*commit.Segment{segment})
+					return archive.network.replica.Backfill(t.Context(), []*commit.Segment{segment})
 				}))
 			}
 			transferHistory(laptop, archive)
@@ -234,7 +234,7 @@ func TestBundleDeliversTheHistoryThatPrecedesAGapOfItsWriter(t *testing.T) {
 	site.pullRows(server)
 	pending.Last = pending.First + 9
 	require.NoError(t, server.ReadSegments([]causal.Range{pending}, func(segment *commit.Segment) error {
-		return hub.network.store.Backfill(t.Context(), []*commit.Segment{segment})
+		return hub.network.replica.Backfill(t.Context(), []*commit.Segment{segment})
 	}))
 	site.sendBundle(hub)
 	hub.writeNotes(2)

@@ -12,9 +12,9 @@ import (
 
 // loadState reads what saveState wrote.
 func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
-	loss, lossErr := readiness.LoadLoss(n.store.Store)
+	loss, lossErr := readiness.LoadLoss(n.store)
 	var reports []*contactReport
-	source := n.store.Store
+	source := n.store
 	n.contacts, err = loadContacts(source)
 	err = errors.Join(err, n.recordPastDisconnects())
 	err = errors.Join(err, lossErr, localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))

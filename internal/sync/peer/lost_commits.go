@@ -52,7 +52,7 @@ func (n *Network) AcceptLoss() (*readiness.Loss, error) {
 		return nil, n.saveLoss()
 	}
 	n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
-	return accepted, errors.Join(readiness.SaveAcceptedLoss(n.store.Store, accepted), n.saveLoss())
+	return accepted, errors.Join(readiness.SaveAcceptedLoss(n.store, accepted), n.saveLoss())
 }
 
 func (n *Network) reportLoss(loss *readiness.Loss) {
@@ -70,7 +70,7 @@ func (n *Network) saveLoss() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	loss := n.GetLoss()
-	if err := readiness.SaveLoss(n.store.Store, loss); err != nil {
+	if err := readiness.SaveLoss(n.store, loss); err != nil {
 		return err
 	}
 	n.savedLoss.Store(loss)

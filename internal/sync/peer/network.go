@@ -62,7 +62,8 @@ type Options struct {
 
 // Network syncs one store with other members. It is safe for concurrent use.
 type Network struct {
-	store             *statesync.Replica
+	store             *store.Store
+	replica           *statesync.Replica
 	identity          *membership.Identity
 	members           *membership.Registry
 	accounts          *accounts.Registry
@@ -134,7 +135,7 @@ func Start(options Options) (*Network, error) {
 	}
 	storeOptions := options.Store.GetOptions()
 	n := &Network{
-		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
+		store: options.Store, replica: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
 		version: options.Version, handleLoss: options.HandleLoss,
 		isTemporary: options.IsTemporary, stateChanged: make(chan struct{}, 1),
@@ -339,3 +340,10 @@ func getLogLevel(cause error) slog.Level {
 func (n *Network) logDisconnection(member, address string, cause error) {
 	n.logger.Log(n.lifetime, getLogLevel(cause), "sync link is down", "member", member, "address", address, "error", cause)
 }
+
+// A machine finds these by type assertions.
+var _ interface {
+	replication.Abbreviator
+	replication.SegmentStager
+	replication.SegmentStreamer
+} = (*statesync.Replica)(nil)

@@ -37,7 +37,7 @@ func (n *Network) logPartialItemFailure(err error) {
 
 func (n *Network) savePartialItem(item replication.PartialItem) error {
 	fileSystem := n.store.GetOptions().FileSystem
-	if err := errors.Join(n.store.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(item.Bytes)), fileSystem.MkdirAll(n.getPartialItemPath(""), 0o700)); err != nil {
+	if err := errors.Join(n.store.GetDisk().CheckSpace(disk.WriterCommit, len(item.Bytes)), fileSystem.MkdirAll(n.getPartialItemPath(""), 0o700)); err != nil {
 		return err
 	}
 	file, err := fileSystem.Create(n.getPartialItemPath(hex.EncodeToString([]byte(item.Member))), vfs.WriteCategoryUnspecified)

@@ -14,7 +14,7 @@ import (
 
 // findDiskFault returns why the disk accepts no commit, or "".
 func (n *Network) findDiskFault() string {
-	switch guard := n.store.GetDatabase().Disk; {
+	switch guard := n.store.GetDisk(); {
 	case guard.IsStalled():
 		return "its disk has stalled"
 	case errors.Is(guard.CheckSpace(disk.WriterCommit, 0), disk.ErrFull):

@@ -25,7 +25,7 @@ func (n *Network) GetScopes() *scopelink.Authority { return n.scopeReplica.Autho
 
 func (n *Network) openScopeReplica() (err error) {
 	n.scopeReplica, err = scopelink.OpenReplica(scopelink.Options{
-		Store: n.store, Members: n.members, Accounts: n.accounts, Authority: scopelink.NewAuthority(n.store.Store, n.members, n.accounts),
+		Store: n.store, Snapshots: n.replica, Members: n.members, Accounts: n.accounts, Authority: scopelink.NewAuthority(n.store, n.members, n.accounts),
 		Servers: &otherServers{network: n, confirmed: map[string]confirmedSet{}},
 	})
 	if err == nil {

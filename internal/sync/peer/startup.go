@@ -101,14 +101,14 @@ const initialSyncHeadsKey = "peer/first-copy"
 // loadFirstCopy sets n.storedFirstCopy, which stays complete when the identity of a later join replaces a damaged one.
 func (n *Network) loadFirstCopy() error {
 	var stored *[]causal.Dot
-	if err := localstate.Load(n.store.Store, initialSyncHeadsKey, &stored); err != nil {
+	if err := localstate.Load(n.store, initialSyncHeadsKey, &stored); err != nil {
 		return err
 	} else if stored != nil {
 		n.storedFirstCopy = *stored
 		return nil
 	}
 	n.storedFirstCopy = append([]causal.Dot{}, n.identity.GetFirstCopy()...) // a founder's is empty, and not null
-	if err := localstate.Save(n.store.Store, initialSyncHeadsKey, n.storedFirstCopy); err != nil {
+	if err := localstate.Save(n.store, initialSyncHeadsKey, n.storedFirstCopy); err != nil {
 		n.logger.Warn("recording the heads of the first copy failed", "error", err)
 	}
 	return nil

@@ -55,7 +55,7 @@ func isCut(err error) bool {
 
 func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
 	// A staged snapshot, which another link may be receiving, is continued instead of being replaced by the log.
-	c, err := n.dialOneShot(ctx, address, waitsForHistory && len(n.store.ListStagedSnapshots()) == 0)
+	c, err := n.dialOneShot(ctx, address, waitsForHistory && len(n.replica.ListStagedSnapshots()) == 0)
 	if err != nil {
 		n.recordProblem("", err)
 		return Traffic{}, err

@@ -212,5 +212,5 @@ func (n *Network) saveSyncStatus() error {
 		return nil
 	}
 	n.savedSyncStatus = status
-	return localstate.Save(n.store.Store, syncStatusKey, status)
+	return localstate.Save(n.store, syncStatusKey, status)
 }

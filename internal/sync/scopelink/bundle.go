@@ -92,7 +92,7 @@ func (r *Replica) writeUpload(ctx context.Context, header bundle.Header, startBu
 		return cmp.Or(r.writeStoredCopies(output), output.writeFooter())
 	})
 	if err == nil && len(q.tail) > 0 {
-		err = writer.WriteSegments(ctx, r.Store, q.tail)
+		err = writer.WriteSegments(ctx, r.Snapshots, q.tail)
 	}
 	if err != nil {
 		return 0, err
@@ -117,7 +117,7 @@ func (r *Replica) ApplyBundle(ctx context.Context, reader *bundle.Reader, report
 	case !r.Store.GetGraph().CoversAll(header.Base):
 		return newMissingBaseError(writer.Name)
 	}
-	return cmp.Or(reader.ApplySegments(ctx, r.Store, report), r.saveQuery(writer.Name, header.ScopeQuery))
+	return cmp.Or(reader.ApplySegments(ctx, r.Snapshots, report), r.saveQuery(writer.Name, header.ScopeQuery))
 }
 
 func (r *Replica) applyStream(ctx context.Context, reader *bundle.Reader) (commitCount int64, _ error) {

@@ -100,7 +100,7 @@ func (n *testNode) start() {
 	members := membership.NewRegistry(n.Store, n.identity)
 	registry := accounts.NewRegistry(n.Store, members)
 	var err error
-	n.replica, err = OpenReplica(Options{Store: n.Replica, Members: members, Accounts: registry, Authority: NewAuthority(n.Store, members, registry), Servers: n})
+	n.replica, err = OpenReplica(Options{Store: n.Store, Snapshots: n.Replica, Members: members, Accounts: registry, Authority: NewAuthority(n.Store, members, registry), Servers: n})
 	require.NoError(n.fleet.t, err)
 	n.driver, n.serverLinks = n.fleet.AddNode(n.identity.GetName(), n.Replica), nil
 	n.driver.MaxTaskDelay = time.Millisecond

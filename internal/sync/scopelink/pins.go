@@ -60,14 +60,14 @@ func (r *Replica) countFetch(member string) error {
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
 	var times []time.Time
-	if err := localstate.Load(r.Store.Store, fetchKeyPrefix+member, &times); err != nil {
+	if err := localstate.Load(r.Store, fetchKeyPrefix+member, &times); err != nil {
 		return err
 	}
 	now := r.Store.GetOptions().Now().Round(0)
 	if times = slices.DeleteFunc(times, func(calledAt time.Time) bool { return now.Sub(calledAt).Abs() >= fetchPeriod }); len(times) >= maxFetchCount {
 		return fmt.Errorf("%s has made %d calls of mesh_fetch_row in a day, which is the limit; mesh_pin_row on a server has none", member, maxFetchCount)
 	}
-	return localstate.Save(r.Store.Store, fetchKeyPrefix+member, append(times, now))
+	return localstate.Save(r.Store, fetchKeyPrefix+member, append(times, now))
 }
 
 // ReleaseExpiredPins releases the expired pins that this node signed and, if isServer, those that their signers have left.

@@ -28,7 +28,7 @@ func (r *Replica) newQuery() (q query, err error) {
 		tail:        r.ListTail(),
 		copySummary: last.copySummary, envelopeGeneration: last.EnvelopeGeneration, isSourceIsolated: last.IsSourceIsolated,
 	}
-	q.rows, err = scopesync.NewRequest(r.Store.Store)
+	q.rows, err = scopesync.NewRequest(r.Store)
 	q.rows.NeedsWholeCopy = q.rows.NeedsWholeCopy || r.needsWholeCopy.Load()
 	return q, err
 }

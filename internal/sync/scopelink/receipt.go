@@ -93,7 +93,7 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	if received.Envelope != nil {
 		values[envelopeKey], next.EnvelopeGeneration = received.Envelope, received.Generation
 	}
-	blocks := &blockWriter{store: r.Store.Store, receipt: &next}
+	blocks := &blockWriter{store: r.Store, receipt: &next}
 	output := bufio.NewWriter(blocks)
 	if received.PublicKey != "" {
 		if err := writeSection(output, func(section io.Writer) error { return encryptTail(section, before, &received.trailer) }); err != nil {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/accounts"
 	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/membership"
@@ -25,7 +26,8 @@ import (
 
 // Options has the parts of a node that a Replica uses.
 type Options struct {
-	Store     *statesync.Replica
+	Store     *store.Store
+	Snapshots *statesync.Replica
 	Members   *membership.Registry
 	Accounts  *accounts.Registry
 	Authority *Authority
@@ -61,12 +63,12 @@ type Replica struct {
 // OpenReplica returns the replica of a full or scoped node. It must be closed before the store.
 func OpenReplica(options Options) (*Replica, error) {
 	stored := new(receipt)
-	if err := localstate.Load(options.Store.Store, receiptKey, stored); err != nil {
+	if err := localstate.Load(options.Store, receiptKey, stored); err != nil {
 		return nil, err
 	}
-	r := &Replica{Options: options, files: transferFiles{options.Store.Store}}
+	r := &Replica{Options: options, files: transferFiles{options.Store}}
 	r.receipt.Store(stored)
-	r.exporter = scopesync.OpenExporter(options.Store.Store, options.Authority.GetScopeDefinitions)
+	r.exporter = scopesync.OpenExporter(options.Store, options.Authority.GetScopeDefinitions)
 	return r, nil
 }
 

@@ -123,7 +123,7 @@ func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
 	}
 	if addedCount := base.CountMissing(plan.required); addedCount > 0 {
 		plan.CommitCount += addedCount
-		plan.PublicKey, plan.isRowForm = key.identity.Recipient().String(), r.Store.NeedsStateSync(plan.required)
+		plan.PublicKey, plan.isRowForm = key.identity.Recipient().String(), r.Snapshots.NeedsStateSync(plan.required)
 		if !plan.isRowForm {
 			plan.divideRanges(base.ListMissing(plan.required), q.tail)
 		}
@@ -192,7 +192,7 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, view *s
 				err = writer.WriteSnapshot(ctx, exporter)
 			}
 		case len(plan.sentRanges) > 0:
-			err = writer.WriteSegments(ctx, r.Store, plan.sentRanges)
+			err = writer.WriteSegments(ctx, r.Snapshots, plan.sentRanges)
 		}
 		return cmp.Or(err, writer.Finish())
 	})

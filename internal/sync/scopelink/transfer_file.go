@@ -98,7 +98,7 @@ type transferFile struct {
 
 // Write appends data, which the file system can modify.
 func (f *transferFile) Write(data []byte) (int, error) {
-	if err := f.store.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(data)); err != nil {
+	if err := f.store.GetDisk().CheckSpace(disk.WriterCommit, len(data)); err != nil {
 		return 0, err
 	}
 	byteCount, err := f.file.WriteAt(data, f.size)

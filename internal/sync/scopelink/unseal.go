@@ -64,7 +64,7 @@ func (r *Replica) applyCopies(ctx context.Context, received *transfer) error {
 		if _, err := received.copies.Peek(1); errors.Is(err, io.EOF) {
 			return nil
 		}
-		merger := &commitMerger{store: r.Store.Store, added: causal.Coverage{}}
+		merger := &commitMerger{store: r.Store, added: causal.Coverage{}}
 		if err = readSection(received.copies, func(section io.Reader) error { return merger.readTail(section, key) }); err == nil {
 			err = readSection(received.copies, func(section io.Reader) error { return r.applyCopy(ctx, section, key, merger) })
 		}
@@ -90,7 +90,7 @@ func (r *Replica) applyCopy(ctx context.Context, section io.Reader, key age.Iden
 	case r.Store.GetGraph().CoversAll(reader.Header.Vector):
 		return nil
 	case reader.Header.IsSnapshot:
-		return reader.ApplySnapshot(ctx, r.Store, new(bundle.Report))
+		return reader.ApplySnapshot(ctx, r.Snapshots, new(bundle.Report))
 	}
 	err = reader.ReadItems(func(item []byte) error {
 		commits, err := replication.SplitSegment(item).Decode()

@@ -31,7 +31,7 @@ func (r *Replica) Backfill(ctx context.Context, segments []*commit.Segment) (err
 		}
 	}()
 	for job := (&backfillJob{segments: segments}); len(job.segments) > 0; {
-		if err := r.Ingest(ctx, job); err != nil {
+		if err := r.Store.Ingest(ctx, job); err != nil {
 			return fmt.Errorf("adding history: %w", err)
 		}
 	}

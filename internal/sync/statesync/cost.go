@@ -36,10 +36,10 @@ const (
 // PrefersSnapshot reports whether a peer that lacks the commits in ranges shows their effect sooner from a snapshot. It
 // reports false if the log is unreadable, which reading the commits then reports.
 func (r *Replica) PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool {
-	view := r.AcquireView()
+	view := r.Store.AcquireView()
 	defer view.Release()
 	extent, err := view.MeasureRanges(ranges)
-	minWeight := max(minRowsFirstFactor*r.GetOptions().MinDeferredWeight, int(view.GetTotalCounts().Rows)/scannedRowsPerOperation)
+	minWeight := max(minRowsFirstFactor*r.Store.GetOptions().MinDeferredWeight, int(view.GetTotalCounts().Rows)/scannedRowsPerOperation)
 	return err == nil && extent.Weight >= minWeight && r.lastEstimate.isMostlySuperseded(ctx, view, &extent, causal.CountCommits(ranges))
 }
 

@@ -40,11 +40,11 @@ func (r *Replica) advanceEarlyJoinLocked(staged stagedSnapshot) {
 
 // startEarlyJoin returns nil if the store does no background work.
 func (r *Replica) startEarlyJoin(id snapshot.ID) *earlyJoin {
-	if r.GetOptions().DisableBackgroundWork {
+	if r.Store.GetOptions().DisableBackgroundWork {
 		return nil
 	}
-	base := r.AcquireView()
-	ctx, cancel := context.WithCancel(r.GetLifetime())
+	base := r.Store.AcquireView()
+	ctx, cancel := context.WithCancel(r.Store.GetLifetime())
 	c := &earlyJoin{id: id, cancel: cancel, prepared: make(chan *preparedJoin), wakeup: make(chan struct{}, 1)}
 	go func() {
 		defer close(c.prepared)
@@ -71,13 +71,13 @@ type preparedJoin struct {
 }
 
 func (c *earlyJoin) prepare(ctx context.Context, r *Replica, base *store.View) (*preparedJoin, error) {
-	file, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(c.id.String()))
+	file, err := r.Store.GetOptions().FileSystem.Open(r.getSnapshotPath(c.id.String()))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	join := &snapshotJoin{replica: r, id: c.id, file: &growingFile{ctx: ctx, join: c, base: base, file: file}}
-	change, err := r.PrepareChange(ctx, base.Retain(), join)
+	change, err := r.Store.PrepareChange(ctx, base.Retain(), join)
 	return &preparedJoin{change, join.result}, err
 }
 

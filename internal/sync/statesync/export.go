@@ -37,7 +37,7 @@ var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), m
 // NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
 // it lacks a commit that this node has pruned or has yet to receive.
 func (r *Replica) NeedsStateSync(peer causal.Set) bool {
-	view, graph := r.AcquireView(), r.GetGraph()
+	view, graph := r.Store.AcquireView(), r.GetGraph()
 	defer view.Release()
 	if graph.NewSet(peer).IsEmpty() || view.SelectExpired().CountMissing(peer) > 0 {
 		return view.GetCommitCount() > 0

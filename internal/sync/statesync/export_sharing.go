@@ -57,7 +57,7 @@ type exportReader struct {
 func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error) {
 	r.exports.mutex.Lock()
 	defer r.exports.mutex.Unlock()
-	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
+	now, isShareable := r.Store.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
 	peer := r.GetGraph().NewSet(request.Base)
 	for _, open := range r.exports.exports {
 		if isShareable && now < open.openedAt+maxSharedAge && open.waitsForHistory == request.WaitsForHistory &&
@@ -66,7 +66,7 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 			return &exportReader{sharedExport: open}, nil
 		}
 	}
-	view := r.AcquireView()
+	view := r.Store.AcquireView()
 	if isShareable && len(r.exports.exports) > 0 {
 		request.Base = reduceBase(view, peer)
 	}
@@ -77,10 +77,10 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 		return exporter, nil
 	}
 	opened := &sharedExport{
-		owner: &r.exports, openedAt: now, readerCount: 1, exporter: exporter, path: r.GetDatabase().NewStagingPath("export"), offsets: []int64{0},
+		owner: &r.exports, openedAt: now, readerCount: 1, exporter: exporter, path: r.Store.NewStagingPath("export"), offsets: []int64{0},
 		waitsForHistory: request.WaitsForHistory,
 	}
-	if file, err := r.GetOptions().FileSystem.Create(opened.path, vfs.WriteCategoryUnspecified); err == nil {
+	if file, err := r.Store.GetOptions().FileSystem.Create(opened.path, vfs.WriteCategoryUnspecified); err == nil {
 		opened.file = file
 	}
 	r.exports.exports = append(r.exports.exports, opened)
@@ -151,7 +151,7 @@ func (s *sharedExport) ReadChunk(ctx context.Context, index uint64) (chunk []byt
 		return chunk, s.isComplete && index == storedCount-1, err
 	}
 	if chunk, isLast, err = s.exporter.ReadChunk(ctx, index); err == nil && index == storedCount && s.file != nil &&
-		s.exporter.view.Store.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(chunk)) == nil {
+		s.exporter.view.Store.GetDisk().CheckSpace(disk.WriterCommit, len(chunk)) == nil {
 		// Without room on the disk, each reader has the remaining chunks encoded again.
 		if _, err := s.file.WriteAt(chunk, s.offsets[index]); err == nil {
 			s.offsets, s.isComplete = append(s.offsets, s.offsets[index]+int64(len(chunk))), isLast

@@ -49,7 +49,7 @@ func (r *rowJoin) joinHistoryFrames(updater *derive.RowUpdater, row decodedRow) 
 	if frames.count == 0 || !bytes.Equal(row.key, row.source.FirstKey) {
 		return nil
 	}
-	file, err := r.replica.GetOptions().FileSystem.Open(r.replica.getSnapshotPath(frames.start.ID.String()))
+	file, err := r.replica.Store.GetOptions().FileSystem.Open(r.replica.getSnapshotPath(frames.start.ID.String()))
 	if err != nil {
 		return err
 	}

@@ -49,13 +49,13 @@ func (r *Replica) ApplySnapshot(ctx context.Context, id snapshot.ID) (snapshot.J
 	r.lastJoinedID = id
 	// The join stands whatever happens to this, and the next sync or collection repeats it.
 	if err := r.DiscardSnapshot(id); err != nil {
-		r.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)
+		r.Store.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)
 	}
 	return result, nil
 }
 
 func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (result snapshot.JoinResult, err error) {
-	err = r.Ingest(ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
+	err = r.Store.Ingest(ctx, store.SourceFunc(func(ingestion *store.Ingestion) error {
 		early := r.takeEarlyJoin(ctx, id)
 		if early != nil {
 			defer early.change.Discard()
@@ -73,7 +73,7 @@ func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (result s
 			return store.ErrNoChange
 		}
 		// The record shows that no commit held so far depends on a pruned one that the join adds.
-		if err := r.RecordArrivals(); !errors.Is(err, disk.ErrFull) {
+		if err := r.Store.RecordArrivals(); !errors.Is(err, disk.ErrFull) {
 			return err
 		}
 		return nil
@@ -118,11 +118,11 @@ func (j *snapshotJoin) AddTo(ingestion *store.Ingestion) (err error) {
 	if err := j.admitSchemaAndSettings(last.manifest); err != nil {
 		return err
 	}
-	stepSize := derive.StepSize(r.GetOptions().StepBytes)
+	stepSize := derive.StepSize(r.Store.GetOptions().StepBytes)
 	if last.manifest.Deferral != snapshot.DeferNothing {
 		// Such a snapshot is large. Its index changes mostly go to files in any case, and smaller files cost no more.
 		stepSize /= 3
-		defer r.GetDatabase().ShrinkCache()()
+		defer r.Store.ShrinkCache()()
 	}
 	rows := &rowJoin{SteppedFold: ingestion.NewFold(stepSize), replica: r, ingestion: ingestion, gap: j.gap, localSet: j.localSet}
 	if err := rows.addParts(parts); err != nil {

@@ -95,7 +95,7 @@ func (j *snapshotJoin) admitEpochs(local *causal.Graph, manifest *snapshot.Manif
 		switch {
 		case held.Last > 0 && (remote.Node != held.Node || remote.Continues != held.Continues || remote.Last == held.Last && !remote.Hash.Matches(held.Hash)):
 			return newSnapshotMismatch(held.GetTip())
-		case remote.Last > held.Last && remote.Epoch == j.replica.GetLocalEpoch():
+		case remote.Last > held.Last && remote.Epoch == j.replica.Store.GetLocalEpoch():
 			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, remote.GetTip())
 		case remote.Last > held.Last:
 			j.addEpoch(remote, held)

@@ -60,7 +60,7 @@ func (r *Replica) openParts(id snapshot.ID, last io.Reader) (parts stagedParts, 
 func (r *Replica) openPart(id snapshot.ID, file io.Reader) (part *stagedPart, err error) {
 	part = &stagedPart{chunkReader: chunkReader{file: file}}
 	if file == nil {
-		opened, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String()))
+		opened, err := r.Store.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String()))
 		if errors.Is(err, fs.ErrNotExist) {
 			return part, markInvalidSnapshot(err)
 		} else if err != nil {

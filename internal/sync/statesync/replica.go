@@ -3,6 +3,7 @@
 package statesync
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -25,9 +26,21 @@ func markInvalidSnapshot(err error) error {
 	return fmt.Errorf("%w: %w", snapshot.ErrInvalid, err)
 }
 
-// Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
+// commitStore is the part of a store that a Replica passes on to package replication unchanged.
+type commitStore interface {
+	GetGraph() *causal.Graph
+	GetGaps() commitlog.Gaps
+	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
+	ExpectMerge()
+	Confirm(commits causal.Set) error
+	AbandonHistory(ctx context.Context, coverage causal.Coverage) error
+	AbbreviateSegment(segment *commit.Segment, dictionary *commit.Dictionary) (*commit.Segment, error)
+}
+
+// Replica exports and joins the snapshots of a store. It is safe for concurrent use, and ends with the store.
 type Replica struct {
-	*store.Store
+	commitStore
+	Store                         *store.Store
 	staging                       snapshotStaging
 	stagedSegments, stagedHistory segmentFile
 	expander                      keyprefix.Expander
@@ -41,7 +54,7 @@ type Replica struct {
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.
 func OpenReplica(source *store.Store) (*Replica, error) {
-	r := &Replica{Store: source, joinLock: semaphore.NewWeighted(1)}
+	r := &Replica{commitStore: source, Store: source, joinLock: semaphore.NewWeighted(1)}
 	r.stagedSegments, r.stagedHistory = r.newSegmentFile("staged-segments"), r.newSegmentFile("staged-history")
 	if err := r.loadStagedSnapshots(); err != nil {
 		return nil, fmt.Errorf("reading the staged snapshots of %s: %w", source.GetOptions().Directory, err)
@@ -58,7 +71,7 @@ func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment)
 
 // StreamHistory is to ReadHistory what StreamSegments is to ReadSegments.
 func (r *Replica) StreamHistory(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
-	view := r.AcquireView()
+	view := r.Store.AcquireView()
 	defer view.Release()
 	available, isComplete, err := view.SelectBeforeGaps(ranges)
 	var skipped *commitlog.SkippedError
@@ -84,10 +97,10 @@ func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment
 
 // StreamSegments is ReadSegments with the visitParts of commitlog.Reader.StreamSegments.
 func (r *Replica) StreamSegments(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
-	view := r.AcquireView()
+	view := r.Store.AcquireView()
 	defer view.Release()
 	err := view.StreamSegments(ranges, visit, visitParts)
-	if errors.Is(err, commitlog.ErrHistoryPending) || kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
+	if errors.Is(err, commitlog.ErrHistoryPending) || kv.IsDamage(err) && r.Store.CheckFiles(r.Store.GetLifetime()) == nil {
 		// The peer then asks for a state sync, which sends the rows and whatever the log holds.
 		return fmt.Errorf("%w: %w", commitlog.ErrPruned, err)
 	}

@@ -26,12 +26,12 @@ type segmentFile struct {
 }
 
 func (r *Replica) newSegmentFile(name string) segmentFile {
-	return segmentFile{replica: r, path: r.GetOptions().FileSystem.PathJoin(r.GetOptions().Directory, name)}
+	return segmentFile{replica: r, path: r.Store.GetOptions().FileSystem.PathJoin(r.Store.GetOptions().Directory, name)}
 }
 
 func (f *segmentFile) logFailure(action string, err error) {
 	if err != nil {
-		f.replica.GetOptions().Logger.Warn(action+" staged commits failed; peers send again those that are needed", "path", f.path, "error", err)
+		f.replica.Store.GetOptions().Logger.Warn(action+" staged commits failed; peers send again those that are needed", "path", f.path, "error", err)
 	}
 }
 
@@ -49,13 +49,13 @@ func (f *segmentFile) appendSegment(segment *commit.Segment) {
 }
 
 func (f *segmentFile) isPresent() bool {
-	_, err := f.replica.GetOptions().FileSystem.Stat(f.path)
+	_, err := f.replica.Store.GetOptions().FileSystem.Stat(f.path)
 	return err == nil
 }
 
 func (f *segmentFile) removeFile() {
 	f.byteCount, f.hasWriteFailed = 0, false
-	f.logFailure("removing", f.replica.GetOptions().FileSystem.RemoveAll(f.path))
+	f.logFailure("removing", f.replica.Store.GetOptions().FileSystem.RemoveAll(f.path))
 }
 
 // recoverSegments passes the segments that an earlier process left to merge, and removes them unless ctx ends first.
@@ -74,7 +74,7 @@ func (f *segmentFile) recoverSegments(ctx context.Context, merge func(context.Co
 }
 
 func (f *segmentFile) readSegments() (segments []*commit.Segment, _ error) {
-	file, err := f.replica.GetOptions().FileSystem.Open(f.path)
+	file, err := f.replica.Store.GetOptions().FileSystem.Open(f.path)
 	if err != nil {
 		return nil, err
 	}

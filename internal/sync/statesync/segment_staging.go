@@ -13,10 +13,10 @@ import (
 // StageSegment returns the segment of batch with full keys, and keeps it for ApplyStagedSegments if the disk has room. Its
 // ancestors are applied or staged. The only error is that of keyprefix.Expander.
 func (r *Replica) StageSegment(batch commit.Batch) (*commit.Segment, error) {
-	view := r.AcquireView()
+	view := r.Store.AcquireView()
 	defer view.Release()
 	if batch.Dictionary != nil {
-		defer r.GetDatabase().ShrinkCache()()
+		defer r.Store.ShrinkCache()()
 	}
 	segment, err := r.expander.Expand(view.GetState(), batch)
 	if err == nil {
@@ -52,7 +52,7 @@ func (r *Replica) ApplyStagedSegments(ctx context.Context) {
 		for index, segment := range segments {
 			batches[index].Segment = segment
 		}
-		_, err := r.Apply(ctx, batches)
+		_, err := r.Store.Apply(ctx, batches)
 		return err
 	})
 	r.stagedHistory.recoverSegments(ctx, r.Backfill)

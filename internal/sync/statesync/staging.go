@@ -59,12 +59,12 @@ func (g *snapshotStaging) removeLocked(id snapshot.ID) {
 }
 
 func (r *Replica) getSnapshotPath(name string) string {
-	return r.GetOptions().FileSystem.PathJoin(r.GetOptions().Directory, snapshotDirectory, name)
+	return r.Store.GetOptions().FileSystem.PathJoin(r.Store.GetOptions().Directory, snapshotDirectory, name)
 }
 
 // loadStagedSnapshots finds the valid chunks of each staged snapshot.
 func (r *Replica) loadStagedSnapshots() error {
-	fileSystem := r.GetOptions().FileSystem
+	fileSystem := r.Store.GetOptions().FileSystem
 	if err := fileSystem.MkdirAll(r.getSnapshotPath(""), 0o700); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (r *Replica) loadStagedSnapshots() error {
 		if err := file.Close(); err != nil {
 			return err
 		}
-		if reader.staged.lastUse = r.GetAge(); reader.staged.ChunkCount > 0 && reader.staged.ID.String() == name {
+		if reader.staged.lastUse = r.Store.GetAge(); reader.staged.ChunkCount > 0 && reader.staged.ID.String() == name {
 			r.staging.snapshots = append(r.staging.snapshots, reader.staged)
 		} else if err := fileSystem.Remove(r.getSnapshotPath(name)); err != nil {
 			return err
@@ -115,7 +115,7 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 		return staged.Progress, fmt.Errorf("staging chunk %d of snapshot %s: %w", chunk.Index, chunk.ID, disk.MarkFull(err))
 	}
 	staged.add(&chunk, len(encoded))
-	staged.lastUse = r.GetAge()
+	staged.lastUse = r.Store.GetAge()
 	r.staging.removeLocked(chunk.ID)
 	r.staging.snapshots = slices.Insert(r.staging.snapshots, 0, staged)
 	r.advanceEarlyJoinLocked(staged)
@@ -134,10 +134,10 @@ func (r *Replica) writeRecord(path string, offset int64, parts ...[]byte) (err e
 	for _, part := range parts {
 		byteCount += len(part)
 	}
-	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, byteCount); err != nil {
+	if err := r.Store.GetDisk().CheckSpace(disk.WriterCommit, byteCount); err != nil {
 		return err
 	}
-	fileSystem := r.GetOptions().FileSystem
+	fileSystem := r.Store.GetOptions().FileSystem
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (r *Replica) writeRecord(path string, offset int64, parts ...[]byte) (err e
 	}
 	return errors.Join(
 		atomicfile.SyncDirectory(fileSystem, r.getSnapshotPath("")),
-		atomicfile.SyncDirectory(fileSystem, r.GetOptions().Directory),
+		atomicfile.SyncDirectory(fileSystem, r.Store.GetOptions().Directory),
 	)
 }
 
@@ -192,7 +192,7 @@ func (r *Replica) discardSnapshotLocked(id snapshot.ID) error {
 	for _, staged := range slices.Clone(r.staging.snapshots) {
 		if staged.ID.GetTransferID() == id.GetTransferID() {
 			r.staging.removeLocked(staged.ID)
-			err = errors.Join(err, r.GetOptions().FileSystem.RemoveAll(r.getSnapshotPath(staged.ID.String())))
+			err = errors.Join(err, r.Store.GetOptions().FileSystem.RemoveAll(r.getSnapshotPath(staged.ID.String())))
 		}
 	}
 	return err
@@ -203,7 +203,7 @@ func (r *Replica) discardAbandonedSnapshots() (err error) {
 	defer r.staging.mutex.Unlock()
 	isInUse := map[snapshot.TransferID]bool{}
 	for _, staged := range slices.Clone(r.staging.snapshots) {
-		if transfer := staged.ID.GetTransferID(); r.GetAge()-staged.lastUse <= stagedSnapshotLifetime {
+		if transfer := staged.ID.GetTransferID(); r.Store.GetAge()-staged.lastUse <= stagedSnapshotLifetime {
 			isInUse[transfer] = true
 		} else if !isInUse[transfer] {
 			err = errors.Join(err, r.discardSnapshotLocked(staged.ID))

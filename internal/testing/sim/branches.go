@@ -12,7 +12,6 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store/storetest"
-	"meshdb/internal/sync/statesync"
 	"meshdb/internal/testing/sim/reference"
 )
 
@@ -82,7 +81,7 @@ func (n *node) runOnBranch(run func(*replica)) {
 	handle, err := n.getBranches().Acquire(branchName)
 	require.NoError(n.t, err)
 	defer handle.Release()
-	opened := &replica{&storetest.Node{Replica: &statesync.Replica{Store: handle.GetStore()}}, n.cluster, n.label + "@" + branchName, n.branch.durable}
+	opened := &replica{&storetest.Node{Store: handle.GetStore()}, n.cluster, n.label + "@" + branchName, n.branch.durable}
 	opened.checkState()
 	run(opened)
 	n.branch.durable = opened.durable

@@ -19,6 +19,7 @@ import (
 
 // Node is a store that a test can restart. It is closed when the test ends.
 type Node struct {
+	*store.Store
 	*statesync.Replica
 	// Disk is the node's file system.
 	Disk    *vfs.MemFS
@@ -57,7 +58,7 @@ func (n *Node) open(disk *vfs.MemFS) {
 	require.NoError(n.t, err)
 	n.Replica, err = statesync.OpenReplica(opened)
 	require.NoError(n.t, err)
-	n.Disk = disk
+	n.Store, n.Disk = opened, disk
 }
 
 // Restart closes the store and opens it again.
@@ -157,5 +158,5 @@ func RequireConverged(nodes ...*Node) {
 func WrapStore(t testing.TB, opened *store.Store) *Node {
 	replica, err := statesync.OpenReplica(opened)
 	require.NoError(t, err)
-	return &Node{Replica: replica, t: t, options: opened.GetOptions()}
+	return &Node{Store: opened, Replica: replica, t: t, options: opened.GetOptions()}
 }
