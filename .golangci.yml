@@ -7,10 +7,11 @@ linters:
   enable: [errorlint, misspell, unconvert, copyloopvar, nilerr, forbidigo]
   settings:
     forbidigo:
+      analyze-types: true
       forbid:
         - pattern: ^pebble\.(Sync|WriteOptions)$
           msg: Pebble's syncs do not reach the disk; use kv.DB.CommitDurably or SyncLog
-        - pattern: \.GetDatabase$
+        - pattern: ^store\.Store\.GetDatabase$
           msg: outside tests, use a method of store.Store, or store.Ingest
   exclusions:
     presets: [std-error-handling]
