@@ -40,7 +40,10 @@ type statementAttempt struct {
 	// checksStaleness is false while it is cheaper to let an autocommit statement lose at its commit.
 	checksStaleness, isStale bool
 	// hasFailedWait is true after a timeout or deadlock, which no restart may hide.
-	hasFailedWait         bool
+	hasFailedWait bool
+	// scannedTable and scannedKey name the row that a scan has last locked exclusively, which the statement usually writes next.
+	scannedTable          *table
+	scannedKey            []byte
 	rowCount, restartCost int
 }
 

@@ -113,6 +113,9 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 
 // lockRow locks the row at key, which can be absent.
 func (l rowLocker) lockRow(table *schema.Table, key []byte, mode rowlock.Mode) error {
+	if scanned := l.transaction.attempt.scannedTable; scanned != nil && scanned.definition == table && bytes.Equal(l.transaction.attempt.scannedKey, key) {
+		return nil
+	}
 	if err := l.acquireLock(rowlock.NewKeyRequest(l.getSpace(table, table.Primary), mode, key)); err != nil {
 		return err
 	}

@@ -134,6 +134,9 @@ func (s *Scan) lockScannedRow(key []byte) (isLocked bool, err error) {
 	default:
 		return false, nil
 	}
+	if attempt := &s.transaction.attempt; err == nil && locks.mode == rowlock.Exclusive {
+		attempt.scannedTable, attempt.scannedKey = s.table, append(attempt.scannedKey[:0], key...)
+	}
 	if err == nil && locks.isRead {
 		err = s.source.LockForRead(table.ID, key)
 	}

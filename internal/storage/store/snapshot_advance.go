@@ -20,14 +20,14 @@ import (
 func (t *Transaction) HasLatestSnapshot() bool {
 	t.store.viewMutex.Lock()
 	defer t.store.viewMutex.Unlock()
-	return t.view == t.store.view
+	return t.view.writeCount == t.store.view.writeCount
 }
 
 // IsReadCurrent reports whether read has the same result in the latest view as in the snapshot.
 func (t *Transaction) IsReadCurrent(read *Read) (bool, error) {
 	latest := t.store.AcquireView()
 	defer latest.Release()
-	if latest == t.view {
+	if latest.writeCount == t.view.writeCount {
 		return true, nil
 	}
 	return t.hasSameResult(latest, read)
@@ -37,7 +37,7 @@ func (t *Transaction) IsReadCurrent(read *Read) (bool, error) {
 func (t *Transaction) IsRowCurrent(table *schema.Table, key []byte) (bool, error) {
 	latest := t.store.AcquireView()
 	defer latest.Release()
-	if latest == t.view {
+	if latest.writeCount == t.view.writeCount {
 		return true, nil
 	}
 	return t.view.hasSameVersions(latest, table, key)
