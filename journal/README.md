@@ -75,6 +75,8 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 ## SQL
 
 - [What go-mysql-server does, and what meshdb does itself](sql-engine.md)
+- [Row locks that wait](row-locks.md)
+- [Node-local and temporary tables](local-and-temporary-tables.md)
 - [No statement ends the process or blocks sync](statement-limits.md)
 - [AUTO_INCREMENT without coordination](auto-increment.md)
 - [INT keys in claimed ranges](claimed-key-ranges.md)

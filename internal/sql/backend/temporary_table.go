@@ -136,6 +136,18 @@ func FindTemporaryDefinition(ctx *sql.Context, name TableName) *schema.Table {
 	return nil
 }
 
+// CheckNoTableIsHidden precedes a write through a view, in which the names of the view's definition cannot be told from the statement's.
+func CheckNoTableIsHidden(ctx *sql.Context) error {
+	for _, temporary := range getTransaction(ctx).temporaryTables {
+		definition := getOnlyTable(temporary.GetCatalog())
+		database, err := FindDatabaseDefinition(ctx, joinDatabaseName(definition.DatabaseName, temporary.branchName))
+		if err != nil || database.GetTable(definition.Name) != nil {
+			return cmp.Or(err, NewUnsupportedError("a write through a view while a temporary table hides the table "+definition.Name, "drop or rename the temporary table"))
+		}
+	}
+	return nil
+}
+
 // HasTemporaryTable reports whether the session has a temporary table with that name.
 func (t *Transaction) HasTemporaryTable(name TableName) bool {
 	return t.findTemporaryTable(name) != nil

@@ -34,7 +34,7 @@ func TestTemporaryTableGivesNoAccessToPermanentOnes(t *testing.T) {
 	node.root.execute(accountsTable + `; CREATE TABLE allowed (id INT PRIMARY KEY); INSERT INTO allowed VALUES (1); CREATE TABLE audit LIKE allowed;
 		CREATE TABLE notes LIKE allowed; CREATE TRIGGER record AFTER INSERT ON notes FOR EACH ROW INSERT INTO audit VALUES (NEW.id);
 		CREATE VIEW v AS SELECT n FROM t WHERE id IN (SELECT id FROM allowed);
-		CREATE USER clerk; GRANT SELECT ON main.v TO clerk; GRANT INSERT, TRIGGER ON main.notes TO clerk`)
+		CREATE USER clerk; GRANT SELECT, UPDATE ON main.v TO clerk; GRANT INSERT, TRIGGER ON main.notes TO clerk`)
 	clerk := node.openSession("clerk", "main")
 	_, err := clerk.run("CREATE TEMPORARY TABLE allowed (id INT)")
 	require.ErrorContains(t, err, "denied")
@@ -42,6 +42,7 @@ func TestTemporaryTableGivesNoAccessToPermanentOnes(t *testing.T) {
 	clerk.execute(`CREATE TEMPORARY TABLE allowed (id INT); CREATE TEMPORARY TABLE audit SELECT * FROM allowed; TRUNCATE audit;
 		ALTER TABLE allowed ADD KEY (id); INSERT INTO allowed VALUES (2), (3); INSERT INTO notes VALUES (7)`)
 	clerk.requireRows("SELECT n FROM v", "10")
+	clerk.requireError("UPDATE v SET n = 0", 1235)
 	for _, statement := range []string{
 		"CREATE TEMPORARY TABLE t LIKE t", "CREATE TEMPORARY TABLE t SELECT * FROM t", "DROP TABLE audit, t", "CREATE TABLE audit (id INT)",
 		"CREATE TRIGGER leak AFTER INSERT ON notes FOR EACH ROW DELETE FROM allowed", "RENAME TABLE audit TO a, audit TO b",

@@ -27,6 +27,9 @@ func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement)
 	if err != nil || tree == nil {
 		return statement, err
 	}
+	if err := backend.CheckNoTableIsHidden(ctx); err != nil {
+		return statement, err
+	}
 	properties := &s.transaction.Statement
 	if *properties = withRowLocks(*properties, tree); len(checks) > 0 {
 		properties.CheckRow = s.compileCheckOptions(checks)

@@ -1,0 +1,32 @@
+# Node-local and temporary tables
+
+## Problem
+
+In three applications on two nodes, 47 edits of different items gave 38 conflicts, 26 of them in caches and user state. Installers and reports also need temporary tables.
+
+## Node-local tables
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| How does a table become local? | It is dropped, and created under another ID. A concurrent insert is then the conflict of any drop. | A mutable attribute: one table would hold both kinds of row, and every reader would have to tell them apart. |
+| Where are the rows? | In the table's usual key spaces, written by the same fold and batch as the commit. | A second store needs a two-phase commit. Commits that sync omits would break the hash chain. |
+| What is a record? | One insert, whose dot is a hash of its content. Each write replaces it. | Versions and markers: a session table would grow for ever. |
+| What if another node adds a constraint that local rows break? | The conflict is stored without an ID, and is not listed. | Not storing it lets the planner trust a broken `UNIQUE`. Listing it makes nodes with equal commits differ. |
+| Foreign keys between the kinds? | Refused. | A replicated child's conflicts would depend on one node's rows. A local child would need cascades from sync and reverts. |
+
+The first deletion was an operation without writes, which the decoder refuses. It is now a NULL presence.
+
+## Temporary tables
+
+The first plan was a private store of local tables. A schema change cannot follow row changes in a transaction, so that needed a store for each table, with its files and fsyncs.
+A write set already has indexes, savepoints, bounded memory and a file that the next start removes. So a temporary table is a transaction that never commits.
+It keeps the entries of deleted rows, so a commit copies the table once replaced rows exceed half of its keys.
+
+Three places took a hidden permanent table for the temporary one, or the reverse. `TRUNCATE` applied its foreign keys. `AS SELECT` from the same name would have read the new, empty table.
+A write through a view read a temporary table in the view's own condition, with which an account could have reached rows outside the view; that is now refused.
+
+## Open
+
+- The simulator and the fleet checker have neither kind. `TestLocalTableMatchesReplicatedOneUnderRandomOperations` covers merges, state sync, collection and power loss.
+- `repair` holds one local table's rows in memory, and cannot tell whether a damaged block had a later change.
+- The rows of a dropped local table stay on each node until it runs `mesh_erase_dropped`.
