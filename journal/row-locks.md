@@ -44,6 +44,8 @@ UPDATE_FIX
 
 `TestRowLocksMatchMariaDB` runs 56 pairs of statements under two isolation levels, with a commit and a rollback of the holder. All results and final rows are equal. In two pairs only MariaDB waits.
 `TestConcurrentTransactionsKeepInvariants` allows no error in eight sessions of transfers, `MAX(id) + 1`, upserts, a job queue and triggers.
+One of its first 40 seeds deadlocked two upserts: one had kept the lock of a value that it took for absent, and the other held the row and checked the value again.
+A taken value is now awaited only through its row. Also, a victim whose locks all belong to its running statement releases them and restarts without an error.
 
 ## Open
 

@@ -50,7 +50,7 @@ type statementAttempt struct {
 // StartStatement precedes each statement that can use a table, except those of triggers.
 func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) error {
 	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit}
-	t.rowLocks.IsPreferredVictim = false
+	t.rowLocks.IsPreferredVictim = !t.rowLocks.HasLocks()
 	for _, opened := range t.sources {
 		for _, read := range opened.statementReads {
 			opened.reads = opened.reads.AddRead(read)

@@ -101,6 +101,10 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 	defer cancel()
 	t.attempt.checksStaleness = true
 	switch err := t.rowLocks.Acquire(limited, request); {
+	case errors.Is(err, rowlock.ErrDeadlock) && t.isolation != Autocommit && t.rowLocks.IsPreferredVictim && t.attempt.restartCost < maxRestartCost:
+		t.rowLocks.ReleaseAll() // they are all this statement's
+		t.attempt.isStale = true
+		return errStaleSnapshot
 	case errors.Is(err, rowlock.ErrDeadlock):
 		return ErrDeadlock
 	case err == nil || l.ctx.Err() != nil:
@@ -129,11 +133,12 @@ func (l rowLocker) waitForWriters(table *schema.Table, index *schema.Index, pref
 		request.IsInstant = true
 		return l.acquireLock(request)
 	}
-	request := rowlock.NewKeyRequest(l.getSpace(table, index), rowlock.Shared, prefix)
+	var err error
 	if !isUniqueKey(index, prefix) {
-		request = rowlock.NewRangeRequest(l.getSpace(table, index), rowlock.Shared, prefix, store.GetPrefixRange(prefix).Upper)
+		err = waitFor(rowlock.NewRangeRequest(l.getSpace(table, index), rowlock.Shared, prefix, store.GetPrefixRange(prefix).Upper))
+	} else if len(found) == 0 { // nobody can add a taken value, and whoever has locked it can be waiting for its row
+		err = waitFor(rowlock.NewKeyRequest(l.getSpace(table, index), rowlock.Shared, prefix))
 	}
-	err := waitFor(request)
 	for ordinal := 0; ordinal < len(found) && err == nil; ordinal++ {
 		err = waitFor(rowlock.NewKeyRequest(l.getSpace(table, table.Primary), rowlock.Shared, table.AppendKey(nil, table.Primary, found[ordinal])))
 	}

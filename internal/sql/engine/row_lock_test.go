@@ -127,6 +127,19 @@ func TestDeadlockRollsBackOneTransaction(t *testing.T) {
 	finish = second.startWaiting("UPDATE t SET n = n * 10; SELECT n FROM t") // the server retries it
 	first.execute(incrementFirst + "COMMIT")
 	require.Equal(t, []string{"120", "220", "300"}, finish())
+
+	first.execute("BEGIN;" + incrementSecond)
+	finish = second.startWaiting("BEGIN; UPDATE t SET n = -n; SELECT n FROM t") // and the first statement that locks
+	first.execute(incrementFirst + "COMMIT")
+	require.Equal(t, []string{"-121", "-221", "-300"}, finish())
+}
+
+func TestUpsertOfLockedRowDoesNotWaitForItsUniqueValue(t *testing.T) {
+	first, second := newSessionPair(t, accountsTable)
+	first.execute("BEGIN;" + incrementFirst)
+	finish := second.startWaiting("BEGIN;" + incrementSecond + "SELECT n FROM t WHERE u = 1 FOR UPDATE")
+	first.execute("INSERT INTO t VALUES (9, 0, 1) ON DUPLICATE KEY UPDATE n = n + 1; COMMIT")
+	require.Equal(t, []string{"12"}, finish())
 }
 
 func TestKillAndCloseEndWaitsAndLocks(t *testing.T) {

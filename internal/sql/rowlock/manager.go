@@ -85,6 +85,9 @@ func (o *Owner) Acquire(ctx context.Context, request Request) error {
 	return <-result
 }
 
+// HasLocks reports whether the owner holds a lock.
+func (o *Owner) HasLocks() bool { return len(o.spaces) > 0 }
+
 // ReleaseAll releases the owner's locks.
 func (o *Owner) ReleaseAll() {
 	if len(o.spaces) == 0 {
