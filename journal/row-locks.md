@@ -38,7 +38,9 @@ Server CPU seconds of three runs each, on a busy machine, with one client. Each 
 | A transaction updates them | 14.1, 14.2, 12.2 | 20.1, 17.9, 17.2 |
 | Peak resident MB | 390, 375, 393 | 398, 410, 418 |
 
-UPDATE_FIX
+The update locked and checked each row twice, and took a view without new writes for a later one. With both fixed, in one step, it takes 14.1, 15.0, 13.3 against 14.1, 14.0, 13.0.
+In that series the autocommit inserts took 2.27, 2.39, 2.65 against 2.11, 2.20, 2.29, and the transactions 3.07, 3.99, 3.96 against 3.65, 3.68, 3.75. So this machine
+cannot exclude a cost of 10% for small commits. The large insert costs 6 to 14% more in each pair.
 
 ## Checks
 
