@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -57,6 +58,7 @@ type Program struct {
 	text                  string // with the references named by getInputName
 	canDivide             bool
 	namesLegacyCollations bool
+	hasLegacyYears        bool
 	inputTypes            []*value.Type
 	resultType            *value.Type
 	// instances holds idle *instance values. Some go-mysql-server expressions, such as REGEXP, keep
@@ -86,7 +88,7 @@ var programs = newCache[*Program]()
 func getInputName(index int) string { return "input_" + strconv.Itoa(index) }
 
 // Compile compiles a template whose references have inputTypes. resultType is nil for a condition. isLegacy gives version 1
-// to each collation that the expression names itself.
+// to an expression for which HasVersions is true.
 func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type, isLegacy bool) (*Program, error) {
 	names := make([]string, len(inputTypes))
 	for i := range names {
@@ -97,6 +99,7 @@ func Compile(template *Template, inputTypes []*value.Type, resultType *value.Typ
 	if cached, ok := programs.Get(cacheKey); ok {
 		return cached, nil
 	}
+	program.hasLegacyYears = isLegacy && strings.Contains(strings.ToLower(cacheKey), "year") // as an input or a CAST
 	program.canDivide = divisionPattern.MatchString(program.text)
 	if err := program.validate(); err != nil {
 		return nil, err
@@ -184,7 +187,9 @@ func (p *Program) evaluate(cancellation context.Context, state *instance, values
 	defer convertPanic(&err)
 	ctx := contexts.Get().(*sql.Context)
 	defer releaseContext(ctx)
-	ctx.Context = cancellation
+	if ctx.Context = cancellation; p.hasLegacyYears {
+		ctx.Context = typing.WithLegacyYears(cancellation)
+	}
 	if state.root == nil {
 		state.root, state.row = p.build(ctx), make(sql.Row, 1+len(p.inputTypes))
 	}
@@ -241,8 +246,14 @@ func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
 	return state.hasDividedByZero
 }
 
-// NamesCollation reports whether text can have COLLATE, or a character set, which stands for its default collation.
-func NamesCollation(text string) bool { return collationPattern.MatchString(text) }
+// HasVersions reports whether an expression can have had another result in formats 1 to 3: text can name a collation or a
+// character set, or it reads a YEAR, or an ENUM or SET whose collation has two versions.
+func HasVersions(text string, inputTypes []*value.Type) bool {
+	return collationPattern.MatchString(text) || slices.ContainsFunc(inputTypes, func(inputType *value.Type) bool {
+		sqlType := inputType.GetSQLType()
+		return types.IsYear(sqlType) || (types.IsEnum(sqlType) || types.IsSet(sqlType)) && value.GetCollation(sqlType).IsLegacy
+	})
+}
 
 var collationPattern = regexp.MustCompile(`(?i)\bcollate\b|utf8mb4`)
 

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/expression"
 	"meshdb/internal/model/value"
 )
 
@@ -25,13 +24,13 @@ type Expression struct {
 	Text string
 	// Columns holds the ID of each column reference in Text, in order of appearance.
 	Columns []commit.ColumnID `json:",omitempty"`
-	// NamesCurrentCollation is true if a collation that Text names has version 2. It is false in formats 1 to 3.
+	// NamesCurrentCollation is true for version 2 of an expression that has two; see expression.HasVersions. It is false in formats 1 to 3.
 	NamesCurrentCollation bool `json:",omitzero"`
 }
 
 // NewExpression returns an expression that is declared now.
 func NewExpression(text string) Expression {
-	return Expression{Text: text, NamesCurrentCollation: expression.NamesCollation(text)}
+	return Expression{Text: text, NamesCurrentCollation: text != ""}
 }
 
 // IsSet reports whether there is an expression.

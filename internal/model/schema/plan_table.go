@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/expression"
+	"meshdb/internal/model/value"
 )
 
 func (p *planner) completeCreateTable() error {
@@ -182,7 +184,13 @@ func (t *tableState) bindExpression(e *Expression) error {
 		return err
 	}
 	references, err := t.bindReferences(ReferToColumns(template.ColumnNames...))
-	e.Columns = getColumnIDs(references)
+	var inputTypes []*value.Type
+	for _, reference := range references {
+		if inputType := t.findColumn(reference.ID).Type; inputType != nil {
+			inputTypes = append(inputTypes, inputType)
+		}
+	}
+	e.Columns, e.NamesCurrentCollation = getColumnIDs(references), e.NamesCurrentCollation && expression.HasVersions(e.Text, inputTypes)
 	return err
 }
 

@@ -29,7 +29,8 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return newCharacterSetConversion(assigned, value.GetCollation(columnType).CharacterSet())
 	case columnClass == classText && source == types.Float32 && !IsLiteral(assigned):
 		return &assignedFloat{Conversion{assigned, types.LongText}}
-	case columnClass.isString() && (sourceClass.isTemporal() || sourceClass == classLabels && !source.Equals(columnType)),
+	case columnClass.isString() && (sourceClass.isTemporal() || types.IsYear(source) && columnClass != classLabels ||
+		sourceClass == classLabels && !source.Equals(columnType)),
 		columnClass == classText && isFractional(source) && !IsLiteral(assigned):
 		return CoerceToText(ctx, assigned)
 	case columnType.Type() == sqltypes.Geometry && source.Type() != sqltypes.Geometry:
@@ -59,6 +60,10 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return CoerceToText(ctx, assigned)
 	case columnClass == classDate && (sourceClass.isNumber() || sourceClass == classText):
 		return &assignedDate{Conversion{assigned, types.DatetimeMaxPrecision}}
+	case columnClass == classLabels && sourceClass == classText && getCollationAsText(ctx, columnType).HasExpansions():
+		if _, isConverted := assigned.(*assignedLabels); !isConverted {
+			return &assignedLabels{Conversion{assigned, columnType}}
+		}
 	case columnClass == classLabels && sourceClass == classDouble: // go-mysql-server leaves a negative one to the processor
 		return Coerce(ctx, definitions["floor"].newCall(ctx, &namedCall{arguments: []sql.Expression{assigned}}), types.Int64)
 	case types.IsInteger(columnType) && sourceClass == classText, columnClass == classInteger && sourceClass == classDouble:

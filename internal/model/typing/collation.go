@@ -36,7 +36,7 @@ func IsCollated(sqlType sql.Type) bool {
 
 type legacyCollationsKey struct{}
 
-// WithLegacyCollations returns a context in which COLLATE, CONVERT and a literal give version 1 of their collation, as they do in the
+// WithLegacyCollations returns a context in which COLLATE, CONVERT, a literal and a label give version 1 of their collation, as they do in the
 // stored expressions of formats 1 to 3.
 func WithLegacyCollations(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(context.WithValue(ctx.Context, legacyCollationsKey{}, true))
@@ -59,7 +59,7 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation va
 			continue
 		}
 		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
-			next, nextCoercibility := deriveOwnCollation(ctx, operand, value.GetCollation(operandType))
+			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollationAsText(ctx, operandType))
 			resolved, lowest := sql.ResolveCoercibility(collation.CollationID, coercibility, next.CollationID, nextCoercibility)
 			if coercibility == nextCoercibility && collation.CollationID == ctx.GetCollation() &&
 				collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 {

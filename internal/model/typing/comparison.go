@@ -117,7 +117,7 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	case !isExpanded && len(typed) > 1 && len(typed) < len(elements) && !hasMixedTypes(typed): // the other elements can still be hashed
 		return expression.NewOr(expression.NewInTuple(test.Left(), typed), equalities[slices.IndexFunc(elements, isNull)])
 	case isExpanded, hasMixedTypes(elements):
-		return joinDisjuncts(equalities)
+		return addMembershipTest(ctx, equalities)
 	case isChanged:
 		return expression.NewInTuple(test.Left(), elements)
 	default:

@@ -2,6 +2,7 @@ package typing
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"math/big"
 	"strconv"
@@ -90,7 +91,7 @@ func CoerceToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	case classText, classBinary, classNull:
 		return operand
 	default:
-		return Coerce(ctx, operand, value.GetCollation(source).GetTextType())
+		return Coerce(ctx, operand, getCollationAsText(ctx, source).GetTextType())
 	}
 }
 
@@ -138,6 +139,13 @@ func convertValue(ctx *sql.Context, original any, source, target sql.Type) (conv
 	}
 }
 
+type legacyYearsKey struct{}
+
+// WithLegacyYears returns a context in which the text of the YEAR 0 is "0", as in the stored expressions of formats 1 to 3.
+func WithLegacyYears(ctx context.Context) context.Context {
+	return context.WithValue(ctx, legacyYearsKey{}, true)
+}
+
 // formatText returns MySQL's text of a value of type source.
 func formatText(ctx *sql.Context, original any, source sql.Type) (string, error) {
 	switch original := original.(type) {
@@ -147,6 +155,10 @@ func formatText(ctx *sql.Context, original any, source sql.Type) (string, error)
 		return string(original), nil
 	case sql.JSONWrapper:
 		return types.JsonToMySqlString(ctx, original)
+	case int16:
+		if original == 0 && types.IsYear(source) && ctx.Value(legacyYearsKey{}) == nil {
+			return "0000", nil
+		}
 	case bool:
 		source = types.Int8
 	case float32:

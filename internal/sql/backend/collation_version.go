@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // This file chooses the version of a column's collation; see value.Collation. A declared column gets the current one, unless its
@@ -46,7 +47,13 @@ const legacyExpressionsOption = legacyCollationOption + "&"
 func formatTableComment(table *schema.Table) string {
 	names := url.Values{}
 	addIfLegacy := func(kind, name string, stored schema.Expression) {
-		if !stored.NamesCurrentCollation && expression.NamesCollation(stored.Text) {
+		var inputTypes []*value.Type
+		for _, column := range table.Columns {
+			if slices.Contains(stored.Columns, column.ID) {
+				inputTypes = append(inputTypes, column.Type)
+			}
+		}
+		if !stored.NamesCurrentCollation && expression.HasVersions(stored.Text, inputTypes) {
 			names.Add(kind, name)
 		}
 	}

@@ -223,10 +223,12 @@ func (d *database) DropView(ctx *sql.Context, name string) error {
 func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
 	view, found, err := findObject(ctx, d, schema.ObjectView, name, func(object *schema.StoredObject) sql.ViewDefinition {
 		statement := &getTransaction(ctx).Statement
-		statement.readsUnionView = statement.readsUnionView || strings.Contains(strings.ToLower(object.Statement), "union")
 		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
 		view := convertView(object) // the binder finds the view's database in its name
 		view.CreateViewStatement = syntax.ReadDefinition(view.CreateViewStatement, getParserOptions(object)).QualifyName(d.Name()).String()
+		if strings.Contains(strings.ToLower(view.TextDefinition), "union") {
+			statement.unionViewQueries = append(statement.unionViewQueries, view.TextDefinition)
+		}
 		return view
 	})
 	if found {

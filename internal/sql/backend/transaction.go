@@ -104,8 +104,8 @@ type Statement struct {
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount      int
 	readsViewWithoutDefiner bool
-	// readsUnionView is true once the statement has resolved a view whose text contains UNION.
-	readsUnionView bool
+	// unionViewQueries has the query of each view that the statement has resolved, if its text contains UNION.
+	unionViewQueries []string
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
@@ -456,8 +456,10 @@ func AllowsCollationMix(ctx *sql.Context) bool {
 	return statement.readsViewWithoutDefiner || statement.IsQuery && statement.NeedsDeclarations || IsLoadingDump(ctx)
 }
 
-// ReadsUnionView reports whether the statement reads a view that can have a UNION.
-func ReadsUnionView(ctx *sql.Context) bool { return getTransaction(ctx).Statement.readsUnionView }
+// ListUnionViewQueries returns the query of each view that the statement reads and that can have a UNION.
+func ListUnionViewQueries(ctx *sql.Context) []string {
+	return getTransaction(ctx).Statement.unionViewQueries
+}
 
 // HasTriggers reports whether a table that the running statement writes has triggers.
 func HasTriggers(ctx *sql.Context) bool { return getTransaction(ctx).Statement.FireTriggers != nil }

@@ -81,6 +81,11 @@ func bindStoredFunction(ctx *sql.Context, databaseName, name string, arguments [
 	} else if parameters, _ := called.program.GetSignature(); len(parameters) != len(arguments) {
 		return nil, mysql.NewSQLError(errorArgumentCount, "42000", "FUNCTION %s expects %d arguments, got %d", name, len(parameters), len(arguments))
 	}
+	for _, argument := range arguments {
+		if _, isDistinct := argument.(*expression.DistinctExpression); isDistinct {
+			return nil, sql.ErrSyntaxError.New("DISTINCT in a call of the stored function " + name)
+		}
+	}
 	called.canWrite = called.findWrite(ctx, map[*schema.StoredObject]bool{})
 	s.transaction.Statement.CallsWritingFunction = s.transaction.Statement.CallsWritingFunction || called.canWrite
 	call := functionCall{called, arguments}

@@ -17,3 +17,7 @@ func TestMaintenanceStatementsReturnRows(t *testing.T) {
 	require.NotEqual(t, checksum, root.execute("UPDATE t SET a = ''; CHECKSUM TABLE t"))
 	node.openSession("ada", "main").requireError("CHECKSUM TABLE t", 1142)
 }
+
+func TestDeleteAcceptsAlias(t *testing.T) {
+	newTestNode(t).root.requireRows("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2); DELETE FROM main.t AS x WHERE x.id = 1; SELECT * FROM t", "2")
+}

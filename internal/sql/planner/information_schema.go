@@ -1,10 +1,14 @@
 package planner
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"meshdb/internal/model/hooks"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/backend"
 )
 
 // unsharedDatabase gives each statement its own copy of a table of information_schema. The analyzer stores in such a table the
@@ -40,11 +44,26 @@ func readInEachDatabase(read tableReader) tableReader {
 				return nil, err
 			}
 			listed, err := sql.RowIterToRows(ctx, views)
+			for _, row := range listed {
+				correctCheckOption(ctx, database.Name(), row)
+			}
 			if rows = append(rows, listed...); err != nil {
 				return nil, err
 			}
 		}
 		return sql.RowsToRowIter(rows...), nil
+	}
+}
+
+// correctCheckOption takes a row of information_schema.views.
+func correctCheckOption(ctx *sql.Context, databaseName string, row sql.Row) {
+	const namePosition, optionPosition = 2, 4
+	if view, definition := backend.FindDefinition(ctx, databaseName, schema.ObjectView, row[namePosition].(string)); view == nil {
+		return
+	} else if clause := strings.ToUpper(definition.FormatCheckOption()); strings.Contains(clause, "LOCAL") {
+		row[optionPosition] = "LOCAL"
+	} else if clause != "" {
+		row[optionPosition] = "CASCADED"
 	}
 }
 

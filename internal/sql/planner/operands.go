@@ -41,6 +41,7 @@ type aligner struct {
 	isLiteral          map[sql.ColumnId]bool
 	floatScales        map[sql.ColumnId]int
 	allowsCollationMix bool
+	isInView           bool
 	// selectsStoredColumn has the columns of derived tables that are a table's column.
 	selectsStoredColumn map[sql.ColumnId]bool
 }
@@ -50,6 +51,10 @@ type aligner struct {
 const firstDerivedID = 1 << 12
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	root, err := a.alignUnionViews(ctx, root)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		if err := normalizeLimitValues(node); err != nil {
 			return nil, transform.SameTree, err
@@ -59,7 +64,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		}
 		switch node := node.(type) {
 		case *plan.SetOp:
-			aligned, identity, err := alignSetColumns(ctx, node, root)
+			aligned, identity, err := a.alignSetColumns(ctx, node, root)
 			if err != nil {
 				return nil, identity, err
 			}

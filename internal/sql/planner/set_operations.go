@@ -17,13 +17,13 @@ import (
 )
 
 // alignSetColumns gives the sides of a set operation equal types, and its sort keys those types. operation is a part of root.
-func alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func (a aligner) alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	var merged []sql.Type
 	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
 	for i := range min(len(left), len(right)) {
 		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
 		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) &&
-			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !backend.ReadsUnionView(ctx)) { // format 3 accepted it in a view
+			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !a.isInView) {
 			return nil, transform.SameTree, err
 		}
 		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
@@ -52,6 +52,24 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root sql.Node) (sq
 		return key, transform.SameTree, nil
 	})
 	return aligned, identity && keyIdentity, err
+}
+
+// alignUnionViews aligns the views of root that have a UNION. Format 3 accepted an illegal mix of collations in a UNION ALL, and
+// such a view must stay readable.
+func (a aligner) alignUnionViews(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	queries := backend.ListUnionViewQueries(ctx)
+	if len(queries) == 0 || a.isInView {
+		return root, nil
+	}
+	a.isInView = true
+	aligned, _, err := transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		view, isDerived := node.(*plan.SubqueryAlias)
+		if !isDerived || !slices.ContainsFunc(queries, func(query string) bool { return strings.HasSuffix(view.TextDefinition, query) }) { // a comment can precede it
+			return node, transform.SameTree, nil
+		}
+		return a.alignNodes(ctx, view)
+	})
+	return aligned, err
 }
 
 // hasOtherCollatedQuery reports whether another set operation of root has COLLATE in the column at index. MySQL chooses one collation for

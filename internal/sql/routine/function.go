@@ -21,12 +21,33 @@ func (s scope) compileReturn(statement *sqlparser.Return) step {
 	if s.hasReturn = true; s.result == nil {
 		s.recordError(mysql.NewSQLError(errorMisplacedReturn, "42000", "RETURN is only allowed in a FUNCTION"))
 	}
-	assign := newAssignment(s.bindExpression(statement.Expr), s.result)
+	assign := s.compileResult(statement.Expr)
 	return func(running *execution) error {
 		if err := assign(running); err != nil {
 			return s.handlers.handleError(running, err)
 		}
 		return errReturn
+	}
+}
+
+// compileResult runs a returned subquery as a query of its own, whose plan can be reused.
+func (s scope) compileResult(returned sqlparser.Expr) step {
+	switch returned := returned.(type) {
+	case *sqlparser.ParenExpr:
+		return s.compileResult(returned.Expr)
+	case *sqlparser.Subquery:
+		assign := newAssignment(s.bindStatement(returned.Select), s.result)
+		return func(running *execution) error {
+			err := assign(running)
+			if errors.Is(err, errNoRowSelected) {
+				s.result.Value, err = nil, nil
+			} else if errors.Is(err, errTooManyRows) {
+				err = sql.ErrExpectedSingleRow.New()
+			}
+			return err
+		}
+	default:
+		return newAssignment(s.bindExpression(returned), s.result)
 	}
 }
 

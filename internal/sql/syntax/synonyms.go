@@ -19,7 +19,8 @@ func replaceSynonyms(query string, options sqlparser.ParserOptions) string {
 	e := newTokenEditor(query, options)
 	// A rule returns the index after the tokens that it has examined, which keeps each pass linear.
 	for _, applyRule := range []func(index int) (end int){
-		e.quoteExtendedName, e.expandCharset, e.removeModifier, e.removeIndexType, e.removeIndexHint, e.splitAddedColumns, e.orderFieldOptions, e.replaceDo,
+		e.quoteExtendedName, e.expandCharset, e.removeModifier, e.removeIndexType, e.removeIndexHint, e.splitAddedColumns,
+		e.orderFieldOptions, e.addDeleteTarget, e.replaceDo,
 	} {
 		for index := 0; index < len(e.tokens); {
 			index = max(index+1, applyRule(index))
@@ -121,6 +122,16 @@ func (e *tokenEditor) orderFieldOptions(index int) (end int) {
 	}
 	e.replaceTokens(index+1, end, strings.Join(options, " "))
 	return end
+}
+
+// addDeleteTarget replaces DELETE FROM t AS a by DELETE a FROM t AS a.
+func (e *tokenEditor) addDeleteTarget(index int) (end int) {
+	if table := e.skipSequence(index, "delete from"); table > index {
+		if alias := e.skipSequence(e.skipName(table), "as"); !e.hasToken(alias, ";") && (alias+1 == len(e.tokens) || e.hasToken(alias+1, "where", ";")) {
+			e.encloseTokens(index, index+1, "", " "+e.formatTokens(alias, alias+1))
+		}
+	}
+	return index
 }
 
 // discardedVariable receives the values of DO.

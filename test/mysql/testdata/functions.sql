@@ -23,6 +23,9 @@ SELECT is_large(fee) AS large, SUM(twice(id)), twice(COUNT(*)) FROM t GROUP BY l
 SELECT is_large(fee), COUNT(*) FROM t GROUP BY is_large(fee);
 SELECT id FROM t ORDER BY get_name(id) DESC LIMIT 1;
 SELECT a.id, b.id FROM t a JOIN t b ON b.name = get_name(a.id + 1) WHERE EXISTS (SELECT 1 FROM t WHERE twice(id) > b.id);
+CREATE FUNCTION find_fee(least_id INT) RETURNS DOUBLE RETURN (SELECT fee FROM t WHERE id >= least_id);
+SELECT find_fee(id + 2) FROM t;
+SELECT find_fee(1);
 SELECT twice();
 SELECT missing(1);
 SELECT main.abs(1);

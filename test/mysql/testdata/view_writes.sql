@@ -65,3 +65,4 @@ CREATE DATABASE other;
 USE other;
 UPDATE main.cascaded_check SET name = 'o' WHERE main.cascaded_check.code = 7;
 SELECT * FROM main.t;
+SELECT table_name, check_option FROM information_schema.views WHERE table_schema = 'main';
