@@ -114,6 +114,8 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The figures of format 1](format-1-figures.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)
+- [Library hooks, one lexer and the golden corpus](library-hooks.md)
+- [The SQL of existing applications](application-sql.md)
 
 ## Bugs
 

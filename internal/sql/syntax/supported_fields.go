@@ -9,7 +9,7 @@ type nodeRule struct {
 	node any
 	// read names the fields that the engine implements, or for which it reports an error of its own.
 	read string
-	// ignored names those that change no result, or whose effect docs/reference/sql.md lists as a difference.
+	// ignored names those that change no result, or whose effect docs/reference/sql-differences.md lists as a difference.
 	ignored string
 	refused refusedFields
 	// refusal is set if the whole node is refused.
