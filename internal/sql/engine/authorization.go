@@ -145,8 +145,8 @@ func (s *sessionState) CanSeeTriggers(databaseName, tableName string) bool {
 }
 
 // CanSeeTable implements backend.ObjectSession.
-func (s *accountSession) CanSeeTable(databaseName, tableName string) bool {
-	return s.isInTrigger || s.getActivePrivileges().HasAnyPrivilege(databaseName, tableName)
+func (s *sessionState) CanSeeTable(databaseName, tableName string) bool {
+	return s.isInTrigger && len(s.owner.triggers.activeFunctions) == 0 || s.getActivePrivileges().HasAnyPrivilege(databaseName, tableName)
 }
 
 var _ backend.ObjectSession = (*sessionState)(nil)

@@ -134,7 +134,8 @@ func (a *actor) writePatient(ctx context.Context, transaction *sql.Tx, operation
 	switch operation.Kind {
 	case record.KindEdit:
 		operation.Column = editedColumns[a.random.IntN(len(editedColumns))]
-		return client.WriteRow(ctx, transaction, "UPDATE patients SET "+operation.Column+" = ? WHERE id = ?", operation.ID, patient.ID)
+		update := []string{"UPDATE patients SET %s = ? WHERE id = ?", "UPDATE charted_patients SET %s = copy_text(?) WHERE id = ?"}[a.random.IntN(2)]
+		return client.WriteRow(ctx, transaction, fmt.Sprintf(update, operation.Column), operation.ID, patient.ID)
 	case record.KindNarrow:
 		operation.Column = []string{"low", "high"}[a.random.IntN(2)]
 		bound := patient.Low + a.random.IntN(max(1, patient.High-patient.Low))
