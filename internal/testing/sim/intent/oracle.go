@@ -79,6 +79,8 @@ type Oracle struct {
 	tables map[int]string
 	// sameRows joins the tags that competed in one conflict, as after two inserts of one key. They are one row.
 	sameRows map[int]int
+	// separatedFrom holds, for the tag of a separated row, that of the insert which kept the key.
+	separatedFrom map[int]int
 	// drops lists the requests that dropped the column or table of a value while their authors saw it, or discarded it.
 	drops []drop
 	// copies holds the tag cells that are a second row with their tag: a resolution restored one under a key that the
@@ -112,6 +114,7 @@ func (o *Oracle) getRow(tag int) int {
 func (o *Oracle) learnRows(shown *Observation) {
 	if o.keys == nil {
 		o.keys, o.tables, o.sameRows, o.isDuplicated = map[int][]int{}, map[int]string{}, map[int]int{}, map[int]bool{}
+		o.separatedFrom = map[int]int{}
 	}
 	for _, cell := range shown.Cells {
 		if !slices.Contains(o.keys[cell.Tag], cell.Key) {
@@ -235,6 +238,8 @@ func (o *Oracle) isHeldBy(current *fact, open Conflict, knows Knowledge) bool {
 	case open.IsAboutKey && current.getLossKind() != LostKeyUpdate:
 		return false
 	}
-	return open.isAboutPresence() && slices.Contains(o.keys[current.Tag], open.Key) ||
+	// A late deletion or key update of a separated row is a conflict of the row that it has left.
+	keys := slices.Concat(o.keys[current.Tag], o.keys[o.separatedFrom[current.Tag]])
+	return open.isAboutPresence() && slices.Contains(keys, open.Key) ||
 		slices.ContainsFunc(open.Values, func(held Value) bool { return held.Name == tagColumn && o.getRow(held.Number) == o.getRow(current.Tag) })
 }

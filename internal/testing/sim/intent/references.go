@@ -87,7 +87,20 @@ func (s Step) revertReferences(target *Request) {
 				return s.isSameForeignKey(prior, known.Reference) && s.hasParentKey(s.After, prior)
 			}) {
 			known.replacedBy = append(known.replacedBy, s.Request)
+			s.replaceFacts(func(move *fact) bool {
+				return move.author == known.author && move.getLossKind() == LostKeyUpdate && move.Tag == known.Child.Tag
+			})
+			s.recordRevertedParent(known)
 		}
+	}
+}
+
+// recordRevertedParent notes that the revert, which undid known, has returned its deleted child under another parent.
+func (s Step) recordRevertedParent(known *referenceFact) {
+	if len(s.Before.listKeys(known.Child.Tag)) == 0 && slices.ContainsFunc(s.After.References, func(after Reference) bool {
+		return s.isSameForeignKey(after, known.Reference) && after.ParentKey != known.ParentKey
+	}) {
+		s.decisions = append(s.decisions, rowDecision{known.Child.Tag, s.Request})
 	}
 }
 
@@ -147,10 +160,10 @@ func (s Step) recordAcceptances(resolved []Conflict) {
 }
 
 // isAccepted reports whether a request saw the reference meant, and chose actual. Two nodes that make the same key
-// update write the same reference, and seeing either is seeing both.
+// update write the same reference, and seeing either is seeing both, also if they saw different inserts of the parent.
 func (o *Oracle) isAccepted(meant, actual Reference, knows Knowledge) bool {
 	return slices.ContainsFunc(o.references, func(equal *referenceFact) bool {
-		return o.isSameReference(equal.Reference, meant) &&
+		return equal.ParentKey == meant.ParentKey && o.getRow(equal.ParentTag) == o.getRow(meant.ParentTag) && o.isSameForeignKey(equal.Reference, meant) &&
 			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool {
 				return o.isSameReference(accepted.Reference, actual) && knows(accepted.author)
 			})

@@ -52,6 +52,13 @@ func (s Step) RecordSeparation(collision Conflict, tag int, keyParentTables []st
 			known.replacedBy = append(known.replacedBy, s.Request)
 		}
 	}
+	for _, moved := range s.After.Cells {
+		for _, open := range s.Before.Conflicts {
+			if moved.Name == tagColumn && open.Kind == "update" && open.Key != moved.Key && slices.Contains(open.Values, moved.Value) {
+				s.separatedFrom[moved.Tag] = s.After.getTag(open.getKey())
+			}
+		}
+	}
 	s.replaceFacts(func(known *fact) bool { return known.kind == factLocation && s.isRelocated(known) })
 	s.recordCascades()
 	s.addWrittenReferences()
