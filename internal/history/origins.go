@@ -21,11 +21,14 @@ type MergedOrigins struct {
 	Tips   []causal.Dot `json:"tips"`
 	// Carrier is the commit of a refresh among them. In format 3 it is the origin of all work that it holds.
 	Carrier causal.Dot `json:"carrier,omitzero"`
+	// FirstCarrier is that of the first refresh, if Carrier has carried its work again.
+	FirstCarrier causal.Dot `json:"first_carrier,omitzero"`
 }
 
 func (o MergedOrigins) contains(origin causal.Dot) bool {
-	return origin == o.Carrier && !origin.IsZero() || slices.ContainsFunc(o.Firsts, func(first causal.Dot) bool { return first.Epoch == origin.Epoch && first.Sequence <= origin.Sequence }) &&
-		slices.ContainsFunc(o.Tips, func(tip causal.Dot) bool { return tip.Epoch == origin.Epoch && origin.Sequence <= tip.Sequence })
+	return (origin == o.Carrier || origin == o.FirstCarrier) && !origin.IsZero() ||
+		slices.ContainsFunc(o.Firsts, func(first causal.Dot) bool { return first.Epoch == origin.Epoch && first.Sequence <= origin.Sequence }) &&
+			slices.ContainsFunc(o.Tips, func(tip causal.Dot) bool { return tip.Epoch == origin.Epoch && origin.Sequence <= tip.Sequence })
 }
 
 // readOwnOrigins returns the commits whose writes header was the first to make on a node: those that it has merged or salvaged.
@@ -67,7 +70,7 @@ func (r *OriginResolver) Resolve(origin causal.Dot) (_ causal.Dot, err error) {
 			if len(version.Value) > 0 {
 				err = cmp.Or(err, json.Unmarshal(version.Value, &delivering.MergedOrigins))
 			}
-			for _, first := range append(delivering.Firsts, delivering.Carrier) {
+			for _, first := range append(delivering.Firsts, delivering.Carrier, delivering.FirstCarrier) {
 				r.mergesByEpoch[first.Epoch] = append(r.mergesByEpoch[first.Epoch], delivering)
 			}
 		})

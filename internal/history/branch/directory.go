@@ -68,6 +68,8 @@ type manifest struct {
 	CarriedTips []causal.Dot `json:"carried_tips,omitempty"`
 	// Carrier is the commit that holds that work.
 	Carrier causal.Dot `json:"carrier,omitzero"`
+	// FirstCarrier is as in history.MergedOrigins.
+	FirstCarrier causal.Dot `json:"first_carrier,omitzero"`
 	// AwaitedCommits is set if a repair has copied a node that lacked these commits of the branch's earlier base.
 	AwaitedCommits []causal.Dot `json:"awaited_commits,omitempty"`
 	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.

@@ -9,6 +9,7 @@
 package branch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -266,7 +267,9 @@ func (m *Manager) createRefreshedStore(ctx context.Context, previous source) (de
 	if carrier, err = m.copyUnmergedWork(ctx, previous, described); err != nil {
 		return described, causal.Dot{}, errors.Join(err, m.directory.removeStore(described))
 	}
-	described.Carrier = carrier
+	if described.Carrier = carrier; !previous.manifest.Carrier.IsZero() && work.state.IsUnmerged(previous.manifest.Carrier) {
+		described.FirstCarrier = cmp.Or(previous.manifest.FirstCarrier, previous.manifest.Carrier)
+	}
 	return described, carrier, nil
 }
 

@@ -53,7 +53,7 @@ func (s source) newMergeSetting(work *unmergedWork, delivered []droppedObject) c
 	position := work.view.GetHeads()[0]
 	origins := history.MergedOrigins{Tips: work.tips}
 	if !s.manifest.Carrier.IsZero() && work.state.IsUnmerged(s.manifest.Carrier) {
-		origins.Carrier = s.manifest.Carrier
+		origins.Carrier, origins.FirstCarrier = s.manifest.Carrier, s.manifest.FirstCarrier
 	}
 	for _, tip := range work.tips {
 		origins.Firsts = append(origins.Firsts, causal.Dot{Epoch: tip.Epoch, Sequence: work.state.Delivered.GetLast(tip.Epoch) + 1})
@@ -146,6 +146,9 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	work.state.Carrier, work.state.Carried, work.state.Delivered = s.manifest.Carrier, causal.Coverage{}, merged
 	for _, tip := range s.manifest.CarriedTips {
 		work.state.Carried.Add(tip)
+	}
+	if !s.manifest.FirstCarrier.IsZero() {
+		work.state.Carried.Add(s.manifest.FirstCarrier)
 	}
 	// The branch's own commits are a path that ends in its only head.
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {

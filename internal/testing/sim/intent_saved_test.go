@@ -119,6 +119,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"revert of a resolution hides the moved row again":                  1463,
 		"record without a conflict hides no row":                            864,
 		"revert of a key update conflicts with the replacement of its copy": 4255,
+		"revert of a merge removes the inserts that two refreshes carried":  4432,
 		"revert of a key swap shows the returned row":                       4839,
 		"refreshed key update competes with the node's deletion":            5713,
 	} {
