@@ -41,6 +41,7 @@ Server CPU seconds of three runs each, on a busy machine, with one client. Each 
 The update locked and checked each row twice, and took a view without new writes for a later one. With both fixed, in one step, it takes 14.1, 15.0, 13.3 against 14.1, 14.0, 13.0.
 In that series the autocommit inserts took 2.27, 2.39, 2.65 against 2.11, 2.20, 2.29, and the transactions 3.07, 3.99, 3.96 against 3.65, 3.68, 3.75. So this machine
 cannot exclude a cost of 10% for small commits. The large insert costs 6 to 14% more in each pair.
+`BenchmarkStatement` with one client, side by side: an insert has 464 allocations instead of 447 and an update 419 instead of 404, and each takes 1 to 3% longer.
 
 ## Checks
 

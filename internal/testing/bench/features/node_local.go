@@ -41,8 +41,8 @@ func (s *suite) measureRowLocks() error {
 func (s *suite) measureLocalTables() error {
 	fillTables := func(transaction *sql.Tx) error {
 		for _, statement := range []string{
-			"CREATE TEMPORARY TABLE numbers AS WITH RECURSIVE d (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM d WHERE n < 399) " +
-				fmt.Sprint("SELECT a.n * 400 + b.n AS id FROM d a, d b WHERE a.n * 400 + b.n < ", s.bulkRowCount),
+			"CREATE TEMPORARY TABLE numbers SELECT id FROM (WITH RECURSIVE d (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM d WHERE n < 399) " +
+				fmt.Sprint("SELECT a.n * 400 + b.n AS id FROM d a, d b WHERE a.n * 400 + b.n < ", s.bulkRowCount, ") AS pairs"),
 			"INSERT INTO page_cache SELECT id, MD5(id) FROM numbers", "DROP TEMPORARY TABLE numbers",
 		} {
 			if _, err := transaction.ExecContext(s.ctx, statement); err != nil {
