@@ -47,8 +47,8 @@ func TestScopedLaptopSyncsContinuouslyAndFetchesARow(t *testing.T) {
 	c, east, west := newScopedCluster(t)
 	laptop := c.joinScoped("laptop", "east", east)
 	laptop.requireFailure("needs a link to a server", "sql", "CALL mesh_fetch_row('patients', 'chart', 'c3')")
-	laptop.start(east).runSQL("INSERT INTO visits VALUES (11, 1, 'up')")
-	west.waitForRows("SELECT COUNT(*) FROM visits", "5")
+	laptop.start(east).runSQL("SET mesh_min_replicas = 2; INSERT INTO visits VALUES (11, 1, 'up')")
+	require.Equal(t, "5", west.runSQL("SELECT COUNT(*) FROM visits"))
 	west.runSQL("UPDATE visits SET note = 'down' WHERE id IN (20, 30)")
 	laptop.waitForRows(listVisits, "10|v; 11|up; 20|down")
 

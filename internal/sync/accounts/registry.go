@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
@@ -20,6 +21,8 @@ type Registry struct {
 	// decoded caches the *accountChange of each record by its ID. It is nil for malformed content.
 	decoded     sync.Map
 	inheritance inheritance
+	// splitRoster is the last one in which SplitRecords found nothing to split.
+	splitRoster atomic.Pointer[membership.Roster]
 }
 
 // NewRegistry returns the registry of source, whose administrators members knows.

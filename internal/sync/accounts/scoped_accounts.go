@@ -87,7 +87,7 @@ func isRole(encoded []byte) bool {
 // membership.ErrNotAdministrator.
 func (r *Registry) SplitRecords(ctx context.Context) error {
 	members, err := r.members.GetRosterAsAdministrator()
-	if err != nil {
+	if err != nil || r.splitRoster.Load() == members {
 		return err
 	}
 	changes, isSigned := r.listChanges(members), map[string]bool{}
@@ -106,6 +106,8 @@ func (r *Registry) SplitRecords(ctx context.Context) error {
 	if len(settings) > 0 {
 		options := store.CommitOptions{Kind: commit.KindAccount, Author: r.members.GetIdentity().GetName(), Message: "Sign each account separately", Settings: settings}
 		_, err = r.store.Begin().Commit(ctx, options)
+	} else {
+		r.splitRoster.Store(members)
 	}
 	return err
 }

@@ -58,6 +58,8 @@ type Header struct {
 	IsScoped bool `json:"scoped,omitempty"`
 	// ScopeQuery is a scoped writer's request for a download.
 	ScopeQuery []byte `json:"scope_query,omitempty"`
+	// DownloadDigest is the SHA-256 of the download that completes a sealed copy in row form.
+	DownloadDigest []byte `json:"download_digest,omitempty"`
 	// ScopeSource is the member from which a scoped writer has downloaded the base whose heads are Base.
 	ScopeSource string `json:"scope_source,omitempty"`
 }

@@ -27,6 +27,9 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 // the commit set as it was. After a failure, which must not prevent a sync, the next transfer tries again.
 func (n *Network) publishInheritedAccounts() {
 	err := errors.Join(n.accounts.InheritRepairedAccounts(), n.accounts.SignInheritedAccounts(n.lifetime), n.members.CommitMissingCopies(n.lifetime))
+	if definitions, _ := n.GetScopes().GetScopeDefinitions(); err == nil && definitions != nil && len(definitions.Accounts) > 0 {
+		err = n.accounts.SplitRecords(n.lifetime)
+	}
 	if err != nil && !errors.Is(err, membership.ErrNotAdministrator) {
 		n.logger.Error("publishing the accounts and membership of format 1 failed", "error", err)
 	}

@@ -63,7 +63,7 @@ func (n *Network) updateDialersLocked() {
 		n.referral = referral{}
 		n.fallbackMillis.Store(0)
 	} else if !n.followReferralLocked(kept) {
-		n.linkServersLocked(n.randomOrder, 1, visited, kept)
+		n.linkServersLocked(n.listSubstitutesLocked(), 1, visited, kept)
 	}
 	if n.GetLoss() != nil {
 		n.linkServersLocked(n.randomOrder, len(n.randomOrder), visited, kept)
@@ -74,6 +74,14 @@ func (n *Network) updateDialersLocked() {
 			delete(n.dialers, address)
 		}
 	}
+}
+
+// listSubstitutesLocked returns the servers in a laptop's order. A scoped one prefers that of its last download, since another sends a whole copy.
+func (n *Network) listSubstitutesLocked() []string {
+	if source := n.scopeReplica.GetLastSource(); slices.Contains(n.randomOrder, source) {
+		return append([]string{source}, n.randomOrder...)
+	}
+	return n.randomOrder
 }
 
 // linkServersLocked goes through the servers that are not yet visited until linkCount of them work, and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -27,6 +28,9 @@ type scopeSource struct {
 	awaited     *causal.CommitSet
 	openedAt    time.Duration
 	unreadBytes int64
+	// The rows are the link's bytes from firstByte up to endByte. bytesPerSecond is their rate so far.
+	firstByte, endByte uint64
+	bytesPerSecond     float64
 	// maySeal is set before a read. isSealed belongs to the task that reads.
 	maySeal, isSealed bool
 }
@@ -42,8 +46,19 @@ func (s *scopeSource) prepare(link *Link) bool {
 		}
 		return false
 	}
-	s.maySeal = s.maySeal || !s.isAwaitingConfirmation(link.machine)
-	return s.maySeal || s.unreadBytes > 0
+	m, sentBytes := link.machine, link.responder.sentBytes-s.firstByte
+	if !s.maySeal {
+		s.bytesPerSecond = float64(max(sentBytes, initialWindowBytes)) / max(m.now-s.openedAt, link.comparison.roundTrip, time.Millisecond).Seconds()
+		isSendingRows := link.responder.sentBytes < s.endByte
+		s.maySeal = s.awaited == nil || !isSendingRows && !s.isAwaitingConfirmation(m) || m.isDue(s.openedAt+confirmationTimeout)
+	}
+	if s.maySeal && !s.isSealed {
+		return true
+	}
+	// A chunk that is read cannot be cancelled, so a slow link reads little ahead.
+	return (s.maySeal || s.unreadBytes > 0) && !slices.ContainsFunc(link.responder.responses, func(queued *response) bool {
+		return queued.source == s && uint64(queued.queuedBytes-queued.offset) > link.responder.peerWindowBytes
+	})
 }
 
 func (s *scopeSource) isOpeningDue(link *Link) bool {
@@ -79,6 +94,7 @@ func (s *scopeSource) openExport(link *Link) {
 			m.Abort(link, fmt.Errorf("reading data for %s: %w", options.Member, err))
 		} else if export != nil {
 			s.export, s.awaited, s.openedAt, s.unreadBytes = export, export.GetAwaitedCommits(), m.now, export.CountUnreadBytes()
+			s.firstByte, s.endByte = link.responder.sentBytes, link.responder.sentBytes+uint64(s.unreadBytes)
 			if s.isReleased {
 				s.release(m)
 			}
@@ -88,19 +104,19 @@ func (s *scopeSource) openExport(link *Link) {
 
 func (s *scopeSource) isAwaitingConfirmation(m *Machine) (hasServer bool) {
 	for _, other := range m.links {
-		if s.awaited != nil && other.isBetweenServers && other.IsCompared() && other.IsResponsive() {
+		if other.isBetweenServers && other.IsCompared() && other.IsResponsive() {
 			if hasServer = true; s.awaited.CountMissing(other.peerSet.common) == 0 {
 				return false
 			}
 		}
 	}
-	return hasServer && !m.isDue(s.openedAt+confirmationTimeout)
+	return hasServer
 }
 
 func (s *scopeSource) readItem(ctx context.Context) (item, bool, error) {
 	if s.maySeal && !s.isSealed {
 		s.isSealed = true
-		if err := s.export.Seal(ctx); err != nil {
+		if err := s.export.Seal(ctx, s.bytesPerSecond); err != nil {
 			return item{}, false, err
 		}
 	}
@@ -119,7 +135,7 @@ func (s *scopeSource) release(m *Machine) {
 	}
 	m.startTask(func(ctx context.Context) {
 		if !s.isSealed {
-			_ = s.export.Seal(ctx) // after a failure, the later link gets a new export
+			_ = s.export.Seal(ctx, s.bytesPerSecond) // after a failure, the later link gets a new export
 		}
 		s.export.Close()
 	}, func() {})

@@ -167,7 +167,7 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 		s.retryDelay = min(max(2*s.retryDelay, minScopeRetryDelay), maxScopeRetryDelay)
 		return
 	}
-	s.retryDelay = 0
+	s.retryDelay, m.scopes.installedAt = 0, m.now
 	if s.isClient() {
 		s.downloadedHeads = m.scopes.base.Heads
 	}

@@ -21,9 +21,10 @@ const scopeFaultDelay = 3 * time.Second
 
 // scopeState is the part of a machine's state for such links.
 type scopeState struct {
-	replica  ScopeReplica
-	isScoped bool
-	base     *ScopeBase // as of the last refresh
+	replica     ScopeReplica
+	isScoped    bool
+	base        *ScopeBase    // as of the last refresh
+	installedAt time.Duration // of the last download
 	// source is the lasting link from which a scoped node downloads, or nil.
 	source *Link
 	// imports has at most one element on a scoped node, and one for each member on a full node.

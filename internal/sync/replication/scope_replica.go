@@ -42,7 +42,8 @@ type ScopeExportOptions struct {
 type ScopeExport interface {
 	// GetAwaitedCommits returns the commits whose confirmation by another server is worth waiting for before Seal, or nil.
 	GetAwaitedCommits() *causal.CommitSet
-	Seal(ctx context.Context) error
+	// Seal takes the link's rate, which decides the form of the copy.
+	Seal(ctx context.Context, bytesPerSecond float64) error
 	CountUnreadBytes() int64
 	ReadChunk() (chunk []byte, isLast bool, err error)
 	Close()

@@ -101,7 +101,7 @@ func (m *Machine) scheduleDownload() {
 	}
 	s, base := &selected.scopeExchange, m.scopes.base
 	isNewSource := !isRequested && base.Source != "" && base.Source != selected.options.Member
-	if len(m.scopes.imports) == 0 && m.isDue(s.nextImportAt) && (!isNewSource || m.isDue(selected.openedAt+sourceChangeDelay)) {
+	if len(m.scopes.imports) == 0 && m.isDue(s.nextImportAt) && (!isNewSource || m.isDue(max(selected.openedAt, m.scopes.installedAt)+sourceChangeDelay)) {
 		m.startScopeImport(selected, !isRequested && s.hasDownloaded && s.isClient())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/bundle"
@@ -58,11 +59,11 @@ func (r *Replica) WriteBundle(ctx context.Context, header bundle.Header, startBu
 	}
 	err = writer.WriteStream(func(stream io.Writer) error {
 		output := newTransferWriter(stream)
-		if err := cmp.Or(download.Write(ctx, output), output.finishRows()); err != nil {
+		if err := output.writeRows(ctx, download); err != nil {
 			return err
 		}
 		// An earlier bundle can have changed the recipient's tail and copies, so this one relies on neither.
-		return r.finishDownload(ctx, output, download.GetView(), new(query))
+		return r.finishDownload(ctx, output, download, new(query), math.Inf(1))
 	})
 	if err != nil {
 		return 0, err

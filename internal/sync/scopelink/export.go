@@ -22,14 +22,20 @@ import (
 //	chunk = transfer ID (8 bytes), offset, 1 for the last chunk or else 0, payload
 const chunkBytes = 64 << 10
 
+// minCancelledBytes is the least rest of a sealed copy that a confirmation cancels.
+const minCancelledBytes = 2 * chunkBytes
+
 // export implements replication.ScopeExport.
 type export struct {
+	replica *Replica
 	id      uint64
 	file    *transferFile
 	offset  int64
 	awaited *causal.CommitSet
 	// seal is nil once the file is complete.
-	seal func(ctx context.Context) error
+	seal func(ctx context.Context, bytesPerSecond float64) error
+	// cancellable is set while the complete file has a large sealed copy, which a confirmation makes unnecessary.
+	cancellable *transfer
 	// download, unless nil, holds the view that seal needs.
 	download *scopesync.Download
 }
@@ -44,7 +50,7 @@ func (r *Replica) OpenExport(ctx context.Context, options replication.ScopeExpor
 			open = r.openStoredCopies
 		}
 	}
-	e := new(export)
+	e := &export{replica: r}
 	if err := open(ctx, e, options); err != nil || e.file == nil {
 		e.Close()
 		return nil, err
@@ -138,7 +144,7 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 			return err
 		}
 		// On a lasting link, a copy would cost another download to drop it.
-		if plan.PublicKey != "" && (options.NeedsChanges || !plan.isSmall(view)) {
+		if plan.PublicKey != "" && (options.NeedsChanges || plan.IsRowForm || plan.measureCommits(view, maxPromptCopyBytes) > maxPromptCopyBytes) {
 			e.awaited = view.SelectCommits()
 		}
 	}
@@ -149,22 +155,24 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 		return err
 	}
 	output := newTransferWriter(e.file)
-	if err := cmp.Or(e.download.Write(ctx, output), output.finishRows()); err != nil {
+	if err := output.writeRows(ctx, e.download); err != nil {
 		return err
 	}
-	e.seal = func(ctx context.Context) error { return r.finishDownload(ctx, output, view, &q) }
+	e.seal = func(ctx context.Context, bytesPerSecond float64) error {
+		return r.finishDownload(ctx, output, e.download, &q, bytesPerSecond)
+	}
 	if r.IsScoped() {
-		return e.Seal(ctx)
+		return e.Seal(ctx, 0)
 	}
 	return nil
 }
 
-// finishDownload writes what follows the rows of a download of view.
-func (r *Replica) finishDownload(ctx context.Context, output *transferWriter, view *store.View, q *query) (err error) {
+// finishDownload writes what follows the rows of download.
+func (r *Replica) finishDownload(ctx context.Context, output *transferWriter, download *scopesync.Download, q *query, bytesPerSecond float64) (err error) {
 	if r.IsScoped() {
 		err = r.writeStoredCopies(output)
 	} else {
-		err = r.writeSeal(ctx, output, view, q)
+		err = r.writeSeal(ctx, output, download, q, bytesPerSecond)
 	}
 	if err != nil {
 		return err
@@ -174,9 +182,12 @@ func (r *Replica) finishDownload(ctx context.Context, output *transferWriter, vi
 
 func (e *export) GetAwaitedCommits() *causal.CommitSet { return e.awaited }
 
-func (e *export) Seal(ctx context.Context) (err error) {
+func (e *export) Seal(ctx context.Context, bytesPerSecond float64) (err error) {
 	if e.seal != nil {
-		err, e.seal = e.seal(ctx), nil
+		err, e.seal = e.seal(ctx, bytesPerSecond), nil
+	}
+	if err == nil && !e.replica.IsScoped() && e.CountUnreadBytes() > minCancelledBytes {
+		e.cancellable, err = e.file.readTransfer(0)
 	}
 	e.closeDownload()
 	return err
@@ -185,6 +196,9 @@ func (e *export) Seal(ctx context.Context) (err error) {
 func (e *export) CountUnreadBytes() int64 { return e.file.size - e.offset }
 
 func (e *export) ReadChunk() (chunk []byte, isLast bool, err error) {
+	if err := e.cancelReplicatedCopy(); err != nil {
+		return nil, false, err
+	}
 	length := min(e.CountUnreadBytes(), chunkBytes)
 	chunk = append(binary.AppendUvarint(binary.BigEndian.AppendUint64(make([]byte, 0, length+32), e.id), uint64(e.offset)), 0)
 	if isLast = e.seal == nil && length == e.CountUnreadBytes(); isLast {
@@ -194,6 +208,32 @@ func (e *export) ReadChunk() (chunk []byte, isLast bool, err error) {
 	_, err = io.ReadFull(io.NewSectionReader(e.file.file, e.offset, length), payload)
 	e.offset += length
 	return chunk[:len(chunk)+len(payload)], isLast, err
+}
+
+// cancelReplicatedCopy replaces the unread rest of the sealed copy by a trailer without one, once another server has its commits.
+func (e *export) cancelReplicatedCopy() error {
+	if e.cancellable == nil || e.offset < e.cancellable.rows.Size() || e.CountUnreadBytes() <= minCancelledBytes {
+		return nil
+	}
+	key, replicated, err := e.replica.getSealingKey()
+	if err != nil || replicated == nil || slices.ContainsFunc(e.cancellable.Tips, func(tip causal.Dot) bool { return !replicated.Covers(tip) }) {
+		return err
+	}
+	files, name := e.replica.files, e.file.name
+	files.removeFiles(name + "-next")
+	shortened, err := files.openFile(name + "-next")
+	if err != nil {
+		return err
+	}
+	output := newTransferWriter(shortened)
+	_, err = io.Copy(output, io.NewSectionReader(e.file.file, 0, e.offset))
+	output.rowsBytes, e.cancellable = e.cancellable.rows.Size(), nil
+	err = cmp.Or(err, output.writeTrailer(&trailer{copySummary: copySummary{Generation: key.generation}}), output.writeFooter())
+	shortened.close()
+	if err != nil {
+		return err
+	}
+	return files.replaceFile(e.file, shortened.name)
 }
 
 func (e *export) closeDownload() {

@@ -79,7 +79,7 @@ func (f *testFleet) runRandomSteps(stepCount int) (written []causal.Dot) {
 				written = append(written, dot)
 			}
 		case choice < 30 && node != other:
-			path := replicationtest.Path{Delay: time.Duration(f.Random.IntN(300)) * time.Millisecond, BytesPerSecond: 32_000 * f.Random.IntN(8)}
+			path := replicationtest.Path{Delay: time.Duration(f.Random.IntN(300)) * time.Millisecond, BytesPerSecond: 2000 << f.Random.IntN(9)}
 			ends = append(ends, node.connect(other, path, f.Random.IntN(3) > 0))
 		case choice < 37 && len(ends) > 0:
 			ends[f.Random.IntN(len(ends))].Cut()

@@ -19,7 +19,7 @@ import (
 
 // This file stores the sealed copies on a scoped node. They are one byte stream, in blocks under local keys, so a backup has them.
 //
-//	copy = section(the node's own segments as frames, encrypted), section(the server's bundle)
+//	copy = section(the node's own segments as frames, or the download; encrypted), section(the server's bundle)
 
 const (
 	receiptKey  = "scope/receipt"
@@ -47,8 +47,9 @@ type trailer struct {
 	KeepsCopies bool `json:"keeps_copies,omitzero"`
 	// Envelope is the wrapped key, unless the receiver has it or needs none.
 	Envelope []byte `json:"envelope,omitempty"`
-	// PublicKey is set if the transfer has the server's section of one copy. The receiver adds the commits in TailRanges.
+	// PublicKey is set if the transfer has the server's section of one copy. The receiver adds the commits in TailRanges or, with IsRowForm, the rows.
 	PublicKey        string         `json:"public_key,omitempty"`
+	IsRowForm        bool           `json:"row_form,omitzero"`
 	TailRanges       []causal.Range `json:"tail,omitempty"`
 	IsSourceIsolated bool           `json:"isolated,omitzero"`
 }
@@ -96,7 +97,7 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	blocks := &blockWriter{store: r.Store, receipt: &next}
 	output := bufio.NewWriter(blocks)
 	if received.PublicKey != "" {
-		if err := writeSection(output, func(section io.Writer) error { return encryptTail(section, before, &received.trailer) }); err != nil {
+		if err := writeSection(output, func(section io.Writer) error { return encryptOwnSection(section, before, received) }); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -112,7 +113,7 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	return &next, values, err
 }
 
-func encryptTail(output io.Writer, view *store.View, received *trailer) error {
+func encryptOwnSection(output io.Writer, view *store.View, received *transfer) error {
 	recipient, err := age.ParseX25519Recipient(received.PublicKey)
 	if err != nil {
 		return err
@@ -122,7 +123,9 @@ func encryptTail(output io.Writer, view *store.View, received *trailer) error {
 		return err
 	}
 	frames := bufio.NewWriter(encryptor)
-	if len(received.TailRanges) > 0 {
+	if received.IsRowForm {
+		_, err = io.Copy(frames, io.NewSectionReader(received.rows, 0, received.rows.Size()))
+	} else if len(received.TailRanges) > 0 {
 		err = view.ReadSegments(received.TailRanges, func(segment *commit.Segment) error { return transport.WriteFrame(frames, segment.Pack()) })
 	}
 	return cmp.Or(err, frames.Flush(), encryptor.Close())

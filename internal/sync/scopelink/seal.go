@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -19,8 +18,8 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/snapshot"
-	"meshdb/internal/sync/statesync"
 )
 
 // This file makes sealed copies on a full node; see journal/scoped-sync.md.
@@ -98,8 +97,6 @@ type sealPlan struct {
 	// required is the commits that are replicated or in the kept copies. sentRanges and TailRanges are the rest of the download's base.
 	required   *causal.CommitSet
 	sentRanges []causal.Range
-	// isRowForm is set if the log lacks a part of sentRanges.
-	isRowForm bool
 }
 
 func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
@@ -123,8 +120,8 @@ func (r *Replica) planSeal(view *store.View, q *query) (*sealPlan, error) {
 	}
 	if addedCount := base.CountMissing(plan.required); addedCount > 0 {
 		plan.CommitCount += addedCount
-		plan.PublicKey, plan.isRowForm = key.identity.Recipient().String(), r.Snapshots.NeedsStateSync(plan.required)
-		if !plan.isRowForm {
+		plan.PublicKey, plan.IsRowForm = key.identity.Recipient().String(), r.Snapshots.NeedsStateSync(plan.required)
+		if !plan.IsRowForm {
 			plan.divideRanges(base.ListMissing(plan.required), q.tail)
 		}
 	}
@@ -153,24 +150,30 @@ func (p *sealPlan) invalidates(q *query) bool {
 	return q.Generation != p.Generation || q.hasCopies() && !p.KeepsCopies || q.isSourceIsolated != p.IsSourceIsolated
 }
 
-var errLargeCopy = errors.New("the copy is above maxPromptCopyBytes")
-
-func (p *sealPlan) isSmall(view *store.View) bool {
-	if p.isRowForm || len(p.sentRanges) == 0 {
-		return !p.isRowForm
-	}
-	byteCount := 0
-	return causal.CountCommits(p.sentRanges) <= maxPromptCopyBytes && view.StreamSegments(p.sentRanges, func(segment *commit.Segment) error {
-		if byteCount += len(segment.Headers) + len(segment.Bodies); byteCount > maxPromptCopyBytes {
-			return errLargeCopy
+// measureCommits returns the size of sentRanges, or a lower bound above maxBytes. Writing the copy reports an unreadable log.
+func (p *sealPlan) measureCommits(view *store.View, maxBytes int64) (byteCount int64) {
+	addBytes := func(part []byte) error {
+		if byteCount += int64(len(part)); byteCount > maxBytes {
+			return errStopped
 		}
 		return nil
-	}, func([]byte, commitlog.BodyParts) error { return errLargeCopy }) == nil
+	}
+	if len(p.sentRanges) > 0 {
+		_ = view.StreamSegments(p.sentRanges, func(segment *commit.Segment) error {
+			return cmp.Or(addBytes(segment.Headers), addBytes(segment.Bodies))
+		},
+			func(_ []byte, bodies commitlog.BodyParts) error { return bodies(addBytes) })
+	}
+	return byteCount
 }
 
-// writeSeal writes the trailer of a download of view, and the server's section of its copy.
-func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, view *store.View, q *query) error {
+// writeSeal writes the trailer of download, and the server's section of its copy.
+func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, download *scopesync.Download, q *query, bytesPerSecond float64) error {
+	view := download.GetView()
 	plan, err := r.planSeal(view, q)
+	if err == nil && plan.prefersRowForm(ctx, download, output.rowsBytes, bytesPerSecond) {
+		plan.IsRowForm, plan.TailRanges = true, nil
+	}
 	if err == nil && plan.PublicKey != "" && q.envelopeGeneration != plan.Generation {
 		plan.Envelope, err = plan.key.wrapKey()
 	}
@@ -181,14 +184,17 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, view *s
 		return err
 	}
 	return writeSection(output.Writer, func(section io.Writer) error {
-		header := bundle.Header{IsSnapshot: plan.isRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
+		header := bundle.Header{IsSnapshot: plan.IsRowForm, Vector: view.SelectCommits().ListMissingTips(plan.required)}
+		if plan.IsRowForm {
+			header.DownloadDigest = output.rowsDigest
+		}
 		writer, err := bundle.NewWriter(section, r.Members.GetIdentity(), []age.Recipient{plan.key.identity.Recipient()}, header)
 		switch {
 		case err != nil:
 			return err
-		case plan.isRowForm:
+		case plan.IsRowForm:
 			var exporter snapshot.Exporter
-			if exporter, err = statesync.ExportView(view, snapshot.Request{Base: plan.required}); err == nil {
+			if exporter, err = plan.exportRowForm(download); err == nil {
 				err = writer.WriteSnapshot(ctx, exporter)
 			}
 		case len(plan.sentRanges) > 0:

@@ -207,3 +207,70 @@ func TestOnlyAdministratorsDecideScopes(t *testing.T) {
 	require.Equal(t, map[string]string{"laptop": "1"}, definitions.Assignments)
 	require.Empty(t, definitions.Pins)
 }
+
+func TestSealedCopyOnASlowLinkRepeatsNoRow(t *testing.T) {
+	t.Parallel()
+	const payloadBytes = 1000 * 1024
+	for _, path := range []replicationtest.Path{localPath, {Delay: 300 * time.Millisecond, BytesPerSecond: 32_000}} {
+		fleet, servers := newTestFleet(t, 2)
+		laptop, isSlow := fleet.joinNode("laptop", 1), path != localPath
+		servers[0].insertPatients(1, 10, 8)
+		servers[0].syncWith(servers[1], localPath)
+		sealed := servers[0].insertPatients(1, 1000, 1024)
+		servers[0].insertPatients(2, 10, 8)
+		servers[0].Write(func(writer *storetest.Writer) {
+			writer.Remove("patients", 1)
+			writer.Update("patients", 2, "clinic", 2)
+		})
+		sentBytes := laptop.syncWith(servers[0], path).Peer.SentBytes
+		t.Log(sentBytes)
+		require.Equal(t, isSlow, sentBytes < payloadBytes*5/4)
+
+		servers[1].Write(func(writer *storetest.Writer) { writer.Update("patients", 3, "note", "concurrent") })
+		laptop.insertPatients(1, 1, 8)
+		laptop.syncWith(servers[1], localPath)
+		record, _ := servers[1].GetGraph().GetRecord(sealed.Epoch)
+		require.Equal(t, isSlow, record.Pruned >= sealed.Sequence, "a fast link keeps the history")
+		servers[0].syncWith(servers[1], localPath)
+		storetest.RequireConverged(servers[0].Node, servers[1].Node)
+	}
+}
+
+func TestConfirmationCancelsASealedCopy(t *testing.T) {
+	t.Parallel()
+	for _, isCut := range []bool{false, true} {
+		fleet, servers := newTestFleet(t, 2)
+		laptop, path := fleet.joinNode("laptop", 1), replicationtest.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 32_000}
+		servers[0].insertPatients(1, 100, 1024)
+		servers[0].insertPatients(2, 3000, 1024)
+		end := laptop.connect(servers[0], path, true)
+		if fleet.Run(10 * time.Second); isCut {
+			end.Cut()
+			end = laptop.connect(servers[0], path, true)
+		}
+		servers[0].syncWith(servers[1], localPath)
+		t.Log(fleet.requireCompletion(end).Peer.SentBytes)
+		require.Less(t, end.Peer.SentBytes, 500_000)
+		require.Zero(t, laptop.replica.GetStatus().SealedBytes)
+		laptop.requireScopeOf(servers[0])
+	}
+}
+
+func TestRowFormKeepsTheVersionsThatAScopeMayNotRead(t *testing.T) {
+	t.Parallel()
+	fleet, servers := newTestFleet(t, 2)
+	colliding := fleet.joinNode("colliding", 1)
+	servers[0].insertPatients(2, 2, 8)
+	colliding.Write(func(writer *storetest.Writer) {
+		writer.Insert("patients", 1, 1, "first")
+		writer.Insert("patients", 2, 1, "second")
+	})
+	colliding.syncWith(servers[0], localPath)
+	servers[0].syncWith(servers[1], localPath)
+	colliding.Write(func(writer *storetest.Writer) { writer.Update("patients", 2, "note", "changed") })
+	colliding.syncWith(servers[0], localPath)
+	servers[0].CollectAll()
+
+	fleet.joinNode("laptop", 1).syncWith(servers[1], localPath)
+	storetest.RequireConverged(servers[0].Node, servers[1].Node)
+}

@@ -2,6 +2,9 @@ package scopelink
 
 import (
 	"bufio"
+	"cmp"
+	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -15,18 +18,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/transport"
 )
 
 // Both sides of a transfer keep it in a file, so that it continues after a cut or a restart.
 //
-//	transfer = rows, frame(trailer as JSON), sealed copies, length of rows (8 bytes), XXH64 of all that precedes (8 bytes)
+//	transfer = rows, frame(trailer as JSON), sealed copies, footer
+//	footer   = length of rows, offset of the trailer, XXH64 of all that precedes (8 bytes each)
+//
+// The start of a cancelled trailer and copy can precede the trailer.
 
 const (
 	// transferDirectory is inside the store's directory.
 	transferDirectory = "scope-transfers"
-	footerBytes       = 16
+	footerBytes       = 24
 	maxTrailerBytes   = 64 << 20
 	// transferLifetime is how long an interrupted transfer stays on disk.
 	transferLifetime = 24 * time.Hour
@@ -61,7 +69,20 @@ func (f transferFiles) openFile(name string) (*transferFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &transferFile{store: f.store, file: file, size: info.Size()}, nil
+	return &transferFile{store: f.store, name: name, file: file, size: info.Size()}, nil
+}
+
+// replaceFile gives open the content of the closed file with name. After a failure, open is closed.
+func (f transferFiles) replaceFile(open *transferFile, name string) error {
+	open.close()
+	if err := f.getFileSystem().Rename(f.getPath(name), f.getPath(open.name)); err != nil {
+		return err
+	}
+	reopened, err := f.openFile(open.name)
+	if err == nil {
+		*open = *reopened
+	}
+	return err
 }
 
 // removeFiles ignores failures, since expiry repeats it.
@@ -92,6 +113,7 @@ func (r *Replica) RemoveExpiredTransfers() error {
 // transferFile is an open file that grows at its end.
 type transferFile struct {
 	store *store.Store
+	name  string
 	file  vfs.File
 	size  int64
 }
@@ -106,14 +128,20 @@ func (f *transferFile) Write(data []byte) (int, error) {
 	return byteCount, disk.MarkFull(err)
 }
 
-func (f *transferFile) close() { _ = f.file.Close() } // a checksum covers the content
+func (f *transferFile) close() {
+	if f.file != nil {
+		_ = f.file.Close() // a checksum covers the content
+		f.file = nil
+	}
+}
 
 // transferWriter writes a transfer to a file or a bundle.
 type transferWriter struct {
 	*bufio.Writer
-	checksum  *xxhash.Digest
-	byteCount byteCounter
-	rowsBytes int64
+	checksum                 *xxhash.Digest
+	byteCount                byteCounter
+	rowsBytes, trailerOffset int64
+	rowsDigest               []byte
 }
 
 type byteCounter int64
@@ -129,9 +157,10 @@ func newTransferWriter(output io.Writer) *transferWriter {
 	return w
 }
 
-func (w *transferWriter) finishRows() error {
-	err := w.Flush()
-	w.rowsBytes = int64(w.byteCount)
+func (w *transferWriter) writeRows(ctx context.Context, download *scopesync.Download) error {
+	digest := sha256.New()
+	err := cmp.Or(download.Write(ctx, io.MultiWriter(digest, w)), w.Flush())
+	w.rowsBytes, w.rowsDigest = int64(w.byteCount), digest.Sum(nil)
 	return err
 }
 
@@ -140,11 +169,12 @@ func (w *transferWriter) writeTrailer(written *trailer) error {
 	if err != nil {
 		return err
 	}
+	w.trailerOffset = int64(w.byteCount) + int64(w.Buffered())
 	return transport.WriteFrame(w.Writer, encoded)
 }
 
 func (w *transferWriter) writeFooter() error {
-	_, _ = w.Write(binary.BigEndian.AppendUint64(nil, uint64(w.rowsBytes))) // the last Flush returns any error
+	_, _ = w.Write(kv.EncodeNumbers(uint64(w.rowsBytes), uint64(w.trailerOffset))) // the last Flush returns any error
 	_ = w.Flush()
 	_, _ = w.Write(w.checksum.Sum(nil))
 	return w.Flush()
@@ -165,14 +195,14 @@ func (f *transferFile) readTransfer(offset int64) (*transfer, error) {
 		return nil, errDamagedTransfer
 	}
 	_, footerErr := io.ReadFull(io.NewSectionReader(f.file, f.size-footerBytes, footerBytes), footer[:])
-	if _, err := io.Copy(checksum, io.NewSectionReader(f.file, offset, contentBytes+8)); err != nil || footerErr != nil {
+	if _, err := io.Copy(checksum, io.NewSectionReader(f.file, offset, contentBytes+footerBytes-8)); err != nil || footerErr != nil {
 		return nil, errors.Join(err, footerErr)
 	}
-	rowsBytes := int64(binary.BigEndian.Uint64(footer[:]))
-	if checksum.Sum64() != binary.BigEndian.Uint64(footer[8:]) || rowsBytes < 0 || rowsBytes > contentBytes {
+	rowsBytes, trailerOffset := int64(binary.BigEndian.Uint64(footer[:])), int64(binary.BigEndian.Uint64(footer[8:]))
+	if checksum.Sum64() != binary.BigEndian.Uint64(footer[16:]) || rowsBytes < 0 || rowsBytes > trailerOffset || trailerOffset > contentBytes {
 		return nil, errDamagedTransfer
 	}
-	read := &transfer{rows: io.NewSectionReader(f.file, offset, rowsBytes), copies: bufio.NewReader(io.NewSectionReader(f.file, offset+rowsBytes, contentBytes-rowsBytes))}
+	read := &transfer{rows: io.NewSectionReader(f.file, offset, rowsBytes), copies: bufio.NewReader(io.NewSectionReader(f.file, offset+trailerOffset, contentBytes-trailerOffset))}
 	encoded, err := transport.ReadFrame(read.copies, maxTrailerBytes, nil)
 	if err != nil || json.Unmarshal(encoded, &read.trailer) != nil {
 		return nil, errDamagedTransfer

@@ -1,7 +1,6 @@
 package scopelink
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -11,13 +10,13 @@ import (
 
 	"filippo.io/age"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
-	"meshdb/internal/sync/transport"
 )
 
 // This file applies a scoped node's sealed copies on a full node.
@@ -64,9 +63,16 @@ func (r *Replica) applyCopies(ctx context.Context, received *transfer) error {
 		if _, err := received.copies.Peek(1); errors.Is(err, io.EOF) {
 			return nil
 		}
-		merger := &commitMerger{store: r.Store, added: causal.Coverage{}}
-		if err = readSection(received.copies, func(section io.Reader) error { return merger.readTail(section, key) }); err == nil {
-			err = readSection(received.copies, func(section io.Reader) error { return r.applyCopy(ctx, section, key, merger) })
+		var own []byte
+		err = readSection(received.copies, func(section io.Reader) error {
+			content, err := age.Decrypt(section, key)
+			if err == nil {
+				own, err = io.ReadAll(content)
+			}
+			return err
+		})
+		if err == nil {
+			err = readSection(received.copies, func(section io.Reader) error { return r.applyCopy(ctx, section, key, own) })
 		}
 	}
 	if _, isMissing := errors.AsType[*store.MissingDependencyError](err); isMissing {
@@ -75,8 +81,8 @@ func (r *Replica) applyCopies(ctx context.Context, received *transfer) error {
 	return fmt.Errorf("applying a sealed copy: %w", err)
 }
 
-// applyCopy accepts a revoked signer, because a lost server gets revoked.
-func (r *Replica) applyCopy(ctx context.Context, section io.Reader, key age.Identity, merger *commitMerger) error {
+// applyCopy takes the scoped node's decrypted section in own. It accepts a revoked signer, because a lost server gets revoked.
+func (r *Replica) applyCopy(ctx context.Context, section io.Reader, key age.Identity, own []byte) error {
 	reader, err := bundle.NewReader(section, key)
 	if err != nil {
 		return err
@@ -90,8 +96,9 @@ func (r *Replica) applyCopy(ctx context.Context, section io.Reader, key age.Iden
 	case r.Store.GetGraph().CoversAll(reader.Header.Vector):
 		return nil
 	case reader.Header.IsSnapshot:
-		return reader.ApplySnapshot(ctx, r.Snapshots, new(bundle.Report))
+		return r.applyRowForm(ctx, reader, own)
 	}
+	merger := &commitMerger{store: r.Store, tailSegments: wire.NewReader(own), added: causal.Coverage{}}
 	err = reader.ReadItems(func(item []byte) error {
 		commits, err := replication.SplitSegment(item).Decode()
 		for index := 0; index < len(commits) && err == nil; index++ {
@@ -110,28 +117,12 @@ func (r *Replica) applyCopy(ctx context.Context, section io.Reader, key age.Iden
 // commitMerger puts the commits of a copy's two sections, each of which is in causal order, into one causal order.
 type commitMerger struct {
 	store        *store.Store
-	tailSegments [][]byte
+	tailSegments wire.Reader
 	tailCommits  []commit.Commit // precede tailSegments
 
 	batch          []commit.Commit
 	operationCount int
 	added          causal.Coverage
-}
-
-func (m *commitMerger) readTail(section io.Reader, key age.Identity) error {
-	content, err := age.Decrypt(section, key)
-	if err != nil {
-		return err
-	}
-	for frames := bufio.NewReader(content); ; {
-		segment, err := transport.ReadFrame(frames, replication.MaxItemBytes, nil)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		m.tailSegments = append(m.tailSegments, segment)
-	}
 }
 
 func (m *commitMerger) isMissing(dot causal.Dot) bool {
@@ -140,10 +131,9 @@ func (m *commitMerger) isMissing(dot causal.Dot) bool {
 
 // addTail adds the scoped node's commits up to the first with a missing dependency.
 func (m *commitMerger) addTail(ctx context.Context) (err error) {
-	for err == nil && len(m.tailCommits)+len(m.tailSegments) > 0 {
+	for err == nil && len(m.tailCommits)+len(m.tailSegments.Remaining()) > 0 {
 		if len(m.tailCommits) == 0 {
-			m.tailCommits, err = replication.SplitSegment(m.tailSegments[0]).Decode()
-			m.tailSegments = m.tailSegments[1:]
+			m.tailCommits, err = replication.SplitSegment(m.tailSegments.ReadBytes()).Decode()
 		} else if next := &m.tailCommits[0]; m.isMissing(next.GetPredecessor()) || slices.ContainsFunc(next.Parents, m.isMissing) {
 			break
 		} else {

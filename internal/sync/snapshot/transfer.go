@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 )
 
 // ErrInvalid reports a snapshot chunk that is damaged or out of order, or a snapshot that no
@@ -35,6 +36,9 @@ type Request struct {
 	WaitsForHistory bool
 	// NeedsFullKeys is set after ErrKeyMismatch. Without CanBackfill it is implied.
 	NeedsFullKeys bool
+	// OmitsCommits sends the commits outside Base as pruned. The receiver gets the rows that IsRowOmitted, if not nil, selects by another way.
+	OmitsCommits bool
+	IsRowOmitted func(table commit.TableID, key []byte) bool
 	// Parts lists parts of an interrupted transfer, oldest first, each a direct or indirect continuation of the one before.
 	// They need CanBackfill.
 	Parts []Part

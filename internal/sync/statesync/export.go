@@ -64,6 +64,7 @@ type Exporter struct {
 	maxFrameBytes  int // of stored rows
 	// readsHistory is false if the receiver can rebuild all history from its own rows and the deferred commits.
 	readsHistory   bool
+	isRowOmitted   func(commit.TableID, []byte) bool
 	omitsKeys      bool
 	ranksParents   bool
 	parentKeys     map[commit.TableID][]commit.UUID // nil until loadParentKeys
@@ -134,6 +135,14 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 		view.Release()
 		return nil, fmt.Errorf("starting a snapshot: %w", err)
 	}
+	if e.isRowOmitted = request.IsRowOmitted; request.OmitsCommits {
+		clear(e.loggedRanges)
+		for index := range e.manifest.Epochs {
+			if epoch := &e.manifest.Epochs[index]; epoch.Base < epoch.Last {
+				epoch.Pruned, epoch.KeptCount = epoch.Last, 0
+			}
+		}
+	}
 	e.ranksParents = request.CanBackfill && !request.NeedsFullKeys
 	if ranges := slices.Collect(maps.Values(e.loggedRanges)); !e.continueParts(request.Parts, ranges) {
 		e.manifest.Deferral = chooseDeferral(view, ranges, request)
@@ -146,6 +155,7 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 	e.omitsKeys = e.ranksParents && e.hasBase
 	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory || len(e.manifest.Runs) > 0 ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })
+	e.readsHistory = e.readsHistory && !request.OmitsCommits
 	return e, nil
 }
 

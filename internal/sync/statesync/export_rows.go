@@ -87,7 +87,7 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 			break
 		}
 		frame.scannedBytes += len(key) + len(stored)
-		if _, stored = merge.SplitForwarding(stored); len(stored) == 0 {
+		if _, stored = merge.SplitForwarding(stored); len(stored) == 0 || e.isRowOmitted != nil && e.isRowOmitted(table, key) {
 			continue
 		}
 		// This scan is the serial part of an export, so a first copy skips the decoding.
