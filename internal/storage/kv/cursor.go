@@ -112,6 +112,9 @@ func (c *PebbleCursor) SeekExactly(key []byte) bool {
 }
 
 func (c *PebbleCursor) Lookup(key []byte) []byte {
+	if value, isKnown := lookupResidentRow(c.Reader, c.Target, key); isKnown {
+		return value
+	}
 	if !c.UsesRowCache {
 		return c.lookupStored(key)
 	}

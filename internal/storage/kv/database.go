@@ -34,6 +34,7 @@ type DB struct {
 	minPartitionedBytes uint64
 	writerOptions       sstable.WriterOptions
 	rows                rowCache
+	resident            residentRows
 	emptyRanges         EmptyRanges
 	releasedSnapshots   snapshotCloser
 	nextStagingID       atomic.Uint64
@@ -71,6 +72,10 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	}
 	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), backgroundReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
 	d.rows.shardBytes = max(int(min(options.CacheBytes/rowCacheDivisor, maxRowCacheBytes))/rowCacheShardCount, maxCachedRowBytes)
+	d.resident.cache, d.resident.accounts = d.cache, map[uint64]*residentAccount{}
+	if options.CacheBytes >= minResidentCacheBytes {
+		d.resident.cacheBytes = int(options.CacheBytes)
+	}
 	d.minPartitionedBytes, pebbleOptions.Experimental.SpanPolicyFunc = defaultMinPartitionedBytes, d.findPartitionEnd
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
 	// can still repair itself and send its commits.
@@ -110,6 +115,8 @@ func (d *DB) hasDiskRoom() bool { return d.Disk.CheckSpace(disk.WriterCommit, 0)
 func (d *DB) Close() error {
 	const flushTimeout = 5 * time.Second
 	d.Disk.Compactions.Unregister()
+	d.resident.dropTables()
+	d.resident.running.Wait()
 	d.releasedSnapshots.closeSnapshots()
 	if d.hasDiskRoom() && d.Metrics().WAL.BytesIn > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)

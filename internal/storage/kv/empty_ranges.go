@@ -186,7 +186,7 @@ func (e *EmptyRanges) removeKeys(first, last []byte) {
 	e.ranges = slices.Replace(e.ranges, start, end, remaining...)
 }
 
-// RecordWrites updates EmptyRanges and the row cache for a batch that the next snapshot will have. If tables are ingested with the
+// RecordWrites updates EmptyRanges, the row cache and the resident rows for a batch that the next snapshot will have. If tables are ingested with the
 // batch, ingested has their writes in its layers and its spill. isVisible selects the entries that scans return.
 func (d *DB) RecordWrites(batch *pebble.Batch, ingested *State, isVisible func(kind byte, value []byte) bool) error {
 	e := &d.emptyRanges
@@ -206,6 +206,7 @@ func (d *DB) RecordWrites(batch *pebble.Batch, ingested *State, isVisible func(k
 			return err
 		}
 		d.rows.recordWrite(e.latestSnapshot+1, kind, key, value)
+		d.resident.recordWrite(e.latestSnapshot+1, kind, key, value)
 		if kind == pebble.InternalKeyKindSet && isVisible(key[0], value) {
 			e.removeKeys(key, key)
 			e.addRecentKey(key, number[:])

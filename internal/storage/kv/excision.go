@@ -120,6 +120,7 @@ func (d *DB) NeedsRebuild(group Group) bool {
 func (d *DB) FinishRebuild(group Group) error {
 	err := d.WriteDurably(getRebuildKey(group), nil)
 	if err == nil {
+		d.resident.dropTables() // a rebuild writes forwardings without RecordWrites
 		d.emptyRanges.discardRanges(d.snapshotCount.Load() + 1)
 		d.firstCompleteSnapshots[group].Store(d.snapshotCount.Load() + 1)
 	}
@@ -127,8 +128,10 @@ func (d *DB) FinishRebuild(group Group) error {
 }
 
 // NewCheckedSnapshot returns a snapshot that fails instead of missing keys: an excision also affects open snapshots.
+// The caller excludes the writers of rows.
 func (d *DB) NewCheckedSnapshot() pebble.Reader {
 	number := d.snapshotCount.Add(1)
+	d.resident.startLoads(d.DB, number)
 	return &checkedSnapshot{d.NewSnapshot(), d, number}
 }
 

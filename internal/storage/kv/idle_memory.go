@@ -16,6 +16,7 @@ const (
 func (d *DB) ReleaseMemory(ctx context.Context) {
 	d.cache.Reserve(int(d.cache.MaxSize()))()
 	d.rows.releaseMemory()
+	d.resident.dropTables()
 	writtenBytes := d.Metrics().WAL.BytesIn
 	if writtenBytes-d.releasedLogBytes.Load() < uint64(max(minReleasedMemTableBytes, d.Options.CacheBytes/releasedMemTableDivisor)) || !d.hasDiskRoom() {
 		return

@@ -30,7 +30,9 @@ type Ingestion struct {
 	IsUncompressed bool
 	Database       *DB
 	Paths          []string
-	avoidsSyncs    bool
+	// writes is the content of all tables, or nil if some are not from WriteLayer.
+	writes      Layer
+	avoidsSyncs bool
 }
 
 // WriteLayer writes a layer as tables with disjoint key ranges, in parallel. The tables that g already has hold
@@ -38,6 +40,9 @@ type Ingestion struct {
 func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
 	entryCount, byteCount := writes.Measure()
 	first := len(g.Paths)
+	if g.writes = nil; first == 0 {
+		g.writes = writes
+	}
 	isPartitioned := g.Database.isPartitioned()
 	areSeparate := func(left, right Space) bool {
 		return first > 0 && left.Kind != right.Kind || isPartitioned && left.getPartitionEnd() != right.getPartitionEnd()
@@ -122,6 +127,7 @@ func (g *Ingestion) Commit(batch *pebble.Batch) error {
 	if err := errors.Join(g.storeRedoBatch(batch), d.queueLog()); err != nil {
 		return err
 	}
+	d.resident.recordIngestion(d.snapshotCount.Load()+1, g)
 	err := d.Ingest(context.Background(), g.Paths)
 	if err == nil {
 		g.Paths = nil

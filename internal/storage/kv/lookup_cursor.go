@@ -25,6 +25,9 @@ func (c *lookupCursor) Seek(key []byte) bool {
 }
 
 func (c *lookupCursor) Lookup(key []byte) []byte {
+	if value, isKnown := lookupResidentRow(c.Reader, c.Target, key); isKnown {
+		return value
+	}
 	order, isReached := 1, false
 	if c.remainingSeekCount > 0 {
 		c.remainingSeekCount--

@@ -30,5 +30,5 @@ func (d *DB) ShrinkCache() (restore func()) {
 	if isLarge {
 		keptBytes = max(d.cache.Size(), DefaultCacheBytes+maxMemTableBytes) // a memtable can be added meanwhile
 	}
-	return d.cache.Reserve(int(max(0, d.cache.MaxSize()-int64(memTables.Size+memTables.ZombieSize)-keptBytes)))
+	return d.cache.Reserve(int(max(0, d.cache.MaxSize()-int64(memTables.Size+memTables.ZombieSize)-int64(d.resident.getReservedBytes())-keptBytes)))
 }

@@ -143,7 +143,10 @@ func (c *rowCache) recordWrite(nextSnapshot uint64, kind pebble.InternalKeyKind,
 }
 
 // CancelWrites follows a RecordWrites whose batch was not committed.
-func (d *DB) CancelWrites() { d.rows.discardEntries(d.snapshotCount.Load() + 1) }
+func (d *DB) CancelWrites() {
+	d.rows.discardEntries(d.snapshotCount.Load() + 1)
+	d.resident.dropTables()
+}
 
 // findRowCache returns the cache for a key of reader and the number of its snapshot, or nil if the key is not cached.
 func findRowCache(reader pebble.Reader, fullKey []byte) (_ *rowCache, snapshot uint64) {

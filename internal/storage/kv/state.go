@@ -92,6 +92,13 @@ const maxCachedLookupCount = 512
 // NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
 func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
 	isSparse := lookupCount > 0 && int64(lookupCount)*minSparseKeyDistance <= keyCount
+	if checked, isChecked := s.Snapshot.(*checkedSnapshot); isChecked && target.Kind == KindRow {
+		cost := denseLookupCost
+		if isSparse {
+			cost = sparseLookupCost
+		}
+		checked.database.resident.addLookupCost(target.ID, int64(lookupCount*cost), keyCount)
+	}
 	if isSparse {
 		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true, UsesRowCache: lookupCount <= maxCachedLookupCount})
 	}
