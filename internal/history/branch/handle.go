@@ -19,6 +19,8 @@ const (
 	maxIdleBranchCount = 4
 	// maxCacheBytes bounds the block cache of each open branch.
 	maxCacheBytes = 16 << 20
+	// From minSharedCacheBytes on, branches use the node's cache instead. Their memtables could fill a smaller one.
+	minSharedCacheBytes = 256 << 20
 	// defaultHandleTimeout outlasts ordinary statements. A transaction left open must not block a request permanently.
 	defaultHandleTimeout = 5 * time.Second
 )
@@ -167,6 +169,9 @@ func (m *Manager) ensureOpen(reserved *branch) (err error) {
 func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
 	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
+	if options.CacheBytes >= minSharedCacheBytes {
+		options.CacheOwner = m.node.GetDatabase()
+	}
 	options.BranchName, options.CacheBytes, options.BeforeInstall = described.Name, min(options.CacheBytes, maxCacheBytes), nil
 	return options
 }

@@ -28,13 +28,15 @@ const (
 	maxOpenFileCount = 1000
 )
 
-// Options configures a database. Every field is required.
+// Options configures a database. Every field but CacheOwner is required.
 type Options struct {
 	Directory  string
 	FileSystem vfs.FS
 	Logger     *slog.Logger
 	// CacheBytes is the size of the block cache.
 	CacheBytes int64
+	// CacheOwner, unless it is nil, is the open database whose block cache this one uses.
+	CacheOwner *DB
 }
 
 // newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
@@ -44,9 +46,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		FS:                 options.FileSystem,
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		// Pebble charges the current and the recycled memtable to the cache.
-		Cache:        pebble.NewCache(options.CacheBytes + 2*memTableBytes),
-		MemTableSize: uint64(memTableBytes),
+		MemTableSize:       uint64(memTableBytes),
 		// An ingestion queues like a memtable, and would block on a flush if the queue were full.
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
@@ -58,6 +58,13 @@ func newPebbleOptions(options Options) *pebble.Options {
 		// A missing table can be one that is rebuilt; see checkOpenedFiles.
 		DisableConsistencyCheck: true,
 		MaxOpenFiles:            min(disk.GetOpenFileLimit()/openFileDivisor, maxOpenFileCount),
+	}
+	if options.CacheOwner != nil {
+		result.Cache = options.CacheOwner.cache
+		result.Cache.Ref()
+	} else {
+		// Pebble charges the current and the recycled memtable to the cache.
+		result.Cache = pebble.NewCache(options.CacheBytes + 2*memTableBytes)
 	}
 	// Ordered seeks look like hot reads, and index updates like dense tombstones. Compacting for either
 	// rewrites hundreds of megabytes after every large merge.

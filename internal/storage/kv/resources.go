@@ -23,7 +23,7 @@ func (d *DB) ClaimResources() (release func()) {
 // fill, those reads reuse warm memory. A cache above the default size only stops growing, and a smaller one that serves clients stays.
 func (d *DB) ShrinkCache() (restore func()) {
 	isLarge := d.Options.CacheBytes > DefaultCacheBytes
-	if !isLarge && concurrent.IsCoreReserved() || !d.hasDiskRoom() {
+	if !isLarge && concurrent.IsCoreReserved() || d.Options.CacheOwner != nil || !d.hasDiskRoom() {
 		return func() {}
 	}
 	keptBytes, memTables := d.Options.CacheBytes*scanCachePercent/100, d.Metrics().MemTable

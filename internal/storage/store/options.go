@@ -31,6 +31,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the size of the block cache.
 	CacheBytes int64
+	// CacheOwner, if set, is the open database whose block cache the store uses instead.
+	CacheOwner *kv.DB
 	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
 	WorkerCount int
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so

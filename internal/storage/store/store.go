@@ -95,7 +95,7 @@ func Open(options Options) (*Store, error) {
 func openOnce(options Options) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	database, err := kv.Open(kv.Options{
-		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes,
+		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes, CacheOwner: options.CacheOwner,
 	}, ctx.Done())
 	if err != nil {
 		cancel()
