@@ -78,9 +78,21 @@ func readIdleUsage() measure.Usage {
 	return usage
 }
 
+func printReplayTime(options store.Options) {
+	crashed := options.Directory + "-crashed"
+	exitOnError(cluster.CopyDirectory(options.Directory, crashed))
+	options.Directory = crashed
+	start := time.Now()
+	opened, err := store.Open(options)
+	exitOnError(err)
+	fmt.Printf("opened after a crash in %.2f s\n", time.Since(start).Seconds())
+	exitOnError(errors.Join(opened.Close(), os.RemoveAll(crashed)))
+}
+
 func main() {
 	operationCount := flag.Int("operations", 1000, "operations in a piece")
 	profilePath := flag.String("cpu-profile", os.DevNull, "file for the processor profile")
+	replayMegabytes := flag.Uint64("replay", 0, "if positive, only time the start after a crash with this many MB of write-ahead log")
 	flag.Parse()
 	memory.TuneCollector()
 	if *cacheMebibytes > 48 {
@@ -98,6 +110,10 @@ func main() {
 	for _, piece := range pieces {
 		_, err := target.Apply(context.Background(), piece)
 		exitOnError(err)
+		if *replayMegabytes > 0 && target.GetDatabase().Metrics().WAL.Size >= *replayMegabytes*1e6 {
+			printReplayTime(target.GetOptions())
+			return
+		}
 	}
 	duration, after, millions := time.Since(start), readIdleUsage(), float64(totalCount)/1e6
 	pprof.StopCPUProfile()
