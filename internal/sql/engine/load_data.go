@@ -13,7 +13,7 @@ import (
 
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/infile"
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/extsort"
 )
 
 // This file runs LOAD DATA LOCAL. The client's file is first copied to a temporary one, so that no lock is held while the
@@ -94,8 +94,8 @@ func (l loadSummary) String() string {
 
 // clientFile is a temporary file. Reading consumes it, so each reader takes a copy.
 type clientFile struct {
-	blocks    *kv.BlockFile
-	handles   []kv.BlockHandle
+	blocks    *extsort.File
+	handles   []extsort.BlockHandle
 	byteCount int64
 	unread    []byte
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/extsort"
 )
 
 // MemoryPool bounds the estimated bytes of the rows that a node's running statements retain.
@@ -16,7 +16,7 @@ type MemoryPool struct {
 	MaxStatementBytes, MaxTotalBytes int64
 	// MaxSpilledBytes bounds the temporary files of one statement, which NewSorter creates.
 	MaxSpilledBytes int64
-	NewSorter       func(maxBytes int) *kv.RecordSorter
+	NewSorter       func(maxBytes int) *extsort.Sorter
 	totalBytes      atomic.Int64
 }
 

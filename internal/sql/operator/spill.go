@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/extsort"
 )
 
 // The parts of MemoryPool.MaxStatementBytes above which a grouping spills, and that the sorter of its spilled rows holds.
@@ -15,7 +15,7 @@ const spillThresholdDivisor, sorterDivisor = 4, 32
 
 // spilledRows sorts rows by a key, in a temporary file. Rows with equal keys keep their order. Every addRow precedes the first readRow.
 type spilledRows struct {
-	sorter    *kv.RecordSorter
+	sorter    *extsort.Sorter
 	codec     rowCodec
 	record    []byte
 	memory    reservation

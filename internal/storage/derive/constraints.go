@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -214,7 +215,7 @@ func checkChangedChildren(key *schema.ForeignKey, changes *kv.Run) constraintTas
 type parentLookups struct {
 	keys    []*schema.ForeignKey
 	changes []*kv.Run // parallel to keys
-	groups  []kv.Keyed[childGroup]
+	groups  []extsort.Keyed[childGroup]
 }
 
 // childGroup is the changes of one foreign key that share a value.
@@ -245,21 +246,21 @@ func (p *parentLookups) sortGroups() {
 	for _, changes := range p.changes {
 		changeCount += len(changes.Entries)
 	}
-	p.groups = make([]kv.Keyed[childGroup], 0, changeCount/2)
+	p.groups = make([]extsort.Keyed[childGroup], 0, changeCount/2)
 	for keyIndex, key := range p.keys {
 		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
 			if group.hasAddition {
-				p.groups = append(p.groups, kv.Keyed[childGroup]{
-					Prefix: kv.GetSortPrefix(group.value), Item: childGroup{int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))},
+				p.groups = append(p.groups, extsort.Keyed[childGroup]{
+					Prefix: extsort.GetSortPrefix(group.value), Item: childGroup{int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))},
 				})
 			}
 		}
 	}
-	kv.SortByKey(p.groups, p.getValue)
+	extsort.SortByKey(p.groups, p.getValue)
 }
 
 // checkAddedChildren opens the conflicts of new references to missing parents.
-func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constraintTask {
+func (p *parentLookups) checkAddedChildren(groups []extsort.Keyed[childGroup]) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
 		parents := parentSet{source: after}
 		defer parents.close(&err)
@@ -268,7 +269,7 @@ func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constr
 				parents.reader.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
 		}
-		getValue := func(sorted *kv.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }
+		getValue := func(sorted *extsort.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }
 		for index, sorted := range groups {
 			kv.PrefetchAhead(groups, index, getValue)
 			group := sorted.Item

@@ -6,7 +6,7 @@ import (
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/extsort"
 )
 
 // operationLocation is an operation within a list of commits, or within the records of a step.
@@ -16,12 +16,12 @@ type operationLocation struct{ tableIndex, commitIndex, offset, length uint32 }
 type tableOperations struct {
 	table     commit.TableID
 	count     int
-	locations []kv.Keyed[operationLocation]
+	locations []extsort.Keyed[operationLocation]
 }
 
 // operationList sorts operations by row, and keeps the order in which those of one row were added.
 type operationList struct {
-	added, sorted []kv.Keyed[operationLocation]
+	added, sorted []extsort.Keyed[operationLocation]
 	tables        []tableOperations
 	tableIndexes  map[commit.TableID]uint32
 	lastIndex     uint32
@@ -42,7 +42,7 @@ func (l *operationList) addOperation(table commit.TableID, key []byte, location 
 	}
 	l.tables[l.lastIndex].count++
 	location.tableIndex = l.lastIndex
-	l.added = append(l.added, kv.Keyed[operationLocation]{Prefix: kv.GetSortPrefix(key), Item: location})
+	l.added = append(l.added, extsort.Keyed[operationLocation]{Prefix: extsort.GetSortPrefix(key), Item: location})
 }
 
 // sortByRow returns the operations by ascending table. The result is valid until reset, which must precede any other call.
@@ -57,7 +57,7 @@ func (l *operationList) sortByRow(pool concurrent.Pool, getKey func(operationLoc
 		table.locations = append(table.locations, location)
 	}
 	err := pool.Run(len(l.tables), func(index int) error {
-		kv.SortByKeyUsing(l.tables[index].locations, l.added[starts[index]:starts[index+1]], getKey)
+		extsort.SortByKeyUsing(l.tables[index].locations, l.added[starts[index]:starts[index+1]], getKey)
 		return nil
 	})
 	slices.SortFunc(l.tables, func(left, right tableOperations) int { return cmp.Compare(left.table, right.table) })

@@ -7,13 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
-	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -27,15 +25,13 @@ const maxRowOperationBytes = 16 << 20
 
 // OperationSpill is an external sort of operations by row. Each segment's operations are one sorted run of a
 // temporary file, so a merge of any number of segments reads the stored rows once, and holds in memory only the
-// steps that are running. The file is never synced, and normally never leaves the page cache.
+// steps that are running. The file normally never leaves the page cache.
 type OperationSpill struct {
-	database *kv.DB
-	size     StepSize
-	path     string
-	runs     []OperationRun // in causal order
+	file *extsort.File
+	size StepSize
+	runs []OperationRun // in causal order
 
-	mutex     sync.Mutex // guards appending
-	file      vfs.File
+	mutex     sync.Mutex // guards the fields below
 	byteCount int64
 	// rowBytes sums the records of each row over the runs in which they are longer than a sample interval.
 	rowBytes        map[RowID]int
@@ -61,7 +57,7 @@ type operationSample struct {
 // rowPosition orders the rows of all tables, like their keys in Pebble.
 type rowPosition struct {
 	table  commit.TableID
-	prefix uint64 // kv.GetSortPrefix(key)
+	prefix uint64 // extsort.GetSortPrefix(key)
 	key    []byte
 }
 
@@ -92,17 +88,12 @@ func (b *stepBuffers) reserveRecords(byteCount int) []byte {
 
 var stepBuffersPool = sync.Pool{New: func() any { return new(stepBuffers) }}
 
-func NewOperationSpill(database *kv.DB, size StepSize) (*OperationSpill, error) {
-	path := database.NewStagingPath("operations")
-	file, err := database.Disk.Create(path, disk.StagedWriteCategory)
-	return &OperationSpill{database: database, size: size, path: path, file: file, rowBytes: map[RowID]int{}}, err
+func NewOperationSpill(directory extsort.Directory, size StepSize) *OperationSpill {
+	return &OperationSpill{file: (&extsort.File{Directory: directory}).Retain(), size: size, rowBytes: map[RowID]int{}}
 }
 
-// Remove deletes the file. Open removes one that this leaves.
-func (p *OperationSpill) Remove() {
-	_ = p.file.Close()
-	_ = p.database.Options.FileSystem.Remove(p.path)
-}
+// Remove deletes the file.
+func (p *OperationSpill) Remove() { p.file.Release() }
 
 // AddRuns adds count empty runs, which the caller sets before it adds more.
 func (p *OperationSpill) AddRuns(count int) []OperationRun {
@@ -144,14 +135,14 @@ func (p *OperationSpill) WriteRun(pool concurrent.Pool, commits []*commit.Commit
 		}
 	}
 
+	start, err := p.file.AppendBytes(records)
+	for index := range samples {
+		samples[index].offset += start
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := range samples {
-		samples[index].offset += p.byteCount
-	}
 	p.byteCount += int64(len(records))
-	_, err = p.file.Write(records)
-	return OperationRun{samples, p.byteCount}, err
+	return OperationRun{samples, start + int64(len(records))}, err
 }
 
 func (p *OperationSpill) addRowBytes(table commit.TableID, key []byte, byteCount int) {

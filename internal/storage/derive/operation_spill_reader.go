@@ -8,7 +8,7 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/extsort"
 )
 
 // This file divides an OperationSpill into the steps of a fold, and reads its runs for each.
@@ -121,7 +121,7 @@ func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (stepR
 		// The part is parsed while the read has left it in the processor's cache.
 		for offset += recordStampBytes; offset < len(records); {
 			table, key, length := commit.MeasureOperation(records[offset:])
-			if row := (rowPosition{table, kv.GetSortPrefix(key), key}); rows.upper != nil && row.compare(rows.upper) >= 0 {
+			if row := (rowPosition{table, extsort.GetSortPrefix(key), key}); rows.upper != nil && row.compare(rows.upper) >= 0 {
 				break
 			} else if row.compare(rows.lower) >= 0 {
 				buffers.list.addOperation(table, key, operationLocation{offset: uint32(offset), length: uint32(length)})

@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -34,11 +35,11 @@ func (s operationSorter) getKey(location operationLocation) []byte {
 	return getOperationKey(s[location.commitIndex].Body[location.offset:])
 }
 
-func isSameRow(left, right kv.Keyed[operationLocation], getKey func(operationLocation) []byte) bool {
+func isSameRow(left, right extsort.Keyed[operationLocation], getKey func(operationLocation) []byte) bool {
 	return left.Prefix == right.Prefix && bytes.Equal(getKey(left.Item), getKey(right.Item))
 }
 
-func (s operationSorter) getBytes(location *kv.Keyed[operationLocation]) []byte {
+func (s operationSorter) getBytes(location *extsort.Keyed[operationLocation]) []byte {
 	return s[location.Item.commitIndex].Body[location.Item.offset:][:location.Item.length]
 }
 
@@ -83,7 +84,7 @@ func PlanOperations(pool concurrent.Pool, catalog *schema.Catalog, commits []*co
 }
 
 // splitOperations divides the sorted operations of one table among tasks, between rows.
-func splitOperations(locations []kv.Keyed[operationLocation], getKey func(operationLocation) []byte) (parts [][]kv.Keyed[operationLocation]) {
+func splitOperations(locations []extsort.Keyed[operationLocation], getKey func(operationLocation) []byte) (parts [][]extsort.Keyed[operationLocation]) {
 	for len(locations) > 0 {
 		count := min(len(locations), FoldTaskOperationCount)
 		for count < len(locations) && isSameRow(locations[count-1], locations[count], getKey) {
@@ -95,7 +96,7 @@ func splitOperations(locations []kv.Keyed[operationLocation], getKey func(operat
 }
 
 // fold applies the operations at sorted locations.
-func (s operationSorter) fold(updater *RowUpdater, locations []kv.Keyed[operationLocation]) error {
+func (s operationSorter) fold(updater *RowUpdater, locations []extsort.Keyed[operationLocation]) error {
 	updater.located = updater.located[:0]
 	for _, location := range locations {
 		updater.located = append(updater.located, s.getOperation(location.Item))

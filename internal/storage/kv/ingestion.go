@@ -74,7 +74,7 @@ func splitLayer(writes Layer, tableBytes int, areSeparate func(left, right Space
 				}
 				count := 0
 				for ; count < len(entries) && size < tableBytes; count++ {
-					size += int(entries[count].keyLength) + int(entries[count].valueLength) + EntryCostBytes
+					size += entries[count].Measure() + EntryCostBytes
 				}
 				tables[len(tables)-1] = append(tables[len(tables)-1], TablePart{target, source, entries[:count]})
 				entries = entries[count:]

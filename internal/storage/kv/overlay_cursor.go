@@ -21,7 +21,7 @@ type runReader struct {
 }
 
 func (r *runReader) Seek(key []byte) bool {
-	r.runIndex, r.entryIndex = r.runs.search(key)
+	r.runIndex, r.entryIndex = r.runs.Search(key)
 	return r.runIndex < len(r.runs)
 }
 

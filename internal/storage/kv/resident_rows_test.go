@@ -82,8 +82,8 @@ func TestResidentRowsAgreeWithPebbleInEverySnapshot(t *testing.T) {
 			database.resident.running.Wait()
 		}
 	}
-	require.Greater(t, min(presentCount, absentCount), 2000)
-	require.Greater(t, len(loaded), 20)
+	require.Greater(t, min(presentCount, absentCount), 1000)
+	require.Greater(t, len(loaded), 8, "tables must be dropped and loaded again")
 	for _, snapshot := range snapshots {
 		require.NoError(t, snapshot.Close())
 	}

@@ -17,6 +17,7 @@ const (
 	rowCacheBytesPerSlot = 64
 	// maxCachedRowBytes includes the key.
 	maxCachedRowBytes = 4 << 10
+	deletionLength    = -1
 )
 
 // rowCache holds the latest state, present or absent, of recently read or written rows. A lookup in Pebble searches the

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/extsort"
 )
 
 // Spill is a layer too large for memory. It is kept as sorted tables in the staging directory, which a
@@ -72,7 +73,7 @@ func (p *Spill) TakeTables(source *Spill) {
 
 // LoadTable returns the writes in one range.
 func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
-	loaded := &Run{make([]byte, 0, table.ByteCount), make([]Entry, 0, table.EntryCount)}
+	loaded := &Run{Data: make([]byte, 0, table.ByteCount), Entries: make([]Entry, 0, table.EntryCount)}
 	reader := spillReader{database: p.files.Database, target: table.target, tables: []StagedRange{table}}
 	for valid := reader.Seek(nil); valid; valid = reader.Next() {
 		loaded.Add(reader.key, reader.value)
@@ -108,48 +109,37 @@ func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
 }
 
 func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
-	var inputs []mergeInput
+	var inputs []extsort.Input
 	tables := p.Tables[target]
 	// Ascending and disjoint tables are one input, which keeps one file open.
 	for start, end := 0, 0; start < len(tables); start = end {
 		for end++; end < len(tables) && bytes.Compare(tables[end-1].lastKey, tables[end].firstKey) < 0; {
 			end++
 		}
-		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: tables[start:end]}, start}
-		defer func() { err = errors.Join(err, input.Close()) }()
-		if input.Seek(nil) {
-			inputs = append(inputs, input)
-		}
+		reader := &spillReader{database: p.files.Database, target: target, tables: tables[start:end]}
+		defer func() { err = errors.Join(err, reader.Close()) }()
+		inputs = append(inputs, reader.readNext)
 	}
-	output := Run{make([]byte, 0, p.TableBytes), make([]Entry, 0, p.TableBytes/EntryCostBytes)}
-	var previousKey []byte
-	for ordered := NewMergeHeap(inputs, mergeInput.isBefore); !ordered.IsEmpty(); {
-		first := ordered.GetFirst()
-		if previousKey == nil || !bytes.Equal(first.key, previousKey) {
-			output.Add(first.key, first.value)
-			previousKey = append(previousKey[:0], first.key...)
-		}
-		ordered.UpdateFirst(first.Next())
-		if len(output.Entries) > 0 && (ordered.IsEmpty() || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
-			written, err := p.files.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
-			if err != nil {
+	slices.Reverse(inputs) // the latest write to a key is the first
+	output := Run{Data: make([]byte, 0, p.TableBytes), Entries: make([]Entry, 0, p.TableBytes/EntryCostBytes)}
+	writeOutput := func() error {
+		written, err := p.files.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
+		merged = append(merged, written...)
+		output.Reset()
+		return err
+	}
+	for key, value := range extsort.MergeDistinct(inputs) {
+		if len(output.Entries) > 0 && len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes {
+			if err := writeOutput(); err != nil {
 				return nil, err
 			}
-			merged = append(merged, written...)
-			output.Reset()
 		}
+		output.Add(key, value)
 	}
-	return merged, nil
-}
-
-type mergeInput struct {
-	*spillReader
-	precedence int
-}
-
-// isBefore orders inputs by their current key, and then the latest first.
-func (i mergeInput) isBefore(other mergeInput) bool {
-	return cmp.Or(bytes.Compare(i.key, other.key), other.precedence-i.precedence) < 0
+	if len(output.Entries) > 0 {
+		err = writeOutput()
+	}
+	return merged, err
 }
 
 // newReader returns a reader of the writes to target, or nil if there are none. p can be nil.

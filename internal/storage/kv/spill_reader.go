@@ -61,6 +61,16 @@ func (r *spillReader) Next() bool {
 	return r.seekInTable(r.tableIndex+1, nil)
 }
 
+// readNext is an extsort.Input.
+func (r *spillReader) readNext() (key, value []byte, isValid bool) {
+	if r.iterator == nil {
+		isValid = r.Seek(nil)
+	} else {
+		isValid = r.Next()
+	}
+	return r.key, r.value, isValid
+}
+
 func (r *spillReader) setWrite(key pebble.InternalKey, value []byte) bool {
 	r.key, r.value = key.UserKey[SpacePrefixLength:], value
 	if key.Kind() == pebble.InternalKeyKindDelete {

@@ -2,11 +2,12 @@ package kv
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/tidwall/btree"
+
+	"meshdb/internal/storage/extsort"
 )
 
 // spilledBlockBytes trades the time of a random lookup against the memory of a run's index.
@@ -14,26 +15,13 @@ const spilledBlockBytes = 8 << 10
 
 // spilledRun is immutable, sorted entries of one space of a SpillingMap.
 type spilledRun struct {
-	firstKey []byte
-	lastKeys [][]byte // parallel to blocks
-	blocks   []BlockHandle
-	filter   []byte
+	*extsort.StoredRun
+	filter []byte
 }
 
 func (r *spilledRun) mayContain(key []byte) bool {
-	return bytes.Compare(key, r.lastKeys[len(r.lastKeys)-1]) <= 0 && bytes.Compare(key, r.firstKey) >= 0 &&
+	return bytes.Compare(key, r.LastKeys[len(r.LastKeys)-1]) <= 0 && bytes.Compare(key, r.FirstKey) >= 0 &&
 		bloom.FilterPolicy(filterBitsPerKey).MayContain(pebble.TableFilter, r.filter, key)
-}
-
-// findBlock returns the index of the first block whose last key is not below key, or the number of blocks.
-func (r *spilledRun) findBlock(key []byte) int {
-	if bytes.Compare(key, r.firstKey) <= 0 {
-		return 0
-	} else if bytes.Compare(key, r.lastKeys[len(r.lastKeys)-1]) > 0 {
-		return len(r.blocks)
-	}
-	index, _ := slices.BinarySearchFunc(r.lastKeys, key, bytes.Compare)
-	return index
 }
 
 type loadedBlock struct {
@@ -46,7 +34,7 @@ func (m *SpillingMap) loadBlock(run *spilledRun, index int) SortedRuns {
 	if loaded, found := m.loaded[run]; found && loaded.index == index {
 		return loaded.entries
 	}
-	block, err := m.file.ReadRun(run.blocks[index])
+	block, err := run.ReadBlock(index)
 	if err != nil {
 		return nil
 	}
@@ -61,14 +49,14 @@ func (m *SpillingMap) loadBlock(run *spilledRun, index int) SortedRuns {
 func (m *SpillingMap) findInRun(run *spilledRun, keys KeyRange) (key []byte, found bool) {
 	start := keys.Lower
 	if keys.Reverse && keys.Upper == nil {
-		return run.lastKeys[len(run.lastKeys)-1], true
+		return run.LastKeys[len(run.LastKeys)-1], true
 	} else if keys.Reverse {
 		start = keys.Upper
 	}
-	index := run.findBlock(start)
-	if index < len(run.blocks) {
+	index := run.FindBlock(start)
+	if index < len(run.LastKeys) {
 		block := m.loadBlock(run, index)
-		_, entryIndex := block.search(start)
+		_, entryIndex := block.Search(start)
 		if keys.Reverse {
 			entryIndex--
 		}
@@ -76,46 +64,19 @@ func (m *SpillingMap) findInRun(run *spilledRun, keys KeyRange) (key []byte, fou
 			return block[0].GetKey(block[0].Entries[entryIndex]), true
 		}
 	}
-	return run.lastKeys[max(0, index-1)], keys.Reverse && index > 0
-}
-
-// newInput returns an input that is before the run's first entry.
-func (r *spilledRun) newInput(file *BlockFile, age int) *mapInput {
-	input, block, remaining := &mapInput{age: age}, new(Run), r.blocks
-	input.advance = func() bool {
-		if len(block.Entries) == 0 && len(remaining) > 0 {
-			block, _ = file.ReadRun(remaining[0]) // see BlockFile.Err
-			remaining = remaining[1:]
-		}
-		if len(block.Entries) == 0 {
-			return false
-		}
-		input.key, input.value, block.Entries = slices.Clip(block.GetKey(block.Entries[0])), block.GetValue(block.Entries[0]), block.Entries[1:]
-		return true
-	}
-	return input
+	return run.LastKeys[max(0, index-1)], keys.Reverse && index > 0
 }
 
 // writeSpilledRun writes entries, of which there is at least one.
-func writeSpilledRun(file *BlockFile, entries *btree.Map[string, []byte]) (*spilledRun, error) {
-	firstKey, _, _ := entries.Min()
-	lastKey, _, _ := entries.Max()
-	run, filter := &spilledRun{firstKey: []byte(firstKey)}, bloom.FilterPolicy(filterBitsPerKey).NewWriter(pebble.TableFilter)
-	var block Run
-	var keyBytes []byte
-	for key, value := range entries.Scan {
-		keyBytes = append(keyBytes[:0], key...)
-		block.Add(keyBytes, value)
-		filter.AddKey(keyBytes)
-		if block.Measure() >= spilledBlockBytes || key == lastKey {
-			handle, err := file.AppendRun(&block)
-			if err != nil {
-				return nil, err
-			}
-			run.blocks, run.lastKeys = append(run.blocks, handle), append(run.lastKeys, []byte(key))
-			block.Reset()
-		}
-	}
-	run.filter = filter.Finish(nil)
-	return run, nil
+func writeSpilledRun(file *extsort.File, entries *btree.Map[string, []byte]) (*spilledRun, error) {
+	filter := bloom.FilterPolicy(filterBitsPerKey).NewWriter(pebble.TableFilter)
+	stored, err := file.StoreRun(func(yield func(key, value []byte) bool) {
+		var keyBytes []byte
+		entries.Scan(func(key string, value []byte) bool {
+			keyBytes = append(keyBytes[:0], key...)
+			filter.AddKey(keyBytes)
+			return yield(keyBytes, value)
+		})
+	}, spilledBlockBytes, true)
+	return &spilledRun{stored, filter.Finish(nil)}, err
 }

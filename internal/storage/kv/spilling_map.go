@@ -2,11 +2,12 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"meshdb/internal/storage/extsort"
 )
 
 const (
@@ -17,12 +18,12 @@ const (
 	sharedLimitFactor, pressureLimitDivisor = 8, 64
 )
 
-// SpillingMap is an ordered map of any size in bounded memory: its older entries are sorted runs of a BlockFile. A value
+// SpillingMap is an ordered map of any size in bounded memory: its older entries are sorted runs of a extsort.File. A value
 // can be nil. It is not safe for concurrent use, but another goroutine can read a copy.
 //
-// A failed read looks like absent entries, so the caller checks BlockFile.Err before it relies on a result.
+// A failed read looks like absent entries, so the caller checks extsort.File.Err before it relies on a result.
 type SpillingMap struct {
-	file                                *BlockFile
+	file                                *extsort.File
 	spaces                              []mapSpace // sorted; none is empty
 	recentBytes, spilledBytes, maxBytes int
 	// loaded has the last block that this copy read of each run.
@@ -38,7 +39,7 @@ type mapSpace struct {
 }
 
 // NewSpillingMap returns an empty map that holds about maxBytes in memory.
-func NewSpillingMap(file *BlockFile, maxBytes int) *SpillingMap {
+func NewSpillingMap(file *extsort.File, maxBytes int) *SpillingMap {
 	return &SpillingMap{file: file, maxBytes: maxBytes}
 }
 
@@ -102,7 +103,7 @@ func (m *SpillingMap) Get(target Space, key []byte) (value []byte, found bool) {
 	}
 	for runs := entries.runs; len(runs) > 0 && !found; runs = runs[1:] {
 		if runs[0].mayContain(key) {
-			value, found = m.loadBlock(runs[0], runs[0].findBlock(key)).Lookup(key)
+			value, found = m.loadBlock(runs[0], runs[0].FindBlock(key)).Lookup(key)
 		}
 	}
 	return value, found
@@ -143,42 +144,30 @@ func (r *KeyRange) SkipThrough(key []byte) {
 	}
 }
 
-// mapInput is at an entry of a run, or of the recent entries.
-type mapInput struct {
-	key, value []byte
-	age        int
-	advance    func() bool
-}
-
-func (i *mapInput) isBefore(other *mapInput) bool {
-	return cmp.Or(bytes.Compare(i.key, other.key), i.age-other.age) < 0
-}
-
 // Iterate yields, in key order, each entry of target, which has one.
 func (m *SpillingMap) Iterate(target Space) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		index, _ := m.findSpace(target)
-		recent, newest := m.spaces[index].recent.Iter(), new(mapInput)
-		newest.advance = func() bool {
-			isValid := recent.Next()
-			newest.key, newest.value = []byte(recent.Key()), recent.Value()
-			return isValid
-		}
-		inputs := []*mapInput{newest}
-		for _, run := range m.spaces[index].runs {
-			inputs = append(inputs, run.newInput(m.file, len(inputs)))
-		}
-		inputs = slices.DeleteFunc(inputs, func(input *mapInput) bool { return !input.advance() })
-		var previousKey []byte
-		for ordered := NewMergeHeap(inputs, (*mapInput).isBefore); !ordered.IsEmpty(); {
-			first := ordered.GetFirst()
-			if (previousKey == nil || !bytes.Equal(first.key, previousKey)) && !yield(first.key, first.value) {
-				return
+		recent := m.spaces[index].recent.Iter()
+		if len(m.spaces[index].runs) == 0 {
+			for recent.Next() && yield([]byte(recent.Key()), recent.Value()) {
 			}
-			previousKey = first.key
-			ordered.UpdateFirst(first.advance())
+			return
 		}
+		m.spaces[index].mergeRuns()(yield)
 	}
+}
+
+func (s *mapSpace) mergeRuns() iter.Seq2[[]byte, []byte] {
+	recent := s.recent.Iter()
+	inputs := []extsort.Input{func() (key, value []byte, isValid bool) {
+		isValid = recent.Next()
+		return []byte(recent.Key()), recent.Value(), isValid
+	}}
+	for _, run := range s.runs {
+		inputs = append(inputs, run.NewInput(false))
+	}
+	return extsort.MergeDistinct(inputs)
 }
 
 // LimitMemory moves the entries in memory to the file, if they exceed the map's limit or the shared one. An error changes no entry.
@@ -186,7 +175,7 @@ func (m *SpillingMap) LimitMemory() error {
 	// A lookup visits every run, so under the shared limit each run is a fixed fraction of the earlier ones.
 	if m.recentBytes <= min(m.maxBytes, max(m.maxBytes, m.spilledBytes)/pressureLimitDivisor) {
 		return nil
-	} else if m.file.reportHeldBytes(m.recentBytes) <= int64(m.maxBytes)*sharedLimitFactor && m.recentBytes <= m.maxBytes {
+	} else if m.file.SetBufferedBytes(m.recentBytes) <= int64(m.maxBytes)*sharedLimitFactor && m.recentBytes <= m.maxBytes {
 		return nil
 	}
 	for index := range m.spaces {
@@ -199,6 +188,6 @@ func (m *SpillingMap) LimitMemory() error {
 		}
 	}
 	m.recentBytes, m.spilledBytes = 0, m.spilledBytes+m.recentBytes
-	m.file.reportHeldBytes(0)
+	m.file.SetBufferedBytes(0)
 	return nil
 }

@@ -10,13 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/storage/extsort"
 )
 
-func newBlockFile(t *testing.T) *BlockFile {
+func newBlockFile(t *testing.T) *extsort.File {
 	database, err := Open(Options{Directory: "store", FileSystem: vfs.NewMem(), Logger: slog.Default(), CacheBytes: 1 << 20}, nil)
 	require.NoError(t, err)
 	require.NoError(t, database.RecoverStaging())
-	file := (&BlockFile{Database: database}).Retain()
+	file := (&extsort.File{Directory: database}).Retain()
 	t.Cleanup(func() {
 		file.Release()
 		require.NoError(t, database.Close())
@@ -54,7 +56,7 @@ func TestSpillingMapAndItsCopiesMatchGoMaps(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(actual.spaces[0].runs), 5)
-	require.Greater(t, len(actual.spaces[0].runs[0].blocks), 1)
+	require.Greater(t, len(actual.spaces[0].runs[0].LastKeys), 1)
 	require.Equal(t, []Space{{KindRow, 0}, {KindRow, 1}, {KindRow, 2}}, actual.ListSpaces(KindRow))
 	iterated := map[string][]byte{}
 	for _, target := range actual.ListSpaces(KindRow) {
@@ -90,7 +92,10 @@ func TestDamagedBlockOfASpillingMapIsReported(t *testing.T) {
 	entries := NewSpillingMap(file, 0)
 	entries.Set(LocalSpace, key, []byte("value"))
 	require.NoError(t, entries.LimitMemory())
-	_, err := file.file.WriteAt([]byte("?"), file.byteCount-1)
+	stored, err := file.Directory.(*DB).Options.FileSystem.OpenReadWrite("store/staging/1.blocks", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer stored.Close()
+	_, err = stored.WriteAt([]byte("?"), 8)
 	require.NoError(t, err)
 	_, found := entries.Get(LocalSpace, key)
 	require.False(t, found)
@@ -99,11 +104,11 @@ func TestDamagedBlockOfASpillingMapIsReported(t *testing.T) {
 
 func TestSpillingMapsOfADatabaseShareALimit(t *testing.T) {
 	const maxBytes, mapCount, entryCount = 64 << 10, 40, 40
-	database, value := newBlockFile(t).Database, make([]byte, 1<<10)
-	var files []*BlockFile
+	database, value := newBlockFile(t).Directory.(*DB), make([]byte, 1<<10)
+	var files []*extsort.File
 	heldBytes := 0
 	for range mapCount {
-		file := (&BlockFile{Database: database}).Retain()
+		file := (&extsort.File{Directory: database}).Retain()
 		entries := NewSpillingMap(file, maxBytes)
 		for index := range entryCount {
 			entries.Set(Space{KindRow, 1}, []byte{byte(index)}, value)

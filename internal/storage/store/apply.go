@@ -115,10 +115,7 @@ func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []commit.Batch) error {
 	m.ClaimResources()
 	defer concurrent.AddSpareProcessor()()
-	operations, err := derive.NewOperationSpill(m.Store.database, derive.StepSize(m.Store.options.StepBytes))
-	if err != nil {
-		return err
-	}
+	operations := derive.NewOperationSpill(m.Store.database, derive.StepSize(m.Store.options.StepBytes))
 	defer operations.Remove()
 	for len(batches) > 0 {
 		count := countConcurrentBatches(batches, m.Store.options.StepBytes/2)
@@ -142,6 +139,7 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	})
 	fold := m.NewSteppedFold(m.spilled)
 	steps := operations.PlanSteps(m.Result.After.Catalog)
+	var err error
 	concurrent.RunWithoutCore(func() { err = fold.RunSteps(steps) })
 	if err := cmp.Or(err, logging.Wait()); err != nil {
 		return cmp.Or(fold.Wait(), err)

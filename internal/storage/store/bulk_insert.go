@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -19,7 +20,7 @@ import (
 type BulkInsert struct {
 	transaction *Transaction
 	table       *schema.Table
-	rows        *kv.RecordSorter // key -> number, concatenated values
+	rows        *extsort.Sorter // key -> number, concatenated values
 	rowCount    int
 	key, values []byte
 

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -24,7 +25,7 @@ type expectedRows struct {
 // spilledFingerprints is a run in the transaction's file. Its sorted keyHashes stay usable after the transaction.
 type spilledFingerprints struct {
 	target    kv.Space
-	block     kv.BlockHandle
+	block     extsort.BlockHandle
 	keyHashes []uint64
 }
 
@@ -35,7 +36,7 @@ func (e expectedRows) clone() expectedRows {
 }
 
 // spillRun adds the rows of fingerprints, and empties it.
-func (e *expectedRows) spillRun(file *kv.BlockFile, target kv.Space, fingerprints *kv.Run) error {
+func (e *expectedRows) spillRun(file *extsort.File, target kv.Space, fingerprints *kv.Run) error {
 	keyHashes := make([]uint64, len(fingerprints.Entries))
 	for index, entry := range fingerprints.Entries {
 		keyHashes[index] = xxhash.Sum64(fingerprints.GetKey(entry))

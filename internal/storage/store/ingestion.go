@@ -14,7 +14,6 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
-	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/kv"
 )
 
@@ -164,9 +163,8 @@ func (i *Ingestion) NewFold(size derive.StepSize) *derive.SteppedFold {
 }
 
 // NewOperationSpill returns a temporary file that sorts operations for a fold. The caller removes it.
-func (i *Ingestion) NewOperationSpill() (*derive.OperationSpill, error) {
-	operations, err := derive.NewOperationSpill(i.job.Store.database, derive.StepSize(i.job.Store.options.StepBytes))
-	return operations, disk.MarkFull(err)
+func (i *Ingestion) NewOperationSpill() *derive.OperationSpill {
+	return derive.NewOperationSpill(i.job.Store.database, derive.StepSize(i.job.Store.options.StepBytes))
 }
 
 // SpillWrites adds writes to spaces that no fold writes. It is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -17,7 +18,7 @@ import (
 // its Pebble iterators and their blocks. It must be closed.
 type Iterator struct {
 	view      *View
-	file      *kv.BlockFile
+	file      *extsort.File
 	table     *schema.Table
 	index     *schema.Index
 	isReverse bool

@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -28,7 +29,7 @@ type localCommit struct {
 	options    CommitOptions
 	changes    []schema.Change
 	base       *View
-	file       *kv.BlockFile // of the transaction
+	file       *extsort.File // of the transaction
 	// spilled, unless it is nil, replaces commit.Body.
 	spilled  *spilledBody
 	expected expectedRows

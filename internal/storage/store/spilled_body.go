@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -21,12 +22,12 @@ const (
 // spilledBody is the body of a large local commit, in its transaction's file. The operations ascend by table and key.
 type spilledBody struct {
 	commit.OmittedBody
-	file  *kv.BlockFile
+	file  *extsort.File
 	parts []bodyPart
 }
 
 type bodyPart struct {
-	block          kv.BlockHandle
+	block          extsort.BlockHandle
 	operationCount int
 }
 

@@ -24,6 +24,7 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/epochstore"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/migration"
 	"meshdb/internal/storage/retentionclock"
@@ -189,10 +190,10 @@ func (s *Store) GetDisk() *disk.Guard { return s.database.Disk }
 func (s *Store) NewStagingPath(extension string) string { return s.database.NewStagingPath(extension) }
 
 // NewBlockFile returns an empty temporary file.
-func (s *Store) NewBlockFile() *kv.BlockFile { return &kv.BlockFile{Database: s.database} }
+func (s *Store) NewBlockFile() *extsort.File { return &extsort.File{Directory: s.database} }
 
 // NewRecordSorter returns a sorter that spills to temporary files.
-func (s *Store) NewRecordSorter(maxBytes int) *kv.RecordSorter {
+func (s *Store) NewRecordSorter(maxBytes int) *extsort.Sorter {
 	return s.database.NewRecordSorter(maxBytes)
 }
 

@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
 )
 
@@ -35,7 +36,7 @@ type Transaction struct {
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows *expectedRows
 	// file holds what does not fit in memory. The transaction and each of its iterators retain it.
-	file kv.BlockFile
+	file extsort.File
 	// readers has an iterator for each table in which the transaction has looked up a row, once readCount is large.
 	readers   map[*schema.Table]*Iterator
 	readCount int
@@ -89,7 +90,7 @@ func (s *Store) Begin() *Transaction { return s.beginOnView(s.AcquireView()) }
 
 // beginOnView takes over the reference to view.
 func (s *Store) beginOnView(view *View) *Transaction {
-	transaction := &Transaction{store: s, view: view, file: kv.BlockFile{Database: s.database}, checkEpochReads: s.graph.WatchReads()}
+	transaction := &Transaction{store: s, view: view, file: extsort.File{Directory: s.database}, checkEpochReads: s.graph.WatchReads()}
 	transaction.file.Retain()
 	transaction.DiscardChanges()
 	return transaction

@@ -55,9 +55,7 @@ func (j *backfillJob) AddTo(ingestion *store.Ingestion) (err error) {
 	}
 	j.ingestion, j.gap = ingestion, base.GetGaps()[0]
 	stepBytes := base.Store.GetOptions().StepBytes
-	if j.operations, err = ingestion.NewOperationSpill(); err != nil {
-		return err
-	}
+	j.operations = ingestion.NewOperationSpill()
 	defer j.operations.Remove()
 	for len(segments) > 0 && !j.operations.HasOversizedRow.Load() {
 		count := 0
