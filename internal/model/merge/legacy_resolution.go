@@ -98,3 +98,19 @@ func (d *Draft) resumeGeneration(generation uint32) {
 		d.rewrite(version, version.Priority)
 	}
 }
+
+// listContestedMoves returns an unstamped deletion with the record of each move that operation supersedes, and whose row is suppressed.
+// Without those, deleting the key's present row would show the moved one.
+func (d *Draft) listContestedMoves(operation *commit.Operation) (contested []Version) {
+	moves := d.row.ReadMoves()
+	for index, move := range moves {
+		version := &d.row.Versions[index]
+		if slices.Contains(operation.Supersedes, version.GetReference()) &&
+			slices.ContainsFunc(moves, func(removal legacymove.Version) bool { return moves[index : index+1].IsSuppressing(&removal) }) {
+			presence := presenceValue{move: move.Record, flags: flagDeleted, spelling: getSpelling(version.Value)}
+			marks := commit.NewMarks(version.getMarks().SelectSubject(legacymove.DepartureSubject))
+			contested = append(contested, Version{Value: presence.encode(), Annotation: commit.Annotation{Marks: marks}})
+		}
+	}
+	return contested
+}

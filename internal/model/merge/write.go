@@ -114,8 +114,12 @@ func (d *Draft) replacePresence(operation *commit.Operation) {
 			operation.Supersedes = append(operation.Supersedes, version.GetReference())
 		}
 	}
+	contested := d.listContestedMoves(operation)
 	d.applyToRow(operation)
 	d.rewrite(deletion, commit.Direct)
+	for _, move := range contested {
+		d.rewrite(move, commit.Pending)
+	}
 }
 
 // MoveDuplicate adds a step that gives the selected row, a hidden duplicate, the primary key in values. It ranks below the row that SQL moved there.

@@ -120,6 +120,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"record without a conflict hides no row":                            864,
 		"revert of a key update conflicts with the replacement of its copy": 4255,
 		"revert of a merge removes the inserts that two refreshes carried":  4432,
+		"deleting the next row of a key leaves a moved row hidden":          5233,
 		"revert of a key swap shows the returned row":                       4839,
 		"refreshed key update competes with the node's deletion":            5713,
 	} {
