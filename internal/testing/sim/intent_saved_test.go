@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/testing/sim/intent"
 )
 
 const sampleDirectory = "../../../test/compatibility/testdata/histories3"
@@ -127,6 +128,14 @@ func TestSavedStoreRegressions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), seed, nil))
 		})
+	}
+}
+
+// TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
+func TestOpenSavedStoresStillFail(t *testing.T) {
+	t.Parallel()
+	for seed, kind := range map[uint64]intent.LossKind{3563: intent.WrongParent, 4266: intent.InexactUndo, 5263: intent.UndoneDeletion, 5443: intent.MissingChild} {
+		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
 
