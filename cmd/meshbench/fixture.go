@@ -21,7 +21,7 @@ const (
 
 var (
 	generatorFlagNames = []string{"seed", "scale", "backlog", "laptop-backlog", "laptops", "clinics", "largest-clinic", "collation"}
-	fixtureFlagNames   = append([]string{"workload", "authors", "members", "epochs", "linked-server"}, generatorFlagNames...)
+	fixtureFlagNames   = append([]string{"workload", "authors", "members", "epochs", "linked-server", "scoped"}, generatorFlagNames...)
 )
 
 // fixtureCommand holds the flags of a command that runs on a fixture. The values that it has when they are added are their defaults.
@@ -68,6 +68,7 @@ func (c *fixtureCommand) addReturnFlags(command *cobra.Command) {
 	flags.IntVar(&clinic.LaptopCount, "laptops", clinic.LaptopCount, "laptops that return at once")
 	flags.IntVar(&clinic.ScopeCount, "clinics", clinic.ScopeCount, "clinics with their own patients, or 0 if every node writes any patient")
 	flags.BoolVar(&clinic.UsesLargestScope, "largest-clinic", false, "put the laptops in the largest clinic instead of an average one")
+	flags.BoolVar(&c.specification.HasScopedLaptops, "scoped", c.specification.HasScopedLaptops, "the laptops hold only their clinic's patients; needs --clinics")
 	flags.IntVar(&c.runCount, "runs", 1, "timed runs")
 	flags.IntVar(&c.options.LaptopCoreCount, "laptop-cores", c.options.LaptopCoreCount, "cores of each laptop, or 0 for --cores")
 	flags.IntVar(&c.options.LaptopCorePoolSize, "laptop-core-pool", c.options.LaptopCorePoolSize, "cores that the laptops share, or 0 if each has its own")

@@ -26,7 +26,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 		Example: `  meshbench return --scale 0.01 --cores 0
   meshbench return --fixture fixtures/clinic --runs 3
   meshbench return --fixture fixtures/clinic --link-mbit 2 --round-trip 200ms --cut-every 30s
-  meshbench return --clinics 100 --laptops 4 --linked-server --fault destroy`,
+  meshbench return --clinics 100 --scoped --laptops 4 --linked-server --fault destroy`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return c.runWithFixture(command, c.runBenchmark) },
 	}

@@ -123,6 +123,12 @@ func (c *Client) GetDigest(ctx context.Context) (digest Digest, err error) {
 	return digest, err
 }
 
+// GetScopeDigest returns the digests of the named scope's rows, or of all rows if scopeName is empty.
+func (c *Client) GetScopeDigest(ctx context.Context, scopeName string) (digest Digest, err error) {
+	err = c.Call(ctx, http.MethodGet, "/digest?scope="+url.QueryEscape(scopeName), nil, &digest)
+	return digest, err
+}
+
 // SyncWith makes the node exchange commits with the member at a sync address.
 func (c *Client) SyncWith(ctx context.Context, address string) (SyncResult, error) {
 	return c.RequestSync(ctx, SyncRequest{Peer: address})

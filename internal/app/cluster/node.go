@@ -56,8 +56,8 @@ func (n *Node) Join(ctx context.Context, invitation, address string) error {
 }
 
 // Enrol is Join with an invitation from administrator, through the running node source.
-func (n *Node) Enrol(ctx context.Context, administrator, source *Node) error {
-	invitation, err := administrator.CreateInvitation(ctx, n.Name)
+func (n *Node) Enrol(ctx context.Context, administrator, source *Node, inviteFlags ...string) error {
+	invitation, err := administrator.CreateInvitation(ctx, n.Name, inviteFlags...)
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,10 @@ func (t *Table) checkRows(ctx context.Context, database *sql.DB, edits Edits) (t
 		row := &t.EditableRows[index]
 		if alternatives := edits[row]; alternatives != nil {
 			values := slices.Clone(row.Values)
-			ordinal := ordinals[hashRow(values)]
+			ordinal, isHeld := ordinals[hashRow(values)]
+			if !isHeld {
+				continue // outside the scope
+			}
 			delete(ordinals, hashRow(values))
 			for _, values[row.Position] = range alternatives {
 				ordinals[hashRow(values)] = ordinal

@@ -138,7 +138,7 @@ func mergeRow(table *workload.Table, key string, base []string, history []event)
 			}
 		}
 		if len(competing) > 1 {
-			merged.conflicts = append(merged.conflicts, Conflict{"update", key, column.Name, competing})
+			merged.conflicts = append(merged.conflicts, Conflict{Kind: "update", Key: key, Column: column.Name, Values: competing})
 		}
 	}
 	return merged

@@ -18,6 +18,7 @@ import (
 type Conflict struct {
 	Kind, Key, Column string
 	Values            []string
+	IsInScope         bool
 }
 
 // EditableRow is a row that the server shows before and after the merge, with a text column at Position
@@ -25,8 +26,10 @@ type Conflict struct {
 type EditableRow struct {
 	Values   []string
 	Position int
-	// IsWrittenByLaptop means that a laptop wrote another column, so the row is in the laptops' scope.
+	// IsWrittenByLaptop means that a laptop wrote another column.
 	IsWrittenByLaptop bool
+	// IsInScope means that the row is in the workload's scope after the merge.
+	IsInScope bool
 }
 
 // Table is the expected content of one table.
@@ -35,12 +38,17 @@ type Table struct {
 	RowHashes    []uint64
 	Conflicts    []Conflict
 	EditableRows []EditableRow
+	// ScopeRowHashes holds those of RowHashes that are in the workload's scope.
+	ScopeRowHashes []uint64
 	// keys holds the shown and the hidden rows of a partial workload, and is nil for any other.
 	keys map[string]bool
 }
 
-// ExpectRow adds a row that is in no conflict.
-func (t *Table) ExpectRow(values []string) { t.RowHashes = append(t.RowHashes, hashRow(values)) }
+// ExpectRow adds a row that is in no conflict, and in the scope.
+func (t *Table) ExpectRow(values []string) {
+	hash := hashRow(values)
+	t.RowHashes, t.ScopeRowHashes = append(t.RowHashes, hash), append(t.ScopeRowHashes, hash)
+}
 
 // coversKey reports whether the expectation says anything about the row with key.
 func (t *Table) coversKey(key string) bool { return t.keys == nil || t.keys[key] }
@@ -98,10 +106,12 @@ func Build(source *workload.Workload) (*Expectation, error) {
 		return nil, err
 	}
 	expectation := &Expectation{}
-	deletedKeys := make(map[string]map[string]bool)
+	deletedKeys, memberKeys := make(map[string]map[string]bool), make(map[string]map[string]bool)
 	for _, table := range source.Tables {
-		deletedKeys[table.Name] = make(map[string]bool)
-		builder := tableBuilder{Table: &Table{Table: table}, deletedKeys: deletedKeys, uniqueValues: make(map[workload.Cell][]string)}
+		deletedKeys[table.Name], memberKeys[table.Name] = make(map[string]bool), make(map[string]bool)
+		builder := tableBuilder{
+			Table: &Table{Table: table}, scope: source.Scope, deletedKeys: deletedKeys, memberKeys: memberKeys, uniqueValues: make(map[workload.Cell][]string),
+		}
 		if source.IsPartial {
 			builder.keys = make(map[string]bool)
 		}
@@ -119,6 +129,9 @@ func Build(source *workload.Workload) (*Expectation, error) {
 		}
 		delete(histories, table)
 		builder.addUniqueConflicts()
+		for index, conflict := range builder.Conflicts {
+			builder.Conflicts[index].IsInScope = memberKeys[table.Name][conflict.Key]
+		}
 		expectation.Tables = append(expectation.Tables, builder.Table)
 	}
 	return expectation, nil
@@ -129,6 +142,9 @@ type tableBuilder struct {
 	// deletedKeys holds the hidden rows of this table and of those before it, which include its parents.
 	deletedKeys  map[string]map[string]bool
 	uniqueValues map[workload.Cell][]string
+	// memberKeys holds the rows of the same tables that are in scope, which can be nil.
+	memberKeys map[string]map[string]bool
+	scope      *workload.Scope
 }
 
 func (b *tableBuilder) addRow(key string, base []string, history []event) {
@@ -137,12 +153,19 @@ func (b *tableBuilder) addRow(key string, base []string, history []event) {
 	}
 	merged := mergeRow(b.Table.Table, key, base, history)
 	b.Conflicts = append(b.Conflicts, merged.conflicts...)
+	isMember := b.isMember(key, merged, history)
+	if isMember {
+		b.memberKeys[b.Name][key] = true
+	}
 	if merged.values == nil {
 		b.deletedKeys[b.Name][key] = true
 		return
 	}
 	hash := hashRow(merged.values)
 	b.RowHashes = append(b.RowHashes, hash)
+	if isMember {
+		b.ScopeRowHashes = append(b.ScopeRowHashes, hash)
+	}
 	editablePosition := -1
 	for position, column := range b.Columns {
 		value := merged.values[position]
@@ -159,7 +182,7 @@ func (b *tableBuilder) addRow(key string, base []string, history []event) {
 		}
 	}
 	if base != nil && editablePosition >= 0 && (len(merged.laptopPositions) > 0 || hash%editableRowInterval == 0) {
-		b.EditableRows = append(b.EditableRows, EditableRow{slices.Clone(merged.values), editablePosition, len(merged.laptopPositions) > 0})
+		b.EditableRows = append(b.EditableRows, EditableRow{slices.Clone(merged.values), editablePosition, len(merged.laptopPositions) > 0, isMember})
 	}
 }
 

@@ -41,7 +41,7 @@ func TestBuildMergesStreams(t *testing.T) {
 	}, patients.RowHashes)
 	// The laptop's update of patient 4 changed nothing, so the deletion meets no write.
 	assert.ElementsMatch(t, []Conflict{
-		{"update", "1", "note", []string{"laptop", "early"}}, {"update", "2", "note", []string{"laptop", "late"}},
+		{Kind: "update", Key: "1", Column: "note", Values: []string{"laptop", "early"}}, {Kind: "update", Key: "2", Column: "note", Values: []string{"laptop", "late"}},
 		{Kind: "delete", Key: "3"}, {Kind: "unique", Key: "5"}, {Kind: "unique", Key: "6"},
 	}, patients.Conflicts)
 	assert.Equal(t, []Conflict{{Kind: "foreign_key", Key: "1"}}, doses.Conflicts)

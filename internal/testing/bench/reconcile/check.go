@@ -2,10 +2,10 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
-	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/testing/bench/oracle"
 )
@@ -13,15 +13,15 @@ import (
 // checkConflictCounts runs as soon as the sync returns, to catch a node that answers before it shows the
 // merge. Of several laptops, none need have the others' edits yet.
 func (r *run) checkConflictCounts(ctx context.Context) error {
-	var expectedCount int64
-	for _, count := range r.expectation.CountConflicts() {
-		expectedCount += int64(count)
-	}
 	completeNodes := r.listSurvivingServers()[:1]
 	if len(r.laptops) == 1 {
 		completeNodes = append(completeNodes, r.laptops[0])
 	}
 	return cluster.ForEach(ctx, completeNodes, func(ctx context.Context, node *cluster.Node) error {
+		var expectedCount int64
+		for _, count := range r.getExpectation(node).CountConflicts() {
+			expectedCount += int64(count)
+		}
 		status, err := node.GetClient().GetStatus(ctx)
 		if err == nil && status.OpenConflicts != expectedCount {
 			return fmt.Errorf("%w: %d open conflicts after the sync, expected %d", oracle.ErrWrongAnswer, status.OpenConflicts, expectedCount)
@@ -50,7 +50,7 @@ func (r *run) checkNodes(ctx context.Context) error {
 	}
 	edits := map[bool]oracle.Edits{true: r.edits.ListEdits(true), false: r.edits.ListEdits(false)}
 	err := cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) error {
-		return r.expectation.Check(ctx, r.databases[node], edits[slices.Contains(servers, node)])
+		return r.getExpectation(node).Check(ctx, r.databases[node], edits[slices.Contains(servers, node)])
 	})
 	if err != nil {
 		return err
@@ -59,13 +59,23 @@ func (r *run) checkNodes(ctx context.Context) error {
 	if err := cluster.ForEach(ctx, laptops, syncLaptop); err != nil {
 		return err
 	}
-	digests := make([]api.Digest, len(nodes))
-	err = cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) (err error) {
-		digests[slices.Index(nodes, node)], err = node.GetClient().GetDigest(ctx)
+	return errors.Join(compareDigests(ctx, servers[0], "", servers[1:]), compareDigests(ctx, servers[0], r.getScopeName(laptops[0]), laptops))
+}
+
+// compareDigests requires that each of nodes has the digests that server has for scopeName.
+func compareDigests(ctx context.Context, server *cluster.Node, scopeName string, nodes []*cluster.Node) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	expected, err := server.GetClient().GetScopeDigest(ctx, scopeName)
+	if err != nil {
+		return err
+	}
+	return cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) error {
+		actual, err := node.GetClient().GetDigest(ctx)
+		if err == nil && actual != expected {
+			return fmt.Errorf("%w: the digests are %+v, and those of %s are %+v", oracle.ErrWrongAnswer, actual, server.Name, expected)
+		}
 		return err
 	})
-	if err == nil && len(slices.Compact(slices.Clone(digests))) > 1 {
-		return fmt.Errorf("%w: the digests of the server and the laptops differ: %+v", oracle.ErrWrongAnswer, digests)
-	}
-	return err
 }

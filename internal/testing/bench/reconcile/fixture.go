@@ -41,6 +41,8 @@ type Specification struct {
 	Age aging.Options
 	// HasLinkedServer adds a second server, which has the first one's commits and keeps a link to it.
 	HasLinkedServer bool
+	// HasScopedLaptops makes the laptops hold only the patients of their clinic.
+	HasScopedLaptops bool
 }
 
 // Programs holds the paths of the executables that create a fixture.
@@ -88,6 +90,9 @@ func CreateFixture(ctx context.Context, programs Programs, directory string, spe
 	}
 	if age := specification.Age; age != (aging.Options{}) && (age.MemberCount < 1 || age.EpochCount < age.MemberCount) {
 		return nil, fmt.Errorf("expected 1 <= members <= epochs, or 0 of both, got %d and %d", age.MemberCount, age.EpochCount)
+	}
+	if specification.HasScopedLaptops && specification.Clinic.ScopeCount == 0 {
+		return nil, errors.New("scoped laptops need a generated workload whose clinic count is not 0")
 	}
 	defer logDuration("finished the preparation")()
 	var source *workload.Workload

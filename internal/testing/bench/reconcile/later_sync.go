@@ -46,7 +46,7 @@ func (r *run) prepareLaterSync(ctx context.Context) error {
 }
 
 func (r *run) writeDailyEdits(ctx context.Context, laptop *cluster.Node) error {
-	targets := r.edits.reserveTargets(r.DailyEditCount, func(target *editTarget) bool { return target.row.IsWrittenByLaptop })
+	targets := r.edits.reserveTargets(r.DailyEditCount, r.isEditableOnLaptop)
 	if len(targets) == 0 {
 		return errors.New("the fixture has no editable row that the laptop wrote")
 	}
@@ -62,7 +62,7 @@ func (r *run) writeDailyEdits(ctx context.Context, laptop *cluster.Node) error {
 // writePhotos commits incompressible photos of one patient, and then the directions of that patient's prescription.
 func (r *run) writePhotos(ctx context.Context, laptop *cluster.Node) error {
 	targets := r.edits.reserveTargets(1, func(target *editTarget) bool {
-		return target.row.IsWrittenByLaptop && target.table.Name == "prescriptions"
+		return r.isEditableOnLaptop(target) && target.table.Name == "prescriptions"
 	})
 	if len(targets) == 0 {
 		return errors.New("the fixture has no editable prescription that the laptop wrote")

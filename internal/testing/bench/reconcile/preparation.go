@@ -28,26 +28,36 @@ func (f *Fixture) prepareNodes(ctx context.Context, programs Programs, source *w
 		return err
 	}
 	server, members := nodes.ListNodes()[0], nodes.ListNodes()[1:]
-	// Thirty first copies of 30,000,000 rows would take 40 minutes and 150 GB. So with scopes only one node makes one, and
+	laptops, fullMembers := members[:len(f.LaptopNames)], members
+	if f.Specification.HasScopedLaptops {
+		fullMembers = members[len(laptops):]
+	}
+	// Thirty first copies of 30,000,000 rows would take 40 minutes and 150 GB. So with clinics only one full node makes one, and
 	// the others join the empty cluster and get hard links to its store.
-	copyCount := len(members)
+	copyCount := len(fullMembers)
 	if source.Scope != nil {
-		copyCount = 1
+		copyCount = min(copyCount, 1)
 	}
 	writer := backlogWriter{source: source, authorCount: f.Specification.AuthorCount}
 	for _, step := range []func() error{
 		func() error { return server.Init(ctx) },
 		func() error { return server.Start(ctx, cluster.ServeOptions{}) },
-		func() error { return joinNodes(ctx, server, members[copyCount:]) },
+		func() error { return joinNodes(ctx, server, fullMembers[copyCount:]) },
 		func() error { return source.ImportBase(ctx, server) },
 		func() error { return writer.createAuthors(ctx, server) },
 		func() error { return ageNode(ctx, server, programs.Aging, f.Specification.Age) },
-		func() error { return joinNodes(ctx, server, members[:copyCount]) },
-		func() error { return shareStore(ctx, members[0], members[copyCount:]) },
+		func() error { return joinNodes(ctx, server, fullMembers[:copyCount]) },
+		func() error { return shareStore(ctx, members[0], fullMembers[copyCount:]) },
+		func() error {
+			if !f.Specification.HasScopedLaptops {
+				return nil
+			}
+			return joinScopedLaptops(ctx, server, laptops, source)
+		},
 		func() error {
 			return cluster.ForEach(ctx, members, func(ctx context.Context, node *cluster.Node) error { return node.Start(ctx, cluster.ServeOptions{}) })
 		},
-		func() error { return writer.writeBacklogs(ctx, server, members[:len(f.LaptopNames)]) },
+		func() error { return writer.writeBacklogs(ctx, server, laptops) },
 	} {
 		if err := step(); err != nil {
 			return err
@@ -65,12 +75,12 @@ func stopAfterCompactions(ctx context.Context, node *cluster.Node) error {
 	return errors.Join(measure.WaitForCompactions(ctx, node.GetProcessID()), node.Stop(ctx))
 }
 
-func joinNodes(ctx context.Context, server *cluster.Node, nodes []*cluster.Node) error {
+func joinNodes(ctx context.Context, server *cluster.Node, nodes []*cluster.Node, inviteFlags ...string) error {
 	if len(nodes) > 0 {
 		defer logDuration("joined nodes", "count", len(nodes))()
 	}
 	for _, node := range nodes {
-		if err := node.Enrol(ctx, server, server); err != nil {
+		if err := node.Enrol(ctx, server, server, inviteFlags...); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/app/cluster"
+	"meshdb/internal/app/ports"
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/link"
@@ -121,13 +122,18 @@ func (f *Fixture) RunOnCopy(ctx context.Context, options Options, action func(*c
 		return err
 	}
 	defer nodes.Close()
-	if err := f.startNodes(ctx, options, nodes); err != nil {
+	unusedPorts, err := ports.ReserveBlock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unusedPorts.Release() }()
+	if err := f.startNodes(ctx, options, nodes, unusedPorts); err != nil {
 		return err
 	}
 	return action(nodes)
 }
 
-func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluster.Cluster) error {
+func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluster.Cluster, unusedPorts ports.Block) error {
 	if err := f.addNodes(nodes); err != nil {
 		return err
 	}
@@ -138,13 +144,14 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		serveOptions := cluster.ServeOptions{CPUs: options.ListCores(slices.Index(nodes.ListNodes(), node))}
 		switch node.Name {
 		case serverName:
-			serveOptions.Wrapper = getFsyncDelayWrapper(options.FsyncDelay)
+			serveOptions.Wrapper, serveOptions.Flags = getFsyncDelayWrapper(options.FsyncDelay), f.listServerFlags(unusedPorts.GetAddress(0))
 		case linkedServerName:
-			// Neither server advertises its address, because the laptops would then dial it past their proxies.
+			// Neither server advertises its sync address, because the laptops would then dial it past their proxies.
 			serveOptions.CPUs, serveOptions.Peers = options.listLinkedServerCores(len(f.LaptopNames)), []string{nodes.ListNodes()[0].SyncAddress}
+			serveOptions.Flags = f.listServerFlags(unusedPorts.GetAddress(1))
 		}
 		if options.ProfilePrefix != "" {
-			serveOptions.Flags = []string{"--pprof"}
+			serveOptions.Flags = append(serveOptions.Flags, "--pprof")
 		}
 		if err := validateCores(ctx, serveOptions.CPUs); err != nil {
 			return err

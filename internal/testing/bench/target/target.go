@@ -19,8 +19,9 @@ var Specification = reconcile.Specification{
 	Clinic: workload.ClinicOptions{
 		Scale: 10, Backlog: 2_500_000, LaptopBacklog: 50_000, LaptopCount: 30, ScopeCount: 100, Collation: workload.MySQLCollation,
 	},
-	Age:             aging.Options{MemberCount: 3100, EpochCount: 3_750_000},
-	HasLinkedServer: true,
+	Age:              aging.Options{MemberCount: 3100, EpochCount: 3_750_000},
+	HasLinkedServer:  true,
+	HasScopedLaptops: true,
 }
 
 const (

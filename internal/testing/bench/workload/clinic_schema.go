@@ -105,7 +105,7 @@ func (t *clinicTable) addColumn(definition string, hasScopes bool) {
 	var column Column
 	if name, referenced, isReference := strings.Cut(definition, ">"); isReference {
 		column = Column{Name: name, Type: sqlTypes["int"], Kind: kindReference, References: referenced}
-		if hasScopes && name == clinicColumnName && t.isPatientData() {
+		if hasScopes && name == ClinicColumnName && t.isPatientData() {
 			column.Kind = kindScope
 		}
 	} else {

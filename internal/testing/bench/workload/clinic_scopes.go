@@ -1,14 +1,18 @@
 package workload
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 )
 
 const (
-	clinicTableName  = "clinics"
-	clinicColumnName = "clinic_id"
+	clinicTableName = "clinics"
+	// ClinicColumnName is the column of patients that assigns them to scopes.
+	ClinicColumnName = "clinic_id"
+	// ScopeName names the scope of the laptops' clinic.
+	ScopeName = "clinic"
 	// scopeSkewExponent makes the largest of 100 scopes about 3.4 times the average.
 	scopeSkewExponent = 0.4
 	// mobilePatientInterval selects the 2% of patients that have a second clinic. They visit it and move to it in turn.
@@ -27,6 +31,34 @@ type Scope struct {
 	// RowCount counts the base rows of the patients, and MissedOperationCount their operations in ServerStream.
 	RowCount             int `json:"row_count"`
 	MissedOperationCount int `json:"missed_operation_count"`
+}
+
+// HasPatient reports whether the scope holds the patient with key while that patient belongs to clinicID.
+func (s *Scope) HasPatient(key, clinicID string) bool {
+	return clinicID == strconv.Itoa(s.ClinicID) || slices.Contains(s.VisitorKeys, key)
+}
+
+// GetOwnerPosition returns the index of the column that leads to the row's patient, or -1.
+func (t *Table) GetOwnerPosition() int {
+	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Cascades })
+}
+
+// IsShared reports whether the table's rows belong to no patient, and so to every scope.
+func (t *Table) IsShared() bool { return t.Name != patientTableName && t.GetOwnerPosition() < 0 }
+
+// ListScopeStatements returns the calls that define w.Scope, which must not be nil, as ScopeName.
+func (w *Workload) ListScopeStatements() []string {
+	statements := []string{fmt.Sprintf("CALL mesh_set_scope_root('%s', '%s')", patientTableName, ClinicColumnName)}
+	for _, table := range w.Tables {
+		if table.IsShared() {
+			statements = append(statements, fmt.Sprintf("CALL mesh_set_scope_table('%s', 'shared')", table.Name))
+		}
+	}
+	statements = append(statements, fmt.Sprintf("CALL mesh_set_scope('%s', '[%d]')", ScopeName, w.Scope.ClinicID))
+	for _, key := range w.Scope.VisitorKeys {
+		statements = append(statements, fmt.Sprintf("CALL mesh_pin_row('%s', '%s', 'id', '%s')", ScopeName, patientTableName, key))
+	}
+	return statements
 }
 
 // scopeModel divides the patients among clinics. A clinic's index is its ID minus 1.
@@ -118,7 +150,7 @@ func (g *generator) createTransfers() (laptop, server []encodedTransaction) {
 			continue
 		}
 		transfer := g.createOperation(Update, g.patientRows[patient][0])
-		if transfer.Values[clinicColumnName] = strconv.Itoa(destination + 1); clinic == m.homeClinic {
+		if transfer.Values[ClinicColumnName] = strconv.Itoa(destination + 1); clinic == m.homeClinic {
 			if departureCount++; departureCount%2 == 1 {
 				laptop = append(laptop, encodedTransaction{transfer})
 				continue

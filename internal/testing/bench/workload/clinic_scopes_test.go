@@ -19,7 +19,7 @@ type scopeReference struct {
 func (r scopeReference) applyCell(table *Table, key string, cell Cell) {
 	column := table.Columns[cell.Position]
 	if column.Cascades && r.isMember[rowName{column.References, cell.Value}] ||
-		table.Name == patientTableName && column.Name == clinicColumnName && cell.Value == r.clinicID {
+		table.Name == patientTableName && column.Name == ClinicColumnName && cell.Value == r.clinicID {
 		r.isMember[rowName{table.Name, key}] = true
 	}
 }
@@ -43,7 +43,7 @@ func TestLaptopsWriteOnlyTheirScopeAndMissOneClinicsShare(t *testing.T) {
 	}
 	for stream := range source.Streams {
 		for _, operation := range readOperations(t, source, stream) {
-			if operation.Action == Update && operation.Table.Name == patientTableName && operation.Cells[0].Position == operation.Table.GetPosition(clinicColumnName) {
+			if operation.Action == Update && operation.Table.Name == patientTableName && operation.Cells[0].Position == operation.Table.GetPosition(ClinicColumnName) {
 				reference.applyCell(operation.Table, operation.Key, operation.Cells[0])
 				transferCount++
 			}

@@ -1,0 +1,49 @@
+package reconcile
+
+import (
+	"context"
+	"strings"
+
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/testing/bench/oracle"
+	"meshdb/internal/testing/bench/workload"
+)
+
+// serverCacheMiB is the default block cache of a server with --advertise and 16 GiB of memory.
+const serverCacheMiB = "2048"
+
+// joinScopedLaptops defines the workload's scope on server, and enrols laptops in it.
+func joinScopedLaptops(ctx context.Context, server *cluster.Node, laptops []*cluster.Node, source *workload.Workload) error {
+	if _, err := server.RunCommand(ctx, "sql", strings.Join(source.ListScopeStatements(), ";")); err != nil {
+		return err
+	}
+	return joinNodes(ctx, server, laptops, "--scope", workload.ScopeName)
+}
+
+// listServerFlags makes a node count as a server for sealed copies. unusedAddress has no listener, so a laptop cannot bypass its proxy.
+func (f *Fixture) listServerFlags(unusedAddress string) []string {
+	if !f.Specification.HasScopedLaptops {
+		return nil
+	}
+	return []string{"--advertise", unusedAddress, "--cache-mib", serverCacheMiB}
+}
+
+// getScopeName returns "" for a full node.
+func (r *run) getScopeName(node *cluster.Node) string {
+	if r.fixture.Specification.HasScopedLaptops && node != r.server && node != r.linkedServer {
+		return workload.ScopeName
+	}
+	return ""
+}
+
+func (r *run) getExpectation(node *cluster.Node) *oracle.Expectation {
+	if r.getScopeName(node) != "" {
+		return r.expectation.SelectScope()
+	}
+	return r.expectation
+}
+
+// isEditableOnLaptop reports whether a laptop wrote the row of target, and still holds it after its return.
+func (r *run) isEditableOnLaptop(target *editTarget) bool {
+	return target.row.IsWrittenByLaptop && (target.row.IsInScope || !r.fixture.Specification.HasScopedLaptops)
+}
