@@ -1,9 +1,11 @@
 package backend
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/schema"
 )
@@ -51,4 +53,10 @@ func DropObject(ctx *sql.Context, databaseName string, kind schema.ObjectKind, n
 		return err
 	}
 	return found.dropObject(ctx, kind, name, errMissing)
+}
+
+// FindTable returns the stored or temporary table that a name means, or nil if it cannot be resolved.
+func FindTable(ctx *sql.Context, name sqlparser.TableName) *schema.Table {
+	table, _, _ := findTableDefinition(ctx, cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), name.Name.String()) // the plan builder reports the error
+	return table
 }

@@ -68,11 +68,7 @@ func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparse
 	ctx.ClearWarnings()
 	var renames []*sqlparser.DDL
 	for pending := slices.Clone(alteration.Statements); len(pending) > 0; {
-		database, err := backend.FindDatabaseDefinition(ctx, cmp.Or(alteration.Table.DbQualifier.String(), ctx.GetCurrentDatabase()))
-		if err != nil {
-			return err
-		}
-		table, index := database.GetTable(alteration.Table.Name.String()), 0
+		table, index := backend.FindTable(ctx, alteration.Table), 0
 		if table != nil {
 			index = findNextClause(pending, table)
 		}

@@ -20,7 +20,7 @@ func replaceSynonyms(query string, options sqlparser.ParserOptions) string {
 	// A rule returns the index after the tokens that it has examined, which keeps each pass linear.
 	for _, applyRule := range []func(index int) (end int){
 		e.quoteExtendedName, e.expandCharset, e.removeModifier, e.removeIndexType, e.removeIndexHint, e.splitAddedColumns,
-		e.orderFieldOptions, e.addDeleteTarget, e.replaceDo,
+		e.orderFieldOptions, e.addDeleteTarget, e.encloseCreatedQuery, e.replaceDo,
 	} {
 		for index := 0; index < len(e.tokens); {
 			index = max(index+1, applyRule(index))
@@ -132,6 +132,18 @@ func (e *tokenEditor) addDeleteTarget(index int) (end int) {
 		}
 	}
 	return index
+}
+
+// encloseCreatedQuery makes a derived table of the query of CREATE TABLE ... AS WITH.
+func (e *tokenEditor) encloseCreatedQuery(index int) (end int) {
+	if e.skipSequence(index, "create table", "create temporary table") == index {
+		return index
+	}
+	end = e.findToken(index, ";")
+	if start := e.findToken(index, "as", "select", ";"); e.skipSequence(start, "as with") > start {
+		e.encloseTokens(start+1, end, "SELECT * FROM (", ") AS created_rows")
+	}
+	return end
 }
 
 // discardedVariable receives the values of DO.

@@ -49,3 +49,7 @@ INSERT INTO visits VALUES (1, 1, 9, '[1, 5]');
 SELECT p.family FROM visits v, JSON_TABLE(v.ids, '$[*]' COLUMNS (id INT PATH '$')) j JOIN patients p ON p.id = j.id;
 SELECT j.id, p.id, q.id FROM patients q, visits v, JSON_TABLE(v.ids, '$[*]' COLUMNS (id INT PATH '$')) j LEFT JOIN patients p ON p.id = j.id;
 SELECT p.id FROM visits v, patients p JOIN JSON_TABLE(v.ids, '$[*]' COLUMNS (id INT PATH '$')) j ON p.id = j.id;
+CREATE TEMPORARY TABLE selection AS WITH RECURSIVE w (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM w WHERE id < 3) SELECT id FROM w;
+ALTER TABLE selection ADD COLUMN IF NOT EXISTS id INT, ADD COLUMN IF NOT EXISTS note TEXT;
+DELETE FROM selection WHERE id = 2;
+SELECT selection.*, patients.id FROM selection, patients;

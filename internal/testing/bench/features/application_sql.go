@@ -32,12 +32,12 @@ func (s *suite) measureApplicationSQL() error {
 			func() error { return comparePairs(query, actual, expected) })
 	}
 	return runSteps(
-		s.execute(s.server, "CREATE TABLE letters (id INT PRIMARY KEY, body TEXT, copies INT, FULLTEXT (body)) COLLATE=utf8mb4_0900_ai_ci",
+		s.execute(s.server, "CREATE TABLE loaded_letters (id INT PRIMARY KEY, body TEXT, copies INT, FULLTEXT (body)) COLLATE=utf8mb4_0900_ai_ci",
 			"CREATE FUNCTION double_number(n INT) RETURNS INT DETERMINISTIC RETURN 2 * n",
-			"CREATE VIEW numbered_letters AS SELECT * FROM letters WHERE id >= 0 WITH CHECK OPTION"),
-		measureStep("load_data", s.execute(s.server, "LOAD DATA LOCAL INFILE 'Reader::letters' INTO TABLE letters (id, body)"),
-			s.checkPairs("SELECT id, 2 * id FROM letters", doubled)),
-		measureQuery("fulltext_search", "SELECT id, 1 FROM letters WHERE MATCH (body) AGAINST ('+topic0' IN BOOLEAN MODE)", matches),
-		measureQuery("function_calls", "SELECT id, double_number(id) FROM letters", doubled),
-		measureStep("view_update", s.execute(s.server, "UPDATE numbered_letters SET copies = 2 * id"), s.checkPairs("SELECT id, copies FROM letters", doubled)))
+			"CREATE VIEW numbered_letters AS SELECT * FROM loaded_letters WHERE id >= 0 WITH CHECK OPTION"),
+		measureStep("load_data", s.execute(s.server, "LOAD DATA LOCAL INFILE 'Reader::letters' INTO TABLE loaded_letters (id, body)"),
+			s.checkPairs("SELECT id, 2 * id FROM loaded_letters", doubled)),
+		measureQuery("fulltext_search", "SELECT id, 1 FROM loaded_letters WHERE MATCH (body) AGAINST ('+topic0' IN BOOLEAN MODE)", matches),
+		measureQuery("function_calls", "SELECT id, double_number(id) FROM loaded_letters", doubled),
+		measureStep("view_update", s.execute(s.server, "UPDATE numbered_letters SET copies = 2 * id"), s.checkPairs("SELECT id, copies FROM loaded_letters", doubled)))
 }
