@@ -28,7 +28,9 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	}
 	isNamed := r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
 	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
-	if row.selectDraft().Restore(&deleted.Tombstone, showsEdits) != nil {
+	if err := row.selectDraft().Restore(&deleted.Tombstone, showsEdits); err != nil && deleted.Tombstone.IsComplete {
+		return nil, row.refuse("lacks values that a resolution has discarded; revert that resolution, or see meshdb history and insert the row again")
+	} else if err != nil {
 		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)

@@ -150,7 +150,7 @@ func (r *Restoration) addParentRow(key *schema.ForeignKey, id merge.RowID) error
 	case row.IsSuppressed:
 		r.restored[rowID{key.Parent.ID, id}] = nil
 		return r.visitor.RestoreSuppressedRow(key.Parent, id)
-	case row.IsDeleted() && timeline.GetRowTombstone(key.Parent, id.Generation).IsAmbiguous:
+	case row.IsVacated(), row.IsDeleted() && timeline.GetRowTombstone(key.Parent, id.Generation).IsAmbiguous:
 		return r.visitor.ReportMissingParent(key)
 	}
 	r.addRow(key.Parent, id, true)

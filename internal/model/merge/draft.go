@@ -192,6 +192,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 
 // appendContent appends bytes that are equal for two versions of a register if either can stand for both.
 func (v *Version) appendContent(buffer []byte) []byte {
+	buffer = commit.AppendMarks(buffer, v.getMarks().SelectSubject(tagSubject))
 	return append(causal.AppendDot(binary.AppendUvarint(buffer, uint64(v.Generation)), v.GetOrigin()), v.Value...)
 }
 
