@@ -52,6 +52,11 @@ func (r *resolution) separate(open *openConflict, row *draftRow) error {
 	} else if err := r.checkKeyIsFree(separated); err != nil {
 		return err
 	}
+	return r.finishSeparation(row, separated, tag)
+}
+
+// finishSeparation gives separated the children of the insert of row with tag, and puts its key in the result.
+func (r *resolution) finishSeparation(row, separated *draftRow, tag merge.Tag) error {
 	name, err := history.NameRow(row.table, separated.record.BirthKey, separated.selectDraft().GetRow())
 	r.separatedKey = name.Key
 	return cmp.Or(err, r.redirectChildren(row, separated, &tag))
@@ -226,7 +231,7 @@ func (r *resolution) moveLateWrites(row *draftRow, tag merge.Tag) error {
 		row.selectDraft().RemoveInsert(tag, moved)
 		separated.selectDraft().ReceiveStrays(moved, records)
 	}
-	return r.redirectChildren(row, separated, &tag)
+	return r.finishSeparation(row, separated, tag)
 }
 
 // redirectChildren gives target the children of source whose authors saw only its insert with tag, or all if tag is nil.

@@ -76,7 +76,14 @@ func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error)
 	r.children[key] = found
 	err := r.scanDeletedRows(key.Child,
 		func(last *merge.Row, tombstone *merge.Tombstone) error {
-			return found.addDeletedChild(key, last, tombstone)
+			err := found.addDeletedChild(key, last, tombstone)
+			for _, insert := range last.ListInserts() { // each can have had another parent
+				if own := last.SelectTag(insert.GetInsertTag()); len(last.GetTags()) > 1 {
+					slices.Reverse(own.Versions)
+					err = cmp.Or(err, found.addDeletedChild(key, last.WithLastValues(own.Versions), tombstone))
+				}
+			}
+			return err
 		},
 		func(timeline *merge.Timeline) error { return r.addKeyReuses(key, timeline, found) })
 	if err != nil || !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !key.Child.Columns[position].NotNull }) {

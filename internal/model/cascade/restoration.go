@@ -250,6 +250,9 @@ func (r *Restoration) visitChild(key *schema.ForeignKey, child removedChild, cau
 	}
 	r.steps = append(r.steps, func() error {
 		isDisplaced, err := r.isDisplaced(table, child.id)
+		if err == nil && !isDisplaced && table == key.Child {
+			isDisplaced, err = r.hasEditForOtherParent(key, child.id, parent)
+		}
 		if isCertain && !isDisplaced {
 			r.undoneCauses[id] = append(r.undoneCauses[id], cause)
 		}
@@ -258,6 +261,19 @@ func (r *Restoration) visitChild(key *schema.ForeignKey, child removedChild, cau
 		}
 		return err
 	})
+}
+
+// hasEditForOtherParent reports whether a surviving edit of child refers to the value of parent, and means another row. No update conflict
+// could hold that edit, so the child stays in its delete conflict.
+func (r *Restoration) hasEditForOtherParent(key *schema.ForeignKey, child merge.RowID, parent *removedParent) (bool, error) {
+	row, err := r.loadRow(key.Child, child)
+	if row == nil || len(row.Record.Versions) == len(row.Record.GetPresence()) {
+		return false, err
+	}
+	edited, reference := row.Preview(true), EncodeReferenced(key, parent.Values)
+	values, err := new(merge.Projection).GetValues(key.Child, edited.BirthKey, edited)
+	return reference != "" && EncodeReference(key, values) == reference &&
+		!edited.GetReferenceMarks(key.Child, key.ChildIndex, edited.BirthKey).AcceptsParent(key, []byte(reference), parent.identities), err
 }
 
 func (r *Restoration) undoDeletions(table *schema.Table, id merge.RowID) error {

@@ -27,11 +27,15 @@ func (m *marker) adoptSeenChildren() error {
 		if !key.RefersToUniqueKey() || !mayPassValue && !mayDeleteDuplicate {
 			continue
 		}
-		err := m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
+		shownParents, err := m.selectShownParents(reference, change.removed)
+		if err != nil {
+			return err
+		}
+		err = m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
 			// A child that was written for yet another row stays in its conflict.
 			_, err := m.adoptChild(reference, child, func(marks merge.ReferenceMarks, parents []parent) bool {
 				wasOrphan := len(change.removed) == 0 && len(parents) == len(change.added)
-				return wasOrphan || reference.acceptsAny(marks, change.removed...)
+				return wasOrphan || reference.acceptsAny(marks, shownParents...)
 			})
 			return err
 		})
@@ -40,6 +44,22 @@ func (m *marker) adoptSeenChildren() error {
 		}
 	}
 	return nil
+}
+
+// selectShownParents returns parents, which had reference before the commit, without the hidden duplicates.
+func (m *marker) selectShownParents(reference referencedValue, parents []parent) (shown []parent, _ error) {
+	table := reference.key.Parent
+	err := m.Snapshot.FindRowIDs(table, reference.key.ParentIndex, []byte(reference.encoded), func(id merge.RowID) error {
+		record, err := m.Snapshot.CopyRecord(table.ID, []byte(id.Key))
+		if err != nil {
+			return err
+		}
+		if holder := newParent(record.SelectRow(id.Generation)); slices.Contains(listIdentities(parents), holder.identity) {
+			shown = append(shown, holder)
+		}
+		return nil
+	})
+	return shown, err
 }
 
 // adoptChild makes child accept the parents of reference, if the commit leaves it with that reference and without a mark for any of them,

@@ -166,7 +166,7 @@ func (p *Planner) writePresenceVersion(version Version) {
 		version = p.repeatMoveRecord(version).WithFlag(FlagRepeated, p.before.IsShown() && slices.ContainsFunc(p.row.GetPresence(), func(other Version) bool {
 			return other.isKeyWrite() && !other.isDrafted()
 		}))
-	case version.HasFlag(FlagRepeated):
+	case version.HasFlag(FlagRepeated) && (p.row.IsDeleted() || p.stamp.Kind == commit.KindMerge):
 		return // see Draft.repeatState
 	}
 	if !slices.ContainsFunc(p.row.GetPresence(), func(other Version) bool {

@@ -125,7 +125,10 @@ func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 
 // hadLostToPrior reports whether version would be hidden by prior without the reverted write, although it equals that write.
 func (p *Planner) hadLostToPrior(column *schema.Column, version, prior *Version) bool {
-	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 && p.isExpected(&p.before.GetRegister(column.ID)[0]) &&
+	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 &&
+		slices.ContainsFunc(p.before.GetRegister(column.ID), func(other Version) bool {
+			return p.isExpected(&other) && HaveSameValue(column, other.Value, version.Value)
+		}) &&
 		(p.hasEqualLosers || version.Clock <= prior.Clock || p.getRelation(version) == relationKnown)
 }
 

@@ -29,7 +29,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 		edits, last := slices.Clone(d.row.getCurrentRegister(column)), tombstone.Last.GetRegister(column.ID)
 		if column == keyRegister {
 			last = lastKey
-		} else if len(last) == 0 && len(edits) > 0 && !isInserted && (!showsEdits || tombstone.IsComplete && !d.isShownEdit(column, &edits[0])) {
+		} else if len(last) == 0 && len(edits) > 0 && column.IsAdded && !isInserted && (!showsEdits || tombstone.IsComplete && !d.isShownEdit(column, &edits[0])) {
 			last = []Version{{Value: column.WrittenFill}}
 		}
 		if showsEdits {
@@ -46,7 +46,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	d.alignGroupWrites()
 	d.rewriteExcused()
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], slices.Concat(tombstone.writers, tombstone.Causes)...)
-	d.AcceptParents(tombstone.accepted...)
+	d.AcceptParents(tombstone.accepted.OverrideMarks(d.stored.listAcceptedParents())...)
 	d.markDiscardedInserts(tombstone)
 	d.shareSoleValues()
 	if showsEdits {

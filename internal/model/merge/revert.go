@@ -42,6 +42,12 @@ func (e *rowEffect) showsRow() bool {
 		(e.Superseded.findLiveVersion() == nil || len(e.Effect.Superseded.ListDeletionsOf(e.Written.GetGeneration())) > 0)
 }
 
+// onlyRepeatsRow reports whether the row for which showsRow is true was live already, or stayed in a conflict; see Draft.UndoDeletions.
+func (e *rowEffect) onlyRepeatsRow() bool {
+	live := e.Written.findLiveVersion()
+	return live.HasFlag(FlagRepeated) || live.Priority == commit.Pending && e.Kind == commit.KindResolution
+}
+
 // Revert adds a step that undoes target. Several targets are reverted newest first.
 func (p *Planner) Revert(target *RevertTarget) error {
 	p.beginStep()
@@ -226,7 +232,7 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 	case index < 0:
 		// The revert of a key update writes the birth key under the origin of the insert.
 		return version.Column == commit.KeyColumn && version.Priority != commit.Direct && live != nil && version.Origin == live.GetOrigin()
-	case version.Priority == commit.Direct:
+	case version.Priority == commit.Direct, version.Kind == commit.KindResolution && version.isKeyWrite() && p.before.IsShown(): // a kept duplicate is pending
 		return version.Kind == target.Kind && version.Kind != commit.KindResolution && target.wroteFirst(&written[index]) &&
 			p.hasGroupOf(version, target, written[index].GetID())
 	case version.IsAffirmation():
@@ -235,7 +241,7 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 		return false // a revert and a restore return a row independently
 	case !p.hasGroupOf(version, target, written[index].GetID()):
 		return false
-	case target.showsRow() && (live.Priority != commit.Pending || version.Priority == commit.Pending || target.Kind != commit.KindResolution): // see Draft.UndoDeletions
+	case target.showsRow() && (version.Priority == commit.Pending || !target.onlyRepeatsRow()):
 		return true
 	}
 	if editor, isDemoted := p.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {
@@ -244,8 +250,11 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 		return true
 	}
 	// Of a value that target only put back, a copy stands for it if it had the same effect: both undid one commit, or it undid a later edit.
-	return version.isDrafted() || version.Priority == commit.Derived && written[index].Priority != commit.Pending &&
-		len(target.Superseded.GetRegister(version.Column)) > 0
+	wasEffective, hasReplaced := written[index].Priority != commit.Pending, len(target.Superseded.GetRegister(version.Column)) > 0
+	if version.isDrafted() {
+		return wasEffective || hasReplaced || version.Priority == commit.Pending
+	}
+	return version.Priority == commit.Derived && wasEffective && hasReplaced
 }
 
 // hasGroupOf reports whether the write of version has, in each column of its group, the value of the write id of target.

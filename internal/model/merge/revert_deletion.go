@@ -130,7 +130,9 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 		if deletion.Kind == commit.KindResolution && deletion.Origin.IsZero() && !isReverted(deletion) && p.getTimeline().findRecord(deletion.Dot) == nil {
 			return ErrContentCollected
 		}
-		if others := slices.DeleteFunc(slices.Clone(originals), isReverted); len(others) < len(originals) {
+		// A resolution confirms only the deletions before it, and not one that target has put in effect again.
+		isEarlierDecision := deletion.Kind == commit.KindResolution && deletion.Origin.IsZero() && deletion.Clock < target.Clock && !isReverted(deletion)
+		if others := slices.DeleteFunc(slices.Clone(originals), isReverted); len(others) < len(originals) && !isEarlierDecision {
 			undone = append(undone, others...)
 		} else {
 			remaining = append(remaining, deletion)
@@ -138,7 +140,7 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 	}
 	isWhole := p.hasValues(&target.Superseded) && (hasRemovedRow || p.row.findLiveVersion() != nil)
 	if isWhole || len(remaining)+len(undone) > 0 {
-		p.ReleaseRow(func(deletion *Version) bool { return slices.ContainsFunc(p.unfoldDeletion(*deletion), isReverted) })
+		p.ReleaseRow(func(deletion *Version) bool { return findWrite(remaining, deletion.GetID()) < 0 })
 		p.supersede(func(version *Version) bool {
 			return !isColumn(version.Column) && version.IsDeletion() && version.Priority == commit.Pending && hasOrigin(made, version.getFirstWriter())
 		})

@@ -28,15 +28,17 @@ func (p *Planner) findChangedParent(target *rowEffect) *schema.ForeignKey {
 
 // isDeletedFromNewParent reports whether every deletion of the selected row removed it from the parent that target gave it.
 func (p *Planner) isDeletedFromNewParent(target *rowEffect) bool {
-	parent := p.findParentInKey(target.changedParent, &target.Written.GetRegister(commit.KeyColumn)[0])
+	written := &target.Written.GetRegister(commit.KeyColumn)[0]
+	parent := p.findParentInKey(target.changedParent, written)
 	return p.row.IsDeleted() && !slices.ContainsFunc(p.listOriginalDeletions(), func(deletion Version) bool {
-		return deletion.isDrafted() || !p.isOfSelectedRow(deletion) || p.findParentInKey(target.changedParent, &deletion) != parent
+		return deletion.isDrafted() || written.Priority == commit.Pending && deletion.Clock < target.Clock || !p.isOfSelectedRow(deletion) || p.findParentInKey(target.changedParent, &deletion) != parent
 	})
 }
 
 // followsNewParent reports whether version differs from the key that target wrote only because its parent has got another key.
+// A merge is pending if its branch had not seen that key.
 func (p *Planner) followsNewParent(version *Version, target *rowEffect) bool {
-	if version.Column != commit.KeyColumn || target.changedParent == nil {
+	if version.Column != commit.KeyColumn || target.changedParent == nil || version.Kind == commit.KindMerge && version.Priority == commit.Pending {
 		return false
 	}
 	key, written := target.changedParent, &target.Written.GetRegister(commit.KeyColumn)[0]

@@ -33,7 +33,7 @@ type Tombstone struct {
 	generation        uint32
 	// inserts holds the live presence versions, current or removed by the deletions, one for each origin.
 	inserts []Version
-	// accepted holds the parents that the row had accepted.
+	// accepted holds the parents that the row had accepted, as the authors of its deletions saw it.
 	accepted ReferenceMarks
 	// writers lists the commits that wrote or repeated a deletion of the row.
 	writers []causal.Dot
@@ -59,7 +59,7 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 			tombstone.inserts = append(tombstone.inserts, version)
 		}
 	}
-	tombstone.accepted = listAcceptedParents(removed.GetPresence()).OverrideMarks(row.listAcceptedParents())
+	tombstone.accepted = listAcceptedParents(removed.GetPresence())
 	tombstone.setLastValues(table, &removed, len(tombstone.inserts) > 1 || row.hasSeparationMarker())
 	for _, insert := range discarded.GetPresence() {
 		if insert.isKeyWrite() && !tombstone.hasInsert(insert.GetOrigin()) && tombstone.differsFrom(&discarded, insert.GetOrigin()) {
