@@ -46,7 +46,7 @@ var (
 		&ExpiredCommits{[]causal.Dot{exampleTip.Dot}},
 		&ScopeBase{Scope: "east", Heads: []causal.Dot{exampleTip.Dot}, CommitCount: 3, Digest: causal.Hash{1}, Cursor: scope.Cursor{Run: 1, Sequence: 2}, HasSealedCopies: true},
 		&ScopeStatus{[]causal.Dot{exampleTip.Dot}, "fault", true},
-		&ScopeRequest{1, ScopeQuery{[]byte("query"), 2, 3}, []causal.Dot{exampleTip.Dot}, true, ResumePoint{4, 5}},
+		&ScopeRequest{1, ScopeQuery{[]byte("query"), 2, 3}, []causal.Dot{exampleTip.Dot}, true, true, ResumePoint{4, 5}},
 		&Call{1, "procedure", []byte("argument")},
 		&CallResult{1, []byte("result"), "error"},
 	}

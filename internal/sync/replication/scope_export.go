@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,10 +20,12 @@ const (
 
 // scopeSource reads the chunks of a ScopeRequest.
 type scopeSource struct {
-	request *ScopeRequest
-	// searched is the state of the machine at the last search that found no change.
-	searched              [2]uint64
-	isOpening, isReleased bool
+	request        *ScopeRequest
+	minCommitCount uint64
+	// The counts are those of the machine at the last search for changes. dueAt is when the next became due, or zero.
+	searchedCommitCount, searchedConfirmationCount uint64
+	dueAt                                          time.Duration
+	isOpening, isReleased                          bool
 
 	export      ScopeExport
 	awaited     *causal.CommitSet
@@ -36,7 +39,11 @@ type scopeSource struct {
 }
 
 func (r *responder) receiveScopeRequest(received *ScopeRequest) error {
-	return r.addResponse(received.ID, math.MaxUint64, received.Resume, &scopeSource{request: received})
+	source := &scopeSource{request: received, minCommitCount: 1}
+	if !received.IsFollowUp {
+		source.minCommitCount = r.link.machine.graph.GetPaths().CountCommits()
+	}
+	return r.addResponse(received.ID, math.MaxUint64, received.Resume, source)
 }
 
 func (s *scopeSource) prepare(link *Link) bool {
@@ -70,11 +77,19 @@ func (s *scopeSource) isOpeningDue(link *Link) bool {
 		return true
 	}
 	// A confirmation can let the peer drop its sealed copies.
-	current := [2]uint64{m.localPaths.CountCommits(), m.finishedConfirmationCount}
-	if current == s.searched || !m.isDue(exchange.nextExportAt) {
+	if m.localPaths.CountCommits() == s.searchedCommitCount && m.finishedConfirmationCount == s.searchedConfirmationCount || !m.isDue(exchange.nextExportAt) {
 		return false
 	}
-	s.searched, exchange.nextExportAt = current, m.now+downloadInterval
+	// The uploads of returning laptops go first. Each would otherwise cause another large download.
+	isMergingBulk := m.applying != nil && m.applying.size.itemBytes >= minBulkApplyBytes
+	if s.dueAt = cmp.Or(s.dueAt, m.now); isMergingBulk && !m.isDue(s.dueAt+maxBatchDelay) {
+		return false
+	}
+	if s.searchedCommitCount > 0 {
+		s.minCommitCount = m.localPaths.CountCommits()
+	}
+	s.searchedCommitCount, s.searchedConfirmationCount = m.localPaths.CountCommits(), m.finishedConfirmationCount
+	s.dueAt, exchange.nextExportAt = 0, m.now+downloadInterval
 	return true
 }
 
@@ -82,7 +97,7 @@ func (s *scopeSource) openExport(link *Link) {
 	m := link.machine
 	options := ScopeExportOptions{
 		Member: link.options.Member, Query: s.request.ScopeQuery, NeedsChanges: s.request.WaitsForChanges,
-		Held: link.peerSet.common.ListCommonTips(link.peerSet.common),
+		MinCommitCount: s.minCommitCount, Held: link.peerSet.common.ListCommonTips(link.peerSet.common),
 	}
 	var export ScopeExport
 	var err error

@@ -58,6 +58,7 @@ func (m *Machine) startScopeImport(link *Link, waitsForChanges bool) {
 		request := &ScopeRequest{ID: m.lastRequestID, ScopeQuery: query, WaitsForChanges: waitsForChanges, Resume: link.receiver.getResumePoint(&started.assembly)}
 		if waitsForUpload {
 			request.After = m.listTailDots()
+			request.IsFollowUp = len(request.After) > 0 && s.hasDownloaded && s.downloadedRound == started.round
 		}
 		link.send(request)
 	})
@@ -175,7 +176,7 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 	if !m.scopes.isScoped || result.TransferID == i.stagedID {
 		return
 	}
-	s.hasDownloaded = true
+	s.hasDownloaded, s.downloadedRound = true, i.round
 	if !s.isClient() && s.requestedRound == 0 {
 		s.nextImportAt = m.now + laptopCopyInterval
 	} else if s.isClient() && !slices.ContainsFunc(s.roundTail, m.isInTail) {

@@ -53,8 +53,8 @@ type scopeExchange struct {
 	hasDownloaded, mustUploadFirst bool
 	downloadedHeads                []causal.Dot
 	// A round ends with a download that was requested after its start, and that has roundTail.
-	requestedRound, finishedRound uint64
-	roundTail                     []causal.Dot
+	requestedRound, downloadedRound, finishedRound uint64
+	roundTail                                      []causal.Dot
 
 	// deferral is the last ScopeResult.Deferral, after which the next import waits until nextImportAt.
 	deferral                 error

@@ -52,7 +52,9 @@ type ScopeRequest struct {
 	After []causal.Dot
 	// WaitsForChanges delays it until it would change what the sender holds.
 	WaitsForChanges bool
-	Resume          ResumePoint
+	// IsFollowUp means that the sender has just downloaded, and needs nothing newer than After.
+	IsFollowUp bool
+	Resume     ResumePoint
 }
 
 // Call asks the peer's driver to run a procedure, and to answer with a CallResult.
@@ -97,6 +99,7 @@ func (m *ScopeRequest) code(c *coder) {
 	c.codeNumber(&m.StagedBytes)
 	codeList(c, &m.After, c.codeDot)
 	c.codeFlag(&m.WaitsForChanges)
+	c.codeFlag(&m.IsFollowUp)
 	c.codeResumePoint(&m.Resume)
 }
 

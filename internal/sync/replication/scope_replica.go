@@ -34,6 +34,8 @@ type ScopeExportOptions struct {
 	Query  ScopeQuery
 	// Held is the commits that the member has announced and this node holds. It can be newer than Query.
 	Held causal.Vector
+	// MinCommitCount is the size of the oldest commit set of this node that answers the request.
+	MinCommitCount uint64
 	// NeedsChanges makes the export nil unless it changes what the member holds.
 	NeedsChanges bool
 }

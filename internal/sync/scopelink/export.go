@@ -133,6 +133,7 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 			q.rows.TailTips = append(q.rows.TailTips, tip)
 		}
 	}
+	q.rows.MinCommitCount = options.MinCommitCount
 	if e.download, err = r.exportRows(ctx, options.Member, scopeName, q.rows); err != nil {
 		return err
 	}

@@ -274,3 +274,33 @@ func TestRowFormKeepsTheVersionsThatAScopeMayNotRead(t *testing.T) {
 	fleet.joinNode("laptop", 1).syncWith(servers[1], localPath)
 	storetest.RequireConverged(servers[0].Node, servers[1].Node)
 }
+
+func TestLaptopsThatReturnTogetherShareADownload(t *testing.T) {
+	t.Parallel()
+	for _, isOneShot := range []bool{false, true} {
+		fleet, servers := newTestFleet(t, 2)
+		var laptops []*testNode
+		for index := range 3 {
+			laptops = append(laptops, fleet.joinNode(fmt.Sprint("laptop", index), 1))
+		}
+		servers[0].insertPatients(1, 5000, 8)
+		var ends []*replicationtest.End
+		for _, laptop := range laptops[1:] {
+			laptop.insertPatients(1, 10, 8)
+			laptop.insertPatients(2, 1, 8)
+			ends = append(ends, laptop.connect(servers[0], localPath, isOneShot))
+		}
+		fleet.Run(time.Second)
+		// The shared view lacks this commit, so it does not answer a later request.
+		servers[0].insertPatients(1, 1, 8)
+		laptops[0].syncWith(servers[0], localPath)
+		laptops[0].requireScopeOf(servers[0])
+		for index, laptop := range laptops[1:] {
+			if fleet.Run(time.Minute); isOneShot {
+				fleet.requireCompletion(ends[index])
+				laptop.syncWith(servers[0], localPath)
+			}
+			laptop.requireScopeOf(servers[0])
+		}
+	}
+}

@@ -22,6 +22,7 @@ var ErrBaseMissing = errors.New("this node lacks commits that the scoped node al
 type Exporter struct {
 	store   *store.Store
 	indexer *scoping.Indexer // nil on a scoped node
+	shared  sharedDeltas
 }
 
 // OpenExporter returns the only exporter of source, which must be closed before that.
@@ -29,11 +30,12 @@ func OpenExporter(source *store.Store, getDefinitions func() (*scope.Definitions
 	if source.GetOptions().IsScoped {
 		return &Exporter{store: source}
 	}
-	return &Exporter{source, scoping.OpenIndexer(source, getDefinitions)}
+	return &Exporter{store: source, indexer: scoping.OpenIndexer(source, getDefinitions)}
 }
 
 // Close ends the exporter's background work.
 func (e *Exporter) Close() {
+	e.shared.removeDeltas(func(*sharedDelta) bool { return true })
 	if e.indexer != nil {
 		e.indexer.Close()
 	}
@@ -54,6 +56,7 @@ type Download struct {
 	known *causal.CommitSet
 	// coversTail is true if known has a commit of the receiver's tail.
 	coversTail bool
+	shared     *sharedDelta // nil unless other downloads can have the same keys
 }
 
 // Export returns the download of the named scope for request. That of a scoped store is a whole copy of its base.
@@ -77,27 +80,26 @@ func (e *Exporter) Export(ctx context.Context, scopeName string, request Request
 }
 
 func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request Request) (*Download, error) {
-	graph, cursor := e.store.GetGraph(), request.Base.Cursor
+	graph := e.store.GetGraph()
 	for _, head := range request.Base.Heads {
 		if !graph.Covers(head) {
 			return nil, fmt.Errorf("%w, such as %s", ErrBaseMissing, head)
 		}
 	}
-	if request.NeedsWholeCopy {
-		cursor = scope.Cursor{}
-	}
-	delta, err := e.indexer.ListChanges(ctx, scopeName, cursor)
+	held := graph.Expand(slices.Concat(request.Base.Vector, request.TailTips))
+	delta, shared, err := e.selectDelta(ctx, scopeName, request, held)
 	if err != nil {
 		return nil, err
 	}
-	d := &Download{view: delta.View, newSelector: func() recordSelector { return newMemberSelector(delta.Membership) }}
-	held := graph.Expand(slices.Concat(request.Base.Vector, request.TailTips))
-	for _, change := range delta.Changes {
-		if len(change.Writers) > 0 && !slices.ContainsFunc(change.Writers, func(writer causal.Dot) bool { return !held.Covers(writer) }) {
-			d.header.omittedChecksum += change.Fingerprint
-		} else {
-			d.keys = append(d.keys, change)
-		}
+	d := &Download{view: delta.View, keys: delta.Changes, shared: shared, newSelector: func() recordSelector { return newMemberSelector(delta.Membership) }}
+	if shared == nil {
+		d.keys = slices.DeleteFunc(d.keys, func(change scoping.Change) bool {
+			isOmitted := isComputedBy(held, change)
+			if isOmitted {
+				d.header.omittedChecksum += change.Fingerprint
+			}
+			return isOmitted
+		})
 	}
 	// The graph of a scoped node keeps the nodes that it has, whatever they write later.
 	isHeld := map[string]bool{request.Member: true}
@@ -193,4 +195,9 @@ func (d *Download) Close() {
 		d.view.Release()
 		d.view = nil
 	}
+}
+
+// isComputedBy reports whether a node with the commits in held has the changed record already.
+func isComputedBy(held causal.Coverer, change scoping.Change) bool {
+	return len(change.Writers) > 0 && !slices.ContainsFunc(change.Writers, func(writer causal.Dot) bool { return !held.Covers(writer) })
 }

@@ -35,20 +35,26 @@ func (d *Download) Write(ctx context.Context, target io.Writer) error {
 	if err := writer.writeFrame(d.header.encode()); err != nil {
 		return err
 	}
-	var parts [][]scoping.Change
-	for start, end := 0, 1; start < len(d.keys); end++ {
-		if end == len(d.keys) || d.keys[end].Table != d.keys[start].Table || end-start == maxFrameKeyCount {
-			parts, start = append(parts, d.keys[start:end]), end
+	bounds := []int{0} // of the parts that the workers take
+	for end := 1; end <= len(d.keys); end++ {
+		if start := bounds[len(bounds)-1]; end == len(d.keys) || d.keys[end].Table != d.keys[start].Table || end-start == maxFrameKeyCount {
+			bounds = append(bounds, end)
 		}
 	}
-	order := concurrent.NewSequence(len(parts))
-	err := concurrent.Pool{Context: ctx, Size: d.view.Store.GetOptions().WorkerCount}.Run(len(parts), func(index int) error {
-		selectRecord := d.newSelector()
-		frame, keyCount, err := d.encodeRecordFrame(selectRecord, parts[index])
+	order := concurrent.NewSequence(len(bounds) - 1)
+	err := concurrent.Pool{Context: ctx, Size: d.view.Store.GetOptions().WorkerCount}.Run(len(bounds)-1, func(index int) error {
+		selectRecord, start, end := d.newSelector(), bounds[index], bounds[index+1]
+		getFrame := func() (encodedFrame, error) {
+			return d.shared.getFrame(d.header.base.Vector, start, func() (frame encodedFrame, err error) {
+				frame.payload, frame.keyCount, err = d.encodeRecordFrame(selectRecord, d.keys[start:end])
+				return frame, err
+			})
+		}
+		frame, err := getFrame()
 		return order.Run(ctx, index, func() error {
-			for keys := parts[index]; err == nil; frame, keyCount, err = d.encodeRecordFrame(selectRecord, keys) {
-				concurrent.RunWithoutCore(func() { err = cmp.Or(writer.writeFrame(frame), ctx.Err()) })
-				if keys = keys[keyCount:]; len(keys) == 0 || err != nil {
+			for ; err == nil; frame, err = getFrame() {
+				concurrent.RunWithoutCore(func() { err = cmp.Or(writer.writeFrame(frame.payload), ctx.Err()) })
+				if start += frame.keyCount; start == end || err != nil {
 					break
 				}
 			}

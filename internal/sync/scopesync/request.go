@@ -45,9 +45,11 @@ type Request struct {
 	// Base is the zero value before the first download.
 	Base store.ScopeState
 	// TailTips has the last commit of each epoch of the tail.
-	TailTips     []causal.Dot
-	schemaDigest uint64
-	settings     settingDigests
+	TailTips []causal.Dot
+	// MinCommitCount, unless zero, accepts a recent view with that many commits in place of the latest. The server sets it, and it is not encoded.
+	MinCommitCount uint64
+	schemaDigest   uint64
+	settings       settingDigests
 }
 
 // NewRequest returns the request of a scoped store.
