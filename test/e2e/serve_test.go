@@ -80,12 +80,12 @@ func TestSignalShutsDownCleanlyDuringWork(t *testing.T) {
 	clinic.runSQL(patientSchema)
 	transaction, err := clinic.openSQL("main").Begin()
 	require.NoError(t, err)
-	_, err = transaction.Exec("DELETE FROM patients")
+	_, err = transaction.Exec("DELETE FROM patients WHERE id IN (1, 2)")
 	require.NoError(t, err)
 	session, err := clinic.GetClient().OpenSession(clinic.ctx, api.Target{})
 	require.NoError(t, err)
 	defer session.Close()
-	for _, statement := range []string{"BEGIN", "DELETE FROM patients"} {
+	for _, statement := range []string{"BEGIN", "DELETE FROM patients WHERE id = 3"} {
 		_, err = session.Execute(statement, nil)
 		require.NoError(t, err)
 	}

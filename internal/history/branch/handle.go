@@ -170,7 +170,7 @@ func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
 	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
 	if options.CacheBytes >= minSharedCacheBytes {
-		options.CacheOwner = m.node.GetDatabase()
+		options.CacheOwner = m.node
 	}
 	options.BranchName, options.CacheBytes, options.BeforeInstall = described.Name, min(options.CacheBytes, maxCacheBytes), nil
 	return options

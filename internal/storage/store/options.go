@@ -31,8 +31,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the size of the block cache.
 	CacheBytes int64
-	// CacheOwner, if set, is the open database whose block cache the store uses instead.
-	CacheOwner *kv.DB
+	// CacheOwner, if set, is the open store whose block cache this one uses instead.
+	CacheOwner *Store
 	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
 	WorkerCount int
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
@@ -102,4 +102,11 @@ func (o Options) withDefaults() Options {
 		o.BeforeInstall = func() {}
 	}
 	return o
+}
+
+func (o *Options) getCacheOwner() *kv.DB {
+	if o.CacheOwner == nil {
+		return nil
+	}
+	return o.CacheOwner.database
 }

@@ -96,7 +96,7 @@ func Open(options Options) (*Store, error) {
 func openOnce(options Options) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	database, err := kv.Open(kv.Options{
-		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes, CacheOwner: options.CacheOwner,
+		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes, CacheOwner: options.getCacheOwner(),
 	}, ctx.Done())
 	if err != nil {
 		cancel()

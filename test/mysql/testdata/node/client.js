@@ -53,9 +53,9 @@ async function checkValues() {
 async function checkLostRace(id) {
   const connection = await pool.getConnection();
   await connection.beginTransaction();
-  await connection.execute('UPDATE patients SET ratio = 1 WHERE id = ?', [id]);
+  await connection.execute('SELECT ratio FROM patients WHERE id = ?', [id]);
   assert.equal((await executeWrite('UPDATE patients SET ratio = 2 WHERE id = ?', [id])).affectedRows, 1);
-  await assert.rejects(connection.commit(), { code: 'ER_LOCK_DEADLOCK', sqlState: '40001' });
+  await assert.rejects(connection.execute('UPDATE patients SET ratio = 1 WHERE id = ?', [id]), { code: 'ER_LOCK_DEADLOCK', sqlState: '40001' });
   await connection.beginTransaction();
   await connection.query('INSERT INTO patients SET ?', [{ name: 'Bo' }]);
   await connection.commit();
