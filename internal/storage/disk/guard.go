@@ -71,7 +71,8 @@ type Guard struct {
 	Compactions    *CompactionScheduler
 	options        Options
 	log            writeAheadLog
-	database       atomic.Pointer[pebble.DB] // nil until it is open
+	database       atomic.Pointer[pebble.DB]          // nil until it is open
+	checkpoint     atomic.Pointer[unsyncedCheckpoint] // set during WriteUnsynced
 	baseLevelBytes int64
 	reserveBytes   uint64
 
@@ -93,7 +94,7 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 	g := &Guard{options: options, BackgroundWriteFailed: make(chan struct{}, 1)}
 	g.log.guard, g.log.roundEnded.L = g, &g.log.mutex
 	// Pebble adds this wrapper only to its default file system.
-	g.FS, g.stallDetector = vfs.WithDiskHealthChecks(markerOrderFS{options.Directory.FileSystem}, stallThreshold, nil, g.recordStall)
+	g.FS, g.stallDetector = vfs.WithDiskHealthChecks(markerOrderFS{checkpointFS{options.Directory.FileSystem, g}}, stallThreshold, nil, g.recordStall)
 	usage, err := g.getUsage()
 	if err != nil {
 		return nil, err

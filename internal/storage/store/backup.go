@@ -60,16 +60,23 @@ func (s *Store) Checkpoint(ctx context.Context, directory string) (heads []causa
 	if err := s.database.PrepareCheckpoint(ctx); err != nil {
 		return nil, err
 	}
-	err = s.database.Disk.Tracker.WriteCheckpoint(directory, func() error {
-		if err := s.writeLock.acquire(ctx); err != nil {
+	err = s.database.Disk.Tracker.WriteCheckpoint(directory, func() (err error) {
+		var syncFiles func() error
+		if heads, syncFiles, err = s.writeUnsyncedCheckpoint(ctx, directory); err != nil {
 			return err
 		}
-		defer s.writeLock.release()
-		s.publish(s.written)
-		heads = s.written.GetHeads()
-		return s.database.Checkpoint(directory, pebble.WithFlushedWAL())
+		return syncFiles()
 	})
 	return heads, err
+}
+
+func (s *Store) writeUnsyncedCheckpoint(ctx context.Context, directory string) (heads []causal.Dot, syncFiles func() error, err error) {
+	if err := s.writeLock.acquire(ctx); err != nil {
+		return nil, nil, err
+	}
+	defer s.unlockAndPublish()
+	syncFiles, err = s.database.Disk.WriteUnsynced(directory, func() error { return s.database.Checkpoint(directory, pebble.WithFlushedWAL()) })
+	return s.written.GetHeads(), syncFiles, err
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.

@@ -110,3 +110,25 @@ func TestMergeReplaysCommitThatWasUnsyncedAtItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitsContinueDuringTheFsyncsOfACheckpoint(t *testing.T) {
+	var node *storetest.Node
+	commitCount := 0
+	node = newClinic(t, "clinic", func(options *store.Options) {
+		options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(step errorfs.Op) error {
+			if (step.Kind == errorfs.OpFileSync || step.Kind == errorfs.OpFileSyncData) && strings.HasPrefix(step.Path, "copies") {
+				commitCount++
+				node.Write(func(w *storetest.Writer) { w.Insert("patients", 10+commitCount, nil, "later") })
+			}
+			return nil
+		}))
+	})
+	expected := node.GetDigest()
+	_, err := node.Checkpoint(t.Context(), "copies/first")
+	require.NoError(t, err)
+	require.Greater(t, commitCount, 5)
+	copied := storetest.OpenNode(t, "copy", node.CopyDisk(), func(options *store.Options) { options.Directory = "copies/first" })
+	require.Equal(t, expected, copied.GetDigest())
+	require.Empty(t, copied.GetDamage().ListFindings())
+	require.Zero(t, copied.GetDamage().GetRepairCount())
+}
