@@ -52,7 +52,7 @@ func TestLossOfTheLastAcknowledgedRecordIsRepairedOrReportedAfterAPowerLoss(t *t
 			require.True(t, openAndCheckRows(t, disk, f.laptop.ListRows("notes")))
 
 			// The watermark holds no copy of a larger write.
-			require.NoError(t, f.laptop.SetLocal("large", make([]byte, 128<<10), false))
+			require.NoError(t, f.laptop.SetLocal("large", make([]byte, 1<<20), false))
 			f.insertNotes(2001, 1, "last")
 			disk = f.laptop.CopyDisk()
 			damagetest.DamageText(t, disk, "store", kind, "last-2001-")

@@ -3,7 +3,6 @@ package damage
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"meshdb/internal/base/wire"
@@ -12,7 +11,8 @@ import (
 
 const (
 	watermarkFileName = "watermark"
-	maxTailBytes      = 128 << 10
+	// maxTailBytes is about what a hard disk writes in the time of an fsync.
+	maxTailBytes = 1 << 20
 	// maxHeaderSuffixBytes is the room that a header needs after its files.
 	maxHeaderSuffixBytes = 1 + 4*binary.MaxVarintLen64 + fingerprintBytes
 )
@@ -51,7 +51,12 @@ func (l tailLocation) getEnd() int {
 func (w watermark) encodeHeader(sector *[sectorBytes]byte) []byte {
 	clear(sector[:])
 	encoded := causal.AppendDot(sector[:checksumBytes], w.lastCommit)
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(w.synced))) {
+	ids := make([]fileID, 0, 16) // on the stack, since each commit comes here
+	for id := range w.synced {
+		ids = append(ids, id)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Backward(ids) {
 		if len(encoded)+binary.MaxVarintLen64+fingerprintBytes+maxHeaderSuffixBytes <= sectorBytes {
 			encoded = appendFingerprint(binary.AppendUvarint(encoded, uint64(id)), w.synced[id])
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/damage"
@@ -173,4 +175,28 @@ func TestLargeDamagedBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 	damagetest.DamageAt(t, disk, "000003.sst", damagetest.ZeroSector, minCheckedBlockBytes)
 	require.ErrorIs(t, readValue(), damage.ErrDamaged)
 	require.Equal(t, 1, reportCount)
+}
+
+func TestClientsOfASlowDiskShareEachRound(t *testing.T) {
+	const clientCount, commitCount = 64, 20
+	synctest.Test(t, func(t *testing.T) {
+		syncCount := 0
+		guard, file := createLogFile(t, func(vfs.File) error {
+			syncCount++
+			time.Sleep(200 * time.Millisecond)
+			return nil
+		})
+		var clients sync.WaitGroup
+		for index := range clientCount {
+			clients.Go(func() {
+				for range commitCount {
+					time.Sleep(time.Duration(1+index) * 100 * time.Microsecond)
+					_, err := file.Write(make([]byte, 1000))
+					assert.NoError(t, errors.Join(err, guard.SyncLog()))
+				}
+			})
+		}
+		clients.Wait()
+		require.LessOrEqual(t, syncCount, commitCount+2)
+	})
 }
