@@ -68,6 +68,8 @@ type Filter struct {
 	DuplicatesOf string `json:"-"`
 	// ExactTableName selects by Conflict.Table. Unlike Table, it covers every database and can match nothing.
 	ExactTableName string `json:"-"`
+	// IsLocal selects the conflicts of node-local tables instead. No other node has them, and only SQL closes them.
+	IsLocal bool `json:"-"`
 }
 
 // errStopScan ends a scan early.

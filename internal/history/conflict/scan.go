@@ -54,14 +54,16 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 		}
 		return visit(open)
 	}
-	for _, open := range r.listSchemaConflicts() {
-		if err := visitCandidate(open); err != nil {
-			return err
+	if !filter.IsLocal {
+		for _, open := range r.listSchemaConflicts() {
+			if err := visitCandidate(open); err != nil {
+				return err
+			}
 		}
 	}
 	visitStored := func(stored store.Conflict) error { return visitCandidate(&openConflict{Conflict: stored}) }
-	for _, table := range derive.ListReplicatedTables(r.view.GetCatalog()) {
-		if selected.includesTable(table) {
+	for _, table := range derive.ListTables(r.view.GetCatalog()) {
+		if table.IsLocal == filter.IsLocal && selected.includesTable(table) {
 			if err := r.scanCandidates(ctx, table, &selected, cursor, visitStored); err != nil {
 				return err
 			}

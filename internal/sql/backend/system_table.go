@@ -21,7 +21,7 @@ import (
 // is a unique ID.
 type systemTableDefinition struct {
 	columns   sql.Schema
-	countRows func(*store.View) uint64
+	countRows func(*store.View) uint64 // an estimate
 	// readRows returns the row with the given ID, or all rows if id is nil.
 	readRows func(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error]
 }
@@ -29,6 +29,11 @@ type systemTableDefinition struct {
 const commitsTableName, conflictsTableName = "mesh_commits", "mesh_conflicts"
 
 var nameType = types.MustCreateStringWithDefaults(sqltypes.VarChar, 255)
+
+var conflictColumns = sql.Schema{
+	{Name: "id", Type: nameType}, {Name: "kind", Type: nameType}, {Name: "table_name", Type: nameType},
+	{Name: "row_key", Type: types.JSON}, {Name: "column_name", Type: nameType, Nullable: true}, {Name: "detail", Type: types.JSON},
+}
 
 var systemTables = map[string]systemTableDefinition{
 	commitsTableName: {
@@ -41,13 +46,11 @@ var systemTables = map[string]systemTableDefinition{
 		readRows:  readCommits,
 	},
 	conflictsTableName: {
-		columns: sql.Schema{
-			{Name: "id", Type: nameType}, {Name: "kind", Type: nameType}, {Name: "table_name", Type: nameType},
-			{Name: "row_key", Type: types.JSON}, {Name: "column_name", Type: nameType, Nullable: true}, {Name: "detail", Type: types.JSON},
-		},
+		columns:   conflictColumns,
 		countRows: func(view *store.View) uint64 { return uint64(view.GetTotalCounts().Conflicts) },
 		readRows:  conflictSearch{}.readRows,
 	},
+	"mesh_local_conflicts": {columns: conflictColumns, countRows: func(*store.View) uint64 { return 1 }, readRows: readLocalConflicts},
 	"mesh_policies": {
 		columns:   sql.Schema{{Name: "id", Type: nameType}, {Name: "table_name", Type: nameType}, {Name: "column_name", Type: nameType}, {Name: "policy", Type: nameType}},
 		countRows: func(view *store.View) uint64 { return uint64(len(history.ListPolicies(view.GetCatalog()))) },
@@ -109,6 +112,16 @@ func readPolicies(ctx *sql.Context, view *store.View, branchName string, id *str
 			}
 		}
 	}
+}
+
+// readLocalConflicts scans even for one id, because the index of IDs omits node-local tables.
+func readLocalConflicts(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
+	return convertRows(convertConflicts(ctx, branchName, conflict.Read(ctx, view, conflict.Filter{IsLocal: true})), func(row sql.Row) (sql.Row, error) {
+		if id != nil && row[0] != *id {
+			return nil, nil
+		}
+		return row, nil
+	})
 }
 
 // conflictSearch says which rows and columns of mesh_conflicts a plan needs.

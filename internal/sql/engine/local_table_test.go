@@ -67,7 +67,18 @@ func TestRowsWrittenBeforeSetLocalArrivedAreConflicts(t *testing.T) {
 	storetest.RequireConverged(node.node, peer.node)
 }
 
-func TestSchemaChangeThatLocalRowsBreakOpensNoConflict(t *testing.T) {
+func TestLocalValueThatNoLongerFitsIsListed(t *testing.T) {
+	node := newNodeWithCache(t)
+	node.root.execute("INSERT INTO cache (name) VALUES ('a long name')")
+	peer := node.newPeer()
+	peer.root.execute("ALTER TABLE cache MODIFY name VARCHAR(3)")
+	node.syncWith(peer)
+	node.root.requireRows("SELECT kind, table_name, detail LIKE '%a long name%' FROM mesh_local_conflicts WHERE id IN (SELECT id FROM mesh_local_conflicts)", "schema cache 1")
+	peer.root.requireRows("SELECT COUNT(*) FROM mesh_local_conflicts", "0")
+	node.root.requireRows("UPDATE cache SET name = 'a'; SELECT COUNT(*) FROM mesh_local_conflicts", "0")
+}
+
+func TestSchemaChangeThatLocalRowsBreakOpensOnlyLocalConflicts(t *testing.T) {
 	node := newNodeWithCache(t)
 	node.root.execute("ALTER TABLE cache ADD n INT, ADD m INT; INSERT INTO cache (n, body) VALUES (1, 'x'), (1, 'y')")
 	const change = "ALTER TABLE cache ADD UNIQUE (n), MODIFY m INT NOT NULL, DROP body"
@@ -77,6 +88,7 @@ func TestSchemaChangeThatLocalRowsBreakOpensNoConflict(t *testing.T) {
 	node.syncWith(peer)
 	node.root.requireRows("SELECT id FROM cache WHERE n = 1 AND m IS NULL", "1", "2")
 	node.root.requireRows("SELECT COUNT(*) FROM mesh_conflicts", "0")
+	node.root.requireRows("SELECT kind, COUNT(detail) FROM mesh_local_conflicts GROUP BY kind ORDER BY kind", "check 2", "unique 2")
 	storetest.RequireConverged(node.node, peer.node)
 	peer.root.execute("DROP TABLE cache")
 	node.syncWith(peer)
