@@ -23,14 +23,9 @@ const (
 	noSlot = -1
 	// maxRunCount is the number of a server's starts after which a cursor gives a whole copy.
 	maxRunCount = 256
-	// The list of changes is cut at changesPerEntry times the scope's size, plus minListedChangeCount. A node that lacks more needs most of the scope.
-	changesPerEntry      = 8
-	minListedChangeCount = 1 << 17
-	// maxAdditionKeyCount bounds the keys of index.additions.
-	maxAdditionKeyCount = 1 << 17
-	// A write of more than maxBatchKeyCount entries or changes is divided.
-	maxBatchKeyCount = 1 << 17
-	changesPerPart   = 1024
+	// The list of changes is cut at changesPerEntry times the scope's size, plus Indexer.keyLimit. A node that lacks more needs most of the scope.
+	changesPerEntry = 8
+	changesPerPart  = 1024
 )
 
 // index is the index of one scope. Its user holds lock.
@@ -203,7 +198,7 @@ func (i *index) addToFilter(keys []derive.RowID) {
 	}
 	i.additions = append(i.additions, added)
 	for position, earlier := range slices.Backward(i.additions) {
-		if keyCount += len(earlier.keys); keyCount > maxAdditionKeyCount || len(i.additions)-position > maxRunCount {
+		if keyCount += len(earlier.keys); keyCount > i.indexer.keyLimit || len(i.additions)-position > maxRunCount {
 			i.minGeneration, i.additions = max(i.minGeneration, earlier.generation), slices.Delete(i.additions, 0, position+1)
 			break
 		}
@@ -238,9 +233,9 @@ func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 	}
 	writes, entries := i.newStateWrite(state.encode()), done.entries.Entries
 	// A crash between two batches leaves the index without a state, and so starts a new one.
-	for ; len(entries) > maxBatchKeyCount; entries = entries[maxBatchKeyCount:] {
+	for ; len(entries) > i.indexer.keyLimit; entries = entries[i.indexer.keyLimit:] {
 		batch := i.newStateWrite(nil)
-		batch.AddRun(i.entrySpace, &kv.Run{Data: done.entries.Data, Entries: entries[:maxBatchKeyCount]})
+		batch.AddRun(i.entrySpace, &kv.Run{Data: done.entries.Data, Entries: entries[:i.indexer.keyLimit]})
 		if err := i.indexer.store.WriteScopeIndex(nil, batch); err != nil {
 			return err
 		}
@@ -252,7 +247,7 @@ func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 
 // trimChanges adds to parts the deletions of the oldest sequences, while the list is too long.
 func (i *index) trimChanges(parts *kv.Run) (err error) {
-	state, maxChangeCount := &i.state, changesPerEntry*i.state.entryCount+minListedChangeCount
+	state, maxChangeCount := &i.state, changesPerEntry*i.state.entryCount+uint64(i.indexer.keyLimit)
 	if state.changeCount <= maxChangeCount {
 		return nil
 	}

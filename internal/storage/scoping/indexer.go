@@ -31,6 +31,8 @@ type Indexer struct {
 	store          *store.Store
 	getDefinitions func() (*scope.Definitions, error)
 	watcher        watcher
+	// keyLimit bounds the keys of one write, and of index.additions. It is 131,072 by default.
+	keyLimit int
 
 	mutex           sync.Mutex
 	rules           *scope.Rules
@@ -46,6 +48,8 @@ type Indexer struct {
 // a scope is served, the store's writes do no work for it.
 func OpenIndexer(source *store.Store, getDefinitions func() (*scope.Definitions, error)) *Indexer {
 	x := &Indexer{store: source, getDefinitions: getDefinitions, indexes: map[string]*index{}}
+	x.keyLimit = max(1, source.GetOptions().StepBytes/256)
+	x.watcher.maxDirtyKeyCount = 4 * x.keyLimit
 	x.lifetime, x.cancel = context.WithCancel(source.GetLifetime())
 	x.runLater(x.resumeIndexes)
 	return x

@@ -14,9 +14,6 @@ import (
 	"meshdb/internal/storage/derive"
 )
 
-// maxDirtyKeyCount bounds the marks of one scope at about 50 MB. Beyond it, deciding the whole scope again costs little more.
-const maxDirtyKeyCount = 1 << 19
-
 // allSlots marks a key for every scope.
 const allSlots = -1
 
@@ -31,9 +28,11 @@ type dirtyKey struct {
 // A write tests its records against the filter while it is computed, and an index can add keys before it is installed. So each write has the
 // generation of the filter at its start, and the index visits again the keys that it added later.
 type watcher struct {
-	filter     keyFilter
-	generation atomic.Uint64
-	plan       atomic.Pointer[watchPlan]
+	// maxDirtyKeyCount bounds the marks of one scope, at about 50 MB. Beyond it, deciding the whole scope again costs little more.
+	maxDirtyKeyCount int
+	filter           keyFilter
+	generation       atomic.Uint64
+	plan             atomic.Pointer[watchPlan]
 
 	filterMutex sync.Mutex // guards additions to filter
 	mutex       sync.Mutex // guards watches
@@ -113,7 +112,7 @@ func (w *watcher) takeDirtyKeys(slot int, commitCount uint64) (keys []dirtyKey, 
 	taken := w.watches[slot].writes
 	w.watches[slot] = watch{}
 	for _, write := range taken[sort.Search(len(taken), func(index int) bool { return taken[index].commitCount > commitCount }):] {
-		w.watches[slot].addWrite(write)
+		w.watches[slot].addWrite(write, w.maxDirtyKeyCount)
 	}
 	w.mutex.Unlock()
 	oldestGeneration = math.MaxUint64
@@ -123,9 +122,9 @@ func (w *watcher) takeDirtyKeys(slot int, commitCount uint64) (keys []dirtyKey, 
 	return keys, oldestGeneration
 }
 
-func (w *watch) addWrite(write markedWrite) {
+func (w *watch) addWrite(write markedWrite, maxKeyCount int) {
 	keyCount := len(write.keys[0]) + len(write.keys[1])
-	if w.keyCount += keyCount; w.keyCount > maxDirtyKeyCount {
+	if w.keyCount += keyCount; w.keyCount > maxKeyCount {
 		w.writes = []markedWrite{{commitCount: write.commitCount, generation: unobservedGeneration}}
 	} else if keyCount > 0 || len(w.writes) == 0 || w.writes[len(w.writes)-1].generation != write.generation {
 		w.writes, w.keyCount = append(w.writes, write), w.keyCount+1
@@ -136,7 +135,7 @@ func (w *watch) addWrite(write markedWrite) {
 
 // StartWrite implements store.ChangeWatcher.
 func (w *watcher) StartWrite() derive.Observer {
-	observer := &writeObserver{filter: &w.filter, generation: w.generation.Load()}
+	observer := &writeObserver{filter: &w.filter, generation: w.generation.Load(), maxMarkCount: w.maxDirtyKeyCount}
 	if plan := w.plan.Load(); plan != nil {
 		observer.plan = *plan
 	}
@@ -146,13 +145,13 @@ func (w *watcher) StartWrite() derive.Observer {
 // FinishWrite implements store.ChangeWatcher.
 func (w *watcher) FinishWrite(observer derive.Observer, commitCount uint64) {
 	write, isObserved := observer.(*writeObserver)
-	if !isObserved || write.filter != &w.filter || write.markCount > maxDirtyKeyCount {
+	if !isObserved || write.filter != &w.filter || write.markCount > w.maxDirtyKeyCount {
 		write = &writeObserver{generation: unobservedGeneration}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for slot := range w.watches {
-		w.watches[slot].addWrite(markedWrite{commitCount, write.generation, [2][]dirtyKey{write.marks[slot], write.marks[allSlots]}})
+		w.watches[slot].addWrite(markedWrite{commitCount, write.generation, [2][]dirtyKey{write.marks[slot], write.marks[allSlots]}}, w.maxDirtyKeyCount)
 	}
 }
 
@@ -162,9 +161,9 @@ type writeObserver struct {
 	generation uint64
 	plan       watchPlan // lacks the tables of a later catalog, which make every index decide its whole scope again
 
-	mutex     sync.Mutex
-	marks     map[int][]dirtyKey // by slot
-	markCount int
+	mutex                   sync.Mutex
+	marks                   map[int][]dirtyKey // by slot
+	markCount, maxMarkCount int
 }
 
 func (o *writeObserver) addMark(slot int, table *schema.Table, key []byte, isConflictPrefix bool) {
@@ -174,7 +173,7 @@ func (o *writeObserver) addMark(slot int, table *schema.Table, key []byte, isCon
 	if o.marks == nil {
 		o.marks = map[int][]dirtyKey{}
 	}
-	if o.markCount++; o.markCount <= maxDirtyKeyCount {
+	if o.markCount++; o.markCount <= o.maxMarkCount {
 		o.marks[slot] = append(o.marks[slot], mark)
 	}
 }

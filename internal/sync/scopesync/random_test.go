@@ -52,7 +52,10 @@ CALL mesh_set_scope('north', '[0]');
 CALL mesh_set_scope('south', '[1]');
 INSERT INTO drugs VALUES (0, ''), (1, ''), (2, '');
 INSERT INTO patients VALUES (0, 0, 0, ''), (1, 1, 1, '');
-INSERT INTO visits VALUES (0, 0, ''), (1, 1, '')`
+INSERT INTO visits VALUES (0, 0, ''), (1, 1, '');
+INSERT INTO referrals (id, visit) VALUES (0, 0), (1, 1);
+ALTER TABLE patients ADD COLUMN extra INT DEFAULT 1;
+CALL mesh_set_policy('patients', 'extra', 'sum')`
 
 // In a template, # is a key, $clinic and $note are values, and {a|b} is a choice.
 var (
@@ -68,6 +71,7 @@ var (
 		"INSERT INTO drugs VALUES (#, $note)",
 		"UPDATE {patients|patients|visits|allergies|doses|reactions|referrals|drugs} SET note = $note WHERE id {=|<=} #",
 		"UPDATE {patients|visits|allergies} SET note = $note WHERE id = #",
+		"UPDATE {patients|visits} SET extra = extra + 1 WHERE id <= #",
 		"UPDATE patients SET clinic = {0|1|2} WHERE id = #",
 		"UPDATE {patients|referrals} SET chart = # WHERE id = #",
 		"UPDATE {visits|allergies|referrals} SET patient = # WHERE id = #",
@@ -84,6 +88,12 @@ var (
 		"ALTER TABLE patients {ADD KEY by_clinic (clinic)|DROP KEY by_clinic|MODIFY clinic BIGINT|ADD UNIQUE KEY by_note (note)}",
 		"ALTER TABLE visits {DROP FOREIGN KEY visit_patient|ADD CONSTRAINT visit_patient FOREIGN KEY (patient) REFERENCES patients (id)}",
 		"DROP TABLE {reactions|doses}",
+		"CALL mesh_set_policy({'patients', 'clinic', 'latest'|'patients', 'clinic', 'max'|'visits', 'extra', 'sum'|'visits', 'note', 'latest'})",
+		`CREATE TABLE copied (id INT PRIMARY KEY, visit INT, note VARCHAR(40), FOREIGN KEY (visit) REFERENCES visits (id) ON DELETE CASCADE);
+INSERT INTO copied SELECT id, visit, note FROM referrals WHERE visit IN (SELECT id FROM visits);
+DROP TABLE referrals`,
+		"CALL mesh_branch('work');\nUPDATE `main@work`.patients SET clinic = # WHERE id = #;\nDELETE FROM `main@work`.visits WHERE id = #",
+		"CALL mesh_merge('work')",
 	}
 	placeholderPattern = regexp.MustCompile(`#|\$[a-z]+|\{[^}]*\}`)
 )
@@ -252,7 +262,9 @@ func (h *randomHistory) runStep() {
 			h.runTemplate(node, fmt.Sprintf("CALL mesh_revert('%s')", choose(h, ids...)))
 		}
 	case draw < 97:
-		h.runTemplate(server, choose(h, administrationTemplates...))
+		for template := range strings.SplitSeq(choose(h, administrationTemplates...), ";\n") {
+			h.runTemplate(server, template)
+		}
 	case draw < 98:
 		h.logStep(node, "collect")
 		node.CollectAll()
@@ -266,7 +278,7 @@ func (h *randomHistory) runStep() {
 
 func (h *randomHistory) resolveConflict(node *scopetest.Node, id string) {
 	versions := h.runTemplate(node, fmt.Sprintf("SELECT detail->>'$.versions[{0|1}].id' FROM mesh_conflicts WHERE id = '%s'", id))
-	h.runTemplate(node, fmt.Sprintf("CALL mesh_resolve('%s', {'keep'|'restore'|'delete'|'choose', '%[2]s'|'separate', '%[2]s', '[1#]'})", id, strings.Join(versions, "")))
+	h.runTemplate(node, fmt.Sprintf("CALL mesh_resolve('%s', {'keep'|'combine'|'restore'|'delete'|'choose', '%[2]s'|'separate', '%[2]s', '[1#]'})", id, strings.Join(versions, "")))
 }
 
 func (h *randomHistory) run() {
