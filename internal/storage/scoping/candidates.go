@@ -44,11 +44,7 @@ func (p *pass) addWithChildren(keys []derive.RowID) {
 // addWholeScope adds the records that the scope held, and all that it can hold except the markers of addWrittenKeys.
 func (p *pass) addWholeScope() {
 	p.isWhole = true
-	held, err := p.index.listEntries()
-	p.recordError(err)
-	for _, change := range held {
-		p.addKey(change.Table, change.Key)
-	}
+	p.recordError(p.index.scanEntries(func(id derive.RowID, _ entry) { p.addKey(id.Table, id.Key) }))
 	p.addDirtyKeys(nil, nil)
 	for component := range p.values {
 		p.tables[p.Rules.Root.Table.ID].references[component] = true
@@ -56,13 +52,40 @@ func (p *pass) addWholeScope() {
 	for _, rule := range p.Rules.Ordered {
 		if rule.Kind == scope.KindShared {
 			p.recordError(p.addScannedKeys(rule, func(_, _ []byte) bool { return true }))
-		} else if rule.HasMembers() {
-			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
-		}
-		if rule.OwnerKey != nil {
-			p.addConflictingRows(rule.Table.ID, string(derive.EncodeConflictKey(derive.GetForeignKeyConflict(rule.OwnerKey), nil, nil)))
 		}
 	}
+	p.addAllConflictingRows()
+}
+
+// addAllConflictingRows adds the rows that can have a verdict, or be members without an index entry.
+func (p *pass) addAllConflictingRows() {
+	for _, rule := range p.Rules.Ordered {
+		if rule.HasMembers() && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0 {
+			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
+			p.addConflictingRows(rule.Table.ID, string([]byte{byte(merge.ConflictForeignKey)}))
+			p.addConflictingRows(rule.Table.ID, string([]byte{byte(merge.ConflictUnique)}))
+		}
+	}
+}
+
+// addLoggedKeys replaces marks that are lost or incomplete. It returns false if the log lacks their commits, or has too many.
+func (p *pass) addLoggedKeys() bool {
+	changed := p.View.SelectChangedRows(p.ctx, p.index.indexed)
+	if len(changed) == 0 {
+		return changed != nil
+	}
+	for rows, runs := range changed {
+		for key := range runs.Iterate() {
+			p.addKey(commit.TableID(rows.ID), string(key))
+		}
+	}
+	p.recordError(p.index.scanEntries(func(id derive.RowID, held entry) {
+		if held.isAltered || held.hasMovedRow { // it depends on other rows than its ancestors
+			p.addKey(id.Table, id.Key)
+		}
+	}))
+	p.addAllConflictingRows()
+	return true
 }
 
 func (p *pass) addScannedKeys(rule *scope.Rule, isCandidate func(key, stored []byte) bool) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,13 +15,15 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
 
 const (
-	noSlot = -1
+	noSlot                     = -1
+	notRequested time.Duration = -1
 	// maxRunCount is the number of a server's starts after which a cursor gives a whole copy.
 	maxRunCount = 256
 	// The list of changes is cut at changesPerEntry times the scope's size, plus Indexer.keyLimit. A node that lacks more needs most of the scope.
@@ -42,6 +45,8 @@ type index struct {
 	// last is the membership of the last refresh in this run, without its view, and indexed the commits of that or of state.
 	last    *Membership
 	indexed *causal.CommitSet
+	// storedCommitCount is the size of state.vector, or zero.
+	storedCommitCount uint64
 	// additions lists the keys that the filter has got since minGeneration.
 	additions     []addition
 	minGeneration uint64
@@ -70,13 +75,11 @@ func (i *index) load(ctx context.Context) error {
 		err = i.deleteStored()
 	}
 	var hashes []keyHash
-	scanErr := x.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, stored []byte) error {
-		id := decodeEntryKey(key)
-		held, err := decodeEntry(id.Key, stored)
+	i.storedCommitCount = 0
+	scanErr := i.scanEntries(func(id derive.RowID, held entry) {
 		for _, watched := range listWatchedKeys(id, held) {
 			hashes = append(hashes, hashKey(id.Table, []byte(watched.Key)))
 		}
-		return err
 	})
 	var random [8]byte
 	if err := errors.Join(err, scanErr, x.store.ReadRandom(random[:]), x.store.SetChangeWatcher(ctx, &x.watcher)); err != nil {
@@ -110,15 +113,16 @@ func (i *index) newStateWrite(encoded []byte) kv.Layer {
 	return kv.Layer{indexStateSpace: {&state}}
 }
 
+// refreshInBackground also stores the latest commits if the scope has not changed, so that the next start reads little of the log.
 func (i *index) refreshInBackground() error {
-	membership, err := i.refresh(i.indexer.lifetime, 0)
+	membership, err := i.refresh(i.indexer.lifetime, notRequested)
 	if err == nil {
 		membership.View.Release()
 	}
 	return err
 }
 
-// refresh makes the index describe the latest view, and returns that. usedAge is the store's age if a node has asked, and else zero.
+// refresh makes the index describe the latest view, and returns that. usedAge is the store's age if a node has asked, and else notRequested.
 func (i *index) refresh(ctx context.Context, usedAge time.Duration) (membership *Membership, err error) {
 	if i.run == 0 {
 		if err := i.load(ctx); err != nil {
@@ -139,6 +143,7 @@ func (i *index) refresh(ctx context.Context, usedAge time.Duration) (membership 
 
 func (i *index) applyMembership(ctx context.Context, membership *Membership, usedAge time.Duration) error {
 	pass := newPass(ctx, i, membership)
+	pass.signature, pass.err = hashDefinition(membership)
 	hasSameRules := i.last != nil && i.last.Rules == membership.Rules && maps.Equal(i.last.values, membership.values)
 	if !hasSameRules {
 		var hashes []keyHash
@@ -155,7 +160,7 @@ func (i *index) applyMembership(ctx context.Context, membership *Membership, use
 				pass.addWithChildren(added.keys)
 			}
 		}
-	} else {
+	} else if pass.signature != i.state.definitionSignature || !pass.addLoggedKeys() {
 		pass.addWholeScope()
 	}
 	pass.addWrittenKeys(i.state.ruleSignature != hashRules(membership.Rules))
@@ -164,8 +169,8 @@ func (i *index) applyMembership(ctx context.Context, membership *Membership, use
 	}
 	previousGeneration := i.minGeneration
 	if i.addToFilter(pass.watchedKeys); !hasSameRules || i.minGeneration != previousGeneration {
-		// A write that has overlapped this pass needs another of the whole scope, for which no node should wait.
-		i.indexer.runLater(func() error { return i.indexer.useIndex(ctx, i.name, (*index).refreshInBackground) })
+		// A write that has overlapped this pass has incomplete marks, and needs a slower pass, for which no node should wait.
+		i.indexer.runLater(backgroundDelay, func() error { return i.indexer.useIndex(ctx, i.name, (*index).refreshInBackground) })
 	}
 	i.last, i.indexed = new(*membership), membership.View.SelectCommits()
 	i.last.View = nil // it would keep the conflicts of all later writes in memory
@@ -181,6 +186,19 @@ func hashRules(rules *scope.Rules) uint64 {
 		}
 	}
 	return xxhash.Sum64(encoded)
+}
+
+// hashDefinition identifies all that decides the scope's records, apart from rows.
+func hashDefinition(m *Membership) (uint64, error) {
+	signature, err := m.View.DigestSchema()
+	rules, _ := json.Marshal([]any{m.Rules.Definitions.Root, m.Rules.Definitions.RootClock, m.Rules.Definitions.Tables, commit.SemanticsVersion}) // cannot fail
+	for component := range m.values {
+		signature += xxhash.Sum64String(component)
+	}
+	for pin := range m.pins {
+		signature += xxhash.Sum64(pin.Append([]byte("pin")))
+	}
+	return signature + xxhash.Sum64(rules), err
 }
 
 func (i *index) addToFilter(keys []derive.RowID) {
@@ -209,7 +227,8 @@ func (i *index) addToFilter(keys []derive.RowID) {
 func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 	state, isNew := &i.state, len(i.state.runs) == 0
 	isNewRun, signature := isNew || state.runs[len(state.runs)-1].Run != i.run, hashRules(done.Rules)
-	if len(done.changes)+len(done.entries.Entries) == 0 && !isNewRun && signature == state.ruleSignature && usedAge-state.lastUsedAge < 24*time.Hour {
+	if len(done.changes)+len(done.entries.Entries) == 0 && !isNewRun && done.signature == state.definitionSignature &&
+		usedAge-state.lastUsedAge < 24*time.Hour && (usedAge != notRequested || done.View.GetCommitCount() == i.storedCommitCount) {
 		return nil
 	} else if isNewRun {
 		state.runs = append(state.runs[max(0, len(state.runs)+1-maxRunCount):], scope.Cursor{Run: i.run})
@@ -228,6 +247,7 @@ func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 	state.runs[len(state.runs)-1] = scope.Cursor{Run: i.run, Sequence: state.lastSequence, CommitCount: done.View.GetCommitCount()}
 	state.entryCount, state.ruleSignature = uint64(int64(state.entryCount)+done.addedEntryCount), signature
 	state.vector, state.lastUsedAge = done.View.GetVector(), max(state.lastUsedAge, usedAge)
+	state.definitionSignature, i.storedCommitCount = done.signature, done.View.GetCommitCount()
 	if err := i.trimChanges(&parts); err != nil {
 		return err
 	}
@@ -264,14 +284,13 @@ func (i *index) trimChanges(parts *kv.Run) (err error) {
 	return err
 }
 
-func (i *index) listEntries() (changes []Change, err error) {
-	err = i.indexer.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, stored []byte) error {
+func (i *index) scanEntries(visit func(derive.RowID, entry)) error {
+	return i.indexer.store.ReadScopeIndex().ScanPrefix(i.entrySpace, nil, func(key, stored []byte) error {
 		id := decodeEntryKey(key)
 		held, err := decodeEntry(id.Key, stored)
-		changes = append(changes, Change{RowID: id, IsUnaltered: held.isUnaltered()})
+		visit(id, held)
 		return err
 	})
-	return changes, err
 }
 
 // listChanges combines the changes of each record after the given sequence.

@@ -20,17 +20,17 @@ type indexState struct {
 	// The index has the changes after firstSequence, through lastSequence. changeCount is their number.
 	firstSequence, lastSequence uint64
 	changeCount, entryCount     uint64
-	// ruleSignature is the hashRules of the rules, and vector the commits, for which the entries were written.
-	ruleSignature uint64
-	vector        causal.Vector
-	lastUsedAge   time.Duration
+	// The entries are those of the commits of vector. ruleSignature and definitionSignature are their hashRules and hashDefinition.
+	ruleSignature, definitionSignature uint64
+	vector                             causal.Vector
+	lastUsedAge                        time.Duration
 	// runs has the last cursor of each recent process that used the index.
 	runs []scope.Cursor
 }
 
 func (s *indexState) encode() []byte {
 	encoded := wire.AppendBytes(nil, s.name)
-	for _, number := range []uint64{s.firstSequence, s.lastSequence, s.changeCount, s.entryCount, s.ruleSignature, uint64(s.lastUsedAge)} {
+	for _, number := range []uint64{s.firstSequence, s.lastSequence, s.changeCount, s.entryCount, s.ruleSignature, s.definitionSignature, uint64(s.lastUsedAge)} {
 		encoded = binary.AppendUvarint(encoded, number)
 	}
 	encoded = causal.AppendDots(encoded, s.vector)
@@ -43,7 +43,7 @@ func (s *indexState) encode() []byte {
 func decodeIndexState(encoded []byte) (s indexState, _ error) {
 	reader := wire.NewReader(encoded)
 	s.name = reader.ReadString()
-	for _, number := range []*uint64{&s.firstSequence, &s.lastSequence, &s.changeCount, &s.entryCount, &s.ruleSignature} {
+	for _, number := range []*uint64{&s.firstSequence, &s.lastSequence, &s.changeCount, &s.entryCount, &s.ruleSignature, &s.definitionSignature} {
 		*number = reader.ReadUvarint()
 	}
 	for s.lastUsedAge, s.vector = time.Duration(reader.ReadUvarint()), causal.ReadDots(&reader); len(reader.Remaining()) > 0; {
@@ -62,6 +62,7 @@ func (s *indexState) canContinue(cursor scope.Cursor) bool {
 type entry struct {
 	// isAltered is true if the record has verdicts, or lacks versions.
 	isHeld, isAltered bool
+	hasMovedRow       bool
 	fingerprint       uint64
 	parents           []parentKey
 }
@@ -70,7 +71,7 @@ func newEntry(table commit.TableID, selection Selection) entry {
 	if selection.Record == nil {
 		return entry{}
 	}
-	return entry{true, selection.Record.Verdicts != nil || selection.isAbridged, GetFingerprint(table, selection.Record), selection.parents}
+	return entry{true, selection.Record.Verdicts != nil || selection.isAbridged, selection.hasMovedRow, GetFingerprint(table, selection.Record), selection.parents}
 }
 
 func (e entry) isUnaltered() bool { return e.isHeld && !e.isAltered }
@@ -88,7 +89,7 @@ func (e entry) encode(birthKey string) []byte {
 	if !e.isHeld {
 		return nil
 	}
-	encoded := wire.AppendFlag(kv.EncodeNumbers(e.fingerprint), e.isAltered)
+	encoded := wire.AppendFlag(wire.AppendFlag(kv.EncodeNumbers(e.fingerprint), e.isAltered), e.hasMovedRow)
 	for _, parent := range e.parents {
 		if parent.key == birthKey {
 			parent.key = ""
@@ -103,7 +104,7 @@ func decodeEntry(birthKey string, encoded []byte) (entry, error) {
 		return entry{}, nil
 	}
 	reader := wire.NewReader(encoded)
-	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), isAltered: reader.ReadUint8() != 0}
+	e := entry{isHeld: true, fingerprint: reader.ReadUint64(), isAltered: reader.ReadUint8() != 0, hasMovedRow: reader.ReadUint8() != 0}
 	for len(reader.Remaining()) > 0 {
 		e.parents = append(e.parents, parentKey{cmp.Or(reader.ReadString(), birthKey), reader.ReadUvarint()})
 	}

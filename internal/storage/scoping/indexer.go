@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -24,6 +26,10 @@ const (
 	maxIdleAge = 90 * 24 * time.Hour
 	// backgroundDelay lets the writes that overlapped a refresh finish, and keeps a short command from starting one.
 	backgroundDelay = time.Second
+	// refreshInterval bounds the edits that a download, or the start after a crash, must still decide.
+	refreshInterval = 30 * time.Second
+	// closeTimeout bounds the last refresh.
+	closeTimeout = 2 * time.Second
 )
 
 // Indexer keeps the index of each scope that a full node has served. It is safe for concurrent use. A store has at most one.
@@ -51,32 +57,57 @@ func OpenIndexer(source *store.Store, getDefinitions func() (*scope.Definitions,
 	x.keyLimit = max(1, source.GetOptions().StepBytes/256)
 	x.watcher.maxDirtyKeyCount = 4 * x.keyLimit
 	x.lifetime, x.cancel = context.WithCancel(source.GetLifetime())
-	x.runLater(x.resumeIndexes)
+	x.runLater(backgroundDelay, x.resumeIndexes)
+	x.runLater(refreshInterval, x.refreshPeriodically)
 	return x
 }
 
-// Close ends the background work.
+// Close brings the indexes up to date if that is quick, and ends the background work.
 func (x *Indexer) Close() {
+	if !x.store.GetOptions().DisableBackgroundWork {
+		defer time.AfterFunc(closeTimeout, x.cancel).Stop()
+		_ = x.refreshLoadedIndexes() // the next start catches up
+	}
 	x.mutex.Lock()
 	x.cancel()
 	x.mutex.Unlock()
 	x.background.Wait()
 }
 
-func (x *Indexer) runLater(work func() error) {
+func (x *Indexer) runLater(delay time.Duration, work func() error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.store.GetOptions().DisableBackgroundWork || x.lifetime.Err() != nil {
 		return
 	}
 	x.background.Go(func() {
-		if concurrent.Sleep(x.lifetime, backgroundDelay) != nil {
+		if concurrent.Sleep(x.lifetime, delay) != nil {
 			return
 		}
 		if err := work(); err != nil && x.lifetime.Err() == nil {
 			x.store.GetOptions().Logger.Warn("updating a scope index failed", "error", kv.ExplainDamage(err))
 		}
 	})
+}
+
+func (x *Indexer) refreshPeriodically() error {
+	defer x.runLater(refreshInterval, x.refreshPeriodically)
+	return x.refreshLoadedIndexes()
+}
+
+func (x *Indexer) refreshLoadedIndexes() (err error) {
+	x.mutex.Lock()
+	names := slices.Sorted(maps.Keys(x.indexes))
+	x.mutex.Unlock()
+	for _, name := range names {
+		err = errors.Join(err, x.useIndex(x.lifetime, name, func(used *index) error {
+			if used.run == 0 {
+				return nil
+			}
+			return used.refreshInBackground()
+		}))
+	}
+	return err
 }
 
 // indexStateSpace has the indexState of each index, by the scope's name.
@@ -190,7 +221,9 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 		runs := used.state.runs
 		delta.Earlier = slices.Clone(runs[max(0, slices.IndexFunc(runs, func(run scope.Cursor) bool { return run.Run == cursor.Run })) : len(runs)-1])
 		if delta.IsWhole = !used.state.canContinue(cursor); delta.IsWhole {
-			delta.Changes, err = used.listEntries()
+			err = used.scanEntries(func(id derive.RowID, held entry) {
+				delta.Changes = append(delta.Changes, Change{RowID: id, IsUnaltered: held.isUnaltered()})
+			})
 		} else {
 			delta.Changes, err = used.listChanges(cursor.Sequence)
 		}

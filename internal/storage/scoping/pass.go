@@ -26,8 +26,9 @@ type pass struct {
 	tables          map[commit.TableID]*tableWork
 	scannedPrefixes map[derive.RowID]bool // by addConflictingRows
 	// isWhole is true if the candidates include every held record and every row of a conflict.
-	isWhole bool
-	err     error // the first
+	isWhole   bool
+	signature uint64 // of hashDefinition
+	err       error  // the first
 
 	entries         kv.Run
 	addedEntryCount int64

@@ -26,6 +26,8 @@ type Selection struct {
 	Members []uint32
 	// isAbridged is true if Record lacks a version.
 	isAbridged bool
+	// hasMovedRow is true if a row has moved to or from the record's key.
+	hasMovedRow bool
 	// parents has the shown members, if their table has children.
 	parents []parentKey
 	// linkedKeys has the other records that share a primary key with a row of this one.
@@ -51,6 +53,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	if s.err != nil {
 		return selection, s.err
 	}
+	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
 	var withheld []commit.Reference
 	var partialRows []*merge.Row
 	for row := range record.IterateRows() {

@@ -23,7 +23,7 @@ type dirtyKey struct {
 	isConflictPrefix bool
 }
 
-// watcher is the store.ChangeWatcher that marks dirty keys. It writes nothing to disk: after a start, an index decides its whole scope again.
+// watcher is the store.ChangeWatcher that marks dirty keys. It writes nothing to disk: after a crash, an index finds the keys in the log.
 //
 // A write tests its records against the filter while it is computed, and an index can add keys before it is installed. So each write has the
 // generation of the filter at its start, and the index visits again the keys that it added later.

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/merge"
@@ -63,4 +65,13 @@ func (v *View) scanShownValues(table *schema.Table, visit func([]value.Value)) e
 		}
 		return err
 	})
+}
+
+// DigestSchema returns the sum of the hashes of the IDs of the schema commits.
+func (v *View) DigestSchema() (digest uint64, err error) {
+	err = v.state.ScanPrefix(kv.SchemaSpace, nil, func(key, _ []byte) error {
+		digest += xxhash.Sum64(key)
+		return nil
+	})
+	return digest, err
 }

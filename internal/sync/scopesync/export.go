@@ -133,7 +133,7 @@ func (d *Download) addEpochs(request Request) error {
 }
 
 func (d *Download) addSchema(request Request) error {
-	if digest, err := digestSchema(d.view); err != nil || digest == request.schemaDigest {
+	if digest, err := d.view.DigestSchema(); err != nil || digest == request.schemaDigest {
 		return err
 	}
 	records, err := store.LoadSchemaRecords(d.view.GetState())

@@ -54,8 +54,7 @@ INSERT INTO drugs VALUES (0, ''), (1, ''), (2, '');
 INSERT INTO patients VALUES (0, 0, 0, ''), (1, 1, 1, '');
 INSERT INTO visits VALUES (0, 0, ''), (1, 1, '');
 INSERT INTO referrals (id, visit) VALUES (0, 0), (1, 1);
-ALTER TABLE patients ADD COLUMN extra INT DEFAULT 1;
-CALL mesh_set_policy('patients', 'extra', 'sum')`
+ALTER TABLE patients ADD COLUMN extra INT DEFAULT 1`
 
 // In a template, # is a key, $clinic and $note are values, and {a|b} is a choice.
 var (
@@ -142,6 +141,13 @@ func (h *randomHistory) runTemplate(node *scopetest.Node, template string) []str
 		h.count(fmt.Sprint(strings.FieldsFunc(strings.TrimPrefix(statement, "CALL "), func(r rune) bool { return r == ' ' || r == '(' })[0], " scoped=", node.GetOptions().IsScoped))
 	}
 	return rows
+}
+
+// runOnce is runTemplate inside a merge job, for which the retry of an autocommitted statement would wait.
+func (h *randomHistory) runOnce(node *scopetest.Node, template string) {
+	for _, part := range []string{"BEGIN", template, "COMMIT"} {
+		h.runTemplate(node, part)
+	}
 }
 
 func (h *randomHistory) syncServers() {
@@ -242,14 +248,14 @@ func (h *randomHistory) runStep() {
 		_ = h.install(laptop, choose(h, h.pending[laptop][max(0, len(h.pending[laptop])-2):]...))
 	case draw < 80:
 		download := h.export(server, laptop.NewRequest())
-		h.beforeInstall = func() { h.runTemplate(laptop, choose(h, writeTemplates...)) }
+		h.beforeInstall = func() { h.runOnce(laptop, choose(h, writeTemplates...)) }
 		_ = h.install(laptop, download)
 	case draw < 83:
 		h.syncLaptops(laptop, choose(h, h.laptops...))
 	case draw < 87:
 		// The merge has tested its rows against the filter before this export adds keys to that.
 		h.beforeInstall = func() {
-			h.runTemplate(h.servers[0], "UPDATE patients SET clinic = {0|1} WHERE id = #")
+			h.runOnce(h.servers[0], "UPDATE patients SET clinic = {0|1} WHERE id = #")
 			h.pending[laptop] = append(h.pending[laptop], h.export(h.servers[0], laptop.NewRequest()))
 		}
 		h.syncServers()

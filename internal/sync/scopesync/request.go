@@ -15,7 +15,6 @@ import (
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
-	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
 
@@ -62,22 +61,13 @@ func NewRequest(source *store.Store) (request Request, err error) {
 	for _, commits := range view.ListTail() {
 		request.TailTips = append(request.TailTips, causal.Dot{Epoch: commits.Epoch, Sequence: commits.Last})
 	}
-	if request.schemaDigest, err = digestSchema(view); err != nil {
+	if request.schemaDigest, err = view.DigestSchema(); err != nil {
 		return request, err
 	}
 	err = view.ScanSettings("", func(key string, version store.SettingVersion) {
 		request.settings.addSetting(key, version.Dot, version.Value)
 	})
 	return request, err
-}
-
-// digestSchema returns the sum of the hashes of the IDs of the schema commits.
-func digestSchema(view *store.View) (digest uint64, err error) {
-	err = view.GetState().ScanPrefix(kv.SchemaSpace, nil, func(key, _ []byte) error {
-		digest += xxhash.Sum64(key)
-		return nil
-	})
-	return digest, err
 }
 
 // Encode returns the request's encoding.
