@@ -32,6 +32,8 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Lost commits, progress and the view of the fleet](sync-status.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
+- [What a scoped node stores about rows that it may not read](scope-membership.md)
+- [Finding what changed in a scope](scope-index.md)
 
 ## Storage
 
