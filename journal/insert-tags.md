@@ -50,13 +50,5 @@ Generated `INT` keys got tags after this measurement. Their presence value is no
 
 - Tags of old inserts could be omitted once no concurrent insert can still arrive. That needs a rule that all nodes apply alike.
 - The size of a state sync with tags is not measured, and the checker of `meshbench` does not use `separate`.
-- A key update whose author saw both inserts stays with the old row, without a conflict, if it is concurrent with `separate` (intent survey `mixed`, seed 1001925).
-- `mesh_resolve` does not return a generated key; the HTTP API and the command do.
 
-These seeds fail `go test ./internal/testing/sim -run TestIntentSurvey -survey mixed -histories 1 -seed N`. The causes are read from the traces, and not confirmed.
-
-| Seed | Trace | Probable fault |
-|---|---|---|
-| 3001733 | A concurrent `restore` reopens a collision after `keep`. `separate` then leaves the kept value on both rows, in an `update` conflict. | The product's: it should refuse. |
-| 3004991 | A key update of a collision cascades. `separate` gives the children to the insert that their authors saw. | The oracle's: it takes the cascade for a choice of the shown row. |
-| 3001205 | A deletion is concurrent with `separate`, and the old row is then moved and deleted. The separated row stays, and the only `delete` conflict is under the old row's last key. | Unclear: check that conflict's `separated_to`. |
+The [redesign's entry](row-identity-redesign.md#what-random-histories-corrected) has the later rules for separations.

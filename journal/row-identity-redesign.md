@@ -24,8 +24,8 @@ merge of two patients returned the patient without her allergies.
 ## Decisions
 
 **One stored type, and views.** `Record.SelectRow` returns a `Row` with one generation's versions and a copy of each deletion that covers it. The rules for
-cells, groups, added columns and drops run on that view unchanged, and a record with one row is its own view. `Record` is only an alias of `Row`, so the compiler does not
-catch a row's method on a record; `IsShown` on a record with a closed marker was the usual mistake.
+cells, groups, added columns and drops run on that view unchanged, and a record with one row is its own view. `Record` was at first an alias of `Row`, and
+`IsShown` on a record with a closed marker was the usual mistake. It is now a type of its own with the same fields, so the view still copies nothing. That found one more such call, in the review list.
 
 **No new annotation field.** Ranges and flags are an integer in the presence value, the key is a reserved column, and tags are marks. So neither the segment
 codec nor the snapshot codec changed, and a first insert or deletion has the bytes that it had.
@@ -46,7 +46,7 @@ Treating them as rows of their own would have changed conflict kinds and IDs at 
 | Design | Counterexample | Rule now |
 |---|---|---|
 | A child that was removed with its parent returns, as a hidden duplicate if its key is taken. | Its own children then refer to the other row, so the commit broke a foreign key and the parent could not be restored at all (`restored_children`). | Such a child, and any child with such an ancestor, stays deleted in a `delete` conflict. |
-| During a collision, `UPDATE` supersedes only versions with all tags. | In a `max` column, an update to a lower value was not shown by its own node (`TestHistories`, seed 4). | It also supersedes the greater values. `separate` is then refused. |
+| During a collision, `UPDATE` discards only versions with all tags. | In a `max` column, an update to a lower value was not shown by its own node (`TestHistories`, seed 4). | It also supersedes the greater values. `separate` is then refused. |
 | A child of a collision is a `foreign_key` conflict like any other. | A local commit may not open one, so restoring a row with a collision was refused (`restored_key_holders`). | It is listed, and refuses no commit. Nor does a hidden duplicate. |
 | A write supersedes the losing versions with its own value and mark. | The mark is known only at commit. | It supersedes those with its value, except a NULL reference. |
 | `restore` writes the values that it shows as `direct`. | By rank, an offline edit that arrives later would lose to the value from before it. | Only a pending edit that it shows becomes `direct`. |
@@ -67,57 +67,58 @@ reviewer read the changes. The intent oracle's checks are unchanged. These check
 - `TestReferenceMarksOfFormat2IdentifyTheirParents`: a revert leaves pending the deletion of a parent that a child has accepted, where format 3 gave the child a conflict.
 - `TestHistories` compares operations without their presence flags and guards. It and `TestRandomHistories` let a commit open the `foreign_key` conflict of a collision.
 
+## What random histories corrected
+
+The first build failed 22 of 10,000 intent histories. Grouping them by symptom misled: four seeds of "a child stays NULL after a merge's pending deletion" had nothing to do
+with merges, and shared their cause with three others. Shrink and read each trace. `TestSurveyRegressions` replays the seeds below.
+
+| Seed | Fault | Rule now |
+|---|---|---|
+| 1001489, and 16 more | An update of a collision superseded nothing, so its revert wrote nothing, and a concurrent deletion's conflict was empty. | The update supersedes what it shows, and repeats it as pending. Its revert is then an ordinary one. Inferring the hidden value at the revert was rejected: it depends on retained history. |
+| 1006687 | Opposite separations left a row of NULLs. | A row whose inserts are all separated is *vacated*, and not shown. A separation affirms the old row, because only a presence holds the key's spelling. |
+| 7001508, 1007170 | A row returned with an insert whose values were discarded, or showed that insert's late edit. | A sole value gets all tags. A discarded insert is marked as separated in every table. |
+| 1001925, 7009609 | A key update or `keep` that was concurrent with `separate` missed the new row silently. | The marker names the shared edits that it saw. Any other is an `update` conflict. |
+| 1002763 | So did a deletion with default tags. | A deletion stores its tags, since it removes the inserts that the default follows from. That adds a mark to the deletion of a row of its own epoch; the cost is not measured. |
+| 7000506, 7003575, 41028505 | A loser that equalled the reverted value counted as an edit. | It is a loser if it ranks below the prior value, and is older than that or was seen by the target. A revert demotes a direct loser that equals the prior value. Letting the undo demote it instead displaced a shown edit in 14 of 1,000 `TestRandomHistories`. |
+| 41014196, 41017786 | A revert withdrew a value that its target had only repeated. | An effective copy does not stand for a pending repetition. |
+| 7000712, 41016140 | A child had the union of two concurrent parents, or was adopted from a hidden duplicate. | Acceptances must agree, and only a shown parent passes its children on. |
+| 7003117, 41002922, 7007718, 41006265 | `restore` missed a child, or joined it to another row. | It reads the parent that the child had accepted and that of each insert, and repoints parents before their children. |
+
+A revert now follows a separated insert: the planner hands that part of its target to the other record (`revert_separated_row.go`).
+
+### Reports without a seed
+
+| Report | Result |
+|---|---|
+| A bundle's deletion hides a row that was inserted after its node's repair | An open range beside its own closed copy hides only the rows that its copies name (`salvaged_deletion.go`). Applying that to rewritten deletions too was not tried; `keep` closes the range instead. |
+| `REPLACE` under a `unique` conflict deletes the other patient | Refused |
+| Two nodes store an equal, too low `COUNT(*)` | Computed if the session has written the counted table. Marking every total would give a conflict for each row of a migration that two nodes run. A recount on another connection is missed. |
+| A keyless `CREATE TABLE ... AS SELECT` on two nodes doubles the rows | Documented. Hidden keys that hash the values would merge them, but a key outlives `gc` and reaches scoped nodes, which could then guess erased or withheld values. |
+| A child of a branch's inserted and deleted parent stays NULL; the revert of a merge misses its restored edit | Right under format 4 (`merged_restores`) |
+| A scan omitted a row with a pending deletion | Not reproduced. `TestRandomHistories` now compares each table's scan with its records after every merge and refresh. |
+| Listing one key's conflicts scanned them all | The `delete` conflict of a moved row is stored under its last key. Only conflicts of dropped objects, and scoped nodes, still scan. |
+
 ## State
 
-R1 to R9 are built, with `separate`. **Its gates are not met.**
-
-| Gate | Result | Met |
-|---|---|---|
-| A tenth of format 3's failures in 50,000 histories, none unexplained | 22 of the 10,000 from seed 1,000,000, against 131. Some of those were used for debugging; of 10,000 new ones, 23 fail. 50,000 were not run. | no |
-| Saved stores of format 3 | 2,000 show the same tables and conflicts after the upgrade. Continued, 21 fail the oracle (format 3: 20), not all traced. | partly |
-| 5% more bytes | +0.05%, or +0.8% if all keys are tagged | yes |
-| 5% more time | No difference, but the runs varied by 20% | unknown |
-| Lookups and scans no slower | Equal on an idle machine with 1% of the rows moved. With all moved, on a busy one, scans take three to five times as long. | partly |
+R1 to R9 are built. [The gates](row-identity-gates.md) has the surveys and their commands.
 
 ```sh
-go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 7000000 -histories 10000 -timeout 0 -v   # five minutes
-go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed SEED -histories 1
-go test ./internal/history/branch -run TestRandomHistories -histories 150
+go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed SEED -histories 1   # prints a shrunk trace
+go test ./internal/history/branch -run TestRandomHistories -histories 1000
 ```
 
-[Comparing builds](../docs/internals/testing.md#comparing-builds) has the commands for format 3 and the saved stores. Surveys of 4,000 histories gave 1 to 7 failures, which looked like the gate; use at least 10,000.
+`TestRandomHistories` has three keys for each table, so most rows collide. A resolution must close its conflict, and may open a constraint's only in the documented cases that `resolutionStep` lists.
+It allows three results that it took for displaced edits: a revert demotes the direct claim of the row that it hides, undoing a separation shows the value to which an edit had lost, and a merged separation makes an edit a stray.
 
-### Failing histories of the survey
+Open:
 
-The groups are by symptom. At most a few traces of each were read, so the cause of the others is a guess.
-
-| Seeds | Symptom | Assessment |
-|---|---|---|
-| 1006687, 7001508, 7009773 | Both inserts of a collision are separated or discarded concurrently, after a revert or another change of the row. The old key shows a row of NULLs. | Bug. Hide a row whose tags are all separated, in `merge` and `reference`. |
-| 1001925, 1007381, 1002763, 7009609 | A key update or deletion that is concurrent with `separate` misses the separated row. | Probably bugs |
-| 1007956, 7000508, 7006595 | `separate` gives a link row a new key, and the conflict of its inserted key closes. | Probably the oracle's |
-| 1001489, 1003645, 1003752, 1007276, 1007486, 1007607, 1008489, 1008603, 1008665, 1009248, 7000034, 7004171, 7005270, 7006609, 7006632, 7007373, 7009680 | An update of a collision is reverted while another node deletes or resolves the row. The update superseded nothing, so its revert writes nothing, and no conflict lists the prior value. | Undecided, and the largest group. Either the revert writes that value again, or the oracle's author accepts it. |
-| 1002031, 1006295, 1008640, 7001659, 7002348 | A revert of several commits returns a child, and so leaves the deletion of its parent pending. | Probably the oracle's (R6) |
-| 1006249, 7008580 | The revert of a patient merge returns a child whose other parent has since changed its key. | Probably the oracle's |
-| 7000506, 7006678, 7007624, 7008194 | After a merge's pending deletion, the revert of a direct one leaves a child NULL, with its reference in a conflict. | Bug |
-| 1002427, 1007170, 1007882, 7000712, 7003117, 7003575, 7007718 | Lost references, a lost write, inexact undos, a wrong parent, a missing child | Not traced |
-
-### Other failures
-
-The Go tests of `internal`, `test/e2e`, `test/compatibility` and `test/layers` pass, except `TestEachNodeTypeIsClassified`, which cannot find the parser's source under `-trimpath`.
-`test/mysql`, the race detector and the fleet tests were not part of that run.
-
-- `TestRandomHistories` passes its default seeds, and fails 6 of 150. In 136, and probably 72, all inserts of a row are separated, and a resolution leaves its conflict open.
-  In 91 and 122 `delete` appears to reveal a hidden duplicate, whose conflict has the same ID. In 32 and 60 a revert makes a direct key version pending, with the same value.
-- `TestOpenWideHistoriesStillFail` keeps five of its ten seeds, in which a node that has pruned history gives another result.
-- `test/knownbugs` keeps the two scripts of schema IDs. New are `opposite_separations_leave_empty_row`, `revert_after_separate_is_refused` and `late_bundle_hides_salvaged_insert`.
-- Of 34 removed scripts, 30 pass unchanged. The others give the design's result: `deletion_of_other_insert_hides_moved_row` and `merge_revert_refused_for_unrelated_deletion` are
-  documented behaviour, `restore_omits_child_of_twice_deleted_parent` has the parent's new key, and `revert_returns_row_deleted_from_renamed_copy` another message.
-- Of the 82 shared cases in `plain`, `merge` and `history`, 80 pass. The two `delete_resolution_*` need the new assertions that the design lists.
-
-### What remains besides
-
-- Make `Record` a type of its own. Move `copy_marks.go`, `kept_conflicts.go` and `reference_ownership.go` out of `store`.
-- `sim/reference` has no reader of the key updates of formats 2 and 3.
-- `keep` is refused for a hidden duplicate with a pending deletion, because rewriting its insert would give it the key.
+- An acceptance also covers an equal reference that arrives later and means a third row (seed 41047858, `kept_parent_covers_late_reference`). It would have to record the parents that it overrode.
+  A cheaper rule, not built: it covers references that disagree only if it says that its author saw them disagree.
+- Seed 41039572 reverts an update of a collision after `separate`. The prior value is shown in the separated row, which the revert does not write, so a concurrent deletion of that row opens no conflict.
+- Of 5,000 histories from seed 53,000,000, two fail. In 53000355 a revert and a `restore` concurrently undo the two deletions of a child, which returns; that is probably right. 53001747, a wrong parent after swaps of a `UNIQUE` value, is not traced.
+- `TestRandomHistories` fails 5 of its first 800 seeds, and about one in 100 beyond. In 267, 463, 534 and 797 a resolution leaves its conflict open; only 797 is explained, probably, by two holders of one value that share a tag.
+  In 473 the revert of a row's return hides an older edit in a `delete` conflict.
+- Two nodes' concurrent separations and a revert can leave a column with only strays. It shows NULL, in an `update` conflict that holds them.
+- `sim/reference` has no reader of the key updates of formats 2 and 3, and lacks the rule for a salvaged deletion's original.
 - During a collision, a `max` column can show the other insert's value.
+- Column versions reuse three mark subjects of `legacymove`, and `ReplacesDeleted` also flags last values. Both are stored, so giving each one meaning needs a format change.

@@ -125,10 +125,7 @@ func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 
 // hadLostToPrior reports whether version would be hidden by prior without the reverted write, although it equals that write.
 func (p *Planner) hadLostToPrior(column *schema.Column, version, prior *Version) bool {
-	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 &&
-		slices.ContainsFunc(p.before.GetRegister(column.ID), func(other Version) bool {
-			return p.isExpected(&other) && HaveSameValue(column, other.Value, version.Value)
-		}) &&
+	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 && p.isExpected(&p.before.GetRegister(column.ID)[0]) &&
 		(p.hasEqualLosers || version.Clock <= prior.Clock || p.getRelation(version) == relationKnown)
 }
 
@@ -162,8 +159,10 @@ func (p *Planner) writeAboveLosers(column *schema.Column, values []Version, isLo
 		loserCount--
 	}
 	// A loser that equals the value to show stays as it is. Written as one, both would be undone by one revert.
+	// A revert demotes a direct one all the same, or undoing that revert would take it for an edit.
 	demoted := p.removeHighest(column, loserCount, func(loser Version) bool {
-		return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value)
+		return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value) ||
+			p.stamp.Kind == commit.KindRevert && p.before.IsShown() && loser.Priority == commit.Direct
 	})
 	if all := append(slices.Clip(values), demoted...); column.Policy == schema.PolicyMax || column.Group != "" || hasCompetingValues(column, all) {
 		values, demoted = all, nil // or else writeValues would write them as one
