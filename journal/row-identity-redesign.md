@@ -80,7 +80,7 @@ with merges, and shared their cause with three others. Shrink and read each trac
 | 1001925, 7009609 | A key update or `keep` that was concurrent with `separate` missed the new row silently. | The marker names the shared edits that it saw. Any other is an `update` conflict. |
 | 1002763 | So did a deletion with default tags. | A deletion stores its tags, since it removes the inserts that the default follows from. That adds a mark to the deletion of a row of its own epoch; the cost is not measured. |
 | 7000506, 7003575, 41028505 | A loser that equalled the reverted value counted as an edit. | It is a loser if it ranks below the prior value, and is older than that or was seen by the target. A revert demotes a direct loser that equals the prior value. Letting the undo demote it instead displaced a shown edit in 14 of 1,000 `TestRandomHistories`. |
-| 41014196, 41017786 | A revert withdrew a value that its target had only repeated. | An effective copy does not stand for a pending repetition. |
+| 41014196, 41017786, 54001181 | A revert withdrew a value that its target had only repeated. | Neither an effective copy, nor that of a demoted edit, stands for a pending repetition. |
 | 7000712, 41016140 | A child had the union of two concurrent parents, or was adopted from a hidden duplicate. | Acceptances must agree, and only a shown parent passes its children on. |
 | 7003117, 41002922, 7007718, 41006265 | `restore` missed a child, or joined it to another row. | It reads the parent that the child had accepted and that of each insert, and repoints parents before their children. |
 
@@ -116,6 +116,7 @@ Open:
   A cheaper rule, not built: it covers references that disagree only if it says that its author saw them disagree.
 - Seed 41039572 reverts an update of a collision after `separate`. The prior value is shown in the separated row, which the revert does not write, so a concurrent deletion of that row opens no conflict.
 - Of 5,000 histories from seed 53,000,000, two fail. In 53000355 a revert and a `restore` concurrently undo the two deletions of a child, which returns; that is probably right. 53001747, a wrong parent after swaps of a `UNIQUE` value, is not traced.
+  Nor are 55000237, a wrong parent and the only failure of 1,500 under the last rules, and 83023421, in which a revert closes the conflict of a hidden child.
 - `TestRandomHistories` fails 5 of its first 800 seeds, and about one in 100 beyond. In 267, 463, 534 and 797 a resolution leaves its conflict open; only 797 is explained, probably, by two holders of one value that share a tag.
   In 473 the revert of a row's return hides an older edit in a `delete` conflict.
 - Two nodes' concurrent separations and a revert can leave a column with only strays. It shows NULL, in an `update` conflict that holds them.

@@ -133,10 +133,11 @@ func (d *Draft) stampVersion(version Version, priority commit.Priority, existing
 	return version
 }
 
-// findEditor returns the commit that made the value of another commit its own edit, if version is or replaces that edit
-// in the stored row.
+// findEditor returns the commit of the direct edit in the stored row that version is or replaces, or zero. Only a revert needs it
+// for an edit without an origin, so that a later step does not take its copy for a write of another commit.
 func (d *Draft) findEditor(version *Version) causal.Dot {
-	if version.Priority == commit.Direct && !version.Origin.IsZero() && isColumn(version.Column) && d.stored.findVersion(version.GetReference()) >= 0 {
+	if version.Priority == commit.Direct && (!version.Origin.IsZero() || d.stamp.Kind == commit.KindRevert) && isColumn(version.Column) &&
+		d.stored.findVersion(version.GetReference()) >= 0 {
 		return version.Dot
 	}
 	return d.demotedEditors[version.GetReference()]
