@@ -30,6 +30,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Small fleets, slow links and dead relays](small-fleets.md)
 - [One faulty laptop among healthy ones](faulty-peers.md)
 - [Lost commits, progress and the view of the fleet](sync-status.md)
+- [How a scoped node syncs](scoped-sync.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
 - [What a scoped node stores about rows that it may not read](scope-membership.md)

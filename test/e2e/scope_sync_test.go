@@ -146,7 +146,8 @@ func TestScopeAdmitsOnlyItsAccounts(t *testing.T) {
 func TestScopedLaptopsOfOneScopeSyncWithEachOther(t *testing.T) {
 	c, east, _ := newScopedCluster(t)
 	older, foreign := c.joinScoped("older", "east", east), c.joinScoped("foreign", "west", east)
-	east.runSQL("UPDATE visits SET note = 'server' WHERE id = 10")
+	east.stop()
+	east.startServer().runSQL("UPDATE visits SET note = 'server' WHERE id = 10")
 	newer := c.joinScoped("newer", "east", east)
 	for _, server := range c.ListNodes() {
 		require.NoError(t, server.Stop(c.ctx))

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/scope"
 )
@@ -14,6 +16,8 @@ type ScopeBase struct {
 	CommitCount uint64
 	Digest      causal.Hash
 	Cursor      scope.Cursor
+	// EarlierCursors are of other server processes. The base includes theirs.
+	EarlierCursors []scope.Cursor
 	// HasSealedCopies means that a ScopeRequest of a full node can supply commits of the base.
 	HasSealedCopies bool
 	// IsSatisfied means that the sender needs nothing more of what the receiver held when the link opened.
@@ -24,7 +28,12 @@ type ScopeBase struct {
 
 // includes reports whether the base is known to have every commit of other.
 func (m *ScopeBase) includes(other *ScopeBase) bool {
-	return other.Scope == "" || m.Scope == other.Scope && (m.Digest == other.Digest || m.Cursor.Includes(other.Cursor))
+	return other.Scope == "" || m.Scope == other.Scope && (m.Digest == other.Digest || m.IncludesCursor(other.Cursor))
+}
+
+// IncludesCursor reports whether the base is known to have every commit of the base with cursor.
+func (m *ScopeBase) IncludesCursor(cursor scope.Cursor) bool {
+	return m.Cursor.Includes(cursor) || slices.ContainsFunc(m.EarlierCursors, func(earlier scope.Cursor) bool { return earlier.Includes(cursor) })
 }
 
 // ScopeStatus goes to a scoped node. From a full node it replaces the Summary and the Announcements.
@@ -79,9 +88,13 @@ func (m *ScopeBase) code(c *coder) {
 	codeList(c, &m.Heads, c.codeDot)
 	c.codeNumber(&m.CommitCount)
 	c.codeArray(m.Digest[:])
-	c.codeDigest(&m.Cursor.Run)
-	c.codeNumber(&m.Cursor.Sequence)
-	c.codeNumber(&m.Cursor.CommitCount)
+	codeCursor := func(cursor *scope.Cursor) {
+		c.codeDigest(&cursor.Run)
+		c.codeNumber(&cursor.Sequence)
+		c.codeNumber(&cursor.CommitCount)
+	}
+	codeCursor(&m.Cursor)
+	codeList(c, &m.EarlierCursors, codeCursor)
 	c.codeFlag(&m.HasSealedCopies)
 	c.codeFlag(&m.IsSatisfied)
 }

@@ -133,7 +133,7 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 			q.rows.TailTips = append(q.rows.TailTips, tip)
 		}
 	}
-	q.rows.MinCommitCount = options.MinCommitCount
+	q.rows.MinCommitCount, q.rows.IsBaseIncluded = options.MinCommitCount, r.IsScoped() && r.GetScopeBase().IncludesCursor(q.rows.Base.Cursor)
 	if e.download, err = r.exportRows(ctx, options.Member, scopeName, q.rows); err != nil {
 		return err
 	}

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"filippo.io/age"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/transport"
@@ -43,6 +45,8 @@ func (s *copySummary) hasCopies() bool { return len(s.Tips) > 0 }
 // trailer follows the rows of a transfer.
 type trailer struct {
 	copySummary
+	// EarlierCursors are those of replication.ScopeBase.
+	EarlierCursors []scope.Cursor `json:"earlier_cursors,omitempty"`
 	// KeepsCopies means that the transfer's copy follows those that the receiver has.
 	KeepsCopies bool `json:"keeps_copies,omitzero"`
 	// Envelope is the wrapped key, unless the receiver has it or needs none.
@@ -60,7 +64,8 @@ type receipt struct {
 	InstalledAt      time.Time `json:"installed_at"`
 	IsSourceIsolated bool      `json:"isolated,omitzero"`
 	copySummary
-	EnvelopeGeneration uint64 `json:"envelope_generation,omitzero"`
+	EarlierCursors     []scope.Cursor `json:"earlier_cursors,omitempty"`
+	EnvelopeGeneration uint64         `json:"envelope_generation,omitzero"`
 	// The copies are in the blocks from FirstBlock up to EndBlock.
 	FirstBlock uint64 `json:"first_block,omitzero"`
 	EndBlock   uint64 `json:"end_block,omitzero"`
@@ -88,6 +93,7 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	next, values := *r.receipt.Load(), map[string][]byte{}
 	next.Source, next.InstalledAt = source, r.Store.GetOptions().Now().Round(0)
 	next.copySummary, next.IsSourceIsolated = received.copySummary, received.IsSourceIsolated
+	next.EarlierCursors = combineCursors(next.EarlierCursors, received.EarlierCursors)
 	for ; !received.KeepsCopies && next.FirstBlock < next.EndBlock; next.FirstBlock++ {
 		values[getBlockKey(next.FirstBlock)], next.ByteCount = nil, 0
 	}
@@ -113,6 +119,18 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	return &next, values, err
 }
 
+// combineCursors keeps the latest cursor of each of the last few processes.
+func combineCursors(older, newer []scope.Cursor) []scope.Cursor {
+	const maxCursorCount = 8
+	combined := slices.Clone(older)
+	for _, added := range newer {
+		if combined = slices.DeleteFunc(combined, added.Includes); !slices.ContainsFunc(combined, func(kept scope.Cursor) bool { return kept.Includes(added) }) {
+			combined = append(combined, added)
+		}
+	}
+	return combined[max(0, len(combined)-maxCursorCount):]
+}
+
 func encryptOwnSection(output io.Writer, view *store.View, received *transfer) error {
 	recipient, err := age.ParseX25519Recipient(received.PublicKey)
 	if err != nil {
@@ -134,7 +152,7 @@ func encryptOwnSection(output io.Writer, view *store.View, received *transfer) e
 // writeStoredCopies writes the trailer and the copies of a scoped node. The caller holds installMutex.
 func (r *Replica) writeStoredCopies(output *transferWriter) (err error) {
 	last := r.receipt.Load()
-	written := &trailer{copySummary: last.copySummary, IsSourceIsolated: last.IsSourceIsolated}
+	written := &trailer{copySummary: last.copySummary, EarlierCursors: last.EarlierCursors}
 	if last.hasCopies() {
 		if written.Envelope, err = r.Store.GetLocal(envelopeKey); err != nil {
 			return err

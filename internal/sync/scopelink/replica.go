@@ -11,6 +11,7 @@ package scopelink
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -80,14 +81,15 @@ func (r *Replica) IsScoped() bool { return r.Members.GetIdentity().IsScoped() }
 
 // GetScopeBase returns the base of a scoped node. The pointer is the same until that changes.
 func (r *Replica) GetScopeBase() *replication.ScopeBase {
-	view, last := r.Store.AcquireView(), r.receipt.Load()
+	last, view := r.receipt.Load(), r.Store.AcquireView() // the receipt must not be of a later base
 	defer view.Release()
-	base := &replication.ScopeBase{HasSealedCopies: last.hasCopies(), Source: last.Source}
+	base := &replication.ScopeBase{HasSealedCopies: last.hasCopies(), Source: last.Source, EarlierCursors: last.EarlierCursors}
 	if state := view.GetScope(); state != nil {
 		base.Scope, base.Heads, base.CommitCount, base.Digest, base.Cursor = state.Name, state.Heads, state.CommitCount, state.Digest, state.Cursor
 	}
 	previous := r.base.Load()
-	if previous != nil && previous.Digest == base.Digest && previous.Cursor == base.Cursor && previous.HasSealedCopies == base.HasSealedCopies && previous.Source == base.Source {
+	if previous != nil && previous.Digest == base.Digest && previous.Cursor == base.Cursor && slices.Equal(previous.EarlierCursors, base.EarlierCursors) &&
+		previous.HasSealedCopies == base.HasSealedCopies && previous.Source == base.Source {
 		return previous
 	}
 	r.base.Store(base)

@@ -180,6 +180,7 @@ func (r *Replica) writeSeal(ctx context.Context, output *transferWriter, downloa
 	if err != nil {
 		return err
 	}
+	plan.EarlierCursors = download.ListEarlierCursors()
 	if err := output.writeTrailer(&plan.trailer); err != nil || plan.PublicKey == "" {
 		return err
 	}

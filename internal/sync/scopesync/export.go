@@ -181,6 +181,9 @@ func (d *Download) GetView() *store.View { return d.view }
 // GetBase returns the base that the receiver has after the install.
 func (d *Download) GetBase() store.ScopeState { return d.header.base }
 
+// ListEarlierCursors returns scoping.Delta.Earlier.
+func (d *Download) ListEarlierCursors() []scope.Cursor { return d.header.earlierCursors }
+
 // IsWhole reports whether the download replaces all of the receiver's rows.
 func (d *Download) IsWhole() bool { return d.header.isWhole }
 

@@ -23,7 +23,7 @@ func startFromBase(source *store.Store, scopeName string, request Request) (_ *D
 	base := view.GetScope()
 	if base == nil || base.Name != scopeName {
 		return nil, fmt.Errorf("%w %q: this node does not hold it", scope.ErrUnknownScope, scopeName)
-	} else if request.Base.CommitCount > 0 && !base.Cursor.Includes(request.Base.Cursor) {
+	} else if request.Base.CommitCount > 0 && !request.IsBaseIncluded && !base.Cursor.Includes(request.Base.Cursor) {
 		return nil, ErrBaseMissing
 	}
 	state, tail := view.GetState(), newRangeSet(view.ListTail())

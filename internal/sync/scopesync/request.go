@@ -41,6 +41,8 @@ type Request struct {
 	Member string
 	// NeedsWholeCopy is set after ErrNeedsWholeCopy.
 	NeedsWholeCopy bool
+	// IsBaseIncluded tells a scoped sender that its base includes Base, although their cursors are of different processes. It is not encoded.
+	IsBaseIncluded bool
 	// Base is the zero value before the first download.
 	Base store.ScopeState
 	// TailTips has the last commit of each epoch of the tail.
