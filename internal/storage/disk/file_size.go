@@ -21,7 +21,7 @@ func (g *Guard) reserveLogSpace(batchBytes int) error {
 	if int64(batchBytes) > limitBytes/maxBatchDivisor {
 		return fmt.Errorf("%w: the file size limit (ulimit -f) is %d KiB, and this write needs %d KiB", ErrFull, limitBytes>>10, maxBatchDivisor*batchBytes>>10)
 	}
-	if active, database := g.activeLog.Load(), g.database.Load(); active != nil && database != nil && active.offset.Load() > limitBytes/targetFileDivisor {
+	if active, database := g.activeLog.Load(), g.database.Load(); active != nil && database != nil && active.offset.Load()+g.log.queuedBytes.Load() > limitBytes/targetFileDivisor {
 		_, err := database.AsyncFlush()
 		return err
 	}
