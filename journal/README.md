@@ -66,6 +66,9 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The processor time of one large merge](bulk-merge-cost.md)
 - [Merges that arrive in pieces](merge-in-pieces.md)
 - [What merging costs a server](server-merge-cost.md)
+- [One fsync's time for a commit, and none under a lock](write-ahead-log.md)
+- [Resident rows](resident-rows.md)
+- [One package for sorted runs](external-sort.md)
 - [Fifteen laptops return to one server](home-server.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
