@@ -16,7 +16,8 @@ The `mixed` survey from seed 41,000,000. A history takes 0.15 s of CPU time. Its
 | **92634666** | the same | **35** |
 | Format 3 | with all | 733 |
 
-So the ratio is 1 to 21 before any correction that these seeds suggested. The second and last rows replay only the 738 failing seeds. Of the 35, 20 were the oracle's errors, and 15 the product's:
+So the ratio is 1 to 21 before any correction that these seeds suggested. The second and last rows replay only the 738 failing seeds. Of the 35, 20 were the oracle's errors; seven of those passed once it was corrected, and were not read.
+The other 15 were the product's:
 
 | Seeds | Cause on 92634666 |
 |---|---|
@@ -29,6 +30,27 @@ So the ratio is 1 to 21 before any correction that these seeds suggested. The se
 | 41024881 | A second `restore` showed a row of NULLs. |
 | 41010145, 41021308 | An undo showed a row that had been deleted before. |
 | 41022503, 41028505 | Undoing the revert of a patient merge left a link row under an equal concurrent key, in a conflict. |
+
+f7bb9e5a fixes all of these but 41039572 and 41047858. With the final oracle, it fails **16 of 50,000** further histories, from seed 83,000,000. Format 3 was not run on those.
+So the ratio holds, and each failure has a reading of its shrunk trace. Those readings were not confirmed in the code, and most of these failures are open losses:
+
+| Seeds | Reading |
+|---|---|
+| 83006101, 83016152, 83047173, 83049891 | As 41047858: a child has accepted a parent, and that also covers a late, equal reference which meant another row. |
+| 83048397 | `restore` gives a child the key of its parent, which is a hidden duplicate. It then belongs to the shown row, without a conflict. |
+| 83037638 | Undoing the revert of a patient merge removes the values of a link row's other insert from their conflict. It passes on beff506f. |
+| 83023421, 83040818, 83041644 | The revert of a `restore` withholds the parent's deletion, and closes the conflict of a child that had stayed deleted. |
+| 83030480 | A `restore` and a revert each undo one deletion of a row. It returns without its child. |
+| 83035116 | After two concurrent reverts of one insert, and a third, the undo of the third shows the row. |
+| 83041372 | A merge keeps a child with its original parent, although the branch had given it to a replacement. |
+| 83023852, 83024423, 83034176 | The oracle's, as 41037939 below. A `delete` conflict holds the child. |
+| 83043061 | Probably the oracle's: it expects an affirmation of a row whose conflict closed as a side effect. |
+
+```sh
+go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 83000000 -histories 50000 -timeout 0 -v   # 17 minutes with 12 processes
+go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 83048397 -histories 1
+experiments/format-3-histories/run.sh -run TestIntentSurvey -survey mixed -seed 41000000 -histories 50000
+```
 
 ## Corrections of the oracle
 
@@ -61,7 +83,7 @@ Every store shows the same tables after the upgrade, and no value leaves a confl
 | The first 2,000 | 20 | 20 | not run | 4 |
 | 4,000 further ones | 61 | not run | 39 | 18 |
 
-The eight fixes made 16 of the first 20 pass, and that was taken for the general rate. The further stores showed that it was not: they still failed at 1%, mostly by other causes.
+The eight fixes made 17 of the first 20 pass, and that was taken for the general rate. The further stores showed that it was not: they still failed at 1%, mostly by other causes.
 Both sets have now been used for debugging, so new stores will fail more often than the last column says. In 72 of the 6,000 the oracle had found a loss before the upgrade, and those continue without it.
 
 None of the five lost writes and two undone deletions of the first set had been lost before the upgrade.
@@ -95,7 +117,7 @@ A key update of format 3 is a copy, and its inserts have no tags. No reader can 
 | 5263 | A refresh of format 3 had put a branch's deletion on the key's next row. `restore` then returns the deleted one. It was lost before the upgrade. | no |
 | 5443 | A branch deletes a parent that a format 3 update has moved. The parent stays in a conflict, and its child is detached in none. | yes |
 | 2892 | After `delete` of a moved row's conflict at its old key, the revert of the move deletes the copy too. | no |
-| 3298, 4266 | The revert of a revert shows a row that was hidden before, without its conflict. | no |
+| 3298, 4266 | The revert of a revert shows a row that was hidden before, without its conflict. 4266 passes on beff506f, after the counts above. | no |
 | 259, 1828, 4413, 4469, 5133, 5420 | A revert or merge hides a moved row, or the key's next one. A `delete` conflict holds its values. | 1828 |
 | 535, 1903, 4307, 4493, 5297 | The row exists twice, and the oracle expects a deletion or key update of one copy to reach the other. | 1903, 4493 |
 | 4161 | A pending deletion's conflict moves with the key's next row, where the oracle does not look for it. | no |

@@ -5,7 +5,7 @@ set -euo pipefail
 
 # product_commit is release ec7ec5d8 with its packages moved to their present paths. oracle_commit supplies the tests.
 product_commit=61e3de13
-oracle_commit=${ORACLE_COMMIT:-c861786c}
+oracle_commit=${ORACLE_COMMIT:-a6b1d04e}
 
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT

@@ -120,6 +120,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"revert of a resolution hides the moved row again":                  1463,
 		"record without a conflict hides no row":                            864,
 		"revert of a key update conflicts with the replacement of its copy": 4255,
+		"second revert of a restore leaves a deleted child hidden":          4266,
 		"revert of a merge removes the inserts that two refreshes carried":  4432,
 		"deleting the next row of a key leaves a moved row hidden":          5233,
 		"revert of a key swap shows the returned row":                       4839,
@@ -134,7 +135,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{3563: intent.WrongParent, 4266: intent.InexactUndo, 5263: intent.UndoneDeletion, 5443: intent.MissingChild} {
+	for seed, kind := range map[uint64]intent.LossKind{3298: intent.InexactUndo, 3563: intent.WrongParent, 5263: intent.UndoneDeletion, 5443: intent.MissingChild} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
