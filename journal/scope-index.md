@@ -34,3 +34,11 @@ storage order by scope would remove that.
 | The tables of one depth in parallel | 0.42 + 0.46 s | 0.75 + 0.96 s |
 | A record without verdicts is not decided again when it is sent | 0.24 + 0.34 s | 0.61 + 0.86 s |
 | Parents come from the index | 0.21 + 0.32 s | 0.48 + 0.84 s |
+
+## Another server
+
+A cursor belongs to one server. In `meshbench target`'s case `destroy`, with 64,000 rows in the scope, the next server's whole copy added 397% to the bytes.
+
+That server can tell which versions the laptop has, but not which rows have left the scope, and it may not name the keys of all rows that changed elsewhere.
+A checksum for each key range needs a second round, since scattered transfers spoil most ranges. So it sends a 2-byte hash for each record that should stay. The
+fault now adds 28%, against a goal of 10%. The hashes are four fifths of that; dropping those of children would need the laptop to evict along owner keys.

@@ -51,6 +51,9 @@ func (s *ScopeState) Append(buffer []byte) []byte {
 	return buffer
 }
 
+// ListRecentCommits returns commits of the base that the graph lacks, one for each recent epoch.
+func (s *ScopeState) ListRecentCommits() []causal.Dot { return s.recentCommits }
+
 // ReadScopeState is the inverse of ScopeState.Append.
 func ReadScopeState(reader *wire.Reader) *ScopeState {
 	s := &ScopeState{Name: reader.ReadString(), Cursor: scope.ReadCursor(reader), Heads: causal.ReadDots(reader), CommitCount: reader.ReadUvarint()}

@@ -134,6 +134,7 @@ func (r *Replica) openDownload(ctx context.Context, e *export, options replicati
 		}
 	}
 	q.rows.MinCommitCount, q.rows.IsBaseIncluded = options.MinCommitCount, r.IsScoped() && r.GetScopeBase().IncludesCursor(q.rows.Base.Cursor)
+	q.rows.CanRetry = true
 	if e.download, err = r.exportRows(ctx, options.Member, scopeName, q.rows); err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Download struct {
 	header header
 	// keys has the records to send or evict, in order.
 	keys []scoping.Change
+	// keptHashes, unless nil, has for each of keys the hashes of the omitted records just before it.
+	keptHashes [][]byte
 	// newSelector returns the source of those records for one goroutine.
 	newSelector func() recordSelector
 	// known is the part of the base that the receiver's graph has after the install.
@@ -113,6 +115,12 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 		}
 	}
 	d.header.base, d.header.isWhole, d.header.earlierCursors, d.known = base, delta.IsWhole, delta.Earlier, graph.Expand(base.Vector)
+	if delta.IsWhole && request.CanRetry && !request.NeedsWholeCopy && request.Base.Name == scopeName {
+		if err := d.omitKnownRecords(ctx, delta.Membership, request); err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
 	return d, nil
 }
 

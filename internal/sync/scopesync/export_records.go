@@ -46,7 +46,7 @@ func (d *Download) Write(ctx context.Context, target io.Writer) error {
 		selectRecord, start, end := d.newSelector(), bounds[index], bounds[index+1]
 		getFrame := func() (encodedFrame, error) {
 			return d.shared.getFrame(d.header.base.Vector, start, func() (frame encodedFrame, err error) {
-				frame.payload, frame.keyCount, err = d.encodeRecordFrame(selectRecord, d.keys[start:end])
+				frame.payload, frame.keyCount, err = d.encodeRecordFrame(selectRecord, start, end)
 				return frame, err
 			})
 		}
@@ -67,8 +67,9 @@ func (d *Download) Write(ctx context.Context, target io.Writer) error {
 	return writer.writeFrame(nil)
 }
 
-// encodeRecordFrame returns the frame of the first keyCount of keys, which are of one table.
-func (d *Download) encodeRecordFrame(selectRecord recordSelector, keys []scoping.Change) (_ []byte, keyCount int, err error) {
+// encodeRecordFrame returns the frame of the first keyCount of the keys from start up to end, which are of one table.
+func (d *Download) encodeRecordFrame(selectRecord recordSelector, start, end int) (_ []byte, keyCount int, err error) {
+	keys := d.keys[start:end]
 	table, state := keys[0].Table, d.view.GetState()
 	frame := recordFrame{table: table, verdicts: map[string][]merge.Verdict{}, names: nodeNames{}}
 	rows := state.NewLookupCursor(kv.GetRowSpace(table), len(keys), state.Counts[table].Rows)
@@ -109,6 +110,9 @@ func (d *Download) encodeRecordFrame(selectRecord recordSelector, keys []scoping
 	}
 	if len(frame.evictedKeys) < keyCount {
 		frame.blocks = append(frame.blocks, encoder.Finish(table))
+	}
+	if d.keptHashes != nil {
+		frame.keptHashes = bytes.Join(d.keptHashes[start:start+keyCount], nil)
 	}
 	return frame.encode(), keyCount, nil
 }

@@ -106,11 +106,11 @@ type header struct {
 	previousDigest causal.Hash
 	// earlierCursors is scoping.Delta.Earlier.
 	earlierCursors []scope.Cursor
-	// isWhole means that the node evicts every record that the download lacks.
+	// isWhole means that the node evicts every record that is neither in the download nor in a recordFrame.keptHashes.
 	isWhole bool
 	// changeCount bounds the records and evictions in the later frames.
 	changeCount uint64
-	// omittedChecksum is the sum of the fingerprints of the records that the node has computed by itself.
+	// omittedChecksum is the sum of the fingerprints of the records that the node has computed by itself, or else of those in keptHashes.
 	omittedChecksum uint64
 	// replacedBuckets lists the buckets whose settings are all in manifest.
 	replacedBuckets []byte
@@ -151,9 +151,11 @@ func decodeHeader(encoded []byte) (h header, err error) {
 type recordFrame struct {
 	table       commit.TableID
 	evictedKeys []string // sorted
-	verdicts    map[string][]merge.Verdict
-	names       nodeNames
-	blocks      []snapshot.RowBlock
+	// keptHashes identifies, in key order, the records up to the frame's last key that a whole copy omits.
+	keptHashes []byte
+	verdicts   map[string][]merge.Verdict
+	names      nodeNames
+	blocks     []snapshot.RowBlock
 }
 
 func (f *recordFrame) encode() []byte {
@@ -161,6 +163,7 @@ func (f *recordFrame) encode() []byte {
 	for _, key := range f.evictedKeys {
 		encoded = wire.AppendBytes(encoded, key)
 	}
+	encoded = wire.AppendBytes(encoded, f.keptHashes)
 	for _, key := range slices.Sorted(maps.Keys(f.verdicts)) {
 		encoded = merge.AppendVerdicts(wire.AppendBytes(encoded, key), f.verdicts[key])
 	}
@@ -174,7 +177,7 @@ func decodeRecordFrame(encoded []byte) (*recordFrame, error) {
 	for range reader.ReadCount() {
 		f.evictedKeys = append(f.evictedKeys, reader.ReadString())
 	}
-	for len(reader.Remaining()) > 0 {
+	for f.keptHashes = reader.ReadBytes(); len(reader.Remaining()) > 0; {
 		key := reader.ReadString()
 		f.verdicts[key] = merge.ReadVerdicts(&reader)
 	}

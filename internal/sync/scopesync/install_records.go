@@ -1,6 +1,7 @@
 package scopesync
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -70,7 +71,8 @@ func (j *installation) replaceRecords() error {
 	}
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, kv.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
-	} else if err == nil && j.keptChecksum.Load() != j.omittedChecksum {
+	} else if (err == nil || j.isWhole && errors.Is(err, ErrUploadFirst)) && j.keptChecksum.Load() != j.omittedChecksum {
+		// A hash without a record evicts all later records of its frame, which the tail can need.
 		return ErrNeedsWholeCopy
 	}
 	return err
@@ -139,6 +141,8 @@ func newSliceCursor(keys []string) keyCursor {
 func (i *interval) run(updater *derive.RowUpdater) (err error) {
 	rows := i.view.GetState().NewCursor(kv.GetRowSpace(i.table.ID))
 	defer kv.CloseCursor(rows, &err)
+	keptRows := i.view.GetState().NewCursor(kv.GetRowSpace(i.table.ID))
+	defer kv.CloseCursor(keptRows, &err)
 	// unlisted has the keys that need an edit or a check even if the frame lacks them.
 	covered := i.coveredKeys[i.table.ID]
 	start, _ := slices.BinarySearch(covered, i.lower)
@@ -166,10 +170,10 @@ func (i *interval) run(updater *derive.RowUpdater) (err error) {
 			if key == unlistedKey {
 				unlisted.skipKey()
 			}
-			if key != bound && (key == evictedKey || i.isWhole) {
+			if key != bound && (key == evictedKey || i.isWhole && len(i.frame.keptHashes) == 0) {
 				err = i.replaceRecord(updater, []byte(key), nil)
 			} else if key != bound {
-				err = i.keepRecord(updater, []byte(key), rows.Lookup([]byte(key)))
+				err = i.keepRecord(updater, []byte(key), keptRows.Lookup([]byte(key)))
 			}
 		}
 		return err
@@ -188,13 +192,22 @@ func (i *interval) run(updater *derive.RowUpdater) (err error) {
 	return advance(i.upper)
 }
 
-// keepRecord adds a record that the download omits to the checksum.
+// keepRecord adds a record that the download omits to the checksum. A whole copy evicts it instead, unless it has the next of keptHashes.
 func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) error {
 	record, err := undoTail(i.view.GetState(), i.tail, i.table.ID, key, stored)
-	if err != nil || record == nil {
+	if err != nil || record == nil && !i.isWhole {
 		return cmp.Or(err, ErrNeedsWholeCopy)
+	} else if record == nil {
+		return i.replaceRecord(updater, key, nil)
 	}
-	if i.keptChecksum.Add(scoping.GetFingerprint(i.table.ID, record)); merge.IsTombstoneEncoding(stored) {
+	fingerprint := scoping.GetFingerprint(i.table.ID, record)
+	if i.isWhole {
+		var isKept bool
+		if i.frame.keptHashes, isKept = bytes.CutPrefix(i.frame.keptHashes, appendKeptHash(nil, fingerprint)); !isKept {
+			return i.replaceRecord(updater, key, nil)
+		}
+	}
+	if i.keptChecksum.Add(fingerprint); merge.IsTombstoneEncoding(stored) {
 		return i.replaceRecord(updater, key, record) // only the tail may leave a tombstone; see derive.checkScopedChild
 	}
 	return nil

@@ -193,3 +193,32 @@ func TestLocalTablesStayOnTheirNode(t *testing.T) {
 	laptop.RequireScopeOf(server)
 	assert.Equal(t, []string{"4|own"}, laptop.Run("SELECT * FROM drafts"))
 }
+
+func TestAnotherServerOmitsKnownRecords(t *testing.T) {
+	server, laptop := newClinic(t)
+	for id := 100; id < 400; id++ {
+		server.Run(fmt.Sprintf("INSERT INTO visits VALUES (%[1]d, 1, 1, MD5(%[1]d))", id))
+	}
+	server.Run("INSERT INTO patients VALUES (3, 1, 'N3', 'Leaves'), (4, 2, 'S4', 'Arrives'), (5, 3, 'E5', 'Third clinic');\nINSERT INTO visits VALUES (30, 3, 1, ''), (40, 4, 1, ''), (50, 5, 1, '')")
+	exportAfter := func(statements string) []byte {
+		require.NoError(t, laptop.Upload(server))
+		disk := server.CopyDisk()
+		laptop.Sync(server)
+		server.Restore(disk) // its index lacks the laptop's cursor
+		server.Run(statements)
+		request := laptop.NewRequest()
+		request.CanRetry = true
+		return export(t, server, request)
+	}
+	download := exportAfter("UPDATE patients SET clinic = 3 - clinic WHERE id IN (3, 4);\nUPDATE visits SET note = 'edited' WHERE id = 200;\nDELETE FROM visits WHERE id = 300")
+	assert.Less(t, len(download), len(export(t, server, laptop.NewRequest()))/3)
+	laptop.Run("DELETE FROM visits WHERE id = 150;\nINSERT INTO visits VALUES (60, 1, 1, 'tail')")
+	result, err := laptop.Install(download)
+	require.NoError(t, err)
+	assert.True(t, result.IsWhole)
+	assert.Equal(t, []string{"10", "40", "60"}, laptop.Run("SELECT id FROM visits WHERE id < 100 OR id IN (150, 300) ORDER BY id"))
+
+	_, err = laptop.Install(exportAfter("CALL mesh_set_scope('north', '[1, 3]')"))
+	require.ErrorIs(t, err, scopesync.ErrNeedsWholeCopy)
+	laptop.Sync(server)
+}

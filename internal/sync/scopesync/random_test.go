@@ -160,6 +160,7 @@ func (h *randomHistory) syncServers() {
 
 // export returns nil if source cannot serve the laptop yet.
 func (h *randomHistory) export(source *scopetest.Node, request scopesync.Request) []byte {
+	request.CanRetry = true
 	download, err := source.Export(request)
 	h.logStep(source, "export for %s: %v", request.Member, err)
 	if !errors.Is(err, scopesync.ErrBaseMissing) && !errors.Is(err, scope.ErrUnknownScope) {
@@ -199,7 +200,13 @@ func (h *randomHistory) syncLaptop(laptop, server *scopetest.Node) {
 		require.NoError(h.t, laptop.Upload(server))
 		download = h.export(server, laptop.NewRequest())
 	}
-	if err := h.install(laptop, download); errors.Is(err, scopesync.ErrNeedsWholeCopy) && h.hasPrunedLog {
+	err := h.install(laptop, download)
+	if errors.Is(err, scopesync.ErrNeedsWholeCopy) {
+		download, err = server.Export(laptop.NewRequest()) // without CanRetry
+		require.NoError(h.t, err)
+		err = h.install(laptop, download)
+	}
+	if errors.Is(err, scopesync.ErrNeedsWholeCopy) && h.hasPrunedLog {
 		request := laptop.NewRequest()
 		request.NeedsWholeCopy = true
 		require.NoError(h.t, h.install(laptop, h.export(server, request)))

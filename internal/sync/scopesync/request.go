@@ -49,6 +49,10 @@ type Request struct {
 	TailTips []causal.Dot
 	// MinCommitCount, unless zero, accepts a recent view with that many commits in place of the latest. The server sets it, and it is not encoded.
 	MinCommitCount uint64
+	// CanRetry means that ErrNeedsWholeCopy costs only a round trip, unlike for a bundle. The server sets it, and it is not encoded.
+	CanRetry bool
+	// outsideCommits has some commits of Base that its Vector lacks.
+	outsideCommits []causal.Dot
 	schemaDigest   uint64
 	settings       settingDigests
 }
@@ -58,7 +62,7 @@ func NewRequest(source *store.Store) (request Request, err error) {
 	view := source.AcquireView()
 	defer view.Release()
 	if request.Member = source.GetOptions().Node; view.GetScope() != nil {
-		request.Base = *view.GetScope()
+		request.Base, request.outsideCommits = *view.GetScope(), view.GetScope().ListRecentCommits()
 	}
 	for _, commits := range view.ListTail() {
 		request.TailTips = append(request.TailTips, causal.Dot{Epoch: commits.Epoch, Sequence: commits.Last})
@@ -75,6 +79,7 @@ func NewRequest(source *store.Store) (request Request, err error) {
 // Encode returns the request's encoding.
 func (r Request) Encode() []byte {
 	encoded := causal.AppendDots(r.Base.Append(wire.AppendFlag(wire.AppendBytes(nil, r.Member), r.NeedsWholeCopy)), r.TailTips)
+	encoded = causal.AppendDots(encoded, r.outsideCommits)
 	for _, digest := range slices.Concat([]uint64{r.schemaDigest}, r.settings[:]) {
 		encoded = binary.AppendUvarint(encoded, digest)
 	}
@@ -86,7 +91,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	reader := wire.NewReader(encoded)
 	r := Request{
 		Member: reader.ReadString(), NeedsWholeCopy: reader.ReadNumber(1) != 0, Base: *store.ReadScopeState(&reader),
-		TailTips: causal.ReadDots(&reader), schemaDigest: reader.ReadUvarint(),
+		TailTips: causal.ReadDots(&reader), outsideCommits: causal.ReadDots(&reader), schemaDigest: reader.ReadUvarint(),
 	}
 	for bucket := range r.settings {
 		r.settings[bucket] = reader.ReadUvarint()
