@@ -41,6 +41,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Windows and other file systems](platforms.md)
 - [Installing a node as a service](installation.md)
 - [When a restored node may answer](restore-witness.md)
+- [One owner for readiness, and repair in three stages](recovery-structure.md)
 - [Storage engine: Pebble, not SQLite](storage-engine.md)
 - [Splitting the store](store-split.md)
 - [The size of tables](table-layout.md)

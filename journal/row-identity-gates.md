@@ -74,6 +74,18 @@ It was changed only where it contradicted the manual or the design. Together the
 One request was refused. The revert of an update to a collision wrote nothing, so a concurrent deletion gave a `delete` conflict without versions. No value was lost, since the deleting
 node had seen it. But the manual says that the prior value returns, so the product changed. That was 17 of 45 failures.
 
+## Time and bytes
+
+`meshbench return --seed 5202` at full size, which has tables with integer keys and with UUIDs. Six alternating runs on an idle machine, each checked by the oracle:
+
+| Build | Seconds | Laptop's CPU seconds | MB down |
+|---|---|---|---|
+| ec7ec5d8 | 1.49, 1.62, 1.63, 1.50, 1.53, 1.75 | 5.28 to 6.33 | 27.030 |
+| fa7e7a6a | 1.62, 1.69, 1.72, 1.61, 1.74, 1.96 | 5.66 to 7.04 | 27.044 |
+
+The medians differ by 8%, and every pair by 4 to 14%, so that build missed the gate of 5%. Earlier runs on a busy machine had shown no difference. Five profiles of each build have no single cause:
+`Record.Apply` and the parent lookups of foreign keys each add under 1% of the laptop's time.
+
 ## Saved stores
 
 Every store shows the same tables after the upgrade, and no value leaves a conflict. The table counts the histories that fail when they are continued.
