@@ -26,6 +26,7 @@ func newFleetCommand(global *globalOptions) *cobra.Command {
 func addLayoutFlags(flags *pflag.FlagSet, layout *fleet.Layout) {
 	flags.IntVar(&layout.ServerCount, "servers", 4, "number of servers")
 	flags.IntVar(&layout.LaptopCount, "laptops", 8, "number of laptops")
+	flags.IntVar(&layout.ScopedLaptopCount, "scoped-laptops", 0, "number of further laptops that hold one clinic's patients")
 	flags.Float64Var(&layout.Scale, "scale", 0, "also give every node the clinic base at this scale (1 is 3,000,000 rows)")
 }
 

@@ -79,7 +79,7 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, fleet.RunLocal(c.ctx, recorder, fleet.LocalOptions{
 		Cluster: cluster.Options{Binary: binaryPath, Directory: directory},
-		Layout:  fleet.Layout{ServerCount: 3, LaptopCount: 4},
+		Layout:  fleet.Layout{ServerCount: 3, LaptopCount: 4, ScopedLaptopCount: 3},
 		Load: fleet.LoadOptions{
 			Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second,
 			Importers: []string{"server1", "server3"}, ImportRowCount: 1000,

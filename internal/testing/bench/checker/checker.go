@@ -135,6 +135,7 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkBeds()
 	c.checkMeals()
 	c.checkBadges()
+	c.checkScopes()
 	c.checkRepeatedStatements()
 	return c.report, nil
 }
@@ -167,7 +168,7 @@ func (c *checker) indexOperation(operation *record.Operation) {
 		}
 	case operation.IsBatchWrite():
 		c.batchWrites[operation.Batch] = append(c.batchWrites[operation.Batch], operation)
-	case operation.State != nil:
+	case operation.State != nil && operation.Scope == "":
 		c.final = operation.State
 	}
 }

@@ -47,7 +47,7 @@ func openDatabase(endpoint Endpoint, name string) (*sql.DB, error) {
 }
 
 func (d *driver) newOperation(kind record.Kind) *record.Operation {
-	return &record.Operation{ID: d.recorder.NewID(), Node: d.Name, Phase: string(d.phase), Kind: kind, Start: record.GetTime()}
+	return &record.Operation{ID: d.recorder.NewID(), Node: d.Name, Scope: getScopeName(d.Name), Phase: string(d.phase), Kind: kind, Start: record.GetTime()}
 }
 
 // sendFunction sends the one request that makes an operation take effect.

@@ -24,13 +24,15 @@ import (
 const (
 	serverPrefix = "server"
 	laptopPrefix = "laptop"
+	scopedPrefix = "scoped"
 )
 
 func getNodeName(prefix string, index int) string { return fmt.Sprintf("%s%d", prefix, index+1) }
 
 func isServer(name string) bool { return strings.HasPrefix(name, serverPrefix) }
 
-// Endpoint says how to reach a running node. A node whose name starts with "server" gets a server's load.
+// Endpoint says how to reach a running node. A node whose name starts with "server" gets a server's load,
+// and one named "scoped" and a number holds a scope.
 type Endpoint struct {
 	Name string
 	SQL  *mysql.Config

@@ -32,7 +32,7 @@ const (
 	FaultBackup Fault = "backup"
 	// FaultDamage zeroes a sector of a killed node's write-ahead log, lets the node run, and then repairs it.
 	FaultDamage Fault = "damage"
-	// FaultAbsence disconnects the last laptop for the first absenceShare of the phase.
+	// FaultAbsence disconnects the last full and the last scoped laptop for the first absenceShare of the phase.
 	FaultAbsence Fault = "absence"
 )
 
@@ -84,9 +84,12 @@ func (f *localFleet) startFaults(ctx context.Context, group *errgroup.Group, dur
 	if slices.Contains(f.Faults, FaultPartition) {
 		startInjector(injectorCount, (*injector).partitionNodes)
 	}
-	if slices.Contains(f.Faults, FaultAbsence) {
+	for _, end := range slices.Compact([]int{len(f.nodes) - f.Layout.ScopedLaptopCount, len(f.nodes)}) {
+		if !slices.Contains(f.Faults, FaultAbsence) || end == len(f.links) && end < len(f.nodes) {
+			continue
+		}
 		group.Go(func() error {
-			i, absent := &injector{localFleet: f}, f.nodes[len(f.nodes)-1:]
+			i, absent := &injector{localFleet: f}, f.nodes[end-1:end]
 			defer i.recordFault(absent[0].Name, FaultAbsence)()
 			return i.runPartitioned(absent, func() error { return concurrent.Sleep(ctx, time.Duration(absenceShare*float64(duration))) })
 		})

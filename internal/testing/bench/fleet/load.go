@@ -169,18 +169,23 @@ func (r *phaseRun) startMixedLoad() {
 	maintenanceActor := r.newActor(r.options, "maintenance")
 	r.startWriter(maintenanceActor.getDelaySource(r.options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
 	r.startWriter(getDelaySource("replicas", maintenanceRateShare), r.insertReplicatedMeasurement)
-	r.startWriter(getDelaySource("migrations", bulkRateShare), r.migrateForms)
 	r.startWriter(getDelaySource("occupants", maintenanceRateShare), (&bedOwner{driver: r.driver}).replaceOccupant)
 	r.startWriter(getDelaySource("diets", maintenanceRateShare), r.orderDiet)
 	r.startWriter(getDelaySource("badges", tableRateShare), r.issueBadge)
 	r.startWriter(getDelaySource("duplicates", tableRateShare), r.deleteDuplicateBadge)
+	r.group.Go(func() {
+		r.runStatements(func(write func(context.Context)) { r.repeatWrite(getDelaySource("forms", tableRateShare), write) })
+	})
+	if getScopeName(r.Name) != "" {
+		// A scoped node makes no schema change, and holds only a part of each batch.
+		r.startWriter(getDelaySource("fetches", maintenanceRateShare), r.fetchPatient)
+		return
+	}
+	r.startWriter(getDelaySource("migrations", bulkRateShare), r.migrateForms)
 	r.startReader(commitReadInterval, r.recordRewriteCommit)
 	notes := &annotator{driver: r.driver}
 	r.startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
 	r.startReader(batchReadInterval, notes.recordBatches)
-	r.group.Go(func() {
-		r.runStatements(func(write func(context.Context)) { r.repeatWrite(getDelaySource("forms", tableRateShare), write) })
-	})
 	if slices.Contains(r.options.Importers, r.Name) {
 		getDelay := getDelaySource("batches", bulkRateShare)
 		r.startWriter(getDelay, (&importer{actor: r.newActor(r.options, "imports"), rowCount: r.options.ImportRowCount, getDelay: getDelay}).runBatch)

@@ -34,7 +34,7 @@ type LocalOptions struct {
 type localFleet struct {
 	LocalOptions
 	recorder *record.Recorder
-	// nodes holds the servers, then the laptops. links holds one link for each server.
+	// nodes holds the servers, the laptops and the scoped laptops. links holds one link for each server.
 	nodes []*cluster.Node
 	links []*link.Link
 
@@ -94,7 +94,9 @@ func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) err
 		}
 		f.links = append(f.links, proxy)
 	}
-	err = cluster.ForEach(ctx, f.nodes[1:], func(ctx context.Context, node *cluster.Node) error { return node.Enrol(ctx, first, first) })
+	err = cluster.ForEach(ctx, f.nodes[1:], func(ctx context.Context, node *cluster.Node) error {
+		return node.Enrol(ctx, first, first, listInviteFlags(node.Name)...)
+	})
 	if err := errors.Join(err, first.Stop(ctx)); err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (f *localFleet) waitUntilConverged(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, f.ConvergenceTimeout)
 	defer cancel()
 	start := time.Now()
-	if err := cluster.WaitUntilConverged(ctx, f.nodes...); err != nil {
+	if err := waitForEqualStates(ctx, f.nodes); err != nil {
 		slog.Warn("the nodes did not converge", "error", err)
 	} else {
 		slog.Info("the nodes converged", "duration", time.Since(start).Round(time.Millisecond))

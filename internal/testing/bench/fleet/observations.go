@@ -39,8 +39,17 @@ func (d *driver) recordStatus(ctx context.Context) {
 func (d *driver) recordDigest(ctx context.Context) {
 	operation := d.newOperation(record.KindDigest)
 	d.performOperation(ctx, operation, func(ctx context.Context, _ sendFunction) error {
-		return d.HTTP.Call(ctx, http.MethodGet, "/digest", nil, &operation.Digest)
+		return d.readDigests(ctx, operation)
 	})
+}
+
+func (d *driver) readDigests(ctx context.Context, operation *record.Operation) (err error) {
+	if operation.Scope != "" {
+		operation.Digest, err = readBaseDigest(ctx, d.HTTP)
+	} else if err = d.HTTP.Call(ctx, http.MethodGet, "/digest", nil, &operation.Digest); err == nil {
+		operation.ScopeDigests, err = readScopeDigests(ctx, d.HTTP)
+	}
+	return err
 }
 
 func (d *driver) writeProbe(ctx context.Context) {
@@ -66,17 +75,17 @@ func (d *driver) watchProbes(ctx context.Context) {
 	}
 }
 
-// recordFinalState records the node's digests and a hash of its state, and the state too if isFull.
+// recordFinalState records the node's digests and a hash of its state, and the state too if isFull or the node is scoped.
 func (d *driver) recordFinalState(ctx context.Context, isFull bool) {
 	operation, outcome := d.newOperation(record.KindFinal), record.Acknowledged
-	err := d.HTTP.Call(ctx, http.MethodGet, "/digest", nil, &operation.Digest)
+	err := d.readDigests(ctx, operation)
 	if err == nil {
 		operation.State, operation.StateHash, err = readState(ctx, d.database)
 	}
 	if err == nil {
 		err = d.verifyStore(ctx)
 	}
-	if !isFull {
+	if !isFull && operation.Scope == "" {
 		operation.State = nil
 	}
 	if err != nil {
@@ -99,7 +108,9 @@ func (d *driver) verifyStore(ctx context.Context) error {
 // ended all load and faults, and has given the nodes time to converge.
 func RecordFinalStates(ctx context.Context, endpoints []Endpoint, recorder *record.Recorder, includesState bool) error {
 	return runDrivers(endpoints, recorder, "", func(d *driver) {
-		d.recordRewriteCommit(ctx)
+		if getScopeName(d.Name) == "" {
+			d.recordRewriteCommit(ctx)
+		}
 		d.recordFinalState(ctx, includesState && d.Name == endpoints[0].Name)
 	})
 }

@@ -12,9 +12,11 @@ import (
 	"meshdb/internal/testing/bench/workload"
 )
 
-// Layout describes the nodes of a fleet, which are named server1, server2, ..., laptop1, laptop2, ...
+// Layout describes the nodes of a fleet, which are named server1, server2, ..., laptop1, laptop2, ..., scoped1, scoped2, ...
 type Layout struct {
 	ServerCount, LaptopCount int
+	// ScopedLaptopCount is the number of further laptops, each of which holds one clinic's patients.
+	ScopedLaptopCount int
 	// Scale is that of the clinic base that every node holds beside the workload's tables, or 0 for none.
 	Scale float64
 }
@@ -26,13 +28,17 @@ func (l Layout) listNames() (names []string) {
 	for index := range l.LaptopCount {
 		names = append(names, getNodeName(laptopPrefix, index))
 	}
+	for index := range l.ScopedLaptopCount {
+		names = append(names, getNodeName(scopedPrefix, index))
+	}
 	return names
 }
 
 // createFirstServer returns the fleet's administrator, running and with its data.
 func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layout) (*cluster.Node, error) {
-	if layout.ServerCount < 1 || layout.LaptopCount < 0 {
-		return nil, fmt.Errorf("expected at least 1 server and 0 laptops, got %d and %d", layout.ServerCount, layout.LaptopCount)
+	if layout.ServerCount < 1 || min(layout.LaptopCount, layout.ScopedLaptopCount) < 0 {
+		return nil, fmt.Errorf("expected at least 1 server, 0 laptops and 0 scoped laptops, got %d, %d and %d",
+			layout.ServerCount, layout.LaptopCount, layout.ScopedLaptopCount)
 	}
 	server, err := nodes.InitNode(ctx, getNodeName(serverPrefix, 0))
 	if err != nil {
@@ -50,7 +56,7 @@ func createFirstServer(ctx context.Context, nodes *cluster.Cluster, layout Layou
 	if err != nil {
 		return nil, err
 	}
-	return server, errors.Join(createTables(ctx, database), database.Close())
+	return server, errors.Join(createTables(ctx, database, layout), database.Close())
 }
 
 func importClinicBase(ctx context.Context, server *cluster.Node, scale float64) error {
@@ -76,7 +82,7 @@ func Prepare(ctx context.Context, options cluster.Options, layout Layout) error 
 		return err
 	}
 	for _, name := range layout.listNames()[1:] {
-		invitation, err := server.CreateInvitation(ctx, name)
+		invitation, err := server.CreateInvitation(ctx, name, listInviteFlags(name)...)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ const (
 	patientCount = 5000
 	// upperBound is the initial value of patients.high, whose patients.low starts at 0.
 	upperBound     = 1 << 20
-	patientColumns = "id, chart, phone, address, low, high"
+	patientColumns = "id, chart, phone, address, low, high, clinic"
 )
 
 var (
@@ -34,7 +34,7 @@ var (
 		"CREATE TABLE counters (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))" + workload.BinaryTableOption,
 		"CREATE TABLE mirrors (cohort INT, session_id VARCHAR(32), sequence_number INT NOT NULL, PRIMARY KEY (cohort, session_id))" + workload.BinaryTableOption,
 		`CREATE TABLE patients (id BIGINT PRIMARY KEY, chart VARCHAR(32) NOT NULL, phone VARCHAR(32), address VARCHAR(32),
-			low INT NOT NULL, high INT NOT NULL, UNIQUE (chart), CHECK (low <= high))` + workload.BinaryTableOption,
+			low INT NOT NULL, high INT NOT NULL, clinic INT NOT NULL, UNIQUE (chart), CHECK (low <= high))` + workload.BinaryTableOption,
 		`CREATE TABLE prescriptions (patient_id BIGINT, id VARCHAR(32), PRIMARY KEY (patient_id, id),
 			FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)` + workload.BinaryTableOption,
 		"CREATE TABLE measurements (id VARCHAR(32) PRIMARY KEY, patient_id BIGINT NOT NULL, reading DOUBLE NOT NULL, taken_at DATETIME NOT NULL)" + workload.BinaryTableOption,
@@ -57,7 +57,7 @@ var (
 	}
 )
 
-func createTables(ctx context.Context, database *sql.DB) error {
+func createTables(ctx context.Context, database *sql.DB, layout Layout) error {
 	connection, err := database.Conn(ctx)
 	if err != nil {
 		return err
@@ -65,9 +65,13 @@ func createTables(ctx context.Context, database *sql.DB) error {
 	defer connection.Close()
 	rows := make([]string, patientCount)
 	for index := range rows {
-		rows[index] = fmt.Sprintf("(%d, 'base %d', 0, %d)", index+1, index+1, upperBound)
+		rows[index] = fmt.Sprintf("(%d, 'base %d', 0, %d, %d)", index+1, index+1, upperBound, index/patientClassCount%clinicCount)
 	}
-	for _, statement := range append(slices.Clone(schema), "INSERT INTO patients (id, chart, low, high) VALUES "+strings.Join(rows, ", ")) {
+	statements := append(slices.Clone(schema), "INSERT INTO patients (id, chart, low, high, clinic) VALUES "+strings.Join(rows, ", "))
+	if layout.ScopedLaptopCount > 0 {
+		statements = append(statements, listScopeStatements()...)
+	}
+	for _, statement := range statements {
 		if _, err := connection.ExecContext(ctx, statement); err != nil {
 			return fmt.Errorf("%.60s: %w", statement, err)
 		}
@@ -96,7 +100,7 @@ func parsePatient(row []string) (*record.Patient, error) {
 	low, lowErr := strconv.Atoi(cmp.Or(row[4], "0"))
 	high, highErr := strconv.Atoi(cmp.Or(row[5], "0"))
 	cells := map[string]string{editedColumns[0]: row[2], editedColumns[1]: row[3]}
-	return &record.Patient{ID: id, Chart: row[1], Cells: cells, Low: low, High: high}, errors.Join(idErr, lowErr, highErr)
+	return &record.Patient{ID: id, Chart: row[1], Clinic: row[6], Cells: cells, Low: low, High: high}, errors.Join(idErr, lowErr, highErr)
 }
 
 // readSnapshot reads a cohort's counters and the first shown patient from firstPatientID on, so that the

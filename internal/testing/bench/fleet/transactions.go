@@ -22,11 +22,11 @@ const (
 	chartLifetime = 2 * time.Second
 )
 
-// sessionKinds has one entry for each twentieth of a session's transactions.
+// sessionKinds has equally likely entries.
 var sessionKinds = []record.Kind{
 	record.KindEdit, record.KindEdit, record.KindEdit, record.KindEdit, record.KindEdit, record.KindEdit, record.KindEdit, record.KindEdit,
 	record.KindPrescribe, record.KindPrescribe, record.KindPrescribe, record.KindPrescribe, record.KindNarrow, record.KindNarrow,
-	record.KindAdmit, record.KindAdmit, record.KindDelete, record.KindRead, record.KindRead, record.KindRead,
+	record.KindAdmit, record.KindAdmit, record.KindDelete, record.KindRead, record.KindRead, record.KindRead, record.KindTransfer, record.KindTransfer,
 }
 
 var errNoPatient = errors.New("no suitable patient")
@@ -65,7 +65,7 @@ func (a *actor) runTransaction(
 }
 
 func (a *actor) drawPatientID(kind record.Kind) int {
-	if (kind == record.KindEdit || kind == record.KindNarrow) && a.random.IntN(3) == 0 {
+	if (kind == record.KindEdit || kind == record.KindNarrow || kind == record.KindTransfer) && a.random.IntN(3) == 0 {
 		return 1 + a.random.IntN(permanentPatientCount)
 	}
 	return 1 + permanentPatientCount + workload.DrawSkewed(a.random, patientCount-permanentPatientCount, patientSkewExponent)
@@ -124,7 +124,7 @@ func (a *actor) writePatient(ctx context.Context, transaction *sql.Tx, operation
 		operation.PatientID = patientCount + 1 + rand.Int64N(1<<52)
 		chart := fmt.Sprintf("new %d %d", time.Now().Truncate(chartLifetime).Unix(), a.random.IntN(20))
 		return client.WriteRow(ctx, transaction,
-			"INSERT INTO patients (id, chart, low, high) VALUES (?, ?, 0, ?)", operation.PatientID, chart, upperBound)
+			"INSERT INTO patients (id, chart, low, high, clinic) VALUES (?, ?, 0, ?, ?)", operation.PatientID, chart, upperBound, a.random.IntN(clinicCount))
 	}
 	patient := operation.Snapshot.Patient
 	if patient == nil {
@@ -140,6 +140,8 @@ func (a *actor) writePatient(ctx context.Context, transaction *sql.Tx, operation
 		operation.Column = []string{"low", "high"}[a.random.IntN(2)]
 		bound := patient.Low + a.random.IntN(max(1, patient.High-patient.Low))
 		return client.WriteRow(ctx, transaction, "UPDATE patients SET "+operation.Column+" = ? WHERE id = ?", bound, patient.ID)
+	case record.KindTransfer:
+		return client.WriteRow(ctx, transaction, "UPDATE patients SET clinic = (clinic + ?) % ? WHERE id = ?", 1+a.random.IntN(clinicCount-1), clinicCount, patient.ID)
 	case record.KindPrescribe:
 		return client.WriteRow(ctx, transaction, "INSERT INTO prescriptions VALUES (?, ?)", patient.ID, operation.ID)
 	}

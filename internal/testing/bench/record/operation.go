@@ -22,6 +22,7 @@ const (
 	KindNarrow    Kind = "narrow"    // moves one bound of the patient's CHECK towards the other
 	KindAdmit     Kind = "admit"     // inserts the patient PatientID
 	KindPrescribe Kind = "prescribe" // inserts a prescription of the patient
+	KindTransfer  Kind = "transfer"  // moves the patient to another clinic
 	KindDelete    Kind = "delete"    // deletes the patient, which cascades to its prescriptions
 )
 
@@ -32,6 +33,7 @@ const (
 	KindRevert  Kind = "revert"  // reverts the operation whose ID is Target
 	KindResolve Kind = "resolve" // resolves a conflict of the patient with the action Target
 	KindMigrate Kind = "migrate" // adds Column to patients
+	KindFetch   Kind = "fetch"   // adds the patient Target to the node's scope
 	KindCollect Kind = "gc"
 )
 
@@ -110,6 +112,8 @@ type Operation struct {
 	End     Time    `json:"end,omitempty"`
 	Outcome Outcome `json:"outcome,omitempty"`
 	Error   string  `json:"error,omitempty"`
+	// Scope is the clinic whose patients Node holds, and is empty for a full node.
+	Scope string `json:"scope,omitempty"`
 
 	// A session is a chain of transactions on one node, each of which also sets the session's counter to
 	// its Sequence. The counters in a snapshot therefore say exactly which of them it includes.
@@ -147,6 +151,8 @@ type Operation struct {
 	Probes   map[string]Time `json:"probes,omitempty"`
 	Status   *Status         `json:"status,omitempty"`
 	Digest   *Digest         `json:"digest,omitempty"`
+	// ScopeDigests holds a full node's digests by scope, each of its own snapshot.
+	ScopeDigests map[string]Digest `json:"scope_digests,omitempty"`
 	// StateHash is a hash of the node's State, which not every KindFinal operation holds in full.
 	StateHash string `json:"state_hash,omitempty"`
 	State     *State `json:"state,omitempty"`
@@ -173,8 +179,9 @@ type Snapshot struct {
 
 // Patient is a row of patients with the IDs of its prescriptions.
 type Patient struct {
-	ID    int64  `json:"id"`
-	Chart string `json:"chart"`
+	ID     int64  `json:"id"`
+	Chart  string `json:"chart"`
+	Clinic string `json:"clinic"`
 	// Cells holds the columns that KindEdit writes.
 	Cells         map[string]string `json:"cells"`
 	Low           int               `json:"low"`
@@ -232,4 +239,9 @@ type Digest struct {
 	CommitSet string `json:"commit_set"`
 	Tables    string `json:"tables"`
 	Conflicts string `json:"conflicts"`
+}
+
+// HasEqualContent compares the rows and conflicts, and not the commit sets.
+func (d Digest) HasEqualContent(other Digest) bool {
+	return d.Tables == other.Tables && d.Conflicts == other.Conflicts
 }
