@@ -159,7 +159,7 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		if err := node.Start(ctx, serveOptions); err != nil {
 			return err
 		}
-		return measure.WaitUntilIdle(ctx, node.GetProcessID())
+		return f.waitUntilIdle(ctx, node)
 	})
 }
 

@@ -3,14 +3,30 @@ package reconcile
 import (
 	"context"
 	"strings"
+	"time"
 
 	"meshdb/internal/app/cluster"
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/testing/bench/measure"
 	"meshdb/internal/testing/bench/oracle"
 	"meshdb/internal/testing/bench/workload"
 )
 
 // serverCacheMiB is the default block cache of a server with --advertise and 16 GiB of memory.
 const serverCacheMiB = "2048"
+
+// scopeIndexDelay exceeds the time after which a started server checks its scope indexes, which a server in use has long done.
+const scopeIndexDelay = 1500 * time.Millisecond
+
+// waitUntilIdle waits for the work that follows the start of node.
+func (f *Fixture) waitUntilIdle(ctx context.Context, node *cluster.Node) error {
+	if f.Specification.HasScopedLaptops && node.Name == serverName {
+		if err := concurrent.Sleep(ctx, scopeIndexDelay); err != nil {
+			return err
+		}
+	}
+	return measure.WaitUntilIdle(ctx, node.GetProcessID())
+}
 
 // joinScopedLaptops defines the workload's scope on server, and enrols laptops in it.
 func joinScopedLaptops(ctx context.Context, server *cluster.Node, laptops []*cluster.Node, source *workload.Workload) error {
