@@ -15,6 +15,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Watch clinics and laptops diverge, reconcile and undo a mistake",
 		Long: `Start two clinics and two laptops as processes on loopback, with a small clinic data set. A laptop goes offline,
 both sides edit, and they reconcile and resolve their conflicts. Then a mistaken merge of two patients is reverted.
+Last, a third laptop joins with one ward's patients, and two patients are transferred.
 The demo checks each result, and deletes its temporary data when it ends.`,
 		Example: `  meshdb demo
   meshdb demo --stay`,

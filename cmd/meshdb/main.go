@@ -38,7 +38,8 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "meshdb",
 		Short: "A peer-to-peer SQL database whose changes sync, merge and can be undone",
-		Long: `meshdb is a peer-to-peer SQL database. Every node holds all the data and accepts edits, online or not.
+		Long: `meshdb is a peer-to-peer SQL database. Every node accepts edits, online or not.
+A node holds all the data, or one scope of it, such as one clinic's patients.
 
 Commands that take --data work whether or not a node is serving that directory.
 Run "meshdb demo" for a tour.`,
@@ -49,7 +50,7 @@ Run "meshdb demo" for a tour.`,
 	root.SetFlagErrorFunc(addUsageHint)
 	cobra.EnableCommandSorting = false
 	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newServiceCommand(), newStatusCommand(),
-		newSyncCommand(), newMembersCommand(), newBundleCommand())
+		newSyncCommand(), newMembersCommand(), newScopeCommand(), newBundleCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
 		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())

@@ -47,6 +47,7 @@ type Server struct {
 func NewServer(served *node.Node, options Options) *Server {
 	s := &Server{node: served, mux: http.NewServeMux(), resultSlots: semaphore.NewWeighted(resultSlotCount)}
 	s.addRoutes()
+	s.addScopeRoutes()
 	s.addRoute("GET /metrics", allowAccount, adaptHandler(newMetricsHandler(served)))
 	if options.EnableProfiling {
 		s.addRoute("GET /debug/pprof/", allowAdministrator, adaptHandler(http.HandlerFunc(pprof.Index)))

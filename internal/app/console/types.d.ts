@@ -26,7 +26,15 @@ interface NodeStatus {
   sync: SyncStatus;
   damage: { file: string; problem: string }[];
   disk_stalled: boolean;
+  scope?: ScopeStatus;
 }
+
+interface ScopeStatus { name: string; last_download?: string; last_download_from?: string; limits: string[] }
+interface ScopeRoot extends TableName { column_name: string }
+interface ScopeTableRule extends TableName { rule: string; owner_key?: string; row_count?: number; note?: string }
+interface ScopePin { row_key: Scalar[] | null; requester: string; expires_at: string }
+interface Scope { name: string; values: Scalar[]; members: string[]; accounts: string[] | null; pins: ScopePin[] }
+interface ScopeDescription { root: ScopeRoot | null; tables: ScopeTableRule[]; scopes: Scope[] }
 
 interface SyncStatus {
   state: 'complete' | 'syncing' | 'interrupted' | 'offline';
@@ -46,6 +54,7 @@ interface Member {
   revoked: boolean;
   self: boolean;
   address?: string;
+  scope?: string;
   connected: boolean;
   last_contact?: string;
   last_contact_with?: string;

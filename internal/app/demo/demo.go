@@ -1,4 +1,4 @@
-// Package demo runs two scenarios on real node processes, narrates them and checks every result. It uses only
+// Package demo runs three scenarios on real node processes, narrates them and checks every result. It uses only
 // the commands and the API that users have.
 package demo
 
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,10 +39,10 @@ type runner struct {
 	err     error
 	report  Report
 
-	north, south, fieldLaptop, wardLaptop *cluster.Node
+	north, south, fieldLaptop, wardLaptop, scopedLaptop *cluster.Node
 }
 
-// Run adds four nodes to an empty cluster and runs the scenarios. It leaves the nodes running.
+// Run adds five nodes to an empty cluster and runs the scenarios. It leaves the nodes running.
 func Run(ctx context.Context, nodes *cluster.Cluster, output io.Writer) (Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -51,6 +52,7 @@ func Run(ctx context.Context, nodes *cluster.Cluster, output io.Writer) (Report,
 	}
 	r.runReturningLaptop()
 	r.runMistakenMerge()
+	r.runPatientTransfer()
 	r.printHeading(fmt.Sprintf("All %d checks passed", r.report.CheckCount))
 	return r.report, r.err
 }
@@ -165,10 +167,10 @@ func (r *runner) waitForSync(nodes ...*cluster.Node) {
 	r.runStep(func() error { return cluster.WaitUntilConverged(r.ctx, nodes...) })
 }
 
-// checkConvergence waits for sync, and then prints and compares the digests of all nodes.
+// checkConvergence waits for sync, and then prints and compares the digests of all full nodes.
 func (r *runner) checkConvergence() {
 	const shownDigitCount = 12
-	nodes := r.cluster.ListNodes()
+	nodes := slices.DeleteFunc(r.cluster.ListNodes(), func(member *cluster.Node) bool { return member == r.scopedLaptop })
 	r.waitForSync(nodes...)
 	table := terminal.NewTable(r.output, "  NODE", "COMMITS", "TABLES", "CONFLICTS")
 	digests := map[api.Digest]bool{}
@@ -181,5 +183,5 @@ func (r *runner) checkConvergence() {
 		digests[digest] = true
 	}
 	table.Flush()
-	r.checkEqual("all nodes have the same digests", "1", fmt.Sprint(len(digests)))
+	r.checkEqual("all full nodes have the same digests", "1", fmt.Sprint(len(digests)))
 }

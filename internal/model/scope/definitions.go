@@ -42,6 +42,8 @@ func ValidateName(name string) error {
 type Authority interface {
 	// GetScopeDefinitions returns the verified definitions. It returns the same pointer while they do not change.
 	GetScopeDefinitions() (*Definitions, error)
+	// CheckScopeChange returns the error with which CommitScopeChange would refuse change.
+	CheckScopeChange(change Change) error
 	// CommitScopeChange commits change. Any full node can commit a Pin, and only an administrator another change.
 	CommitScopeChange(ctx context.Context, change Change, author, message string) (causal.Dot, error)
 }

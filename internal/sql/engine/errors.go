@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
+	"meshdb/internal/history/scopeadmin"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/typing"
@@ -42,6 +43,7 @@ var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:            {1213, "40001"},
 	store.ErrNeedsFullNode:            {1290, "HY000"},
 	scope.ErrUnknownScope:             {1210, "HY000"},
+	scopeadmin.ErrInvalidArgument:     {1210, "HY000"},
 	scoping.ErrInvalidPin:             {1210, "HY000"},
 	scoping.ErrRowNotFound:            {1032, "HY000"},
 	damage.ErrDamaged:                 {1194, "HY000"},

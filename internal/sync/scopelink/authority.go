@@ -96,19 +96,26 @@ func (a *Authority) ListSignedRecordIDs(roster *membership.Roster, signerName st
 	return ids
 }
 
+// CheckScopeChange implements scope.Authority.
+func (a *Authority) CheckScopeChange(change scope.Change) error {
+	if change.Pin != nil && !a.members.GetIdentity().IsScoped() {
+		return nil
+	}
+	roster, err := a.members.GetRosterAsAdministrator()
+	if err != nil || change.Assignment == nil {
+		return err
+	}
+	return a.checkAssignee(roster, change.Assignment.Member)
+}
+
 // CommitScopeChange implements scope.Authority. It sets a Clock that is zero.
 func (a *Authority) CommitScopeChange(ctx context.Context, change scope.Change, author, message string) (causal.Dot, error) {
-	identity, category := a.members.GetIdentity(), membership.CategoryPin
-	if change.Pin == nil || identity.IsScoped() {
-		roster, err := a.members.GetRosterAsAdministrator()
-		if err != nil {
-			return causal.Dot{}, err
-		}
-		if category = membership.CategoryScope; change.Assignment != nil {
-			if err := a.checkAssignee(roster, change.Assignment.Member); err != nil {
-				return causal.Dot{}, err
-			}
-		}
+	if err := a.CheckScopeChange(change); err != nil {
+		return causal.Dot{}, err
+	}
+	category := membership.CategoryScope
+	if change.Pin != nil {
+		category = membership.CategoryPin
 	}
 	if change.Accounts != nil {
 		if err := a.accounts.SplitRecords(ctx); err != nil {

@@ -17,6 +17,7 @@ import { renderHistoryView } from './views/history.js';
 import { renderLoginView } from './views/login.js';
 import { renderQueryView } from './views/query.js';
 import { renderRowView } from './views/row.js';
+import { renderScopesView } from './views/scopes.js';
 import { renderSyncView } from './views/sync.js';
 import { renderTableView } from './views/table.js';
 import { renderTablesView } from './views/tables.js';
@@ -35,6 +36,7 @@ const routes = new Map([
   ['table', { section: 'tables', renderView: renderTableView }],
   ['query', { section: 'query', renderView: renderQueryView }],
   ['sync', { section: 'sync', renderView: renderSyncView }],
+  ['scopes', { section: 'scopes', renderView: renderScopesView }],
 ]);
 
 const mainElement = createElement('main', 'stack');

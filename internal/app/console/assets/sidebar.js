@@ -18,6 +18,7 @@ const sections = [
   { name: 'tables', label: 'Tables', iconPath: 'M3 5h18v14H3zM3 10h18M9 10v9' },
   { name: 'query', label: 'Query', iconPath: 'M5 7l5 5-5 5M12 17h7' },
   { name: 'sync', label: 'Sync', iconPath: 'M4 8h15M15 4l4 4-4 4M20 16H5M9 12l-4 4 4 4' },
+  { name: 'scopes', label: 'Scopes', iconPath: 'M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18zM12 3v9h9' },
 ];
 
 export function applyStoredTheme() {
@@ -64,6 +65,7 @@ function renderStatus(status) {
   const renderIndicator = (variant, label) => renderLink(buildURL('sync'), label, `indicator ${variant}`);
   return [
     renderIndicator(...summarizeStatus(status)),
+    status?.scope && renderLink(buildURL('scopes'), `Holds only scope ${status.scope.name}`, 'indicator info'),
     status?.sync.state === 'syncing' && renderTransfers(status),
     status && status.unconfirmed_commit_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`),
     status && status.pending_history_commit_count > 0 && renderIndicator('warning', `History of ${formatCount(status.pending_history_commit_count, 'commit')} has not arrived`),

@@ -34,7 +34,8 @@ function renderLag({ commits_behind: commitsBehind, commits_ahead: commitsAhead,
 
 /** @param {Member} member */
 function renderMember(member) {
-  const { name, last_contact: lastContact, last_contact_with: contactName, version } = member;
+  const { last_contact: lastContact, last_contact_with: contactName, version, scope } = member;
+  const name = [member.name, scope && [' ', renderBadge(`Scope ${scope}`)]];
   if (!lastContact) return [name, renderState(member), createElement('span', 'muted', 'not known on this node'), null, version];
   return [
     name, renderState(member),
