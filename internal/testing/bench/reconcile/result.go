@@ -38,6 +38,8 @@ type Result struct {
 	UplinkUtilization float64 `json:"uplink_utilization,omitempty"`
 	// Scope is nil unless the patients are divided among clinics.
 	Scope *workload.Scope `json:"scope,omitempty"`
+	// FirstExchangeSeconds is the time until every scoped laptop has uploaded its commits and installed a download.
+	FirstExchangeSeconds float64 `json:"first_exchange_seconds,omitempty"`
 	// PrescriptionSeconds is the time until the prescription that follows the photos is shown.
 	PrescriptionSeconds float64 `json:"prescription_seconds,omitempty"`
 	Fault               Fault   `json:"fault,omitempty"`
@@ -87,6 +89,9 @@ func (r Result) String() string {
 	fmt.Fprintf(&text, "  bytes            %d up, %d down, %.1f per operation\n", r.BytesUp, r.BytesDown, r.BytesPerOperation)
 	if r.Scope != nil {
 		fmt.Fprintf(&text, "  scope            %d rows, %d of the operations down\n", r.Scope.RowCount, r.Scope.MissedOperationCount)
+	}
+	if r.FirstExchangeSeconds > 0 {
+		fmt.Fprintf(&text, "  first exchange   finished after %.2f s\n", r.FirstExchangeSeconds)
 	}
 	if r.LinkUtilization > 0 {
 		fmt.Fprintf(&text, "  link             %.1f%% busy\n", 100*r.LinkUtilization)

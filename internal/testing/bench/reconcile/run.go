@@ -231,6 +231,9 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	if r.Fault != "" {
 		group.Go(func() error { return r.injectFault(syncContext) })
 	}
+	if r.fixture.Specification.HasScopedLaptops && r.Fault != FaultDestroy {
+		group.Go(func() error { return r.measureFirstExchange(syncContext, start) })
+	}
 	if r.prescription != nil {
 		group.Go(func() error { return r.measurePrescription(syncContext, start) })
 	}

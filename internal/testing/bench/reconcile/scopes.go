@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -62,4 +63,23 @@ func (r *run) getExpectation(node *cluster.Node) *oracle.Expectation {
 // isEditableOnLaptop reports whether a laptop wrote the row of target, and still holds it after its return.
 func (r *run) isEditableOnLaptop(target *editTarget) bool {
 	return target.row.IsWrittenByLaptop && (target.row.IsInScope || !r.fixture.Specification.HasScopedLaptops)
+}
+
+// measureFirstExchange polls until the server has confirmed each scoped laptop's commits, and each has installed a download since start.
+// The sync continues with a second download, which has the edits of the other laptops.
+func (r *run) measureFirstExchange(ctx context.Context, start time.Time) error {
+	for _, laptop := range r.laptops {
+		err := cluster.WaitUntil(ctx, func() error {
+			status, err := laptop.GetClient().GetStatus(ctx)
+			if err == nil && (status.UnconfirmedCommitCount > 0 || status.Scope.LastDownload.Before(start)) {
+				return fmt.Errorf("%s has not finished its upload and its first download", laptop.Name)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.result.FirstExchangeSeconds = time.Since(start).Seconds()
+	return nil
 }
