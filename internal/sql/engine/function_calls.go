@@ -173,6 +173,10 @@ func (f *storedFunction) authorizeBody(ctx *sql.Context) error {
 	}
 	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
 	ctx.SetCurrentDatabase(f.databaseName)
+	// A name must mean the table that it will when the body runs, which a temporary one does not hide.
+	statement := &f.session.transaction.Statement
+	defer func(wasNested bool) { statement.IsNested = wasNested }(statement.IsNested)
+	statement.IsNested = true
 	for _, tree := range f.program.Statements {
 		if err := f.session.authorizeStatement(ctx, tree); err != nil {
 			return err

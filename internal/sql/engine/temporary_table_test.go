@@ -61,3 +61,12 @@ func TestTemporaryTableIsCompactedAndSpansBranches(t *testing.T) {
 	session.requireRows("BEGIN; DELETE FROM scratch WHERE id > 2; DELETE FROM main.t WHERE id IN (SELECT id FROM scratch); COMMIT; SELECT id FROM main.t", "3")
 	session.requireRows("SELECT id FROM scratch WHERE n = 1", "1", "2")
 }
+
+func TestTemporaryTableGivesFunctionNoAccessToItsNamesake(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE USER ada; GRANT CREATE TEMPORARY TABLES, CREATE ROUTINE, EXECUTE ON main.* TO ada")
+	ada := node.openSession("ada", "main")
+	ada.execute("CREATE TEMPORARY TABLE t (id INT); CREATE FUNCTION read_id() RETURNS INT RETURN (SELECT id FROM t)")
+	ada.requireError("SELECT read_id()", 1142)
+	ada.requireError("INSERT INTO t VALUES (read_id())", 1142)
+}

@@ -52,3 +52,13 @@ func TestViewWriteOnBranchMergesAndReverts(t *testing.T) {
 	root.requireRows("CALL mesh_merge('trial'); SELECT n FROM t", "1", "0")
 	root.requireRows("DELETE FROM own; CALL mesh_revert(mesh_last_commit()); SELECT n FROM t", "1", "0")
 }
+
+func TestViewOfBranchCannotChangeTheNode(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE VIEW q AS SELECT * FROM main.t; CREATE VIEW nested AS SELECT * FROM q;" +
+		"CREATE VIEW plain AS SELECT * FROM t; CALL mesh_branch('b'); USE `main@b`")
+	for _, statement := range []string{"DELETE FROM q", "UPDATE nested SET id = 2", "INSERT INTO q VALUES (3)"} {
+		session.requireError(statement, 1290)
+	}
+	session.requireRows("DELETE FROM plain; SELECT id FROM main.t UNION ALL SELECT id FROM t", "1")
+}

@@ -81,6 +81,9 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 	var conditions []sqlparser.Expr
 	for part := range syntax.ListJoinParts(query.From) {
 		if table, isTable := part.(*sqlparser.AliasedTableExpr); isTable {
+			if err := checkSameBranch(name, table); err != nil {
+				return nil, err
+			}
 			added, err := r.addTable(merged, table, isCascaded)
 			if names.sources = append(names.sources, added); err != nil {
 				return nil, err
@@ -106,6 +109,17 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 		merged.columns[position].value = selected
 	}
 	return merged, nil
+}
+
+// checkSameBranch refuses a write through a branch's view of a table outside that branch. The view was copied from the node, whose tables it can name.
+func checkSameBranch(view sqlparser.TableName, table *sqlparser.AliasedTableExpr) error {
+	name, _ := table.Expr.(sqlparser.TableName)
+	_, viewBranch := backend.SplitDatabaseName(view.DbQualifier.String())
+	if _, tableBranch := backend.SplitDatabaseName(name.DbQualifier.String()); viewBranch == "" || name.DbQualifier.IsEmpty() || strings.EqualFold(viewBranch, tableBranch) {
+		return nil
+	}
+	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "", "the view %s of branch %s names %s.%s, which is outside the branch; write to the branch's table instead",
+		view.Name, viewBranch, name.DbQualifier, name.Name)
 }
 
 // parseView takes a qualified name, and qualifies the tables and stored functions of the view.

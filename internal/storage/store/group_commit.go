@@ -111,12 +111,13 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	pool := concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}
 	folded := appendUnreplicated(admitted.Commits, group...)
 	applied, err := derive.ApplyCommits(pool, s.observeState(current.state), folded, maxGroupedRowBytes)
-	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0) {
+	precedesDownload := func(local *localCommit) bool { return local.precedesDownload(current) }
+	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0 || slices.ContainsFunc(group, precedesDownload)) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	if err := group[0].validateConstraints(current.state, &applied); err != nil {
+	if err := group[0].validateConstraints(current, &applied); err != nil {
 		return false, err
 	}
 	if len(admitted.Commits) > 0 {

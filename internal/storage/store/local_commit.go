@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -134,9 +135,19 @@ func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 	return slices.Contains(AllConstraintConflicts, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
 }
 
+// precedesDownload reports whether a scoped node has installed a download between the transaction's snapshot and current.
+func (c *localCommit) precedesDownload(current *View) bool {
+	return c.base.summary.scope != current.summary.scope
+}
+
 // validateConstraints fails if applied, the effect of the commit on before, opens a conflict that is refused.
-func (c *localCommit) validateConstraints(before derive.State, applied *derive.Delta) error {
-	keptCounts, err := c.keptConflicts.CountOpened(before, applied.After)
+func (c *localCommit) validateConstraints(before *View, applied *derive.Delta) error {
+	if c.precedesDownload(before) && c.isRefused(merge.ConflictForeignKey) {
+		if isRemoved, err := applied.RefersToRemovedParent(c.base.state, before.state); isRemoved || err != nil {
+			return cmp.Or(err, ErrSerialization)
+		}
+	}
+	keptCounts, err := c.keptConflicts.CountOpened(before.state, applied.After)
 	if err != nil {
 		return err
 	}
@@ -217,7 +228,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	}
 	job.Result.Opened[merge.ConflictForeignKey].Count -= local.acceptedParentCount
 	local.result.ConflictCount = job.Result.Opened.GetTotal()
-	if err = local.validateConstraints(job.Base.state, &job.Result); err == nil && local.options.Inspect != nil {
+	if err = local.validateConstraints(job.Base, &job.Result); err == nil && local.options.Inspect != nil {
 		err = local.options.Inspect(CommitEffect{job.Base, &local.commit, job.Result.After.Catalog, job.Result.After})
 	}
 	if err != nil || local.options.DryRun {

@@ -133,3 +133,19 @@ INSERT INTO picked SELECT id, name FROM patients;
 UPDATE picked SET id = 7;
 SELECT * FROM picked`))
 }
+
+func TestCommitFailsIfDownloadRemovedItsParent(t *testing.T) {
+	for change, isRemoved := range map[string]bool{
+		"DELETE FROM patients WHERE id = 1": true, "UPDATE patients SET clinic = 2": true, "UPDATE patients SET name = 'Ann' WHERE id = 1": false,
+	} {
+		server, laptop := newClinic(t)
+		laptop.Run("BEGIN;\nINSERT INTO visits VALUES (11, 1, 1, 'new')")
+		server.Run(change)
+		laptop.Download(server)
+		if _, err := laptop.TryRun("COMMIT"); isRemoved {
+			assert.ErrorContains(t, err, "errno 1213", change)
+		} else {
+			assert.NoError(t, err, change)
+		}
+	}
+}

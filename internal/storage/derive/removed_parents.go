@@ -1,0 +1,45 @@
+package derive
+
+import (
+	"errors"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/kv"
+)
+
+// RefersToRemovedParent reports whether d, a change of before, adds a reference to a parent that snapshot shows and d.After lacks.
+// On a scoped node that opens no conflict, because an absent parent counts as present.
+func (d *Delta) RefersToRemovedParent(snapshot, before State) (bool, error) {
+	for _, table := range d.After.Catalog.Tables {
+		for _, key := range table.ForeignKeys {
+			if key.Parent == nil || key.ChildIndex == nil || key.ParentIndex == nil {
+				continue
+			}
+			if isRemoved, err := d.refersToRemovedParent(key, snapshot, before); isRemoved || err != nil {
+				return isRemoved, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// refersToRemovedParent scans the child index, because a large change has spilled its writes.
+func (d *Delta) refersToRemovedParent(key *schema.ForeignKey, snapshot, before State) (_ bool, err error) {
+	space := kv.GetIndexSpace(key.Child, key.ChildIndex)
+	if len(d.Writes[space]) == 0 && d.After.Spilled == nil {
+		return false, nil
+	}
+	entries, earlierEntries := d.After.NewCursor(space), before.NewCursor(space)
+	parents, earlierParents := NewIndexReader(d.After, key.Parent, key.ParentIndex, key.ColumnCount), NewIndexReader(snapshot, key.Parent, key.ParentIndex, key.ColumnCount)
+	defer func() {
+		err = errors.Join(err, entries.Close(), earlierEntries.Close(), parents.Cursor.Close(), earlierParents.Cursor.Close())
+	}()
+	for valid := entries.Seek(nil); valid; valid = entries.Next() {
+		length, hasNull := MeasureComponents(entries.GetKey(), key.ColumnCount)
+		if reference := entries.GetKey()[:length]; !hasNull && earlierEntries.Lookup(entries.GetKey()) == nil &&
+			len(parents.AppendIdentities(nil, reference)) == 0 && len(earlierParents.AppendIdentities(nil, reference)) > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
