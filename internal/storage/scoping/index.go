@@ -302,12 +302,14 @@ func (i *index) listChanges(sequence uint64) (combined []Change, err error) {
 		err = decodeChanges(stored.GetValue(), func(change Change) {
 			position, isListed := positions[change.RowID]
 			if !isListed {
-				positions[change.RowID], combined = len(combined), append(combined, change)
+				position = len(combined)
+				positions[change.RowID], combined = position, append(combined, change)
 			} else if earlier := &combined[position]; len(earlier.Writers) > 0 && len(change.Writers) > 0 {
 				earlier.Writers, earlier.Fingerprint = append(earlier.Writers, change.Writers...), change.Fingerprint
 			} else {
 				earlier.Writers, earlier.IsUnaltered = nil, change.IsUnaltered
 			}
+			combined[position].LastSequence = binary.BigEndian.Uint64(stored.GetKey())
 		})
 	}
 	slices.SortFunc(combined, func(left, right Change) int {

@@ -120,6 +120,8 @@ type Change struct {
 	// Fingerprint is then its GetFingerprint.
 	Writers     []causal.Dot
 	Fingerprint uint64
+	// LastSequence is that of the first cursor which includes the change. It is zero in a whole copy.
+	LastSequence uint64
 }
 
 func (c *Change) appendTo(buffer []byte) []byte {

@@ -71,8 +71,9 @@ func (e *Exporter) selectDelta(ctx context.Context, scopeName string, request Re
 		cursor = scope.Cursor{}
 	}
 	if shared = e.shared.acquireDelta(func(shared *sharedDelta) bool {
-		return shared.after.Run == cursor.Run && shared.after.Sequence == cursor.Sequence && shared.canAnswer(scopeName, request, shared.IsWhole) &&
-			isWorthSharing(shared.Changes, shared.Changes, held)
+		// canAnswer finds a cursor within a delta, but only the index can tell that another cursor needs a whole copy.
+		isRightForm := shared.after.Run == cursor.Run && shared.after.Sequence == cursor.Sequence || !shared.IsWhole && !request.NeedsWholeCopy
+		return isRightForm && shared.canAnswer(scopeName, request, shared.IsWhole) && isWorthSharing(shared.Changes, shared.Changes, cursor, held)
 	}); shared != nil {
 		return shared.Delta, shared, nil
 	}
@@ -81,25 +82,25 @@ func (e *Exporter) selectDelta(ctx context.Context, scopeName string, request Re
 		return latest, nil, err
 	}
 	if shared = e.shared.acquireDelta(func(shared *sharedDelta) bool {
-		return shared.canAnswer(scopeName, request, latest.IsWhole) && isWorthSharing(shared.Changes, latest.Changes, held)
+		return shared.canAnswer(scopeName, request, latest.IsWhole) && isWorthSharing(shared.Changes, latest.Changes, cursor, held)
 	}); shared != nil {
 		latest.View.Release()
 		return shared.Delta, shared, nil
 	}
-	if request.MinCommitCount != 0 && isWorthSharing(latest.Changes, latest.Changes, held) {
+	if request.MinCommitCount != 0 && isWorthSharing(latest.Changes, latest.Changes, cursor, held) {
 		shared = e.shared.addDelta(scopeName, scope.Cursor{Run: cursor.Run, Sequence: cursor.Sequence}, latest)
 	}
 	return latest, shared, nil
 }
 
-// isWorthSharing compares shared with those of changes that a node with the commits in held needs.
-func isWorthSharing(shared, changes []scoping.Change, held causal.Coverer) bool {
+// isWorthSharing compares shared with those of changes that a node with cursor and the commits in held needs.
+func isWorthSharing(shared, changes []scoping.Change, cursor scope.Cursor, held causal.Coverer) bool {
 	if len(shared) < minSharedKeyCount {
 		return false
 	}
 	neededCount := 0
 	for _, change := range changes {
-		if !isComputedBy(held, change) {
+		if (change.LastSequence == 0 || change.LastSequence > cursor.Sequence) && !isComputedBy(held, change) {
 			neededCount++
 		}
 	}
