@@ -1,0 +1,66 @@
+# Timing and checking scoped laptops
+
+A scoped laptop's wait should follow its own clinic's changes. `meshbench target` now has scoped laptops, and its oracle derives their rows and
+conflicts from the workload's files. It agreed with every node in every run below, without a change to the database.
+
+All runs used `--cores 0` with `GOMAXPROCS=6`, on 32 cores whose load average was between 20 and 100. Bytes repeat well, and times do not.
+The full size, 30,000,000 rows with 30 laptops, was not run.
+
+## One laptop
+
+3,000,000 rows in 10 clinics, 3,100 members and 375,000 epochs. The scope has 301,000 rows. The laptop brings 50,000 operations, and has missed 25,000 of its
+scope and 225,000 of others. Each figure is one run.
+
+| Case | Goal | First runs | After the first two changes below |
+|---|---|---|---|
+| Bytes down | 1.5 MB | 1.21 MB | 1.24 MB |
+| Local network | | 4.9 s, 6.6 s | 1.8 s, 4.4 s |
+| With a cold cache | 1 s | 4.9 s | 3.4 s; first exchange 2.0 s |
+| 2 Mbit/s | 10 s | 10.7 s | 8.3 s; first exchange 6.9 s |
+| 256 kbit/s down and 64 up | 240 s | 224 s | Not repeated |
+| Daily sync | 0.3 s, 30 kB | 0.11 s, 17 kB | Not repeated |
+| Killed server | 5 s and 10% of the bytes more | 8.9 s, 0.4% | 3.2 s, 0.4% |
+| Destroyed server | 10% of the bytes more | 9.6 s, 473% | 8.1 s, 37% |
+| The laptop's peak memory in a return | 256 MB | 209 to 254 MB | 239 to 259 MB |
+
+The narrow uplink carried 1.68 MB where the others carry 1.29. The cause was not examined. The server's acknowledgements had a p99 of 8 to 66 ms in most runs without
+a kill, and 375 ms in one, against a goal of 20.
+
+## Ten times the rest
+
+The scope has about 62,000 rows and 5,000 missed operations, and the laptop brings 10,000. Three alternating runs:
+
+| Rows; missed operations | Bytes down | Seconds | The server's CPU seconds |
+|---|---|---|---|
+| 300,000; 25,000 | 334 to 335 kB | 0.35, 0.44, 0.48 | 0.8, 1.0, 1.2 |
+| 3,000,000; 250,000 | 356 to 359 kB | 0.52, 0.51, 0.61 | 1.7, 1.5, 1.7 |
+
+Bytes grow by 7%, within the goal of 10%. The median time grows by 18%, which misses it. Besides [the scattered blocks](scope-index.md), the freshly started server
+loads its resident rows during the first merge, which is a fifth of its profile at 3,000,000 rows.
+
+## Thirty laptops
+
+On the smaller of those databases, 30 laptops each bring 10,000 operations. The slowest sync took 17 s, and each laptop downloaded 6.7 MB, which looked like a fault.
+It is the second download: a sync returns once the laptop shows the server's result of its own edits, and by then the server has merged those of the other 29.
+So the benchmark also reports the **first exchange**, after which each laptop's commits are confirmed and one download is installed. That is read from `status`, and the oracle
+checks only the end. It took 1.5 to 2.4 s. Acknowledgements had a p99 of 53 to 132 ms. Before the second change below, a kill added 15 s and 0.2% of the bytes, and a destroyed server 2 s and 19%.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| The benchmark waits 1.5 s after the server's start. It had timed the pass over the whole scope that followed each start by 1 s. This corrects the measurement, not the database; the index has since been made to survive a restart. | 4.9 to 1.8 s, and 20.7 to 4.4 CPU s on the server |
+| [Another server omits the records that the laptop has](scope-index.md#another-server) | 397% more bytes to 28, 42 and 42%, on the smaller database |
+| A request takes a shared download without listing the changes. Each laptop's first download gives it another cursor, so each had listed all changes under the scope's lock, and then discarded the list. | Listing: 7.4 CPU s to 0.4, 0.9 and 1.2. Thirty laptops: 14.8, 15.6 and 19.0 s to 9.8, 10.0, 11.8, 11.9 and 14.4 s |
+
+What remains in that profile is mostly the encoding of one download for each batch of merged uploads, 3 to 7 CPU s.
+
+## Under faults
+
+`meshbench fleet run --scoped-laptops` could have had a workload of its own. Instead the session counters are shared tables, so the existing assertions
+apply to a scoped laptop's snapshots and edits unchanged. The checker adds membership: a laptop ends with exactly the patients that have its clinic in a surviving
+version, and can have those that its scope fetched. The run requests no final sync, since that would hide a stalled background download.
+
+Ten runs of 40 to 60 s, with 2 or 3 servers and 4 to 8 scoped laptops, broke no promise. The scoped laptops made 1,820 transfers and 1,385 fetches. They took 26 pauses,
+22 kills, 30 restores, 10 absences, 10 damaged logs and 6 wrong clocks, beside the partitions and the servers' faults. Bundles, reassignments and sync between
+laptops are not among the checker's operations.
