@@ -65,22 +65,44 @@ func findHunks(baseLines, lines []string) (hunks []hunk) {
 }
 
 // MergeLines applies to base the changes of left and of right, by line. Different insertions at one position overlap, because their order is unknown.
+// So does the move of a line that the other side deleted, or moved elsewhere.
 func MergeLines(base, left, right []byte) ([]byte, error) {
 	baseLines := splitLines(base)
 	hunks := append(findHunks(baseLines, splitLines(left)), findHunks(baseLines, splitLines(right))...)
 	slices.SortStableFunc(hunks, func(a, b hunk) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
 	var merged []string
-	position := 0
+	position, isShared := 0, make([]bool, len(hunks))
 	for index, current := range hunks {
 		hasSameRange := index > 0 && hunks[index-1].start == current.start && hunks[index-1].end == current.end
 		if hasSameRange && slices.Equal(hunks[index-1].lines, current.lines) {
+			isShared[index-1], isShared[index] = true, true
 			continue
 		} else if hasSameRange || current.start < position {
 			return nil, ErrOverlap
 		}
 		merged, position = append(append(merged, baseLines[position:current.start]...), current.lines...), current.end
 	}
+	if reinsertsDeletedLine(baseLines, hunks, isShared) {
+		return nil, ErrOverlap
+	}
 	return []byte(strings.Join(append(merged, baseLines[position:]...), "\n")), nil
+}
+
+// reinsertsDeletedLine reports whether one side alone inserts a nonblank line that both removed. isShared is true for the hunks that both sides have.
+func reinsertsDeletedLine(baseLines []string, hunks []hunk, isShared []bool) bool {
+	isDeleted := map[string]bool{}
+	var insertedLines []string
+	for index, current := range hunks {
+		if !isShared[index] {
+			insertedLines = append(insertedLines, current.lines...)
+			continue
+		}
+		for _, line := range baseLines[current.start:current.end] {
+			isDeleted[strings.TrimSpace(line)] = true
+		}
+	}
+	delete(isDeleted, "")
+	return slices.ContainsFunc(insertedLines, func(line string) bool { return isDeleted[strings.TrimSpace(line)] })
 }
 
 // MergeJSON is MergeLines by object key, at any depth; an array is one value. Equal values must have equal bytes. Nil is an absent value.

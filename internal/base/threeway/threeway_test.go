@@ -35,6 +35,10 @@ func TestMergeLines(t *testing.T) {
 		{"a", "a\nb", "a\nc", overlap},
 		{"a\nb\nc\nd", "a\nd", "a\nb\nx\nc\nd", overlap},
 		{"", "a", "b", overlap},
+		{"a\nb\nc", "b\nc", "b\nc\na", overlap},
+		{"a\r\nb\r\nc\r\nd", "b\r\nc\r\nd", "b\r\nc\r\nd\r\na", overlap},
+		{"a\nb\nc\nd\ne", "b\nc\nd\na\ne", "b\nc\nd\ne\na", overlap},
+		{"a\nb\nc\nd\ne", "b\nc\nd\ne\na", "b\nC\nd\ne\na", "b\nC\nd\ne\na"},
 	})
 }
 
