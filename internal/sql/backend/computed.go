@@ -13,6 +13,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -66,7 +67,7 @@ func (s *Scan) recordRead() {
 
 // markComputed marks the computed cells of a row that the running statement has changed from before, which can be nil, to after.
 func (t *Transaction) markComputed(target *source, table *schema.Table, before, after []value.Value) {
-	if t.Statement.computedColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
+	if t.Statement.computedColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
 		return
 	}
 	key := table.AppendKey(nil, table.Primary, after)
@@ -79,7 +80,8 @@ func (t *Transaction) markComputed(target *source, table *schema.Table, before, 
 	for position, column := range table.Columns {
 		isChanged := before == nil || !bytes.Equal(before[position], after[position])
 		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) ||
-			isChanged && slices.Contains(readColumns, column.ID) {
+			isChanged && slices.Contains(readColumns, column.ID) ||
+			t.Statement.functionColumns.contains(table, column) && (t.Statement.hasFunctionTotal || t.variableColumns.contains(table, column)) {
 			positions = append(positions, position)
 		}
 	}
@@ -93,14 +95,46 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 	tracer := assignmentTracer{ctx: ctx, root: node, bindsVariables: getTransaction(ctx).ProcedureDepth > 0 || getTransaction(ctx).Statement.BindsVariables}
 	switch node := node.(type) {
 	case *plan.Into, *plan.Set:
-		getTransaction(ctx).Statement.assignsVariables = true
+		tracer.traceVariableWrite(node)
 	case *plan.UpdateSource:
-		tracer.root = node.Child
+		if tracer.root = node.Child; tracer.hasPrivateTable(node.Child) {
+			tracer.traceVariableWrite(node)
+		}
 		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
 		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
-		tracer.traceInsert(node)
+		if tracer.traceInsert(node); tracer.hasPrivateTable(node.Destination) {
+			tracer.traceVariableWrite(node.Source)
+		}
 	}
+}
+
+// TraceFunctionTotal sets Statement.hasFunctionTotal for node, which a stored function is about to execute.
+func TraceFunctionTotal(ctx *sql.Context, node sql.Node) {
+	statement := &getTransaction(ctx).Statement
+	statement.hasFunctionTotal = statement.hasFunctionTotal || assignmentTracer{ctx: ctx}.totalsEditedRows(node)
+}
+
+// ResumeStatement returns from a nested statement to enclosing.
+func (t *Transaction) ResumeStatement(enclosing Statement) {
+	enclosing.hasFunctionTotal = enclosing.hasFunctionTotal || t.Statement.hasFunctionTotal
+	t.Statement, t.hasVariableTotal = enclosing, t.hasVariableTotal || enclosing.hasFunctionTotal && enclosing.assignsVariables
+}
+
+// traceVariableWrite precedes a statement that stores the results of query in variables or a private table.
+func (t assignmentTracer) traceVariableWrite(query sql.Node) {
+	transaction := getTransaction(t.ctx)
+	transaction.Statement.assignsVariables, transaction.hasVariableTotal = true, transaction.hasVariableTotal || t.totalsEditedRows(query)
+}
+
+// hasPrivateTable reports whether root uses a temporary or node-local table. Its cells count as variables, since their writes open no conflict.
+func (t assignmentTracer) hasPrivateTable(root sql.Node) bool {
+	return slices.ContainsFunc(t.listTables(root), func(used *table) bool { return used.IsTemporary() || used.definition.IsLocal })
+}
+
+func isStoredFunctionCall(operand sql.Expression) bool {
+	_, isCall := operand.(typing.StoredFunctionCall)
+	return isCall
 }
 
 type assignmentTracer struct {
@@ -125,10 +159,13 @@ func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
 	}
 	read, variableColumns := t.listReadColumns(insert.Source), getTransaction(t.ctx).variableColumns
 	usesVariables := variableColumns != nil && (t.bindsVariables || t.containsVariable(insert.Source))
+	callsFunction := t.queryContains(insert.Source, isStoredFunctionCall)
 	for _, target := range t.listTables(insert.Destination) {
-		for _, column := range target.definition.Columns {
+		for position, column := range target.definition.Columns {
 			if read.contains(target.definition, column) || usesVariables && variableColumns.contains(target.definition, column) {
 				t.addColumn(target.definition, column)
+			} else if callsFunction && slices.Contains(target.quantityPositions, position) {
+				getTransaction(t.ctx).Statement.functionColumns.add(target.definition, column)
 			}
 		}
 	}
@@ -137,13 +174,16 @@ func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
 func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
 	for index, assignment := range assignments {
 		field, isField := assignment.Children()[0].(*expression.GetField)
-		if !isField || !t.bindsVariables && !t.hasInput(assignment.Children()[1]) {
+		callsFunction := t.operandContains(assignment.Children()[1], isStoredFunctionCall)
+		if !isField || !t.bindsVariables && !callsFunction && !t.hasInput(assignment.Children()[1]) {
 			continue
 		}
 		for _, target := range t.listTables(t.findSource(field)) {
 			if column := target.definition.GetColumn(field.Name()); column != nil &&
 				t.dependsOn(assignment.Children()[1], assignments[:index], target.definition, column) {
 				t.addColumn(target.definition, column)
+			} else if column != nil && callsFunction {
+				getTransaction(t.ctx).Statement.functionColumns.add(target.definition, column)
 			}
 		}
 	}
@@ -211,7 +251,11 @@ func (t assignmentTracer) hasInput(operand sql.Expression) bool {
 // dependsOn reports whether operand can depend on a stored value of column, directly or by one of the earlier assignments.
 func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expression, table *schema.Table, column *schema.Column) bool {
 	isInVariable := getTransaction(t.ctx).variableColumns.contains(table, column)
-	return isInVariable && t.bindsVariables || t.containsExpression(operand, func(inspected sql.Expression) bool {
+	if isInVariable && t.bindsVariables {
+		return true
+	}
+	isInVariable = isInVariable || getTransaction(t.ctx).hasVariableTotal && types.IsNumber(column.Type.GetSQLType())
+	return t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *expression.UserVar:
 			return isInVariable
@@ -226,7 +270,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 			}
 			source := t.findSource(inspected)
 			_, isDerived := source.(*plan.SubqueryAlias)
-			return isDerived && isInVariable && t.containsVariable(source) ||
+			return source != nil && isInVariable && t.containsVariable(source) ||
 				(isDerived || isComputedFrom(table, table.GetColumn(inspected.Name()), column)) && t.listReadColumns(source).contains(table, column)
 		}
 		return false
@@ -240,20 +284,30 @@ func isComputedFrom(table *schema.Table, column, input *schema.Column) bool {
 	}))
 }
 
-// containsVariable reports whether query or one of its subqueries reads a user variable.
-func (t assignmentTracer) containsVariable(query sql.Node) (found bool) {
+// containsVariable reports whether query or one of its subqueries reads a user variable or a private table.
+func (t assignmentTracer) containsVariable(query sql.Node) bool {
+	return t.hasPrivateTable(query) || t.queryContains(query, func(inspected sql.Expression) bool {
+		_, isVariable := inspected.(*expression.UserVar)
+		return isVariable
+	})
+}
+
+// queryContains reports whether an expression of query or of its subqueries satisfies isMatch.
+func (t assignmentTracer) queryContains(query sql.Node, isMatch func(sql.Expression) bool) (found bool) {
 	transform.InspectWithOpaque(t.ctx, query, func(_ *sql.Context, node sql.Node) bool {
 		holder, hasExpressions := node.(sql.Expressioner)
-		found = found || hasExpressions && slices.ContainsFunc(holder.Expressions(), func(held sql.Expression) bool {
-			return t.containsExpression(held, func(inspected sql.Expression) bool {
-				subquery, isSubquery := inspected.(*plan.Subquery)
-				_, isVariable := inspected.(*expression.UserVar)
-				return isVariable || isSubquery && t.containsVariable(subquery.Query)
-			})
-		})
+		found = found || hasExpressions && slices.ContainsFunc(holder.Expressions(), func(held sql.Expression) bool { return t.operandContains(held, isMatch) })
 		return !found
 	})
 	return found
+}
+
+// operandContains is containsExpression that also enters subqueries.
+func (t assignmentTracer) operandContains(operand sql.Expression, isMatch func(sql.Expression) bool) bool {
+	return t.containsExpression(operand, func(inspected sql.Expression) bool {
+		subquery, isSubquery := inspected.(*plan.Subquery)
+		return isMatch(inspected) || isSubquery && t.queryContains(subquery.Query, isMatch)
+	})
 }
 
 // containsField reports whether query refers to a column with the given name of a table outside it.
@@ -299,6 +353,11 @@ func (t assignmentTracer) listTables(root sql.Node) (tables []*table) {
 			tables = append(tables, stored)
 		}
 	}
+	if lookup, ok := root.(*plan.TableCountLookup); ok {
+		if stored, ok := sql.GetUnderlyingTable(lookup.Table()).(*table); ok {
+			tables = append(tables, stored)
+		}
+	}
 	if holder, ok := root.(sql.Expressioner); ok {
 		for _, operand := range holder.Expressions() {
 			t.containsExpression(operand, func(inspected sql.Expression) bool {
@@ -330,15 +389,24 @@ func (t *Transaction) recordEditedTable(table commit.TableID) {
 
 // totalsEditedRows reports whether query counts or sums rows of a table that the session has written. Two nodes that each add a row, and store
 // the new total, have both missed a row. A migration that only derives totals gives the right ones on every node.
-func (t assignmentTracer) totalsEditedRows(query sql.Node) (hasTotal bool) {
+func (t assignmentTracer) totalsEditedRows(query sql.Node) bool {
 	if !slices.ContainsFunc(t.listTables(query), func(read *table) bool { return slices.Contains(getTransaction(t.ctx).editedTables, read.definition.ID) }) {
 		return false
 	}
-	transform.InspectExpressions(t.ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
-		if function, isFunction := inspected.(sql.FunctionExpression); isFunction {
-			hasTotal = hasTotal || slices.Contains([]string{"count", "countdistinct", "sum"}, strings.ToLower(function.FunctionName()))
-		}
-		return !hasTotal
+	return t.hasCountLookup(query) || t.queryContains(query, func(inspected sql.Expression) bool {
+		subquery, isSubquery := inspected.(*plan.Subquery)
+		function, isFunction := inspected.(sql.FunctionExpression)
+		return isSubquery && t.hasCountLookup(subquery.Query) ||
+			isFunction && slices.Contains([]string{"count", "countdistinct", "sum"}, strings.ToLower(function.FunctionName()))
 	})
-	return hasTotal
+}
+
+// hasCountLookup reports whether query has a COUNT(*) that the planner has replaced by the table's stored row count.
+func (t assignmentTracer) hasCountLookup(query sql.Node) (found bool) {
+	transform.InspectWithOpaque(t.ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		_, isLookup := node.(*plan.TableCountLookup)
+		found = found || isLookup
+		return !found
+	})
+	return found
 }

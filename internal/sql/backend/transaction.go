@@ -109,6 +109,10 @@ type Statement struct {
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
+	// functionColumns holds the columns that are assigned the result of a stored function.
+	functionColumns columnSet
+	// hasFunctionTotal is true once a stored function of the statement has counted or summed rows of editedTables.
+	hasFunctionTotal bool
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
 	copySources map[commit.TableID]commit.TableID
 }
@@ -152,6 +156,8 @@ type Transaction struct {
 	dependencies *Dependencies
 	// variableColumns holds the columns that the session has read into variables.
 	variableColumns columnSet
+	// hasVariableTotal is true once the session has read a count or sum of editedTables into a variable.
+	hasVariableTotal bool
 	// editedTables holds the tables in which the session has written a row.
 	editedTables []commit.TableID
 	readNumbers  readNumbers

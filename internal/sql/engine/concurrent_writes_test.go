@@ -87,6 +87,44 @@ DELIMITER //
 	}
 }
 
+func TestComputedValuesPassThroughPrivateTablesAndFunctions(t *testing.T) {
+	t.Parallel()
+	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT); INSERT INTO t VALUES (1, 10, 'a');
+		CREATE TABLE visits (id INT AUTO_INCREMENT PRIMARY KEY, fee INT); CREATE TABLE cache (id INT PRIMARY KEY, m INT) COMMENT 'mesh:local';
+		CREATE FUNCTION count_visits() RETURNS INT RETURN (SELECT COUNT(*) FROM visits);
+		CREATE FUNCTION sum_fees() RETURNS INT DETERMINISTIC RETURN 1 + (SELECT SUM(fee) FROM visits WHERE id > 0);
+		CREATE FUNCTION call_count() RETURNS INT RETURN count_visits();
+		CREATE FUNCTION get_fee() RETURNS INT RETURN (SELECT MAX(fee) FROM visits);
+		CREATE FUNCTION get_body() RETURNS TEXT RETURN (SELECT body FROM t)`
+	const addVisit, assignCopy = "INSERT INTO visits (fee) VALUES (3);", "; UPDATE t JOIN copied USING (id) SET n = m"
+	const createCopy = "CREATE TEMPORARY TABLE copied AS SELECT "
+	conflicted := []string{"update [1] n"}
+	for script, expected := range map[string][]string{
+		createCopy + "id, n - 1 AS m FROM t" + assignCopy:                                                   conflicted,
+		createCopy + "n FROM t; UPDATE t SET n = (SELECT n - 1 FROM copied)":                                conflicted,
+		createCopy + "n AS m FROM t; SELECT m INTO @m FROM copied; UPDATE t SET n = @m - 1":                 conflicted,
+		createCopy + "1 AS id, 0 AS m; UPDATE copied SET m = (SELECT n - 1 FROM t)" + assignCopy:            conflicted,
+		addVisit + createCopy + "1 AS id, COUNT(*) AS m FROM visits" + assignCopy:                           conflicted,
+		"INSERT INTO cache SELECT id, n - 1 FROM t; UPDATE t JOIN cache USING (id) SET n = m":               conflicted,
+		addVisit + "UPDATE t SET n = count_visits()":                                                        conflicted,
+		addVisit + "UPDATE t SET n = sum_fees() WHERE id = 1":                                               conflicted,
+		addVisit + "UPDATE t SET n = (SELECT call_count()), body = 'b'":                                     conflicted,
+		addVisit + "SET @n = count_visits(); UPDATE t SET n = @n":                                           conflicted,
+		addVisit + "INSERT INTO t (id, n) VALUES (1, count_visits()) ON DUPLICATE KEY UPDATE n = VALUES(n)": conflicted,
+		"UPDATE t SET body = CONCAT(get_body(), 'b')":                                                       {"update [1] body"},
+
+		createCopy + "id, 9 AS m FROM t" + assignCopy: nil,
+		createCopy + "n FROM t; UPDATE t SET n = 9":   nil,
+		"UPDATE t SET n = count_visits()":             nil,
+		addVisit + "UPDATE t SET n = get_fee()":       nil,
+	} {
+		t.Run(script, func(t *testing.T) {
+			node, _ := mergeScripts(t, setup, script, script)
+			node.root.requireRows(listConflicts, expected...)
+		})
+	}
+}
+
 func TestOptimisticLockingConflictsOnEqualNumbers(t *testing.T) {
 	const setup = `CREATE TABLE t (id INT PRIMARY KEY, code CHAR(2) UNIQUE, n INT, version INT, is_active BOOLEAN, KEY (version, code));
 		INSERT INTO t VALUES (1, 'a', 10, 3, FALSE); CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (1, 10)`

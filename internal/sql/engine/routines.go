@@ -154,7 +154,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger or function", "run it as a statement of its own")
 	}
 	s.transaction.Statement = nested
-	defer func() { s.transaction.Statement = enclosing }()
+	defer s.transaction.ResumeStatement(enclosing)
 	statement := parsedStatement{tree: tree, isAuthorized: r.plans != nil}
 	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.
 	runStrictly := func(run func() (resultSet, error)) (resultSet, error) {
