@@ -61,9 +61,8 @@ func eraseLocalRows(transaction *store.Transaction, table *schema.Table) error {
 		return err
 	}
 	for err == nil && rows.Next() {
-		if table.Drop != nil {
-			err = transaction.Delete(table, rows.GetKey())
-		} else {
+		// An update would keep the values of dropped columns.
+		if err = transaction.Delete(table, rows.GetKey()); err == nil && table.Drop == nil {
 			err = transaction.Put(table, rows.GetValues())
 		}
 	}

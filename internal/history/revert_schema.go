@@ -164,8 +164,10 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
 			continue
 		}
-		if table.IsLocal && c.view.GetTableCounts(table.ID).Rows > 0 {
-			return NewError(ErrRefused, "the revert would drop the node-local table %s or a column of it, and it has rows; delete those first", table.Name)
+		if current := c.view.GetCatalog().Tables[table.ID]; table.IsLocal && current != nil && current.Drop == nil &&
+			(isDropped || len(listDroppedColumns(current, after.Tables[table.ID])) > 0) {
+			return NewError(ErrRefused,
+				"the revert would drop the node-local table %s or a column of it, which can hold data on any node; use DROP TABLE or DROP COLUMN", table.Name)
 		}
 		// Older data in a created object comes from the same migration on another node, and counts too.
 		var droppedColumn commit.ColumnID

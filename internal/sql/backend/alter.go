@@ -86,8 +86,20 @@ func (a alteration) apply(changes ...schema.Change) error {
 	return changeSchema(a.ctx, a.branchName, changes...)
 }
 
-// requireEmpty refuses feature if the table has a row.
+// requireReplicated refuses feature, which is safe only for some rows, if other nodes can have rows that this one never sees.
+func (a alteration) requireReplicated(feature string) error {
+	if !a.table.IsLocal {
+		return nil
+	}
+	return NewUnsupportedError(fmt.Sprintf("%s, on the node-local table %s that can have rows on other nodes,", feature, a.table.Name),
+		"create a table under a new name and copy the rows on each node, or discard them with DROP TABLE")
+}
+
+// requireEmpty refuses feature if the table has a row, or is node-local.
 func (a alteration) requireEmpty(feature, alternative string) error {
+	if err := a.requireReplicated(feature); err != nil {
+		return err
+	}
 	source, err := getTransaction(a.ctx).openForWrite(a.ctx, a.branchName)
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ func (a alteration) checkBinaryRetype(column *schema.Column, target *value.Type)
 	}
 	if !column.IsStored || !typing.HasOtherEncoding(textType) || !types.IsText(binaryType) || types.IsTextOnly(binaryType) {
 		return nil
+	} else if err := a.requireReplicated(fmt.Sprintf("changing column %s from %s to %s", column.Name, column.Type, target)); err != nil {
+		return err
 	}
 	source, err := getTransaction(a.ctx).openForWrite(a.ctx, a.branchName)
 	if err != nil {

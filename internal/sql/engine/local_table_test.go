@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,7 +105,7 @@ func TestRevertAndErasureOfLocalTable(t *testing.T) {
 	session.execute(cacheTable + "CALL mesh_set_local('cache'); INSERT INTO cache (name) VALUES ('a')")
 	_, err := session.run("CALL mesh_revert(mesh_last_commit())")
 	require.ErrorContains(t, err, "node-local")
-	session.execute("DELETE FROM cache; CALL mesh_revert(mesh_last_commit())")
+	session.execute("SET @creation = mesh_last_commit(); DROP TABLE cache; CALL mesh_revert(@creation, mesh_last_commit())")
 	require.False(t, node.node.GetTable("cache").IsLocal)
 	session.execute("CALL mesh_set_local('cache'); INSERT INTO cache (name) VALUES ('a')")
 	table := node.node.GetTable("cache")
@@ -176,4 +177,41 @@ func TestLocalTableMatchesReplicatedOneUnderRandomOperations(t *testing.T) {
 		peer.root.requireRows("SELECT id, name FROM cache", "1 own")
 		storetest.RequireConverged(node.node, peer.node)
 	}
+}
+
+func TestNodeWithoutLocalRowsCannotHideThoseOfOthers(t *testing.T) {
+	session := newTestNode(t).root
+	for _, script := range []string{
+		"CREATE TABLE drafts (id INT NOT NULL, body TEXT CHARSET latin1); CALL mesh_set_local('drafts'); CALL mesh_revert(mesh_last_commit())",
+		"ALTER TABLE drafts ADD n INT; CALL mesh_revert(mesh_last_commit())",
+		"ALTER TABLE drafts ADD PRIMARY KEY (id)", "ALTER TABLE drafts ADD serial_number INT AUTO_INCREMENT UNIQUE",
+		"ALTER TABLE drafts ADD token CHAR(36) DEFAULT (UUID())", "ALTER TABLE drafts MODIFY body BLOB",
+		"CREATE TABLE jobs (id INT PRIMARY KEY) COMMENT 'mesh:local'; CALL mesh_revert(mesh_last_commit())",
+		"ALTER TABLE jobs MODIFY id VARCHAR(9)", "ALTER TABLE jobs DROP PRIMARY KEY",
+	} {
+		statements := strings.Split(script, ";")
+		for _, statement := range statements[:len(statements)-1] {
+			session.execute(statement)
+		}
+		_, err := session.run(statements[len(statements)-1])
+		require.ErrorContains(t, err, "node-local", script)
+	}
+	session.execute("ALTER TABLE jobs MODIFY id BIGINT")
+}
+
+func TestLocalUpdateKeepsHiddenValues(t *testing.T) {
+	node := newNodeWithCache(t)
+	node.root.execute("ALTER TABLE cache ADD n INT; INSERT INTO cache (name, body) VALUES ('first', REPEAT('x', 20000)), ('second', 'y'), ('c', 'z')")
+	peer := node.newPeer()
+	peer.root.execute("ALTER TABLE cache MODIFY name VARCHAR(3); ALTER TABLE cache DROP body")
+	node.syncWith(peer)
+	node.root.execute("UPDATE cache SET n = 1; REPLACE INTO cache (id) VALUES (2); UPDATE cache SET id = -3 WHERE id = 3")
+	_, err := node.root.run("UPDATE cache SET id = 9 WHERE id = 1")
+	require.ErrorContains(t, err, "name")
+	node.root.requireRows("SELECT kind, row_key FROM mesh_local_conflicts", "schema [1]")
+	peer.root.execute("CALL mesh_revert(mesh_last_commit()); ALTER TABLE cache MODIFY name VARCHAR(20)")
+	node.syncWith(peer)
+	node.root.requireRows("SELECT id, name, LENGTH(body) FROM cache ORDER BY id", "-3 c 1", "1 first 20000", "2 NULL NULL")
+	node.root.execute("ALTER TABLE cache DROP body; SET @dropped = mesh_last_commit(); CALL mesh_erase_dropped('cache'); CALL mesh_revert(@dropped)")
+	node.root.requireRows("SELECT COUNT(*), COUNT(body) FROM cache", "3 0")
 }

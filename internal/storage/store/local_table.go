@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -28,6 +29,7 @@ func (b *operationBuilder) addLocalRow(record *merge.Record, key, written []byte
 	values, err := b.local.base.decodeWrittenRow(nil, b.table, key, written)
 	if values != nil {
 		merge.Intent{}.BuildInsert(&b.operation, b.table, values)
+		err = b.keepHiddenValues(record, key)
 	} else {
 		b.operation = commit.Operation{Writes: append(b.operation.Writes[:0], commit.Write{Column: commit.PresenceColumn, Value: value.Null})}
 	}
@@ -36,6 +38,39 @@ func (b *operationBuilder) addLocalRow(record *merge.Record, key, written []byte
 	b.local.commit.OperationCount++
 	b.transaction.writesLocalTables = true
 	return err
+}
+
+// keepHiddenValues adds to b.operation what SQL does not show of the row that the transaction has left at key. record is the snapshot's at key.
+func (b *operationBuilder) keepHiddenValues(record *merge.Record, key []byte) (err error) {
+	snapshotKey := b.transaction.findSnapshotKey(b.table.ID, key)
+	if snapshotKey == nil {
+		return nil
+	} else if !bytes.Equal(snapshotKey, key) {
+		if record, err = b.rows.GetRow(snapshotKey); err != nil {
+			return err
+		}
+	}
+	record.KeepHiddenValues(&b.operation, b.table)
+	return nil
+}
+
+// RestoreLocalRow replaces the row at key of a node-local table by record, with its hidden values, or deletes it if record is nil.
+// It keeps a row that was written after clock. The transaction's reads do not see the change.
+func (t *Transaction) RestoreLocalRow(table commit.TableID, key []byte, record *merge.Record, clock causal.Clock) error {
+	rows := t.view.NewRowReader(table)
+	defer rows.Close()
+	if current, err := rows.GetRow(key); err != nil || len(current.Versions) > 0 && current.Versions[0].Clock > clock {
+		return err
+	}
+	operation := commit.Operation{Table: table, Key: key, Writes: []commit.Write{{Column: commit.PresenceColumn, Value: value.Null}}}
+	if record != nil {
+		operation.Writes = nil
+		for _, version := range record.Versions {
+			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: commit.Direct, Value: version.Value})
+		}
+	}
+	t.writesLocalTables = true
+	return t.AddOperations(commit.AppendOperation(nil, &operation), 1)
 }
 
 // separateLocalTables moves the operations on node-local tables from c to c.unreplicated.

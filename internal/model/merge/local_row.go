@@ -1,0 +1,27 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+)
+
+// KeepHiddenValues makes insert, which replaces r in a node-local table, an update of r. It keeps the values of dropped
+// columns, and the stored value of each unchanged cell, which differs from the shown one if it does not fit the column's type.
+func (r *Record) KeepHiddenValues(insert *commit.Operation, table *schema.Table) {
+	for _, version := range r.Versions {
+		position := table.GetPosition(version.Column)
+		if version.Column == commit.PresenceColumn || position >= 0 && !table.Columns[position].MayHoldOtherTypes {
+			continue
+		}
+		index, isWritten := slices.BinarySearchFunc(insert.Writes, version.Column, func(write commit.Write, id commit.ColumnID) int { return cmp.Compare(write.Column, id) })
+		if !isWritten {
+			insert.Writes = slices.Insert(insert.Writes, index, commit.Write{Column: version.Column, Priority: commit.Direct, Value: version.Value})
+		} else if bytes.Equal(insert.Writes[index].Value, coerce(table.Columns[position], version.Value)) {
+			insert.Writes[index].Value = version.Value
+		}
+	}
+}
