@@ -105,6 +105,8 @@ func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Re
 		i.printLine("The records of which commits existed are damaged too, so other unsent commits may be lost.")
 	} else if report.IsLossless() && report.IsIncomplete() {
 		i.printLine("No unsent edit is lost.")
+	} else if report.IsLossless() && len(report.SalvagedLocalTables) > 0 {
+		i.printLine("No edit of a replicated table is lost.")
 	} else if report.IsLossless() {
 		i.printLine("No edit is lost.")
 	}

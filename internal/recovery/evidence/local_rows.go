@@ -20,10 +20,22 @@ type localRow struct {
 	clock                                  causal.Clock
 	sequenceNumber, deletionSequenceNumber uint64
 	largeValues                            map[commit.Reference][]byte
+	// isInLaterLog and isInLaterTable are true for a row with an entry that the rollback can have discarded.
+	isInLaterLog, isInLaterTable, hasDeletion bool
+}
+
+// LocalRowState is the last readable state of a row of a node-local table.
+type LocalRowState struct {
+	Key []byte
+	// Record is nil if the row is deleted.
+	Record *merge.Record
+	// Clock is that of the last write. A deletion has none.
+	Clock causal.Clock
 }
 
 // ScanLocalRows calls visit with the last readable state of each row of a node-local table, in no particular order.
-func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schema.Table, visit func(*merge.Record) error) error {
+// If rollback is not nil, it omits the rows of which that has discarded no change.
+func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schema.Table, rollback *damage.Finding, visit func(LocalRowState) error) error {
 	var record merge.Record
 	rows := map[string]*localRow{}
 	getRow := func(key []byte) *localRow {
@@ -33,13 +45,19 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		return rows[string(key)]
 	}
 	err := kv.ScanCorrected(ctx, directory, func(target kv.Space, key []byte, entry damage.Entry) {
+		if entry.IsUnconfirmed || target.ID != uint64(table.ID) {
+			return
+		} else if target.Kind == kv.KindRow && rollback != nil && rollback.MayHaveDiscarded(entry.FileName) {
+			row, isLog := getRow(key), damage.IsLog(entry.FileName)
+			row.isInLaterLog, row.isInLaterTable = row.isInLaterLog || isLog, row.isInLaterTable || !isLog
+		}
 		switch {
-		case entry.IsUnconfirmed || target.ID != uint64(table.ID):
 		case target.Kind == kv.KindLargeValue && record.Decode(entry.Value) == nil && len(record.Versions) == 1:
 			getRow(derive.GetLargeValueRowKey(key)).largeValues[record.Versions[0].GetReference()] = bytes.Clone(record.Versions[0].Value)
 		case target.Kind != kv.KindRow:
 		case entry.Value == nil:
-			getRow(key).deletionSequenceNumber = max(getRow(key).deletionSequenceNumber, entry.SequenceNumber)
+			row := getRow(key)
+			row.hasDeletion, row.deletionSequenceNumber = true, max(row.deletionSequenceNumber, entry.SequenceNumber)
 		case record.DecodeSeparated(entry.Value, func(*merge.Version) error { return nil }) == nil && len(record.Versions) > 0:
 			if row := getRow(key); record.Versions[0].Clock >= row.clock {
 				row.stored, row.clock, row.sequenceNumber = bytes.Clone(entry.Value), record.Versions[0].Clock, max(row.sequenceNumber, entry.SequenceNumber)
@@ -47,14 +65,21 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		}
 	})
 	for key, row := range rows {
-		isReadable := row.stored != nil && row.sequenceNumber >= row.deletionSequenceNumber
+		// A table can be the compaction of old rows, and an ingested deletion has no sequence number to order it after them.
+		if err != nil || rollback != nil && !row.isInLaterLog && (!row.isInLaterTable || row.hasDeletion) {
+			continue
+		} else if row.sequenceNumber < row.deletionSequenceNumber {
+			err = visit(LocalRowState{Key: []byte(key), Clock: row.clock})
+			continue
+		}
+		isReadable := row.stored != nil
 		_ = record.DecodeSeparated(row.stored, func(version *merge.Version) error { // it has been decoded before
 			version.Value = row.largeValues[version.GetReference()]
 			isReadable = isReadable && version.Value != nil
 			return nil
 		})
-		if record.BirthKey = []byte(key); isReadable && err == nil {
-			err = visit(&record)
+		if isReadable {
+			err = visit(LocalRowState{[]byte(key), &record, row.clock})
 		}
 	}
 	return err

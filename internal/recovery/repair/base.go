@@ -61,6 +61,9 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
 	r.evidence.AddLastCommit(finding.LastCommit, finding.CommitCount)
+	if finding.Effect == damage.EffectRolledBack && r.rollback == nil {
+		r.rollback = &finding
+	}
 	// Without a watermark, nothing names the commits at the end of a damaged log.
 	if finding.Effect == damage.EffectRolledBack && finding.LastCommit.IsZero() && finding.CommitCount == 0 || finding.Problem == damage.ProblemMissingDatabase {
 		r.report.MayOmitLostCommits = true

@@ -1,9 +1,9 @@
 package repair
 
 import (
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
+	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
@@ -12,24 +12,32 @@ import (
 const maxRestoredBytes = 16 << 20
 
 // restoreLocalTables copies the readable rows of the node-local tables, which no commit or peer has, to a new store of the node.
-func (r *storeRepair) restoreLocalTables() error {
-	if !r.evidence.HasNewBase || r.Branch != nil {
+// A clone gets only the changes that the rollback of its write-ahead log has discarded.
+func (r *storeRepair) restoreLocalTables() (err error) {
+	if r.Branch != nil || !r.evidence.HasNewBase && r.rollback == nil {
 		return nil
+	}
+	files, rollback := r.damaged, r.rollback
+	if r.evidence.HasNewBase {
+		rollback = nil
+	} else if files, err = r.damaged.FindFilesBefore(*rollback); err != nil {
+		return err
 	}
 	view := r.target.AcquireView()
 	defer view.Release()
 	for _, table := range derive.ListTables(view.GetCatalog()) {
-		if !table.IsLocal || table.Drop != nil {
+		if !table.IsLocal {
 			continue
-		} else if err := r.restoreLocalTable(table); err != nil {
+		} else if err := r.restoreLocalTable(table, files, rollback); err != nil {
 			return err
+		} else if table.Drop == nil {
+			r.report.SalvagedLocalTables = append(r.report.SalvagedLocalTables, table.DatabaseName+"."+table.Name)
 		}
-		r.report.SalvagedLocalTables = append(r.report.SalvagedLocalTables, table.DatabaseName+"."+table.Name)
 	}
 	return nil
 }
 
-func (r *storeRepair) restoreLocalTable(table *schema.Table) error {
+func (r *storeRepair) restoreLocalTable(table *schema.Table, files damage.Directory, rollback *damage.Finding) error {
 	transaction, byteCount := r.target.Begin(), 0
 	defer func() { transaction.Rollback() }()
 	commitRows := func() error {
@@ -37,14 +45,12 @@ func (r *storeRepair) restoreLocalTable(table *schema.Table) error {
 		transaction, byteCount = r.target.Begin(), 0
 		return err
 	}
-	var projection merge.Projection
-	err := evidence.ScanLocalRows(r.ctx, r.damaged, table, func(record *merge.Record) error {
-		values, err := projection.GetValues(table, record.BirthKey, record.SelectLastRow())
-		if err == nil {
-			err = transaction.Put(table, values)
-		}
-		for _, restored := range values {
-			byteCount += len(restored)
+	err := evidence.ScanLocalRows(r.ctx, files, table, rollback, func(row evidence.LocalRowState) error {
+		err := transaction.RestoreLocalRow(table.ID, row.Key, row.Record, row.Clock)
+		if byteCount += len(row.Key); row.Record != nil {
+			for _, version := range row.Record.Versions {
+				byteCount += len(version.Value)
+			}
 		}
 		if err != nil || byteCount < maxRestoredBytes {
 			return err

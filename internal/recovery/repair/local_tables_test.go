@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -41,4 +42,37 @@ func TestBackupAndRepairKeepLocalRows(t *testing.T) {
 	repaired := storetest.OpenNode(t, "repaired", disk)
 	require.Equal(t, expected, repaired.ListRows("cache"))
 	storetest.RequireConverged(f.laptop, repaired)
+}
+
+func TestRepairSalvagesLocalRowsOfARolledBackLog(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		f.laptop.ChangeSchema("CREATE TABLE jobs (id INT PRIMARY KEY, body TEXT, note TEXT)")
+		_, err := history.SetLocal(t.Context(), f.laptop.Store, "main", []string{"jobs"}, history.CommitOptions{})
+		require.NoError(t, err)
+		for id := range 20 {
+			padding := strings.Repeat("x", 1000)
+			f.laptop.Write(func(writer *storetest.Writer) {
+				writer.Insert("jobs", id, fmt.Sprint(padding, "job-", id, "-", padding), "first")
+			})
+		}
+		f.laptop.Write(func(writer *storetest.Writer) {
+			for _, id := range []int{1, 3, 5, 10} {
+				writer.Remove("jobs", id)
+			}
+			writer.Update("jobs", 2, "note", "second")
+		})
+		disk := damagetest.CloneDisk(f.laptop.Disk)
+		damageLog(t, disk, damagetest.ZeroSector, "job-5-")
+		if isRestarted {
+			restarted := storetest.OpenNode(t, "restarted", disk)
+			restarted.Write(func(writer *storetest.Writer) { writer.Update("jobs", 3, "body", "later") })
+			f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("jobs", 3, "later", "first") })
+			disk = damagetest.CloneDisk(restarted.Disk)
+		}
+		report, err := repairDisk(t, disk, f.server)
+		require.NoError(t, err)
+		require.Equal(t, []string{"main.jobs"}, report.SalvagedLocalTables)
+		require.Equal(t, f.laptop.ListRows("jobs"), storetest.OpenNode(t, "repaired", disk).ListRows("jobs"), "isRestarted=%v", isRestarted)
+	}
 }

@@ -85,6 +85,8 @@ type storeRepair struct {
 	evidence *evidence.Evidence
 	target   targetStore
 	report   Report
+	// rollback is the first finding of a rolled-back write-ahead log, or nil.
+	rollback *damage.Finding
 	// nodeHistory is that of a branch's node; see historyKey.
 	nodeHistory Report
 	// These are set for a scoped store.

@@ -2,6 +2,9 @@ package damage
 
 import (
 	"context"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
@@ -17,7 +20,11 @@ func (d Directory) ScanEntries(ctx context.Context, visit func(Entry)) error {
 			return err
 		}
 		for _, name := range names {
-			if err := directory.scanFile(name, visit); err != nil {
+			visitNamed := func(entry Entry) {
+				entry.FileName = name
+				visit(entry)
+			}
+			if err := directory.scanFile(name, visitNamed); err != nil {
 				return err
 			}
 			if err := ctx.Err(); err != nil {
@@ -77,7 +84,7 @@ func ScanBatch(batch []byte, isUnconfirmed bool, visit func(Entry)) {
 		if !isValid {
 			return
 		}
-		visit(Entry{key, value, kind, uint64(header.SeqNum), isUnconfirmed})
+		visit(Entry{Key: key, Value: value, Kind: kind, SequenceNumber: uint64(header.SeqNum), IsUnconfirmed: isUnconfirmed})
 	}
 }
 
@@ -87,4 +94,21 @@ func (d Directory) ReadLastCommit() (_ causal.Dot, commitCount uint64, isKnown b
 	stored, err := d.readWatermark()
 	// A start that fails after the loss writes one with neither.
 	return stored.lastCommit, stored.commitCount, !stored.lastCommit.IsZero() || stored.commitCount > 0, err
+}
+
+// FindFilesBefore returns the directory that has the files as they were before rollback, a finding of d or of its clone.
+func (d Directory) FindFilesBefore(rollback Finding) (Directory, error) {
+	recorded, err := d.ReadFindings()
+	if slices.ContainsFunc(recorded, func(finding Finding) bool { return finding.File == rollback.File }) {
+		return d.getPreserved(), err
+	}
+	return d, err
+}
+
+// MayHaveDiscarded reports whether fileName is the log that f rolled back, or a later log or table.
+func (f Finding) MayHaveDiscarded(fileName string) bool {
+	damaged, isNamed := parseFileID(f.File)
+	digits, _, _ := strings.Cut(fileName, ".")
+	number, err := strconv.ParseUint(digits, 10, 63)
+	return isNamed && err == nil && number >= damaged.getNumber()
 }

@@ -83,6 +83,8 @@ type Entry struct {
 	SequenceNumber uint64
 	// IsUnconfirmed means that a bit was inverted to match the checksum. The entry can be wrong unless it has a hash of its own.
 	IsUnconfirmed bool
+	// FileName is set by Directory.ScanEntries.
+	FileName string
 }
 
 // HasValue reports whether the entry sets its key.
