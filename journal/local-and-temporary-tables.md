@@ -25,8 +25,20 @@ It keeps the entries of deleted rows, so a commit copies the table once replaced
 Three places took a hidden permanent table for the temporary one, or the reverse. `TRUNCATE` applied its foreign keys. `AS SELECT` from the same name would have read the new, empty table.
 A write through a view read a temporary table in the view's own condition, with which an account could have reached rows outside the view; that is now refused.
 
+## Faults that a tester found
+
+The tester, a model, found these on running nodes.
+
+| Fault | Fix | Rejected, without building it |
+|---|---|---|
+| A node with no local rows changed the primary key, or reverted a creation, which hid the rows of all others. | No check takes a local table for empty; both are refused. | Conflicts for the hidden rows: a local record has no commit, so every deliberate drop would list all rows too. Copying rows on arrival: they can collide under the new key. |
+| An `UPDATE` rebuilt the record from the shown values, which erased unfit and dropped ones. `repair` did too. | Both keep the stored values. | |
+| `repair` kept a rolled-back store without the local rows of the rest of its log. | It applies the last state of each row that the damaged log or a later file has, unless the store has a later write. | The last state in all files: an ingested deletion has no sequence number, so truncated rows would return. |
+| A computed value lost its flag in a temporary table or a function. | Temporary and local cells count as variables. A function reports its reads and totals while it runs. | Reading function bodies beforehand misses views. |
+
 ## Open
 
 - The simulator and the fleet checker have neither kind. `TestLocalTableMatchesReplicatedOneUnderRandomOperations` covers merges, state sync, collection and power loss.
 - `repair` holds one local table's rows in memory, and cannot tell whether a damaged block had a later change.
 - The rows of a dropped local table stay on each node until it runs `mesh_erase_dropped`.
+- A deletion leaves no marker. So if a node runs between the rollback of its log and `repair`, a row that it deleted meanwhile can return.
