@@ -47,16 +47,27 @@ func (a keyAllocator) close() {
 	}
 }
 
-// generateKeys returns the first of count consecutive keys.
+func getInterleaving(ctx *sql.Context) autoincrement.Interleaving {
+	getVariable := func(name string) uint64 {
+		setting, _ := ctx.GetSessionVariable(ctx, name)
+		number, _ := setting.(int64)
+		return uint64(number)
+	}
+	if increment := getVariable("auto_increment_increment"); increment > 1 {
+		return autoincrement.Interleaving{Increment: increment, Offset: getVariable("auto_increment_offset")}
+	}
+	return autoincrement.Interleaving{}
+}
+
+// generateKeys returns the first of count keys, which are auto_increment_increment apart.
 func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStatement bool) (uint64, error) {
+	interleaving := getInterleaving(ctx)
 	if isTemporary(a.branchName) {
-		temporary := getTransaction(ctx).temporaryTables[a.branchName]
-		temporary.lastKey += count
-		return temporary.lastKey - count + 1, nil
+		return interleaving.TakeKeys(&getTransaction(ctx).temporaryTables[a.branchName].lastKey, count), nil
 	}
 	table, position := a.written.table, a.written.position
 	request := autoincrement.Request{
-		Table: table.ID, IsBigint: a.isBigint, Count: count, ContinuesStatement: continuesStatement,
+		Table: table.ID, IsBigint: a.isBigint, Count: count, Interleaving: interleaving, ContinuesStatement: continuesStatement,
 		IsTaken: func(key uint64) (isTaken bool, err error) {
 			if isTaken, err = a.written.isKeyTaken(key); !isTaken && err == nil && a.onNode != nil {
 				isTaken, err = a.onNode.isKeyTaken(key)
@@ -69,6 +80,7 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 		FindHighestKey: func(start, end uint64) (uint64, error) {
 			return a.written.findFirstKey(store.KeyRange{Lower: a.written.encodeKey(start), Upper: a.written.encodeKey(end), Reverse: true})
 		},
+		FindHighestTakenKey: a.written.findHighestTakenKey,
 	}
 	if table.IsLocal {
 		return a.generator.GenerateLocalKeys(request)
@@ -78,7 +90,7 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 		ctx.Warn(mysql.ERUnknownError, "table %s: %s", table.Name, keys.Warning)
 	}
 	if err == nil && keys.First < autoincrement.MinBigintKey && slices.Contains(table.Primary.Positions, position) {
-		a.written.transaction.MarkGenerated(table.ID, position, int64(keys.First), int64(keys.First+count-1))
+		a.written.transaction.MarkGenerated(table.ID, position, int64(keys.First), int64(keys.First+(count-1)*interleaving.GetStep()))
 	}
 	return keys.First, err
 }
@@ -109,7 +121,8 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, explicit any) (uint6
 		if err != nil {
 			return 0, err
 		}
-		ids.next, ids.end = first, first+count
+		ids.interleaving = getInterleaving(ctx)
+		ids.next, ids.end = first, first+count*ids.interleaving.GetStep()
 	}
 	ids.generationCount++
 	return ids.next, nil
@@ -123,6 +136,7 @@ type InsertIDs struct {
 	RowCount int
 	// next and end bound the values that the statement has reserved. A row that turns out to be a duplicate uses none.
 	next, end       uint64
+	interleaving    autoincrement.Interleaving
 	generationCount int
 }
 
@@ -140,7 +154,7 @@ func (t *Transaction) recordWrittenKey(table *schema.Table, before, after []valu
 		if key == ids.next {
 			ids.FirstGenerated = cmp.Or(ids.FirstGenerated, key)
 		}
-		ids.next = key + 1
+		ids.next = ids.interleaving.GetKeyAfter(key)
 		return nil
 	}
 	isAdvanced, err := t.advanceKeysPast(table, key)

@@ -41,12 +41,31 @@ func (r keyReader) encodeKey(key uint64) []byte {
 // isKeyTaken reports whether the column holds key or, if it is the primary key, ever held it.
 func (r keyReader) isKeyTaken(key uint64) (bool, error) {
 	encoded := r.encodeKey(key)
-	if r.index == r.table.Primary && len(r.index.Positions) == 1 {
+	if r.isPrimaryKey() {
 		row, err := r.versions.GetRow(encoded)
 		return err == nil && (len(row.Versions) > 0 || r.transaction.HasWritten(r.table, encoded)), err
 	}
 	found, err := r.findFirstKey(store.GetPrefixRange(encoded))
 	return found != 0, err
+}
+
+func (r keyReader) isPrimaryKey() bool {
+	return r.index == r.table.Primary && len(r.index.Positions) == 1
+}
+
+// findHighestTakenKey returns the highest positive key for which isKeyTaken is true, or zero.
+func (r keyReader) findHighestTakenKey() (uint64, error) {
+	highest, err := r.findFirstKey(store.KeyRange{Lower: r.encodeKey(1), Reverse: true})
+	if err != nil || !r.isPrimaryKey() {
+		return highest, err
+	}
+	encoded, err := r.transaction.GetView().FindLastKey(r.table.ID)
+	if encoded == nil {
+		return highest, err
+	} else if decoded, isValid := value.DecodeKey(nil, encoded); isValid {
+		highest = max(highest, getPositiveKey(decoded))
+	}
+	return highest, err
 }
 
 // findFirstKey returns the first key in keys, which are positive, or zero.

@@ -18,7 +18,7 @@ import (
 var implementedVariables = strings.Fields(`
 	mesh_ autocommit foreign_key_checks unique_checks group_concat_max_len sql_mode sql_safe_updates sql_select_limit time_zone
 	character_set_client character_set_connection character_set_results character_set_server collation_connection collation_server
-	transaction_isolation tx_isolation transaction_read_only tx_read_only
+	transaction_isolation tx_isolation transaction_read_only tx_read_only auto_increment_increment auto_increment_offset
 	disable_merge_join show_external_procedures strict_mysql_compatibility`)
 
 // neutralVariables tune, time or log what this server does differently. With any value of theirs, a statement has MySQL's

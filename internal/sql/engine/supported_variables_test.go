@@ -13,7 +13,7 @@ func TestVariableWithoutEffectIsRefused(t *testing.T) {
 	session := newTestNode(t).root
 	for _, assignment := range []string{
 		"completion_type = 1", "default_week_format = 3", "div_precision_increment = 8", "timestamp = 1000000000", "last_insert_id = 5",
-		"insert_id = 5", "lc_time_names = 'nb_NO'", "auto_increment_increment = 2", "sql_require_primary_key = 1", "sql_auto_is_null = 1",
+		"insert_id = 5", "lc_time_names = 'nb_NO'", "sql_require_primary_key = 1", "sql_auto_is_null = 1",
 		"sql_mode = 'STRICT_ALL_TABLES,HIGH_NOT_PRECEDENCE'", "sql_mode = 'PAD_CHAR_TO_FULL_LENGTH'", "GLOBAL read_only = 1",
 		"GLOBAL super_read_only = 1", "GLOBAL offline_mode = 1", "GLOBAL require_secure_transport = 1", "GLOBAL max_connections = 1",
 		"GLOBAL tx_read_only = 1", "GLOBAL div_precision_increment = 8",

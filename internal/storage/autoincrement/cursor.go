@@ -17,6 +17,7 @@ const nodeLookahead, branchLookahead = 32, 1024
 type position struct {
 	// claimSequence identifies the claim that holds lastIntKey.
 	claimSequence, lastIntKey, lastBigintKey uint64
+	lastInterleavedKey                       uint64
 }
 
 type cursor struct {
@@ -42,7 +43,7 @@ func getCursorKey(table commit.TableID) string {
 
 func decodePosition(encoded []byte) position {
 	reader := wire.NewReader(encoded)
-	return position{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+	return position{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
 }
 
 // findHighestBigintCursorLocked returns Generator.highestBigintKey, after including the cursors of earlier processes.
@@ -84,7 +85,8 @@ func (g *Generator) trackCursorLocked(table commit.TableID, moved *cursor) {
 	if moved.isUnsaved {
 		return
 	}
-	if moved.claimSequence != moved.stored.claimSequence || moved.lastIntKey > moved.stored.lastIntKey || moved.lastBigintKey > moved.stored.lastBigintKey {
+	if moved.claimSequence != moved.stored.claimSequence || moved.lastIntKey > moved.stored.lastIntKey || moved.lastBigintKey > moved.stored.lastBigintKey ||
+		moved.lastInterleavedKey > moved.stored.lastInterleavedKey {
 		g.unsavedCursors[table], moved.isUnsaved = moved, true
 		g.needsPreparation.Store(true)
 	}
@@ -102,6 +104,7 @@ func (g *Generator) saveCursorLocked(table commit.TableID, saved *cursor, lookah
 		return nil
 	}
 	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, ahead.claimSequence), ahead.lastIntKey), ahead.lastBigintKey)
+	encoded = binary.AppendUvarint(encoded, ahead.lastInterleavedKey)
 	if err := g.node.SetLocalBeforeCommit(getCursorKey(table), encoded); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@
 //   - An INT key comes from a range that this data directory has claimed, and that no known claim overlaps, while one can be claimed.
 //   - A claim is a commit of the node, never of a branch, and is permanent.
 //   - A BIGINT key needs no claim: each process advances the cursor by a random distance.
+//   - A request with an Interleaving uses neither scheme.
 package autoincrement
 
 import (
@@ -77,17 +78,20 @@ func Open(node *store.Store, options Options) (_ *Generator, err error) {
 	return g, nil
 }
 
-// Request asks for Count consecutive keys of a table.
+// Request asks for Count successive keys of a table.
 type Request struct {
-	Table    commit.TableID
-	IsBigint bool
-	Count    uint64
+	Table        commit.TableID
+	IsBigint     bool
+	Count        uint64
+	Interleaving Interleaving
 	// ContinuesStatement is true if the statement has made an earlier request.
 	ContinuesStatement bool
 	// IsTaken reports whether a row has or had key.
 	IsTaken func(key uint64) (bool, error)
 	// FindHighestKey returns the highest key from start and below end that a row has, or zero.
 	FindHighestKey func(start, end uint64) (uint64, error)
+	// FindHighestTakenKey returns the highest key that a row has or had, or zero.
+	FindHighestTakenKey func() (uint64, error)
 }
 
 // Keys is the answer to a Request.
@@ -112,7 +116,7 @@ func (g *Generator) GenerateKeys(request Request) (Keys, error) {
 		keys, err := g.advanceCursor(&request, skippedCount > 0)
 		isTaken := false
 		for offset := uint64(0); offset < request.Count && !isTaken && err == nil; offset++ {
-			isTaken, err = request.IsTaken(keys.First + offset)
+			isTaken, err = request.IsTaken(keys.First + offset*request.Interleaving.GetStep())
 		}
 		if keys.Warning != "" {
 			warning = keys.Warning
@@ -132,6 +136,9 @@ func (g *Generator) advanceCursor(request *Request, followsTakenKey bool) (Keys,
 		return Keys{}, err
 	}
 	defer g.trackCursorLocked(request.Table, moved)
+	if request.Interleaving.IsEnabled() {
+		return takeInterleavedKeys(moved, request)
+	}
 	isInFounderRange := g.isInFounderRangeLocked(moved, request.IsBigint)
 	if !moved.hasReadTable && moved.claimSequence == 0 && (isInFounderRange || !request.IsBigint) {
 		if err := g.advancePastRowsLocked(moved, request); err != nil {

@@ -21,7 +21,7 @@ func (g *Generator) GenerateLocalKeys(request Request) (first uint64, err error)
 		}
 		moved.lastIntKey, moved.hasReadTable = max(moved.lastIntKey, highest), true
 	}
-	first, moved.lastIntKey = moved.lastIntKey+1, moved.lastIntKey+request.Count
+	first = request.Interleaving.TakeKeys(&moved.lastIntKey, request.Count)
 	g.trackCursorLocked(request.Table, moved)
 	return first, nil
 }

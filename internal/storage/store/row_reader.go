@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 
 	"meshdb/internal/model/causal"
@@ -39,6 +40,15 @@ func (r *RowReader) GetRow(key []byte) (*merge.Record, error) {
 		return nil, r.rows.Err
 	}
 	return &r.row, derive.DecodeRow(&r.row, &r.view.state, r.table, key, stored, derive.SelectAllValues)
+}
+
+// FindLastKey returns the highest primary key that a row of table has or had, or nil.
+func (v *View) FindLastKey(table commit.TableID) (key []byte, _ error) {
+	rows := kv.NewPebbleCursor(v.state.Snapshot, kv.GetRowSpace(table))
+	if rows.SeekBelow(nil) {
+		key = bytes.Clone(rows.GetKey())
+	}
+	return key, rows.Close()
 }
 
 // ListKeyHolders returns the live rows whose primary key is presentKey. The first is shown, and the others are hidden duplicates.
