@@ -61,7 +61,7 @@ func (e *editor) createTable(change *Change) (err error) {
 
 // compareCreation handles a second CREATE TABLE under t's ID, which has the same column names and key.
 func (t *tableState) compareCreation(definition *TableDefinition) (err error) {
-	if definition.TableOptions != t.createdOptions {
+	if definition.Collation != t.createdOptions.Collation || definition.Comment != t.createdOptions.Comment {
 		err = newError(ErrConcurrentChange, "the table was created with another collation or comment")
 	}
 	for i := range definition.Columns {
@@ -162,6 +162,7 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 func (o *TableOptions) mergeAttributes(merge *attributeMerge, expected, desired TableOptions) {
 	mergeAttribute(merge, "collation", &o.Collation, expected.Collation, desired.Collation)
 	mergeAttribute(merge, "comment", &o.Comment, expected.Comment, desired.Comment)
+	mergeAttribute(merge, "engine", &o.OmitsInvalidForeignKeys, expected.OmitsInvalidForeignKeys, desired.OmitsInvalidForeignKeys)
 }
 
 // attributeMerge collects the attributes of one object that two concurrent changes set differently.

@@ -122,6 +122,8 @@ type TableOptions struct {
 	Comment   string `json:",omitzero"`
 	// IsLocal is true if the rows stay on the node that wrote them. It is part of the table's ID, so it never changes.
 	IsLocal bool `json:",omitzero"`
+	// OmitsInvalidForeignKeys is true if the declared ENGINE, such as MyISAM, has no foreign keys in MySQL.
+	OmitsInvalidForeignKeys bool `json:",omitzero"`
 }
 
 // TableDefinition is a CREATE TABLE statement.

@@ -75,7 +75,9 @@ func alterTable(ctx *sql.Context, node sql.Node) (bool, error) {
 			if isLocal && !a.table.IsLocal {
 				return NewUnsupportedError(schema.LocalOption+" in ALTER TABLE", "CALL mesh_set_local(table)")
 			}
-			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: comment}))
+			options := a.table.TableOptions
+			options.Comment = comment
+			return a.apply(schema.AlterTable(a.table.ID, options))
 		})
 	default:
 		return false, nil
@@ -259,7 +261,9 @@ func (a alteration) editColumn(name string, edit func(*schema.ColumnDefinition))
 }
 
 func (a alteration) setCollation(collation sql.CollationID) error {
-	changes := []schema.Change{schema.AlterTable(a.table.ID, schema.TableOptions{Collation: formatCollation(collation), Comment: a.table.Comment})}
+	options := a.table.TableOptions
+	options.Collation = formatCollation(collation)
+	changes := []schema.Change{schema.AlterTable(a.table.ID, options)}
 	for _, column := range a.table.Columns {
 		text, isCollated := column.Type.GetSQLType().(sql.TypeWithCollation)
 		if !getTransaction(a.ctx).Statement.ConvertsColumns || !isCollated || text.Collation() == sql.Collation_binary ||
@@ -335,7 +339,7 @@ func (a alteration) alterIndex(node *plan.AlterIndex) error {
 
 func (a alteration) addForeignKey(key *sql.ForeignKeyConstraint) error {
 	definition, err := defineForeignKey(key)
-	if err != nil {
+	if err != nil || omitsForeignKey(a.ctx, a.table.TableOptions, key) {
 		return err
 	}
 	if checksForeignKeys(a.ctx) {

@@ -174,6 +174,8 @@ func copyDefinition(ctx *sql.Context, template TableName, name string) (schema.T
 func defineTable(ctx *sql.Context, node *plan.CreateTable, collation sql.CollationID) (schema.TableDefinition, error) {
 	definition := schema.TableDefinition{Name: node.Name(), TableOptions: schema.TableOptions{Collation: formatCollation(collation)}}
 	definition.Comment, _ = node.TableOpts["comment"].(string)
+	engineName, _ := node.TableOpts["engine"].(string)
+	definition.OmitsInvalidForeignKeys = lacksForeignKeys(engineName)
 	columns := node.PkSchema()
 	for _, column := range columns.Schema {
 		defined, err := defineColumn(ctx, column, collation)
@@ -199,7 +201,9 @@ func defineTable(ctx *sql.Context, node *plan.CreateTable, collation sql.Collati
 		if err != nil {
 			return definition, err
 		}
-		definition.ForeignKeys = append(definition.ForeignKeys, defined)
+		if !omitsForeignKey(ctx, definition.TableOptions, key) {
+			definition.ForeignKeys = append(definition.ForeignKeys, defined)
+		}
 	}
 	for _, check := range node.Checks() {
 		defined, err := defineCheck(ctx, check)

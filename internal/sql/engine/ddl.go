@@ -66,6 +66,13 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 // alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
 func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
 	ctx.ClearWarnings()
+	if engineName := syntax.FindEngineName(text, sql.LoadSqlMode(ctx).ParserOptions()); engineName != "" {
+		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, alteration.Auth); err != nil {
+			return err
+		} else if err := backend.SetEngine(ctx, resolveTableName(ctx, alteration.Table), engineName); err != nil {
+			return err
+		}
+	}
 	var renames []*sqlparser.DDL
 	for pending := slices.Clone(alteration.Statements); len(pending) > 0; {
 		table, index := backend.FindTable(ctx, alteration.Table), 0
