@@ -28,6 +28,11 @@ def run_program(command: Command, directory: Path | None = None, environment: Ma
     return result.stdout.strip()
 
 
+def is_listening(port: int) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex((HOST, port)) == 0
+
+
 class Node:
     """A meshdb node, and the directory and HTTP port of the application instance that uses it."""
 
@@ -46,6 +51,8 @@ class Node:
 
     def start_server(self, command: Command, port: int, directory: Path | None = None, environment: Mapping[str, str] = {}) -> None:
         """Start command, and wait until it listens on port. It runs until self.processes closes."""
+        if is_listening(port):
+            raise RuntimeError(f"port {port} is in use; pass another --first-port")
         log_path = self.directory / f"{Path(command[0]).name}.log"
         with log_path.open("a") as log:
             process = subprocess.Popen(command, cwd=directory, env={**os.environ, **environment}, stdin=subprocess.DEVNULL,
@@ -53,7 +60,7 @@ class Node:
         self.processes.callback(stop_process_group, process)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while process.poll() is None and time.monotonic() < deadline:
-            with contextlib.suppress(ConnectionRefusedError), socket.create_connection((HOST, port)):
+            if is_listening(port):
                 return
             time.sleep(0.05)
         raise RuntimeError(f"{command[0]} does not listen on port {port}; see {log_path}")

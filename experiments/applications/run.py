@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import itertools
+import signal
 import sys
 import time
 import traceback
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the servers are stopped
     runs: dict[str, Callable[[Node, Node], None]] = {
         "mediawiki": lambda server, laptop: run_scenario(MediaWiki(server), MediaWiki(laptop)),
         "redmine": lambda server, laptop: run_scenario(Redmine(server), Redmine(laptop)),

@@ -174,8 +174,7 @@ func copyDefinition(ctx *sql.Context, template TableName, name string) (schema.T
 func defineTable(ctx *sql.Context, node *plan.CreateTable, collation sql.CollationID) (schema.TableDefinition, error) {
 	definition := schema.TableDefinition{Name: node.Name(), TableOptions: schema.TableOptions{Collation: formatCollation(collation)}}
 	definition.Comment, _ = node.TableOpts["comment"].(string)
-	engineName, _ := node.TableOpts["engine"].(string)
-	definition.OmitsInvalidForeignKeys = lacksForeignKeys(engineName)
+	definition.OmitsInvalidForeignKeys = OmitsInvalidForeignKeys(node)
 	columns := node.PkSchema()
 	for _, column := range columns.Schema {
 		defined, err := defineColumn(ctx, column, collation)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/schema"
@@ -15,6 +16,12 @@ import (
 
 func lacksForeignKeys(engineName string) bool {
 	return slices.Contains([]string{"myisam", "aria", "memory", "heap", "archive", "csv"}, strings.ToLower(engineName))
+}
+
+// OmitsInvalidForeignKeys returns the option of that name for a new table.
+func OmitsInvalidForeignKeys(creation *plan.CreateTable) bool {
+	engineName, _ := creation.TableOpts["engine"].(string)
+	return lacksForeignKeys(engineName)
 }
 
 // SetEngine applies ALTER TABLE ... ENGINE = engineName.

@@ -43,6 +43,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	editDefaultRules(batches.Default)
 	editOnceAfter(batches.OnceAfter)
 	batches.Validation.WrapRule("validateOperands", allowWidenedRows)
+	hooks.WrapRules(created, allowMissingParents, "applyForeignKeys")
 	addLimits(created)
 	return created
 }

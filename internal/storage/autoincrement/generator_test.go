@@ -189,3 +189,13 @@ func TestNewBigintTableContinuesAboveTheKeysOfOtherTables(t *testing.T) {
 		generator.Close()
 	}
 }
+
+func TestInterleavedCursorSurvivesRestart(t *testing.T) {
+	node := storetest.NewNode(t, "laptop")
+	request := newRequest(2)
+	request.Interleaving, request.FindHighestTakenKey = Interleaving{Increment: 10, Offset: 3}, func() (uint64, error) { return 0, nil }
+	generator := openGenerator(t, node, Options{})
+	require.EqualValues(t, 3, generateKeys(t, generator, request).First)
+	require.NoError(t, generator.PrepareCommit(true))
+	require.EqualValues(t, 23, generateKeys(t, openGenerator(t, node, Options{}), request).First)
+}
