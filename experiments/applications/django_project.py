@@ -55,7 +55,7 @@ class DjangoUser(User):
 class Django(Instance):
     local_tables = ["django_session"]
     policies = {"clinic_clinician.last_login": "max", "clinic_patient.updated_at": "max"}
-    overlap_columns = ["clinic_patient.summary"]
+    overlap_conflicts = ["update clinic_patient summary"]
 
     def __init__(self, node: Node, interpreter: Path) -> None:
         super().__init__(node)

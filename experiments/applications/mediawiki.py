@@ -71,7 +71,7 @@ class MediaWiki(Instance):
         "page.page_links_updated": "max",
         "watchlist.wl_notificationtimestamp": "latest",
     }
-    overlap_columns = ["page.page_latest", "searchindex.si_text"]
+    overlap_conflicts = ["update page page_latest", "update page page_len", "update page page_is_new", *["unique searchindex"] * 2]
 
     def __init__(self, node: Node) -> None:
         super().__init__(node)

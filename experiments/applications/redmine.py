@@ -70,7 +70,7 @@ class Redmine(Instance):
         "issues.updated_on": "max",
         "users.last_login_on": "max",
     }
-    overlap_columns = ["issues.description"]
+    overlap_conflicts = ["update issues description"]
 
     def __init__(self, node: Node) -> None:
         super().__init__(node)

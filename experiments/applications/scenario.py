@@ -1,6 +1,5 @@
 """The steps and checks that every application goes through. An item is its unit of content: a page, an issue, a post or a patient."""
 import abc
-import collections
 import itertools
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -47,7 +46,7 @@ class Instance(abc.ABC):
     setup_script = ""
     local_tables: Sequence[str] = ()
     policies: Mapping[str, str] = {}  # by "table.column"
-    overlap_columns: Sequence[str] = ()  # each "table.column" that conflicts after both nodes edit one item
+    overlap_conflicts: Sequence[str] = ()  # as in sync_nodes, after both nodes edit one item
 
     def __init__(self, node: Node) -> None:
         self.node = node
@@ -85,15 +84,14 @@ def set_policies(instance: Instance) -> None:
         instance.node.run_sql(f"CALL mesh_set_policy('{table}', '{column}', '{policy}')")
 
 
-def sync_nodes(server: Node, laptop: Node, expected_update_columns: Sequence[str] = ()) -> None:
-    """Sync, and check that the nodes have equal rows, and no conflict but one for each of expected_update_columns."""
+def sync_nodes(server: Node, laptop: Node, expected_conflicts: Sequence[str] = ()) -> None:
+    """Sync, and check that the nodes have equal rows, and exactly expected_conflicts, each as "KIND TABLE [COLUMN]"."""
     laptop.sync_with(server)
     server_rows, laptop_rows = server.read_replicated_rows(), laptop.read_replicated_rows()
     check_equal("tables that differ", [table for table in server_rows | laptop_rows if server_rows[table] != laptop_rows[table]], [])
     for node in server, laptop:
-        conflicts = collections.Counter(f"{kind} {table.split('.')[-1]}.{column}" for kind, table, column in
-                                        node.run_sql("SELECT kind, table_name, column_name FROM mesh_conflicts"))
-        check_equal(f"conflicts on {node.name}", dict(conflicts), {f"update {column}": 1 for column in expected_update_columns})
+        conflicts = node.run_sql("SELECT CONCAT_WS(' ', kind, SUBSTRING_INDEX(table_name, '.', -1), column_name) FROM mesh_conflicts")
+        check_equal(f"conflicts on {node.name}", sorted(conflict for [conflict] in conflicts), sorted(expected_conflicts))
 
 
 def write_items(name: str, user: User, shared_item_id: str) -> list[tuple[str, str]]:
@@ -150,7 +148,7 @@ def run_scenario(server: Instance, laptop: Instance) -> None:
 
     for index, reader in enumerate(readers):
         reader.edit_item(shared_item_id, f"overlapping edit {index}")
-    sync_nodes(server.node, laptop.node, server.overlap_columns)
+    sync_nodes(server.node, laptop.node, server.overlap_conflicts)
     check_equal("text of the shared item", readers[0].read_item(shared_item_id), readers[1].read_item(shared_item_id))
     for instance in server, laptop:
         check_equal(f"database errors on {instance.node.name}", instance.list_database_errors(), [])

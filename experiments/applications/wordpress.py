@@ -64,7 +64,7 @@ class WordPress(Instance):
         "wp_posts.post_modified": "max",
         "wp_posts.post_modified_gmt": "max",
     }
-    overlap_columns = ["wp_posts.post_content"]
+    overlap_conflicts = ["update wp_posts post_content"]
 
     def __init__(self, node: Node) -> None:
         super().__init__(node)
