@@ -29,6 +29,11 @@ one, hence error 1213. Worse, the new key is the other node's next.
 The highest key includes deleted rows, because `archive` keeps the IDs of deleted revisions. It is read at each statement, with two seeks, since a sync can raise it at any time.
 The cursor has its own field: sharing the `INT` one would move a node past its claims. The default path pays one lookup of a session variable.
 
+## Isolation
+
+With a category that did not exist yet, `WikiPage::updateCategoryCounts` got error 1213 on one node: it reads the row's absence, and then upserts it. InnoDB lets such a write
+use the newer row; meshdb's `REPEATABLE READ` does not, by design. MediaWiki's connections therefore use `READ COMMITTED`, as Django's do by default.
+
 ## Foreign keys under MyISAM
 
 Open Hospital creates a MyISAM table, and adds a foreign key to a table that an earlier step renamed. MySQL parses and discards it. Discarding all keys of such tables would

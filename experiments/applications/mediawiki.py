@@ -84,7 +84,7 @@ class MediaWiki(Instance):
         settings = {
             "Server": node.application_url, "ScriptPath": "", "Sitename": "Clinic", "SecretKey": PASSWORD * 4,
             "DBservers": [{"type": "mysql", "host": f"{HOST}:{node.sql_port}", "dbname": DATABASE, "user": SQL_USER, "password": PASSWORD,
-                           "load": 1, "variables": variables}], "DBname": DATABASE,
+                           "load": 1, "variables": {**variables, "transaction_isolation": "READ-COMMITTED"}}], "DBname": DATABASE,
             "DBerrorLog": str(self.error_log_path), "CacheDirectory": str(node.directory / "cache"), "ShowExceptionDetails": True,
             "EnableEmail": False, "Pingback": False, "UseInstantCommons": False,
         }
