@@ -18,7 +18,7 @@ func TestEngineWithoutForeignKeysOmitsInvalidOnes(t *testing.T) {
 	root.execute("INSERT INTO child (id) VALUES (1)")
 	root.requireError("INSERT INTO child (id, parent_id) VALUES (2, 7)", mysql.ErNoReferencedRow2)
 	root.requireError("ALTER TABLE child ENGINE = InnoDB; "+addInvalidKey, mysql.ERNoSuchTable)
-	root.execute("ALTER TABLE child DROP engine, ENGINE 'Aria'; " + addInvalidKey)
+	root.execute("ALTER TABLE child DROP engine, ENGINE Aria; " + addInvalidKey)
 }
 
 func TestConcurrentCreationsWithDifferentEnginesDoNotConflict(t *testing.T) {
