@@ -48,4 +48,4 @@ WordPress inserted six options on both nodes, with equal values and different ge
 A node-local `wp_options` would stop settings from replicating. With the name as the primary key, both inserts are one row, and `latest` merges them.
 
 That works only while nothing refers to the ID. MediaWiki's `linktarget` is referred to without a foreign key, so no rule could merge two of its rows and keep the references right.
-The scenario therefore uses its category once before the laptop joins. The first use of one new category or template on two nodes remains a `unique` conflict.
+The scenario therefore uses its category once before the laptop joins. Without that, and with a template, the first sync gave four `unique` conflicts, in `category` and `linktarget`. That remains open.

@@ -80,11 +80,12 @@ class MediaWiki(Instance):
         settings_path = node.directory / "Settings.php"
         self.environment = {"MW_CONFIG_FILE": str(settings_path), "PHP_CLI_SERVER_WORKERS": str(USERS_PER_NODE)}
         # MediaWiki replaces a revision's generated key by MAX(id) + 1 unless it is the highest.
-        variables = {"auto_increment_increment": 10, "auto_increment_offset": {"server": 1, "laptop": 2}[node.name]}
+        variables = {"auto_increment_increment": 10, "auto_increment_offset": {"server": 1, "laptop": 2}[node.name],
+                     "transaction_isolation": "READ-COMMITTED"}
         settings = {
             "Server": node.application_url, "ScriptPath": "", "Sitename": "Clinic", "SecretKey": PASSWORD * 4,
             "DBservers": [{"type": "mysql", "host": f"{HOST}:{node.sql_port}", "dbname": DATABASE, "user": SQL_USER, "password": PASSWORD,
-                           "load": 1, "variables": {**variables, "transaction_isolation": "READ-COMMITTED"}}], "DBname": DATABASE,
+                           "load": 1, "variables": variables}], "DBname": DATABASE,
             "DBerrorLog": str(self.error_log_path), "CacheDirectory": str(node.directory / "cache"), "ShowExceptionDetails": True,
             "EnableEmail": False, "Pingback": False, "UseInstantCommons": False,
         }
