@@ -23,7 +23,7 @@ The clauses of `ALTER TABLE` still run one at a time, but each waits for those t
 `ADD a AFTER new, ADD b AFTER a, CHANGE old new`.
 
 A foreign key's implicit index could be a real one, as in MySQL. That changes what concurrent migrations conflict on, and MySQL also drops such an index silently.
-Instead, `DROP INDEX` accepts the name of a present or former key. The cost: a second drop succeeds too, and `SHOW INDEX` omits it.
+Instead, `DROP INDEX` accepts the name of a present or former key. The cost: a second drop succeeds too, and only `SHOW INDEX` lists it.
 
 ## Full-text search
 

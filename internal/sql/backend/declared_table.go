@@ -55,6 +55,11 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	}
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
+	if getTransaction(ctx).Statement.ShowsImplicitIndexes {
+		for _, index := range listImplicitIndexes(definition) {
+			declared.indexes = append(declared.indexes, newIndex(declared, index, false))
+		}
+	}
 	for _, index := range definition.FulltextIndexes {
 		if getTransaction(ctx).Statement.TemplateTable.Name == "" { // the analyzer would take a copy for an ordinary index, and refuse it
 			declared.indexes = append(declared.indexes, newIndex(declared, index, false))

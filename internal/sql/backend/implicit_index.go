@@ -34,3 +34,18 @@ func AlterImplicitIndex(ctx *sql.Context, databaseName string, table *schema.Tab
 	}
 	return false, nil
 }
+
+// listImplicitIndexes returns copies of the hidden indexes of table's foreign keys, with the names that MySQL gives them.
+func listImplicitIndexes(table *schema.Table) (indexes []*schema.Index) {
+	for _, key := range table.ForeignKeys {
+		if key.ChildIndex == nil || !key.ChildIndex.Hidden || slices.ContainsFunc(indexes, func(listed *schema.Index) bool { return listed.ID == key.ChildIndex.ID }) {
+			continue
+		}
+		named := *key.ChildIndex
+		if named.Name = key.Name; strings.Contains(key.Name, "_ibfk_") && table.GetIndex(key.Columns[0].Name) == nil {
+			named.Name = key.Columns[0].Name
+		}
+		indexes = append(indexes, &named)
+	}
+	return indexes
+}

@@ -97,6 +97,10 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 		return ErrRowLocked
 	}
 	seconds, _ := l.ctx.GetSessionVariable(l.ctx, RowLockTimeoutVariable)
+	timeoutName := RowLockTimeoutVariable
+	if override := t.Statement.ReadLock.TimeoutSeconds; override != nil {
+		timeoutName, seconds = "WAIT", *override
+	}
 	limited, cancel := context.WithTimeout(l.ctx, time.Duration(seconds.(int64))*time.Second)
 	defer cancel()
 	t.attempt.checksStaleness = true
@@ -111,7 +115,7 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 		return l.ctx.Err()
 	default:
 		return mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "Lock wait timeout exceeded; another transaction held a row lock for %s = %d seconds",
-			RowLockTimeoutVariable, seconds)
+			timeoutName, seconds)
 	}
 }
 

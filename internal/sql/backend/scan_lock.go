@@ -16,6 +16,8 @@ import (
 // ReadLock describes the locking clauses of a statement.
 type ReadLock struct {
 	IsShared, IsNoWait, SkipsLocked bool
+	// TimeoutSeconds is the n of WAIT n, or nil.
+	TimeoutSeconds *int64
 	// TableNames lists the tables after OF. It is nil if the statement locks all.
 	TableNames []string
 }

@@ -81,7 +81,9 @@ type Statement struct {
 	// InsertedColumns is its list of columns, which can be empty.
 	InsertedColumns sqlparser.Columns
 	InsertIDs       InsertIDs
-	RowCounts       RowCounts
+	// ShowsImplicitIndexes adds the indexes of foreign keys to the declarations.
+	ShowsImplicitIndexes bool
+	RowCounts            RowCounts
 	// DeletedRowCount counts the rows deleted from any table, apart from cascades.
 	DeletedRowCount uint64
 	// FireTriggers is nil unless a table that the statement writes has triggers.

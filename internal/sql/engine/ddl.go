@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sql/backend"
@@ -48,7 +49,7 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 			return newOkResult(), s.changeFunction(ctx, statement.text, definition)
 		}
 		if definition != nil && definition.ViewSpec != nil {
-			return s.createView(ctx, statement, definition.ViewSpec)
+			return s.createView(ctx, statement, definition)
 		}
 		if definition != nil && definition.TriggerSpec != nil && definition.Action == sqlparser.CreateStr {
 			// go-mysql-server ignores the database of the trigger's name.
@@ -66,15 +67,26 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 // alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
 func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
 	ctx.ClearWarnings()
+	authorize := func() error {
+		return s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, alteration.Auth)
+	}
+	clauses, isConditional := syntax.CutTableCondition(alteration)
+	if isConditional && backend.FindTable(ctx, alteration.Table) == nil {
+		err := authorize()
+		if err == nil {
+			ctx.Warn(mysql.ERNoSuchTable, "table not found: %s", alteration.Table.Name.String())
+		}
+		return err
+	}
 	if engineName := syntax.FindEngineName(text, sql.LoadSqlMode(ctx).ParserOptions()); engineName != "" {
-		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, alteration.Auth); err != nil {
+		if err := authorize(); err != nil {
 			return err
 		} else if err := backend.SetEngine(ctx, resolveTableName(ctx, alteration.Table), engineName); err != nil {
 			return err
 		}
 	}
 	var renames []*sqlparser.DDL
-	for pending := slices.Clone(alteration.Statements); len(pending) > 0; {
+	for pending := slices.Clone(clauses); len(pending) > 0; {
 		table, index := backend.FindTable(ctx, alteration.Table), 0
 		if table != nil {
 			index = findNextClause(pending, table)

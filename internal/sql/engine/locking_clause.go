@@ -34,6 +34,9 @@ func withRowLocks(properties backend.Statement, tree sqlparser.SQLNode) backend.
 		lock.IsShared = lock.IsShared && !strings.HasPrefix(clause.Type, sqlparser.ForUpdateStr)
 		lock.IsNoWait = lock.IsNoWait || strings.HasSuffix(clause.Type, syntax.NoWaitSuffix)
 		lock.SkipsLocked = lock.SkipsLocked || strings.HasSuffix(clause.Type, syntax.SkipLockedSuffix)
+		if seconds, hasTimeout := syntax.GetLockTimeout(clause); hasTimeout {
+			lock.TimeoutSeconds = new(seconds)
+		}
 		locksAllTables = locksAllTables || len(clause.Tables) == 0
 		for _, alias := range clause.Tables {
 			lock.TableNames = append(lock.TableNames, resolveAlias(tree, alias.Name.String())...)

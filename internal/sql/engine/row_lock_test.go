@@ -99,6 +99,17 @@ func TestReadCommittedHasSnapshotForEachStatement(t *testing.T) {
 	}
 }
 
+func TestWaitClauseReplacesLockTimeout(t *testing.T) {
+	holder, other := newSessionPair(t, accountsTable)
+	holder.requireRows("BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE WAIT 5; SELECT n FROM t WHERE id = 2 LOCK IN SHARE MODE WAIT 5", "20")
+	other.requireRows("SELECT n FROM t WHERE id = 2 FOR SHARE WAIT 0", "20")
+	for _, query := range []string{"SELECT n FROM t WHERE id = 2 FOR UPDATE WAIT 0", "SELECT n FROM t WHERE id = 1 LOCK IN SHARE MODE WAIT 0"} {
+		for _, script := range listEntryPoints(query) {
+			require.Contains(t, other.requireError(script, 1205).Message, "WAIT = 0")
+		}
+	}
+}
+
 func TestLockOptions(t *testing.T) {
 	holder, other := newSessionPair(t, accountsTable+"; CREATE TABLE u LIKE t; INSERT INTO u SELECT * FROM t")
 	holder.execute("BEGIN;" + incrementFirst + "SELECT n FROM t WHERE id = 2 FOR SHARE")

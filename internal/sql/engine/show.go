@@ -26,7 +26,7 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 	if !s.isInTransaction(ctx) && slices.Contains(dictionaryShowTypes, strings.ToLower(show.Type)) {
 		s.explicit.accessMode = ""
 	}
-	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true, ShowsImplicitIndexes: strings.EqualFold(show.Type, "index")}
 	if show.Type == syntax.ShowCreateFunction {
 		return s.showFunction(ctx, show.Table)
 	} else if show.ShowIndexFilterOpt != nil {

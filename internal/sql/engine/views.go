@@ -25,8 +25,8 @@ import (
 // This file creates a view. The catalog stores its text, which is bound again at each use, in the view's database.
 
 // createView also refuses a view that refers to itself, which shows only once it has replaced its old definition.
-func (s *Session) createView(ctx *sql.Context, statement parsedStatement, view *sqlparser.ViewSpec) (resultSet, error) {
-	options, current := sql.LoadSqlMode(ctx).ParserOptions(), ctx.GetCurrentDatabase()
+func (s *Session) createView(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
+	view, options, current := definition.ViewSpec, sql.LoadSqlMode(ctx).ParserOptions(), ctx.GetCurrentDatabase()
 	if options.PipesAsConcat && syntax.ReadDefinition(statement.text, options).HasPipes() { // a dump has no sql_mode for a view
 		return resultSet{}, backend.NewUnsupportedError("|| in a view under PIPES_AS_CONCAT", "use CONCAT")
 	} else if clauses, _ := listLockingClauses(view.ViewExpr); len(clauses) > 0 && !backend.IsLoadingDump(ctx) { // a view of an earlier format can have it
@@ -36,6 +36,15 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, view *
 	if current != "" && !strings.EqualFold(database, current) && len(listUnqualifiedTables(view.ViewExpr)) > 0 {
 		return resultSet{}, backend.NewUnsupportedError("an unqualified table in a view of another database than the current one",
 			"USE the view's database, or qualify each table")
+	}
+	if syntax.IsViewAlteration(definition) {
+		previous, _ := backend.FindDefinition(ctx, database, schema.ObjectView, view.ViewName.Name.String())
+		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, definition.Auth); err != nil {
+			return resultSet{}, err
+		} else if previous == nil {
+			return resultSet{}, sql.ErrTableNotFound.New(view.ViewName.Name.String())
+		}
+		statement.text = inheritSecurity(syntax.ReadDefinition(statement.text, options), previous)
 	}
 	ctx.SetCurrentDatabase(database)
 	defer ctx.SetCurrentDatabase(current)
@@ -51,6 +60,14 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, view *
 		}
 	}
 	return result, err
+}
+
+// inheritSecurity returns the text of an altered view. As in MySQL, it keeps the security that the statement does not change.
+func inheritSecurity(altered *syntax.Definition, previous *schema.StoredObject) string {
+	if !altered.HasAttribute("sql") && (previous.Definer == "" || !altered.HasAttribute("definer")) {
+		altered.ReplaceAttributes(backend.FormatSecurityClauses(previous))
+	}
+	return altered.String()
 }
 
 // selectDatabaseForViews makes information_schema current until restore, if no database is and tree reads a view and no

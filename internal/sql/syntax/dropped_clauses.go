@@ -54,7 +54,7 @@ func IsConversion(clause *sqlparser.DDL) bool {
 // FindEngineName returns the value of the option ENGINE in the text of an ALTER TABLE, or an empty string.
 func FindEngineName(text string, options sqlparser.ParserOptions) string {
 	e := newTokenEditor(text, options)
-	for start := e.skipName(e.findToken(0, "table") + 1); start < len(e.tokens); start = e.findToken(start, ",") + 1 {
+	for start := e.skipName(e.skipSequence(e.findToken(0, "table")+1, "if exists")); start < len(e.tokens); start = e.findToken(start, ",") + 1 {
 		// In any other clause than a list of options, ENGINE is the name of a column or index.
 		if keyword := e.findToken(start, "engine", ",", "add", "drop", "modify", "change", "rename", "alter"); e.hasToken(keyword, "engine") {
 			name := e.skipSequence(keyword+1, "=")

@@ -41,7 +41,7 @@ var (
 // parseExtended parses the first statement of query, which is normalized, and returns its text. It extends the library's
 // grammar by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields, the types of temporal
 // literals, parentheses around a whole query, and the syntax of dropped_clauses.go, marked_tokens.go, synonyms.go,
-// maintenance.go and functions.go.
+// maintenance.go, alterations.go and functions.go.
 func parseExtended(ctx context.Context, query string, allowsMore bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, error) {
 	statement, end, err := parseWithinLimits(ctx, query, allowsMore, options)
 	_, isSyntaxError := vterrors.AsSyntaxError(err)
@@ -55,10 +55,17 @@ func parseExtended(ctx context.Context, query string, allowsMore bool, options s
 		return statement, query[:end], nil
 	}
 	editor := newTokenEditor(replaceSynonyms(query, options), options)
-	for _, convert := range []func() restoreFunc{editor.convertMaintenance, editor.convertFunction, editor.convertProcedure} {
+	for _, convert := range []func() restoreFunc{editor.convertMaintenance, editor.convertFunction, editor.convertProcedure, editor.convertTableCondition} {
 		if restore := convert(); restore != nil {
 			return parseConverted(ctx, editor, restore, allowsMore, options)
 		}
+	}
+	if editor.convertViewAlteration() {
+		tree, text, err := parseMarked(ctx, editor.String(), allowsMore, options)
+		if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition {
+			definition.IfExists = true
+		}
+		return tree, text, err
 	}
 	return parseMarked(ctx, editor.text, allowsMore, options)
 }
@@ -101,6 +108,7 @@ func restoreNode(node any, text string) any {
 		}
 	case *sqlparser.Lock:
 		restoreSharedLock(node)
+		restoreLockTimeout(node)
 	case *sqlparser.IntervalExpr:
 		node.Unit = strings.Replace(node.Unit, unitMarker, "_", 1)
 	case *sqlparser.FuncExpr:
@@ -170,6 +178,7 @@ func substituteSyntax(query string, options sqlparser.ParserOptions) string {
 		substitute(clause.pattern, func(string) string { return clause.replacement })
 	}
 	substituteSharedLocks(substituted, masked)
+	substituteLockTimeouts(substituted, masked)
 	substitute(definerPattern, func(string) string { return "" }) // it is the default
 	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
 	substitute(unitPattern, func(unit string) string { return strings.Replace(unit, "_", unitMarker, 1) })
