@@ -22,7 +22,8 @@ func newPolicyCommand() *cobra.Command {
 Policies:
   conflict  different values are an update conflict; the default
   latest    the highest version is shown
-  max       the greatest value is shown`,
+  max       the greatest value is shown
+  sum       the differences of concurrent updates add up`,
 		Example: `  meshdb policy --data north
   meshdb policy --data north users last_login latest`,
 		Args: acceptArguments(0, 3),

@@ -262,7 +262,7 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 			return err
 		}
 		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool {
-			return slices.Contains(e.dropped, reference.Column)
+			return slices.Contains(e.dropped, reference.Column.GetOwner())
 		})
 		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.target.LoadInline(stored, &e.operation, stamp) {
 			if timeline.GetRow() == nil {

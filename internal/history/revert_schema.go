@@ -198,7 +198,7 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 			}
 			for _, column := range columns {
 				// An insert writes every column, so a value that old rows show as well is data only if an update assigned it over what a target may have copied.
-				if slices.ContainsFunc(row.GetRegister(column.ID), func(version merge.Version) bool {
+				if slices.ContainsFunc(slices.Concat(row.GetRegister(column.ID), row.GetTerms(column)), func(version merge.Version) bool {
 					return isLater(version) && (!bytes.Equal(version.Value, column.Fill) || hasTargetRows && isUpdateOf(row, column, version))
 				}) {
 					return NewError(ErrRefused,

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/merge"
@@ -60,6 +61,9 @@ func (c dropCheck) adaptRetype(before *schema.Catalog, inverse schema.Change, me
 	needsCurrentType, mayKeepType, changesSilently := false, mergesRows && (!inverse.NewColumn.Default.IsSet() || column.Type.Contains(priorType)), false
 	err := c.scanRevertedRows(table, func(_ []byte, row *merge.Row) error {
 		shown := row.FindShown(table, column)
+		if terms := row.GetTerms(column); len(terms) > 0 {
+			shown = &merge.Version{Stamp: terms[0].Stamp, Value: row.GetTotal(column, cmp.Or(shown, &merge.Version{Value: column.WrittenFill}))}
+		}
 		switch {
 		case !row.IsShown() || shown == nil:
 		case shown.Dot.Epoch == 0 || c.targets.contains(shown.Dot): // the first is a write of this revert

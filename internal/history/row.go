@@ -141,6 +141,13 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 			isCarried := column.Drop != nil && change.Action != ActionUpdate // a row takes its dropped values along
 			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried && !isRestoredEdit(effect, &after[0])
 		}
+		totalBefore, totalAfter := merge.DescribeTotals(table, column, effect)
+		if totalBefore != nil && change.Action != ActionInsert {
+			cell.Before = encodeValue(column, totalBefore)
+		}
+		if totalAfter != nil {
+			cell.After = encodeValue(column, totalAfter)
+		}
 		if cell.Discarded = listDiscardedValues(column, effect); cell.Before != nil || cell.After != nil {
 			change.Columns = append(change.Columns, cell)
 		}

@@ -103,7 +103,7 @@ func (w *unmergedWork) hasWriteAfterDrop(table *schema.Table, id commit.ColumnID
 		}
 		row, err := rows.GetRow(table.ID, open.RowKey)
 		isFound = err == nil && slices.ContainsFunc(row.Versions, func(version merge.Version) bool {
-			return (id == 0 || version.Column == id) && w.state.IsUnmerged(version.Dot) && !getDrop(table, id).Seen.Covers(version.Dot)
+			return (id == 0 || version.Column.GetOwner() == id) && w.state.IsUnmerged(version.Dot) && !getDrop(table, id).Seen.Covers(version.Dot)
 		})
 		return err
 	})

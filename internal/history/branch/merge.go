@@ -214,7 +214,7 @@ func (w *unmergedWork) listUncoveredCommits(table commit.TableID, column commit.
 	uncovered := map[causal.Dot]bool{}
 	return uncovered, w.view.ScanRows(table, func(_ []byte, row *merge.Record) error {
 		for _, version := range row.Versions {
-			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
+			if (column == 0 || version.Column.GetOwner() == column) && !seen.Covers(version.Dot) {
 				uncovered[version.Dot] = true
 			}
 		}

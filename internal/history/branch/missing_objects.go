@@ -26,7 +26,7 @@ func (w *unmergedWork) checkWrittenObjectsExist(commits []commit.Commit, target 
 				return newMissingObjectError("table " + table.Name)
 			}
 			for _, write := range operation.Writes {
-				column := merge.FindColumn(table, write.Column)
+				column := merge.FindColumn(table, write.Column.GetOwner())
 				if column != nil && column.Drop == nil && !write.Value.IsNull() && merge.FindColumn(targetTable, column.ID) == nil {
 					return newMissingObjectError("column " + table.Name + "." + column.Name)
 				}

@@ -45,7 +45,8 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 		listing := r.listings.find(id)
 		for _, version := range row.stored.Versions {
 			isHeld := version.Column != commit.PresenceColumn && uint64(version.Column) == other.Subject ||
-				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0 ||
+				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column.GetOwner()) >= 0 ||
+				other.Kind == merge.ConflictSchema && uint64(version.Column.GetOwner()) == other.Subject && version.Column.IsTermRegister() ||
 				version.Column == commit.KeyColumn && slices.Contains(row.table.Primary.Positions, row.table.GetPosition(commit.ColumnID(other.Subject)))
 			if isHeld && (r.request.Action != ActionDelete || listing == nil || !r.expandListing(listing).Covers(version.Dot)) {
 				columns = append(columns, version.Column)

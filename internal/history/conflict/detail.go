@@ -53,6 +53,14 @@ type detail struct {
 	isSeparable, isVacated bool
 }
 
+const causeTotalOutOfRange = "total_out_of_range"
+
+var doubtReasons = map[string]string{
+	merge.CauseMissingTerms:       "an old copy of a node or a row has returned, and the total can count its differences twice; check it",
+	merge.CauseOverlappingReverts: "two reverts can have subtracted the same difference; revert one of them, or check the total",
+	merge.CauseNoNumber:           "a difference cannot be added to the concurrent value, which is no number",
+}
+
 type origin struct {
 	Commit    causal.Dot `json:"commit"`
 	Node      string     `json:"node"`
@@ -210,6 +218,10 @@ func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Colum
 	switch {
 	case check != nil:
 		b.addExpression(check.Name, check.Expression)
+	case b.row.FindTotalOutOfRange(b.table, column) != nil:
+		b.Cause, b.Constraint = causeTotalOutOfRange, column.Type.String()
+		b.Reason = "the differences add up to a total outside the type " + column.Type.String() + ", and the nearest bound is shown"
+		b.addColumns([]int{b.table.GetPosition(column.ID)})
 	case column.FailsToGenerate(b.values):
 		b.Reason = "the generated value cannot be computed, or does not fit the type " + column.Type.String()
 		b.addExpression(column.Name, column.Generated)
@@ -242,11 +254,11 @@ func (b *detailBuilder) describeSchema(key []byte, column *schema.Column) {
 		_, err := b.addMovedValues(key)
 		b.err = cmp.Or(b.err, err)
 	case column.Drop != nil:
-		b.Reason = "the column was dropped " + describeDropCause(column.Drop, b.row.GetRegister(column.ID), "this value")
+		b.Reason = "the column was dropped " + describeDropCause(column.Drop, slices.Concat(b.row.GetRegister(column.ID), b.row.GetTerms(column)), "this value")
 		b.Columns = []string{column.Name}
-		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), func(version merge.Version) bool {
-			return !b.row.IsInDropConflict(column, &version)
-		}))
+		isSettled := func(version merge.Version) bool { return !b.row.IsInDropConflict(column, &version) }
+		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), isSettled))
+		b.addVersions(column, b.row.ListResults(column, slices.DeleteFunc(slices.Clone(b.row.GetTerms(column)), isSettled)))
 	default:
 		b.describeUnfitValue(column)
 	}
@@ -284,6 +296,7 @@ func (b *detailBuilder) addRow() {
 	for _, column := range b.table.Columns {
 		if column.IsStored {
 			b.addVersions(column, b.row.GetRegister(column.ID))
+			b.addVersions(column, b.row.ListResults(column, b.row.GetTerms(column)))
 		} else if b.row.HasKeyVersion() {
 			b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
 		}
@@ -302,6 +315,7 @@ func (b *detailBuilder) addColumns(positions []int) {
 		} else {
 			b.Insertions = b.listPresence(b.table, b.row, false)
 		}
+		b.addVersions(column, b.row.ListResults(column, b.row.GetTerms(column)))
 	}
 }
 
@@ -309,10 +323,11 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 	position := b.table.GetPosition(column.ID)
 	for index := range register {
 		version := b.hidePrivateOrigin(register[index])
+		total := b.row.GetTotal(column, version)
 		b.Versions = append(b.Versions, versionDetail{
-			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
+			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, total),
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
-			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]) &&
+			IsShown: b.values != nil && position >= 0 && (merge.HaveSameValue(column, total, b.values[position]) || b.row.FindTotalOutOfRange(b.table, column) != nil) &&
 				!b.row.IsLosing(b.table, column, version),
 			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && column.Policy != schema.PolicyMax,
 			IsOfPreviousRow: version.Generation < b.row.GetGeneration(),

@@ -21,7 +21,8 @@ const causeConcurrentInserts = "concurrent_inserts"
 // describeUpdate describes the update conflict of column.
 func (b *detailBuilder) describeUpdate(column *schema.Column) error {
 	competing := b.row.ListCompetingVersions(b.table, column)
-	b.Group = column.Group
+	b.Group, b.Cause = column.Group, b.row.GetDoubtCause(b.table, column)
+	b.Reason = doubtReasons[b.Cause]
 	b.addVersions(column, competing)
 	b.addGroupValues(column)
 	for index := range competing {
@@ -92,7 +93,7 @@ func (b *detailBuilder) addInsertions() error {
 		described.Values, described.ChildCounts = map[string]any{}, map[string]int{}
 		for _, column := range b.table.Columns {
 			if register := own.GetRegister(column.ID); len(register) > 0 {
-				described.Values[column.Name] = history.ConvertValue(column, register[0].Value)
+				described.Values[column.Name] = history.ConvertValue(column, own.GetTotal(column, &register[0]))
 			}
 		}
 		b.Insertions, childCounts[insert.GetInsertTag()] = append(b.Insertions, described), described.ChildCounts

@@ -68,7 +68,7 @@ func (c *openConflict) listActions() []Action {
 		return []Action{ActionKeep, ActionChoose, ActionCombine, ActionDelete}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}
-	case c.detail != nil && (c.detail.hasOtherParent || c.detail.isVacated):
+	case c.detail != nil && (c.detail.hasOtherParent || c.detail.isVacated || c.detail.Cause == causeTotalOutOfRange):
 		return []Action{ActionKeep, ActionDelete}
 	case c.Kind == merge.ConflictForeignKey || c.IsHiddenDuplicate():
 		return []Action{ActionRestore, ActionDelete}

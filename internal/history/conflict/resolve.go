@@ -169,7 +169,7 @@ func (r *resolution) checkAction(open *openConflict) error {
 		if err := r.loadDetailUnlessOrphaned(open); err != nil {
 			return err
 		}
-	} else if r.request.Action == ActionSeparate || r.request.Action == ActionCombine {
+	} else if r.request.Action == ActionSeparate || r.request.Action == ActionCombine || open.Kind == merge.ConflictCheck && r.request.Action == ActionKeep {
 		if err := r.loadDetail(open); err != nil {
 			return err
 		}
@@ -228,6 +228,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
 	case open.Kind == merge.ConflictUpdate:
 		return r.chooseVersion(open, row)
+	case open.Kind == merge.ConflictCheck:
+		row.selectDraft().KeepBound(open.getColumn())
 	case open.Kind == merge.ConflictUnique:
 		row.selectDraft().ClaimKey()
 		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey) // the children of the other row lose their parent

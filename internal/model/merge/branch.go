@@ -91,6 +91,7 @@ func (p *Planner) mergeRow(change *branchRow) {
 	p.visitCells(&change.written, &change.superseded, func(column *schema.Column) {
 		p.replaceCell(column, change.written.GetRegister(column.ID), isDeletedSince)
 	})
+	p.mergeTerms(change, new(Row))
 }
 
 // lacksRow reports whether an earlier merge has omitted the selected row, or delivered only its marker.
@@ -135,7 +136,8 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 			return version.isDrafted() && (version.Covers(p.generation) || version.HasFlag(FlagRowless)) && hasOrigin(change.deletions, version.Origin)
 		})
 		p.contestMove(change.deletions)
-	case p.before.IsShown() && (constraint.WithholdsDeletion || p.hasEdit()), outcome.IsPrivate && constraint.WithholdsDeletion && p.isDeletedOnlyByStep():
+	case p.before.IsShown() && (constraint.WithholdsDeletion || p.hasEdit() || p.hasOtherTerms(&change.superseded)),
+		outcome.IsPrivate && constraint.WithholdsDeletion && p.isDeletedOnlyByStep():
 		p.ReleaseRow((*Version).isDrafted)
 		if !p.before.IsShown() {
 			p.mergePresence(&last)
@@ -147,13 +149,18 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 				p.writeAboveLosers(column, losers, func(*Version) bool { return false })
 			}
 		})
+		p.mergeTerms(change, &last)
 		for _, deletion := range change.deletions {
 			p.withholdDeletion(deletion)
 		}
 	default:
 		if !constraint.WithholdsDeletion { // or else another deletion hides the row, and its conflict keeps the values
 			p.removeContent()
+			for _, column := range listTermColumns(p.table) {
+				p.removeTerms(column, decodeTerms(change.superseded.GetTerms(column)))
+			}
 		}
+		p.mergeTerms(change, new(Row))
 		p.mergePresence(&change.written)
 		p.visitCells(&change.written, new(Row), func(column *schema.Column) { p.writeSurvivors(column, change.written.GetRegister(column.ID)) })
 		if !outcome.IsPrivate || constraint.NeedsValues || change.IsRefresh || slices.ContainsFunc(p.row.Versions, isContent) {
@@ -171,8 +178,8 @@ func (p *Planner) isDeletedOnlyByStep() bool {
 }
 
 func (p *Planner) recordLastValues(last *Row) {
-	for _, version := range last.GetPresence() {
-		if version.isKeyWrite() {
+	for _, version := range last.Versions {
+		if version.isKeyWrite() || version.Column.IsTermRegister() {
 			p.AddLastValue(version)
 		}
 	}

@@ -62,7 +62,7 @@ type BranchChange struct {
 // isUnmerged reports whether the node lacks version, of the branch. Another copy of the branch can have merged part of the carrier.
 func (c *BranchChange) isUnmerged(version *Version) bool {
 	state := c.State
-	if omitted := c.ColumnStates[version.Column]; omitted != nil {
+	if omitted := c.ColumnStates[version.Column.GetOwner()]; omitted != nil {
 		state = omitted
 	}
 	return state.IsUnmerged(version.Dot) && (version.Dot != state.Carrier || !state.Carried.Covers(version.GetOrigin()) ||
@@ -75,7 +75,7 @@ func (c *BranchChange) isDelivered(version *Version) bool {
 	if len(c.Table.DroppedColumns) == 0 {
 		return true
 	}
-	column := FindColumn(c.Table, version.Column)
+	column := FindColumn(c.Table, version.Column.GetOwner())
 	return column == nil || column.Drop == nil || slices.Contains(c.DeliveredDrops, column.ID) || !column.Drop.Seen.Covers(version.Dot)
 }
 

@@ -59,7 +59,9 @@ func (d *Draft) Combine(column *schema.Column, timeline *Timeline, commits Commi
 	}
 	combined, err := cell.combineVersions(register)
 	if err == nil {
-		d.resolveGroup(column, func(*schema.Column) *Version { return &Version{Column: column.ID, Value: combined} })
+		outcome := &Version{Column: column.ID, Value: combined}
+		d.row.markSeenTerms(column, &outcome.Annotation)
+		d.resolveGroup(column, func(*schema.Column) *Version { return outcome })
 	}
 	return err
 }

@@ -72,7 +72,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 		}
 		if (column.MayHoldOtherTypes || column.HasFillConflict) && (r.hasUnfitValue(table, column) || IsUnfitKey(column, values[position])) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
-		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
+		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) || column.MayHaveTerms && r.FindTotalOutOfRange(table, column) != nil {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Row) hasImplicitConflict(table *schema.Table, column *schema.Column) bo
 		return (len(r.GetPresence()) > 1 || r.HasKeyVersion()) && hasCompetingValues(column, r.listKeyColumnVersions(table, column))
 	}
 	implied, _ := r.findImpliedVersion(column)
-	return implied != nil && !r.isUpdateConflict(column, r.GetRegister(column.ID))
+	return (implied != nil || column.MayHaveTerms && len(r.listDoubts(table, column)) > 0) && !r.isUpdateConflict(column, r.GetRegister(column.ID))
 }
 
 // isUpdateConflict reports whether register, of a shown row, has a value that competes with the shown one.
@@ -131,6 +131,7 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 		}
 	}
 	return len(presence) > 1 && (r.HasCompetingMoves() || r.HasDisplacedAffirmation()) || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
-		return table.GetPosition(version.Column) >= 0 || version.Column == commit.KeyColumn
+		return table.GetPosition(version.Column.GetOwner()) >= 0 && (version.Priority != commit.Pending || !version.Column.IsTermRegister()) ||
+			version.Column == commit.KeyColumn
 	})
 }

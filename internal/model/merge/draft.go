@@ -157,7 +157,7 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
 	register := versions
 	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 && !d.row.hasSeparationMarker() &&
-		(d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
+		column.Policy != schema.PolicyLatest && (d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
 	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && column.Policy != schema.PolicyMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)

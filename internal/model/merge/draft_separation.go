@@ -114,7 +114,7 @@ func (d *Draft) ReceiveStrays(moved *Row, records []Supersession) {
 	for _, stray := range strays {
 		replaced := timeline.listReplacedWriters(&stray)
 		d.supersede(func(version *Version) bool {
-			return version.Column == stray.Column && version.Column != commit.KeyColumn && slices.Contains(replaced, version.GetOrigin())
+			return version.Column == stray.Column && version.Column != commit.KeyColumn && !version.Column.IsTermRegister() && slices.Contains(replaced, version.GetOrigin())
 		})
 	}
 	for _, stray := range strays {
@@ -184,8 +184,10 @@ func (d *Draft) ChooseStray(column *schema.Column, id commit.VersionID) {
 		return
 	}
 	d.resolveGroup(column, func(member *schema.Column) *Version {
-		if register := strays.GetRegister(member.ID); findWrite(register, id) >= 0 {
-			return &register[findWrite(register, id)]
+		if register := d.stored.ListStraysOf(d.table, member); findWrite(register, id) >= 0 {
+			chosen := register[findWrite(register, id)]
+			d.row.markSeenTerms(member, &chosen.Annotation)
+			return &chosen
 		}
 		return d.stored.FindShown(d.table, member)
 	})
@@ -195,7 +197,7 @@ func (d *Draft) ChooseStray(column *schema.Column, id commit.VersionID) {
 func (d *Draft) DiscardStrays(column *schema.Column) {
 	strays := Row{Versions: d.stored.Strays}
 	d.SupersedeInRecord(func(version *Version) bool {
-		member := FindColumn(d.table, version.Column)
+		member := FindColumn(d.table, version.Column.GetOwner())
 		return strays.findVersion(version.GetReference()) >= 0 && (column == nil || member == nil && !column.IsStored || member != nil && isInGroupOf(member, column))
 	})
 }

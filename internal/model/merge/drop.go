@@ -38,8 +38,9 @@ func (r *Row) hasTableDropConflict(table *schema.Table) bool {
 // every version that it has seen, so it has decided no other.
 func (r *Row) hasUndecidedValue(drop *schema.Drop, column *schema.Column) bool {
 	register := r.GetRegister(column.ID)
-	return (r.hidesValue(column, register) || wasUnfitAtDrop(drop, column, register)) &&
-		slices.ContainsFunc(register, func(version Version) bool { return drop.Seen.Covers(version.Dot) && !drop.Accepted.Covers(version.Dot) })
+	isUndecided := func(version Version) bool { return drop.Seen.Covers(version.Dot) && !drop.Accepted.Covers(version.Dot) }
+	return (r.hidesValue(column, register) || wasUnfitAtDrop(drop, column, register)) && slices.ContainsFunc(register, isUndecided) ||
+		slices.ContainsFunc(r.GetTerms(column), isUndecided) && r.IsDeleted()
 }
 
 // hidesValue reports whether register has a value that only a conflict would list if column were live.
@@ -54,8 +55,8 @@ func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
 }
 
 func (r *Row) hasColumnDropConflict(column *schema.Column) bool {
-	return r.wasDroppedInConflict(column) ||
-		slices.ContainsFunc(r.GetRegister(column.ID), func(version Version) bool { return r.isUnseenByDrop(column, &version) })
+	isUnseen := func(version Version) bool { return r.isUnseenByDrop(column, &version) }
+	return r.wasDroppedInConflict(column) || slices.ContainsFunc(r.GetRegister(column.ID), isUnseen) || slices.ContainsFunc(r.GetTerms(column), isUnseen)
 }
 
 // IsInDropConflict reports whether a schema conflict holds version, of the dropped column.
@@ -74,6 +75,8 @@ func (r *Row) wasDroppedInConflict(column *schema.Column) bool {
 func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 	if column.Drop.Seen.Covers(version.Dot) {
 		return false
+	} else if version.Column.IsTermRegister() {
+		return r.isTermUnseenByDrop(column, version)
 	}
 	creation := r.findCreation(version.Dot)
 	// A revert writes a presence for each of the row's equal inserts.
@@ -136,7 +139,7 @@ func (r *Row) isExcusedByCreation(column *schema.Column, version *Version) bool 
 // rewriteExcused keeps out of a conflict the versions of dropped columns whose creation the step has superseded.
 func (d *Draft) rewriteExcused() {
 	d.rewriteSelected(func(version *Version) bool {
-		column := FindColumn(d.table, version.Column)
+		column := FindColumn(d.table, version.Column.GetOwner())
 		return column != nil && column.Drop != nil && !version.isDrafted() && version.Generation == d.generation && d.stored.isExcusedByCreation(column, version)
 	})
 }
@@ -156,7 +159,7 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 	}
 	d.rewriteSelected(func(version *Version) bool {
 		if column != nil {
-			return version.Column == column.ID
+			return version.Column.GetOwner() == column.ID
 		}
 		return !isColumn(version.Column) || d.table.GetPosition(version.Column) >= 0 || !d.table.Drop.Seen.Covers(version.Dot)
 	})

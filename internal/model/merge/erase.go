@@ -20,13 +20,13 @@ func (d *Draft) EraseRow() {
 // EraseColumn adds a step that replaces the values of a dropped column with NULL. It returns false, and
 // changes nothing, if the column has no value or a schema conflict holds one.
 func (d *Draft) EraseColumn(column *schema.Column) bool {
-	register := d.row.GetRegister(column.ID)
+	register := slices.Concat(d.row.GetRegister(column.ID), d.row.GetTerms(column))
 	if d.stored.hasColumnDropConflict(column) ||
 		!slices.ContainsFunc(register, func(version Version) bool { return !version.Value.IsNull() }) {
 		return false
 	}
 	d.beginStep()
-	d.supersedeRegister(column.ID)
+	d.supersede(func(version *Version) bool { return version.Column.GetOwner() == column.ID })
 	d.write(column.ID, commit.Derived, value.Null)
 	return true
 }

@@ -55,7 +55,7 @@ func (r *Row) WithLastValues(lastValues []Version) *Row {
 	row := &Row{BirthKey: r.BirthKey, Versions: r.Versions}
 	for _, last := range lastValues {
 		if last.Generation == r.GetGeneration() && isColumn(last.Column) {
-			row.removeVersions(func(version *Version) bool { return version.Column == last.Column })
+			row.removeVersions(func(version *Version) bool { return version.Column == last.Column && !last.Column.IsTermRegister() })
 			row.AddVersion(last)
 		}
 	}

@@ -121,7 +121,7 @@ func isColumn(id commit.ColumnID) bool { return id != commit.PresenceColumn }
 // isExpected reports whether the change replaces version, of the selected row. Effective deletions have their own rules.
 func (p *Planner) isExpected(version *Version) bool {
 	return version.Generation == p.generation && version.Dot != p.stamp.Dot && (isColumn(version.Column) || !version.isEffectiveDeletion()) &&
-		p.getRelation(version) == relationExpected
+		!version.Column.IsTermRegister() && p.getRelation(version) == relationExpected
 }
 
 // hasEdit reports whether the selected row has a version that withholds its deletion. For a revert, only a branch's affirmation does.

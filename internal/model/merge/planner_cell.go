@@ -224,7 +224,7 @@ func (t *Timeline) readRemoval(generation uint32, isSelected func(*Supersession)
 		return !version.IsLastValue() || version.Generation != generation
 	}))
 	removed.Versions = slices.DeleteFunc(superseded, func(version Version) bool {
-		return version.Generation != generation || slices.ContainsFunc(last, func(other Version) bool { return other.Column == version.Column })
+		return version.Generation != generation || slices.ContainsFunc(last, func(other Version) bool { return other.Column == version.Column && !other.Column.IsTermRegister() })
 	})
 	for _, version := range last {
 		version.ReplacesDeleted = false

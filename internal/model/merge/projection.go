@@ -59,6 +59,9 @@ func (p *Projection) setStoredValues(table *schema.Table, row *Row) {
 			values[position] = coerce(table.Columns[position], shown.Value)
 		}
 	}
+	for _, position := range table.TermPositions {
+		values[position], _ = row.getShownTotal(table, table.Columns[position])
+	}
 }
 
 // decodeKey sets the primary key's values: from the key itself, or from its spelling.

@@ -36,8 +36,10 @@ func GetDefaultIdentity(key []byte, generation uint32) uint32 {
 	return commit.GetDefaultIdentity(key, generation)
 }
 
-// The subjects from greatestSubject on are no references. Package legacymove has the others.
+// The subjects from seenTermsSubject on are no references. Package legacymove has the others.
 const (
+	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.
+	seenTermsSubject = math.MaxUint32 - 11
 	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum.
 	greatestSubject = math.MaxUint32 - 10
 	// restoreSubject marks a version that the action restore wrote.
@@ -48,7 +50,7 @@ const (
 	copySubject       = math.MaxUint32 - 3 // see CopyRole
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < greatestSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < seenTermsSubject }
 
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
@@ -209,7 +211,8 @@ func listEqualReferences(register []Version, shown *Version) []Version {
 // can have meant another parent.
 func combineEqualReferences(register []Version, shown Version) Version {
 	if len(register) > 1 && hasReferenceMarks(register) {
-		shown.Marks = commit.NewMarks(shown.getMarks().SelectSubject(tagSubject).addAgreedMarks(listEqualReferences(register, &shown)))
+		shown.Marks = commit.NewMarks(append(shown.getMarks().SelectSubject(tagSubject), shown.getMarks().SelectSubject(seenTermsSubject)...).
+			addAgreedMarks(listEqualReferences(register, &shown)))
 	}
 	return shown
 }

@@ -29,9 +29,10 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 	chosen := map[*schema.Column]*Version{}
 	for _, member := range d.table.Columns {
 		register := d.stored.GetRegister(member.ID)
-		if !isInGroupOf(member, column) || len(register) == 0 {
+		if !isInGroupOf(member, column) || len(register)+len(d.stored.GetTerms(member)) == 0 {
 			continue
 		}
+		register = append(slices.Clip(register), d.stored.listDoubtedResults(d.table, member)...)
 		if index := findWrite(register, id); index >= 0 {
 			chosen[member] = &register[index]
 			continue
@@ -82,6 +83,7 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 			if d.supersedeRegister(member.ID); member == column || !member.HasRowDefault || getOutcome(member) != nil {
 				d.writeOutcome(outcome)
 			}
+			d.acceptDoubts(member)
 		}
 	}
 }
@@ -112,7 +114,7 @@ func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	for _, id := range keptColumns {
 		if id == commit.KeyColumn {
 			builder.supersedeKey(nil)
-		} else if column := FindColumn(d.table, id); column.Drop == nil {
+		} else if column := FindColumn(d.table, id); column != nil && column.Drop == nil {
 			builder.supersedeSeen(column)
 		}
 	}

@@ -39,6 +39,9 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 			d.writeValues(column, slices.Concat(last, edits), commit.Derived)
 		}
 	}
+	for _, column := range listTermColumns(d.table) {
+		d.returnTerms(column, tombstone.Last.GetTerms(column))
+	}
 	if keys := d.row.GetRegister(commit.KeyColumn); len(keys) > 0 {
 		d.promoteVersion(keys[0])
 	}
@@ -68,6 +71,10 @@ func (d *Draft) canRestore(tombstone *Tombstone, showsEdits bool) bool {
 	// A dropped column's value returns with the drop's revert. A concurrent insertion has all of its values.
 	needsDroppedValues := tombstone.hasUnknownRemoval && len(d.row.GetTags()) == 0
 	if slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
+		return false
+	}
+	// A surviving base does not include the terms that the deletion removed.
+	if !tombstone.IsComplete && len(d.row.GetTags()) == 0 && len(d.table.TermPositions) > 0 {
 		return false
 	}
 	// The edit of a collected insert would count as one of another.

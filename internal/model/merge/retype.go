@@ -15,12 +15,10 @@ import (
 // converted directly to the latest type, so '007' would show as 7 under INT and as '007' under a later VARCHAR. The step
 // writes the conversion of what the row shows, if that differs.
 func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
-	stored := column.WrittenFill
-	if shown := d.row.FindShown(d.table, column); shown != nil {
-		stored = shown.Value
-	} else if column.HasFillConflict {
+	if column.HasFillConflict && d.row.FindShown(d.table, column) == nil {
 		return
 	}
+	stored := d.row.GetTotal(column, new(d.row.findBase(d.table, column)))
 	shownValue, isShown := column.Type.Coerce(stored)
 	converted, fits := target.Coerce(shownValue)
 	if direct, _ := target.Coerce(stored); !isShown || !d.row.IsShown() || bytes.Equal(direct, converted) {
@@ -51,6 +49,7 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 		}
 		if member == column {
 			version.Value = converted
+			d.row.markSeenTerms(column, &version.Annotation)
 		}
 		if len(d.row.GetRegister(member.ID)) > 1 {
 			priority = commit.Direct

@@ -34,6 +34,8 @@ type rowEffect struct {
 	// changedParent is the result of findChangedParent.
 	changedParent *schema.ForeignKey
 	undidDeletion bool
+	// isDeleted and isReturned are true once the revert has deleted the row, or has given it back its deleted values.
+	isDeleted, isReturned bool
 }
 
 // showsRow reports whether the commit inserted or returned the row.
@@ -61,6 +63,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		if err := p.revertRow(row); err != nil {
 			return err
 		}
+		p.revertTerms(row)
 		p.alignGroupWrites()
 	}
 	p.revertSettledMoves(target)

@@ -69,7 +69,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 		p.contestMove(undone)
 		return
 	}
-	if p.row.IsShown() && (p.getConstraint().WithholdsDeletion || p.hasEdit()) {
+	if p.row.IsShown() && (p.getConstraint().WithholdsDeletion || p.hasEdit() || p.hasOtherTerms(&target.Written)) {
 		for index := range p.row.Versions {
 			if version := &p.row.Versions[index]; undone[0].Dot.IsZero() && p.isExpected(version) {
 				p.revertedInserts = append(p.revertedInserts, version.GetReference())
@@ -80,7 +80,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 		}
 		return
 	}
-	outcome.IsWithheld = false
+	outcome.IsWithheld, target.isDeleted = false, true
 	p.writeDeletions(undone)
 	p.removeContent()
 	p.supersede(func(version *Version) bool {
@@ -120,6 +120,7 @@ func (p *Planner) writeDeletions(deletions []Version) {
 // returnRow undoes the deletions in made, and puts those in undone in effect again. It writes every prior value, so that none is lost
 // whatever arrives later. Another commit's deletion of the row stays, in a delete conflict.
 func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
+	target.isReturned = !p.before.IsShown()
 	hasRemovedRow := target.Superseded.findLiveVersion() != nil
 	isReverted := func(deletion Version) bool {
 		return hasOrigin(made, deletion.getFirstWriter()) || hasRemovedRow && made[0].Origin.IsZero() && p.undoesSameInsert(&deletion, target)

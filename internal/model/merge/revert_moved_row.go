@@ -100,6 +100,7 @@ func (p *Planner) returnMovedRow(target *rowEffect) error {
 	if !isComplete {
 		return ErrContentCollected
 	} else if deletions := p.listOriginalDeletions(); p.hasValues(&removed) && removed.findLiveVersion() != nil {
+		target.isReturned = true
 		getRelation := p.getRelation
 		p.getRelation = func(*Version) relation { return relationKnown }
 		p.ReleaseRow(func(*Version) bool { return true })

@@ -63,7 +63,7 @@ func (r *Row) WithStrays() *Row {
 func (r *Row) ListStraysOf(table *schema.Table, column *schema.Column) []Version {
 	strays := Row{Versions: r.Strays, BirthKey: r.BirthKey}
 	if column.IsStored || !strays.HasKeyVersion() {
-		return strays.GetRegister(column.ID)
+		return append(slices.Clip(strays.GetRegister(column.ID)), r.ListResults(column, strays.GetTerms(column))...)
 	}
 	return strays.listKeyColumnVersions(table, column)
 }

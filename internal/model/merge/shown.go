@@ -93,7 +93,7 @@ func (v *Version) competesWith(column *schema.Column, other *Version) bool {
 	if !column.HasUpdateConflicts() && v.Generation == other.Generation {
 		return v.isOfOtherRow() != other.isOfOtherRow() && !HaveSameValue(column, v.Value, other.Value)
 	}
-	return v.Generation != other.Generation ||
+	return v.Generation != other.Generation || column.MayHaveTerms && v.getSeenAmount().Subtract(other.getSeenAmount()).GetSign() != 0 ||
 		!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin()
 }
 

@@ -49,6 +49,10 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	t.addUndoneCauses(&tombstone, row)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.writers, by) })
 	t.applyLastValues(&tombstone, &removed)
+	var terms []Version
+	if listTermColumns(table) != nil {
+		terms = tombstone.listRemovedTerms(row, slices.Concat(removed.Versions, discarded.Versions))
+	}
 	// One resolution can have kept a row while another discarded its insertion.
 	if tombstone.IsComplete && len(removed.Versions) == len(removed.GetPresence()) && row.lacksColumnOf(table, &discarded) {
 		removed = discarded
@@ -61,6 +65,9 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	}
 	tombstone.accepted = listAcceptedParents(removed.GetPresence())
 	tombstone.setLastValues(table, &removed, len(tombstone.inserts) > 1 || row.hasSeparationMarker())
+	for _, version := range terms {
+		tombstone.Last.AddVersion(version)
+	}
 	for _, insert := range discarded.GetPresence() {
 		if insert.isKeyWrite() && !tombstone.hasInsert(insert.GetOrigin()) && tombstone.differsFrom(&discarded, insert.GetOrigin()) {
 			tombstone.IsAmbiguous, tombstone.discardedTags = true, tombstone.discardedTags.Add(insert.GetInsertTag())
@@ -239,7 +246,7 @@ func (t *Timeline) applyLastValues(tombstone *Tombstone, removed *Row) {
 				continue
 			}
 			for _, version := range t.findRecord(writer).Versions {
-				if version.Column == last.Column && !version.IsLastValue() && (version.Value == nil || version.Generation == last.Generation) {
+				if version.Column == last.Column && !last.Column.IsTermRegister() && !version.IsLastValue() && (version.Value == nil || version.Generation == last.Generation) {
 					tombstone.overwritten[version.GetReference()] = true
 				}
 			}

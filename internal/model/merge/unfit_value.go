@@ -43,16 +43,17 @@ func IsUnfitKey(column *schema.Column, shown value.Value) bool {
 func (r *Row) ListUnfitVersions(table *schema.Table, column *schema.Column) []Version {
 	if column.Policy == schema.PolicyMax {
 		return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetRegister(column.ID), r.GetGeneration())), func(version Version) bool {
-			return !isUnfit(column, version.Value)
+			return !r.isUnfitBase(column, &version)
 		})
-	} else if shown := r.FindShown(table, column); shown != nil && isUnfit(column, shown.Value) {
+	} else if shown := r.FindShown(table, column); shown != nil && r.isUnfitBase(column, shown) {
 		return []Version{*shown}
 	}
 	return nil
 }
 
 func (r *Row) hasUnfitValue(table *schema.Table, column *schema.Column) bool {
-	return column.HasFillConflict && r.FindShown(table, column) == nil || len(r.ListUnfitVersions(table, column)) > 0
+	return (column.HasFillConflict || column.MayHaveTerms && r.isUnfitBase(column, &Version{Value: column.WrittenFill})) && r.FindShown(table, column) == nil ||
+		len(r.ListUnfitVersions(table, column)) > 0
 }
 
 // repeatUnfitValue applies if written is the placeholder that the row shows in column. It writes the value behind
@@ -73,5 +74,5 @@ func (b *writeBuilder) repeatUnfitValue(column *schema.Column, written value.Val
 
 // supersedeSeen is supersedeShown for the removal of the row. An unfit value stays.
 func (b *writeBuilder) supersedeSeen(column *schema.Column) {
-	b.supersedeShownIf(column, func(version *Version) bool { return !isUnfit(column, version.Value) })
+	b.supersedeShownIf(column, func(version *Version) bool { return !b.row.isUnfitBase(column, version) })
 }

@@ -17,10 +17,10 @@ type ValueReader struct {
 	positions  []int
 	isSelected []bool // by position
 	lastColumn commit.ColumnID
-	// needsKey and needsGenerated are true if a column of that kind is selected.
-	needsKey, needsGenerated bool
-	projection               Projection
-	row                      Record
+	// needsKey, needsGenerated and needsTerms are true if a column of that kind is selected.
+	needsKey, needsGenerated, needsTerms bool
+	projection                           Projection
+	row                                  Record
 }
 
 // NewValueReader returns a reader of the columns at positions, or of all columns if positions is nil.
@@ -38,7 +38,9 @@ func NewValueReader(table *schema.Table, positions []int) *ValueReader {
 		r.isSelected[position] = true
 		r.needsGenerated = r.needsGenerated || isGenerated(position)
 		if column := table.Columns[position]; column.IsStored {
-			r.lastColumn = max(r.lastColumn, column.ID)
+			if r.lastColumn = max(r.lastColumn, column.ID); column.MayHaveTerms {
+				r.lastColumn, r.needsTerms = max(r.lastColumn, column.ID.GetTermRegister()), true
+			}
 		} else {
 			r.needsKey = true
 		}
@@ -116,13 +118,15 @@ func (r *ValueReader) readRegisters(encoded []byte) (presence value.Value, gener
 		} else if position := r.table.GetPosition(id); position >= 0 && r.isSelected[position] {
 			switch column := r.table.Columns[position]; {
 			case annotation.Generation < generation:
-			case column.IsAddedToGroup || column.IsAdded && hasSeveralPresences:
+			case column.IsAddedToGroup || column.MayHaveTerms && !annotation.Marks.IsEmpty() || column.IsAdded && hasSeveralPresences:
 				return nil, generation, true, nil
 			case id != previous:
 				values[position] = coerce(column, stored)
 			case column.Policy == schema.PolicyMax || column.Group != "":
 				return nil, generation, true, nil
 			}
+		} else if r.needsTerms && id.IsTermRegister() {
+			return nil, generation, true, nil
 		}
 		previous = id
 	}

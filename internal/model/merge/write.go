@@ -19,6 +19,8 @@ type Intent struct {
 	ComputedPositions []int
 	// Epoch is that of the commit, or zero if it is unknown.
 	Epoch causal.Epoch
+	// Writer is nil if an update under schema.PolicySum replaces the value, instead of adding its difference.
+	Writer TermWriter
 	// MayCollide is false if no other node is known that can insert the same key. An insert then has tag zero.
 	MayCollide bool
 	// IsScoped is true if the node lacks rows, and so can insert a UUID that another row has.
@@ -145,6 +147,7 @@ func (d *Draft) RecordLastValues(before, last []value.Value) {
 	for position, column := range d.table.Columns {
 		if column.IsStored && isChanged(d.table, position, before, last) {
 			add(Version{Column: column.ID, Value: last[position]})
+			d.stored.markSeenTerms(column, &d.lastValues[len(d.lastValues)-1].Annotation)
 		}
 	}
 	if isKeyChanged(d.table, before, last) {

@@ -66,7 +66,9 @@ func (b *writeBuilder) isComputed(position int) bool {
 func (b *writeBuilder) addInsertedValues(values []value.Value) {
 	for position, column := range b.table.Columns {
 		if column.IsStored {
-			b.addWrite(column.ID, values[position]).IsComputed = b.isComputed(position)
+			write := b.addWrite(column.ID, values[position])
+			write.IsComputed = b.isComputed(position)
+			b.row.markBase(column, write)
 		}
 	}
 	slices.SortStableFunc(b.operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
@@ -80,7 +82,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 		b.addKeyUpdate(after)
 	}
 	for position, column := range b.table.Columns {
-		if !column.IsStored || !isChanged(b.table, position, before, after) {
+		if !column.IsStored || !isChanged(b.table, position, before, after) || b.addDifference(column, after[position]) {
 			continue
 		}
 		isAssigned := !bytes.Equal(before[position], after[position])
@@ -93,6 +95,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			if b.markSeenInsert(column); !isAssigned {
 				b.inheritAnnotation(write, column, before, after)
 			}
+			b.row.markBase(column, write)
 		}
 	}
 	if tags := b.row.markSeenTags(tagSubject, b.Epoch); tags != nil {
@@ -171,9 +174,11 @@ func isChanged(table *schema.Table, position int, before, after []value.Value) b
 func (b *writeBuilder) supersedeRow() {
 	for _, column := range b.table.Columns {
 		b.supersedeSeen(column)
+		b.supersedeTerms(column)
 	}
 	b.supersedeKey(nil)
 	for _, column := range b.table.DroppedColumns {
+		b.supersedeTerms(column)
 		for _, version := range b.row.GetRegister(column.ID) {
 			if !b.row.IsInDropConflict(column, &version) {
 				b.supersede(&version)

@@ -14,7 +14,7 @@ import (
 func newColumnState(id commit.ColumnID, definition *ColumnDefinition, fill value.Value) columnState {
 	return columnState{
 		ColumnDefinition: *definition, id: id, created: definition, fill: fill,
-		heldNames: []string{strings.ToLower(definition.Name)}, keyWidth: definition.getGeneratedWidth(),
+		heldNames: []string{strings.ToLower(definition.Name)}, keyWidth: definition.getGeneratedWidth(), mayHaveTerms: definition.DeclaredPolicy == PolicySum,
 	}
 }
 
@@ -26,6 +26,7 @@ func (c *columnState) addWrittenType(writtenType *value.Type) {
 
 // compareColumnCreation handles a second creation of column under its ID. The first one stands, with the wider type for generated keys.
 func (t *tableState) compareColumnCreation(column *columnState, definition *ColumnDefinition) error {
+	column.mayHaveTerms = column.mayHaveTerms || definition.DeclaredPolicy == PolicySum
 	other := *definition
 	other.Name = column.created.Name                                                      // the names can differ only in case
 	other.Type = other.Type.WithLegacyCollation(column.created.Type.HasLegacyCollation()) // one statement can run under two formats
@@ -224,6 +225,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 			return newPrimaryKeyError("key column " + column.Name + " can only be widened, within its kind of type and its collation")
 		}
 	}
+	column.mayHaveTerms = column.mayHaveTerms || desired.DeclaredPolicy == PolicySum
 	previousType := column.Type
 	column.ColumnDefinition = merged
 	column.addWrittenType(previousType)

@@ -86,6 +86,7 @@ func (b *builtTable) buildColumns() {
 			IsStored:          !source.Generated.IsSet() && !b.source.isKeyColumn(source.id),
 			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop, IsWidenedKey: source.isWidenedKey,
 		}
+		column.MayHaveTerms = (source.mayHaveTerms || source.allowsOtherTypes) && column.IsStored && hasTermRegister(column.ID)
 		_, fits := column.Type.Coerce(source.fill)
 		column.Fill = column.Type.CoerceForDisplay(source.fill)
 		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault
@@ -106,6 +107,9 @@ func (b *builtTable) buildColumns() {
 				b.creationPositions = append(b.creationPositions, -1)
 			}
 			b.creationPositions[column.ID] = len(b.Columns)
+		}
+		if column.MayHaveTerms {
+			b.TermPositions = append(b.TermPositions, len(b.Columns))
 		}
 		b.Columns = append(b.Columns, column)
 	}

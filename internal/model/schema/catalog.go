@@ -66,6 +66,8 @@ type Table struct {
 	ReferencedBy []*ForeignKey
 	// DroppedColumns lists the columns that were dropped.
 	DroppedColumns []*Column
+	// TermPositions lists the positions of the columns with MayHaveTerms.
+	TermPositions []int
 	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
 	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.
@@ -117,10 +119,12 @@ type Column struct {
 	// MayHoldOtherTypes is true if any node may have written the column under another type, so that
 	// stored values need Type.Coerce.
 	MayHoldOtherTypes bool
-	Group             string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
-	Policy            Policy // the one in effect: the declared one, or else the default
-	Hidden            bool   // the primary key of a table declared without one
-	Drop              *Drop
+	// MayHaveTerms is true if any node may have written the column under PolicySum.
+	MayHaveTerms bool
+	Group        string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
+	Policy       Policy // the one in effect: the declared one, or else the default
+	Hidden       bool   // the primary key of a table declared without one
+	Drop         *Drop
 	// GroupMembers lists the live columns of Group, also for a dropped column.
 	GroupMembers []*Column
 

@@ -219,9 +219,9 @@ func (n *netChanges) omitAlterations(last *Change) bool {
 		if !altersObject(change) || change.Kind != KindModifyColumn {
 			continue
 		}
-		// The branch's rows can hold values of each type that the column has had.
+		// The branch's rows can hold values of each type that the column has had, and terms.
 		hasOtherType := !change.NewColumn.Type.Equals(last.NewColumn.Type) && !n.target.hasColumnType(&change)
-		if hasOtherType || position > 0 && change.Order != (ColumnOrder{}) {
+		if hasOtherType || change.NewColumn.DeclaredPolicy == PolicySum && last.NewColumn.DeclaredPolicy != PolicySum || position > 0 && change.Order != (ColumnOrder{}) {
 			return false
 		}
 		mayRename = mayRename || change.NewColumn.Name != last.NewColumn.Name

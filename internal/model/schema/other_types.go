@@ -5,7 +5,7 @@ import "meshdb/internal/model/commit"
 // A repair can lose a retype and keep the writes that follow it. No change then names the type of their values, so the repair records that the
 // column can hold values of any type. Those that do not fit are then in a conflict, as after a concurrent retype.
 
-// AllowOtherTypes returns a completed change that sets Column.MayHoldOtherTypes for good. isNeeded is false if c has
+// AllowOtherTypes returns a completed change that sets Column.MayHoldOtherTypes and Column.MayHaveTerms for good. isNeeded is false if c has
 // such a change, or lacks the column.
 func (c *Catalog) AllowOtherTypes(tableID commit.TableID, columnID commit.ColumnID) (_ Change, isNeeded bool) {
 	column := c.state.findTableColumn(tableID, columnID)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/value"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // Policies lists the policies that a column can declare.
-var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest}
+var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest, PolicySum}
 
 const policyOptionPrefix = "mesh:merge="
 
@@ -140,9 +141,13 @@ func (c *Column) checkPolicy(policy Policy) error {
 		return c.newPolicyError(policy, "values of the type "+c.Type.String()+" have no order")
 	case !policy.fitsType(c.Type):
 		return c.newPolicyError(policy, "its type "+c.Type.String()+" is no integer or DECIMAL type")
+	case policy == PolicySum && !hasTermRegister(c.ID):
+		return c.newPolicyError(policy, "its ID is one of the few without a register for differences: drop the column and add it again")
 	}
 	return nil
 }
+
+func hasTermRegister(id commit.ColumnID) bool { return id.GetTermRegister().GetOwner() == id }
 
 func (c *Column) newPolicyError(policy Policy, reason string) error {
 	return newError(ErrInvalidDefinition, "column %s cannot have the policy %s, because %s; mesh_set_policy sets another", c.Name, policy, reason)

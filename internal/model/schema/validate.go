@@ -20,7 +20,7 @@ const (
 
 const (
 	// addedColumnBit is set in the ID of every column that CREATE TABLE did not declare.
-	addedColumnBit commit.ColumnID = 1 << 31
+	addedColumnBit = commit.AddedColumnBit
 	// indexStorageBit is set in the StorageID of every secondary index, and in no table's ID.
 	indexStorageBit = 1 << 63
 )

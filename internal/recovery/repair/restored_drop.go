@@ -75,9 +75,9 @@ func (p *plan) copyOmittedWrites(restore *salvagedCommit, mergeCommit causal.Dot
 			}
 			current := &evidence.Operation{Supersedes: maps.Clone(operation.Supersedes), Writes: map[commit.Reference]commit.Write{}}
 			isOmitted := func(id commit.ColumnID) bool { return column == 0 || id == column }
-			maps.DeleteFunc(current.Supersedes, func(reference commit.Reference, _ bool) bool { return !isOmitted(reference.Column) })
+			maps.DeleteFunc(current.Supersedes, func(reference commit.Reference, _ bool) bool { return !isOmitted(reference.Column.GetOwner()) })
 			for reference, write := range operation.Writes {
-				if isOmitted(reference.Column) && !isSuperseded[version{row.Key, reference}] {
+				if isOmitted(reference.Column.GetOwner()) && !isSuperseded[version{row.Key, reference}] {
 					current.Writes[reference] = write
 				}
 			}

@@ -135,8 +135,8 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 		}
 		operation := r.translateOperation(row, salvaged.Operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
-			isOmitted := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column) == nil ||
-				hasOmittedChanges && r.isProtected(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
+			isOmitted := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column.GetOwner()) == nil ||
+				hasOmittedChanges && r.isProtected(row.Table, write.Column.GetOwner()) // an erasure, or the resolution of a conflict of the drop
 			hasOmittedWrites = hasOmittedWrites || isOmitted
 			return isOmitted
 		})

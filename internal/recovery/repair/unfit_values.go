@@ -59,6 +59,8 @@ func listUnfitColumns(operation *evidence.Operation, table *schema.Table, key []
 	for _, write := range operation.Writes {
 		if column := merge.FindColumn(table, write.Column); column != nil {
 			checkValue(column, write.Value)
+		} else if owner := merge.FindColumn(table, write.Column.GetOwner()); owner != nil && !owner.MayHaveTerms {
+			unfit = append(unfit, owner.ID) // the commit that set the policy sum is lost
 		} else if write.Column == commit.PresenceColumn {
 			// The key of a deletion has no spelling, and so need not decode.
 			if values, err := new(merge.Projection).GetHiddenValues(table, key, &merge.Row{Versions: []merge.Version{{Value: write.Value}}}); err == nil {

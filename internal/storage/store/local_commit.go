@@ -34,6 +34,7 @@ type localCommit struct {
 	// spilled, unless it is nil, replaces commit.Body.
 	spilled  *spilledBody
 	expected expectedRows
+	terms    termWriter
 	// unreplicated, unless it is nil, has the operations on node-local tables.
 	unreplicated *localCommit
 	// rowBytes is the size of the values that the written rows show in base.

@@ -80,7 +80,7 @@ func (b *operationBuilder) limitMemory() error {
 
 // finishCommit releases the builder, after the rows were added or have failed with err.
 func (b *operationBuilder) finishCommit(err error) error {
-	if err = errors.Join(err, b.finishTable()); err != nil || b.local.spilled == nil {
+	if err = errors.Join(err, b.finishTable(), b.local.terms.err); err != nil || b.local.spilled == nil {
 		return err
 	}
 	err = b.local.spillBody()
@@ -172,8 +172,12 @@ func (b *operationBuilder) getIntent(key []byte) merge.Intent {
 	if b.mayCollide == nil {
 		b.mayCollide = new(b.transaction.store.mayCollide())
 	}
+	b.local.terms.view = b.local.base
 	b.computedPositions = appendComputedPositions(b.computedPositions[:0], b.transaction.pending.writes, b.table.ID, key)
-	return merge.Intent{ComputedPositions: b.computedPositions, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide, IsScoped: b.transaction.store.options.IsScoped}
+	return merge.Intent{
+		ComputedPositions: b.computedPositions, Writer: &b.local.terms, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide,
+		IsScoped: b.transaction.store.options.IsScoped,
+	}
 }
 
 func (b *operationBuilder) getInsertIntent(key []byte, values []value.Value) merge.Intent {

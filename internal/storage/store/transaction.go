@@ -230,7 +230,7 @@ func (v *View) ExtendDropCoverage(
 	uncovered := map[causal.Dot]bool{}
 	err := v.ScanRows(table, func(_ []byte, row *merge.Record) error {
 		for _, version := range row.Versions {
-			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
+			if (column == 0 || version.Column.GetOwner() == column) && !seen.Covers(version.Dot) {
 				uncovered[version.Dot] = uncovered[version.Dot] || isSeen(version.Stamp)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/scopesync/scopetest"
 )
 
 const getLastCommit = "SELECT id FROM mesh_commits ORDER BY time DESC, id DESC LIMIT 1"
@@ -148,4 +149,24 @@ func TestCommitFailsIfDownloadRemovedItsParent(t *testing.T) {
 			assert.NoError(t, err, change)
 		}
 	}
+}
+
+func TestSumCountsEachChangeOnce(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("ALTER TABLE patients ADD COLUMN balance INT NOT NULL DEFAULT 100;\nCALL mesh_set_policy('patients', 'balance', 'sum')")
+	second := scopetest.NewLaptop(server, "second", "north")
+	laptop.Sync(server)
+	for range 3 {
+		server.Run("UPDATE patients SET balance = balance + 1")
+		laptop.Run("UPDATE patients SET balance = balance + 10")
+		second.Run("UPDATE patients SET balance = balance + 1000")
+		second.Sync(server)
+		laptop.Download(server)
+		require.NoError(t, server.Confirm(server.GetCoverage()))
+		server.CollectAll()
+	}
+	assert.Equal(t, []string{"3133"}, laptop.Run("SELECT balance FROM patients"))
+	laptop.Sync(server)
+	assert.Equal(t, []string{"3133"}, scopetest.NewLaptop(server, "third", "north").Run("SELECT balance FROM patients"))
+	assert.Empty(t, listConflicts(server))
 }

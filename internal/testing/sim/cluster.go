@@ -29,6 +29,7 @@ type PathCounts map[string]int
 // cluster is the state of one history.
 type cluster struct {
 	*checker
+	definition workload.Definition
 	// random draws from source.
 	random *rand.Rand
 	source *rand.PCG
@@ -56,11 +57,12 @@ func newEmptyCluster(t testing.TB, seed uint64) *cluster {
 	return c
 }
 
-// newCluster returns nodeCount nodes that hold workload.Schema.
-func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
+// newCluster returns nodeCount nodes that hold the schema of definition.
+func newCluster(t testing.TB, seed uint64, nodeCount int, definition workload.Definition) *cluster {
 	c := newEmptyCluster(t, seed)
+	c.definition = definition
 	first := c.addNode("n0", vfs.NewCrashableMem())
-	first.ChangeSchema(workload.Schema)
+	first.ChangeSchema(definition.Schema)
 	first.checkState()
 	for index := 1; index < nodeCount; index++ {
 		c.addNode(fmt.Sprintf("n%d", index), vfs.NewCrashableMem()).pullAll(first)

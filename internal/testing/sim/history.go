@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/testing/sim/workload"
 )
 
 const (
@@ -59,8 +60,10 @@ type Result struct {
 
 // RunHistory runs the history of seed: random work and faults, and then sync without faults until all nodes
 // converge. It fails t if a promise breaks at any step.
-func RunHistory(t testing.TB, seed uint64) Result {
-	c := newCluster(t, seed, 2+int(seed%3))
+func RunHistory(t testing.TB, seed uint64) Result { return runWorkload(t, seed, workload.Clinic) }
+
+func runWorkload(t testing.TB, seed uint64, definition workload.Definition) Result {
+	c := newCluster(t, seed, 2+int(seed%3), definition)
 	choices := c.drawActions()
 	for range stepCount {
 		n := chooseItem(c.random, c.nodes...)

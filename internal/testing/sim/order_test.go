@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/testing/sim/workload"
 )
 
 // TestDeliveryOrder makes concurrent commits, and delivers them to fresh nodes in random causal orders and
@@ -21,7 +22,7 @@ func TestDeliveryOrder(t *testing.T) {
 		"update conflict", "delete conflict", "foreign_key conflict", "unique conflict", "check conflict", "schema conflict",
 	}
 	runSeeds(t, 8, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		c := newCluster(t, seed, 3)
+		c := newCluster(t, seed, 3, workload.Clinic)
 		for range 60 {
 			makeConcurrentCommit(chooseItem(c.random, c.nodes...))
 		}

@@ -158,7 +158,7 @@ func (r *replica) changeSchema() {
 	if len(r.durable) == 0 {
 		return
 	}
-	ddl, held := workload.ChooseMigration(r.random), r.durable
+	ddl, held := r.definition.ChooseMigration(r.random), r.durable
 	dot, err := r.TryChangeSchema(ddl)
 	r.logStep("%s: %v", ddl, err)
 	require.NotErrorIs(r.t, err, kv.ErrCorrupt)

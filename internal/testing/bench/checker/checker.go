@@ -136,6 +136,7 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkMeals()
 	c.checkBadges()
 	c.checkScopes()
+	c.checkSupplies()
 	c.checkRepeatedStatements()
 	return c.report, nil
 }

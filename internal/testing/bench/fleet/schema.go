@@ -53,6 +53,9 @@ var (
 			IF CRC32(NEW.diet) % 2 = 0 THEN INSERT INTO meals (id, occupant, bed_id) VALUES (NEW.diet, OLD.occupant, NEW.id);
 			ELSE INSERT INTO meals (id, occupant, bed_label) VALUES (NEW.diet, OLD.occupant, NEW.label);
 			END IF; END`,
+		"CREATE TABLE supplies (name VARCHAR(32) PRIMARY KEY, dispensed INT NOT NULL COMMENT 'mesh:merge=sum')" + workload.BinaryTableOption,
+		"INSERT INTO supplies VALUES ('gauze', 0), ('saline', 0)",
+		"CREATE TABLE dispensings (id VARCHAR(32) PRIMARY KEY, supply VARCHAR(32) NOT NULL)" + workload.BinaryTableOption,
 		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)" + workload.BinaryTableOption,
 	}
 )
@@ -137,6 +140,7 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 	state = &record.State{
 		Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64),
 		Answers: make(map[string]string), Badges: make(map[string]string), Meals: make(map[string]record.Bed),
+		Supplies: make(map[string]string), Dispensings: make(map[string]string),
 	}
 	if state.Counters, state.Mirrors, err = readCounters(ctx, transaction, ""); err != nil {
 		return nil, "", err
@@ -166,6 +170,8 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 			return nil
 		},
 		"SELECT id, answer FROM forms":                                  collectPairs(state.Answers),
+		"SELECT name, dispensed FROM supplies":                          collectPairs(state.Supplies),
+		"SELECT id, supply FROM dispensings":                            collectPairs(state.Dispensings),
 		"SELECT id, number FROM badges":                                 collectPairs(state.Badges),
 		"SELECT note FROM samples WHERE note IS NOT NULL ORDER BY note": collectFirstColumn(&state.Notes),
 		"SELECT id FROM measurements ORDER BY id":                       collectFirstColumn(&state.Measurements),

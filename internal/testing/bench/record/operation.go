@@ -56,6 +56,9 @@ const (
 	KindMigrateForms Kind = "migrate_forms" // applies the ALTER TABLE clause Target
 )
 
+// KindDispense adds 1 to the counter of the supply Target, and inserts a row of dispensings whose key is the operation's ID.
+const KindDispense Kind = "dispense"
+
 // The requests on beds, whose keys pass from row to row, and on badges, whose duplicates are resolved.
 const (
 	KindReplaceOccupant Kind = "replace_occupant" // replaces Bed, if any, by a row whose occupant is the operation's ID
@@ -221,6 +224,9 @@ type State struct {
 	Meals map[string]Bed `json:"meals"`
 	// Badges maps each badge to its number.
 	Badges map[string]string `json:"badges"`
+	// Supplies maps each supply to its counter, and Dispensings each dispensing to its supply.
+	Supplies    map[string]string `json:"supplies"`
+	Dispensings map[string]string `json:"dispensings"`
 }
 
 // Status holds a node's totals since its start.

@@ -37,6 +37,9 @@ func (s *State) findConflicts() {
 // isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
 // that a restored or moved row takes along in the dropped column, if the drop had seen it and nothing competes with it.
 func (r Row) isEdit(column *schema.Column, version Version) bool {
+	if version.Column.IsTermRegister() {
+		return r.isTermUnseenByDrop(column, version)
+	}
 	kind := version.Writer.Kind
 	isRepeated := version.Origin.IsZero() && (kind == commit.KindRevert || kind == commit.KindResolution) ||
 		!version.Origin.IsZero() && column.Drop.Seen.Covers(version.Origin)
@@ -86,7 +89,7 @@ func (r Row) isUndecided(drop *schema.Drop, column *schema.Column) bool {
 			}
 		}
 	}
-	return isHidden && r.hasUnacceptedValue(drop, column)
+	return isHidden && r.hasUnacceptedValue(drop, column) || !r.IsShown() && r.hasUnacceptedValue(drop, &schema.Column{ID: column.ID.GetTermRegister()})
 }
 
 func (r Row) hasUnacceptedValue(drop *schema.Drop, column *schema.Column) bool {
@@ -94,7 +97,7 @@ func (r Row) hasUnacceptedValue(drop *schema.Drop, column *schema.Column) bool {
 }
 
 func (r Row) hasColumnDropConflict(column *schema.Column) bool {
-	return slices.ContainsFunc(r[column.ID], func(version Version) bool { return r.isInDropConflict(column, version) })
+	return slices.ContainsFunc(slices.Concat(r[column.ID], r[column.ID.GetTermRegister()]), func(version Version) bool { return r.isInDropConflict(column, version) })
 }
 
 func (r Row) hasTableDropConflict(table *schema.Table) bool {
@@ -141,7 +144,9 @@ func (r Row) hasDeleteConflict(table *schema.Table) bool {
 		return IsDeletion(version.Write) != slices.ContainsFunc(presence, func(other Version) bool { return IsEffectiveDeletion(other.Write) }) ||
 			IsEffectiveDeletion(version.Write) && !IsRowless(version.Write) && haveCommonTag(r.listSeenTags(version, tagSubject), r.listSeparatedTags()) ||
 			hasFlag(version.Write, flagDeletesCopy) != hasFlag(presence[0].Write, flagDeletesCopy)
-	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })
+	}) || len(r[commit.KeyColumn])+len(r[strayColumn]) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+		return len(r[column.ID]) > 0 || slices.ContainsFunc(r[column.ID.GetTermRegister()], func(term Version) bool { return term.Priority != commit.Pending })
+	})
 }
 
 func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []value.Value) {
@@ -153,17 +158,18 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 				return !haveSameValue(column, decodeKey(table, key)[position], values[position])
 			})
 		if competes, _ := row.findImpliedFill(table, column); competes || hasOtherKey || row.hasLateEditIn(table, position) ||
+			row.addTerms(column, row.FindShown(table, column)).isInDoubt ||
 			slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
 		shown := row.FindShown(table, column)
 		_, fits := column.Type.Coerce(values[position])
 		isUnfitKey := slices.Contains(table.Primary.Positions, position) && !column.Type.IsString() && !fits
-		if isUnfitKey || shown == nil && column.HasFillConflict || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
-			return isUnfit(column, version) && (column.Policy == schema.PolicyMax || shown != nil && shown.ID == version.ID)
+		if isUnfitKey || shown == nil && (column.HasFillConflict || row.hasUnfitTotal(column, nil)) || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
+			return row.hasUnfitTotal(column, &version) && (column.Policy == schema.PolicyMax || shown != nil && shown.ID == version.ID)
 		}) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
-		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
+		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) || row.addTerms(column, shown).bound != nil {
 			s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(column.ID)}] = true
 		}
 	}

@@ -46,10 +46,14 @@ func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation)
 }
 
 // NormalizeOperations returns what operations, which ran on s, say of their own rows: without marks, flags, ranges, acceptances and guards.
+// Of a term it keeps the difference.
 func (s *State) NormalizeOperations(operations []commit.Operation) (normalized []commit.Operation) {
 	for _, operation := range operations {
 		written, record := commit.Operation{Table: operation.Table, Key: operation.Key}, s.records[RowID{Table: operation.Table, Key: string(operation.Key)}]
 		for _, superseded := range operation.Supersedes {
+			if superseded.Column.IsTermRegister() && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Column == superseded.Column }) {
+				continue
+			}
 			register := record[superseded.Column]
 			if stored := register[findVersion(register, superseded.ID)]; !IsAcceptance(stored.Write) && !IsEffectiveDeletion(stored.Write) {
 				written.Supersedes = append(written.Supersedes, superseded)
@@ -62,6 +66,9 @@ func (s *State) NormalizeOperations(operations []commit.Operation) (normalized [
 				}
 				state, spelling := decodePresence(write.Value)
 				write.Value = encodePresence(state&flagDeleted, spelling)
+			}
+			if write.Column.IsTermRegister() {
+				write.Value, _ = value.MustParseType("decimal(40,10)").Coerce(decodeTerm(write.Value).difference.Encode())
 			}
 			write.Marks = commit.Marks{}
 			written.Writes = append(written.Writes, write)
@@ -106,6 +113,7 @@ func (b *operationBuilder) addInsert(record Row, values []value.Value) {
 	for position, column := range b.table.Columns {
 		if column.IsStored {
 			b.write(column.ID, values[position])
+			b.markBase(column)
 		}
 	}
 }
@@ -148,7 +156,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 		}
 	}
 	for position, column := range b.table.Columns {
-		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) {
+		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) && !b.addDifference(column, after[position]) {
 			b.supersede(column.ID, func(version Version) bool {
 				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
@@ -164,6 +172,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			case shown != nil || !column.HasFillConflict:
 				b.write(column.ID, after[position])
 			}
+			b.markBase(column)
 			b.keepInsertedValues(column.ID, func(version Version) bool {
 				shown, _ := column.Type.Coerce(version.Value)
 				isGreater := column.Policy == schema.PolicyMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
@@ -201,10 +210,15 @@ func (b *operationBuilder) addDelete(values []value.Value, isDuplicate bool) {
 		return
 	}
 	for _, column := range b.table.Columns {
-		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) && !isUnfit(column, version) })
+		b.supersede(column.ID, func(version Version) bool {
+			return b.isShown(column, version) && !b.row.hasUnfitTotal(column, &version)
+		})
+		b.supersede(column.ID.GetTermRegister(), func(Version) bool { return true })
 	}
 	for _, column := range b.table.DroppedColumns {
-		b.supersede(column.ID, func(version Version) bool { return !b.row.isInDropConflict(column, version) })
+		for _, register := range []commit.ColumnID{column.ID, column.ID.GetTermRegister()} {
+			b.supersede(register, func(version Version) bool { return !b.row.isInDropConflict(column, version) })
+		}
 	}
 }
 

@@ -251,7 +251,7 @@ func (r Row) hasCollision(table *schema.Table) bool {
 // hasLateEditIn reports whether a column has a version whose author saw a separated insert, and which that separation had not seen.
 func (r Row) hasLateEditIn(table *schema.Table, position int) bool {
 	isInColumn := func(version Version) bool {
-		return version.Column == table.Columns[position].ID || version.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
+		return version.Column.GetOwner() == table.Columns[position].ID || version.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
 	}
 	for _, version := range slices.Concat(r[table.Columns[position].ID], r[commit.KeyColumn]) {
 		origin := hashMark(causal.AppendDot(nil, cmp.Or(version.Origin, version.ID.Dot)), "")

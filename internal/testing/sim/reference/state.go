@@ -244,11 +244,11 @@ func (r Row) findSplitWrite(table *schema.Table, column *schema.Column) *Version
 
 // GetValue returns what a column shows. A value that does not fit the column's type shows as NULL, or as a rounded JSON document.
 func (r Row) GetValue(table *schema.Table, column *schema.Column) value.Value {
-	shown := r.FindShown(table, column)
-	if shown == nil {
-		return column.Fill
+	cell := r.addTerms(column, r.FindShown(table, column))
+	if cell.bound != nil {
+		return cell.bound
 	}
-	return column.Type.CoerceForDisplay(shown.Value)
+	return column.Type.CoerceForDisplay(cell.total)
 }
 
 func convertIfFitting(column *schema.Column, written value.Value) value.Value {
@@ -265,7 +265,7 @@ func (r Row) isLosing(table *schema.Table, column *schema.Column, version Versio
 }
 
 func competes(column *schema.Column, left, right Version) bool {
-	return column.HasUpdateConflicts() && (!haveSameValue(column, left.Value, right.Value) ||
+	return column.HasUpdateConflicts() && (!haveSameValue(column, left.Value, right.Value) || getSeenAmount(left).Subtract(getSeenAmount(right)).GetSign() != 0 ||
 		(left.IsComputed || right.IsComputed) && cmp.Or(left.Origin, left.ID.Dot) != cmp.Or(right.Origin, right.ID.Dot))
 }
 

@@ -4,10 +4,19 @@ package workload
 
 import "math/rand/v2"
 
-// Schema has every shape of key and constraint: a self-reference, composite and collated primary keys, a
+// Definition is the first schema of a history, and its migrations.
+type Definition struct {
+	Schema     string
+	migrations []string
+}
+
+// Clinic is the default definition.
+var Clinic = Definition{clinicSchema, migrations}
+
+// clinicSchema has every shape of key and constraint: a self-reference, composite and collated primary keys, a
 // composite foreign key, foreign keys from and to a prefix of a primary key and to unique and non-unique
 // columns, a prefix index, a generated column, a column group and a column that merges by maximum.
-const Schema = `
+const clinicSchema = `
 CREATE TABLE patients (
 	id INT PRIMARY KEY,
 	name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci,
@@ -89,5 +98,7 @@ var migrations = []string{
 	"DROP TABLE results",
 }
 
-// ChooseMigration returns DDL that may or may not apply to a catalog that started as Schema.
-func ChooseMigration(random *rand.Rand) string { return migrations[random.IntN(len(migrations))] }
+// ChooseMigration returns DDL that may or may not apply to a catalog that started as d.Schema.
+func (d Definition) ChooseMigration(random *rand.Rand) string {
+	return d.migrations[random.IntN(len(d.migrations))]
+}

@@ -136,6 +136,12 @@ function describeUpdate(conflict) {
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
   if (conflict.detail.cause === 'concurrent_inserts') return describeConcurrentInserts(conflict, sides);
+  if (conflict.detail.cause) {
+    return {
+      explanation: `The total of ${conflict.column_name} is uncertain: ${conflict.detail.reason}. Each value is the total that its author saw.`,
+      sides, resolutions: [{ action: 'keep', label: 'Keep what is shown', effect: `${conflict.column_name} will stay as it is.` }],
+    };
+  }
   const [{ priority, rewritten_by: rewriter }] = versions;
   if (priority === 'derived' && conflict.commits?.some(({ id, kind }) => id === rewriter && kind === 'resolution')) {
     return {
@@ -404,6 +410,13 @@ function describeUnique(conflict) {
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeCheck(conflict) {
   const { columns = [], constraint, expression, reason } = conflict.detail;
+  if (conflict.detail.cause === 'total_out_of_range') {
+    return {
+      explanation: `In ${columns[0]} of this row, ${reason}. Correct the value, or keep the one that is shown.`,
+      sides: listWrites(conflict),
+      resolutions: [{ action: 'keep', label: 'Keep what is shown', effect: `The value that is shown will be the total of ${columns[0]}.` }, describeRowDeletion(conflict)],
+    };
+  }
   const problem = reason
     ? `In this row, ${constraint} is calculated as ${expression}, and ${reason}`
     : `This row breaks the rule ${expression ?? `that ${columns.join(', ')} needs a value`}`;

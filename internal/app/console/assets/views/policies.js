@@ -9,6 +9,7 @@ const policyEffects = {
   conflict: 'Different values are a conflict',
   latest: 'The latest edit is shown',
   max: 'The greatest value is shown',
+  sum: 'The differences add up',
 };
 
 /** @param {Table} table @param {string} column @param {string} policy */

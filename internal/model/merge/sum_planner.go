@@ -1,0 +1,169 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
+)
+
+// This file holds what reverts and merges do to the terms of a cell. visitCells omits terms, and their priority does not affect a total.
+// A pending term opens no delete conflict: it only undoes another that the deletion had not seen.
+
+// hasOtherTerms reports whether the selected row had other updates in effect, before the step, than those of expected.
+func (p *Planner) hasOtherTerms(expected *Row) bool {
+	return slices.ContainsFunc(listTermColumns(p.table), func(column *schema.Column) bool {
+		actualSum, expectedSum := decodeTerms(p.before.GetTerms(column)).computeSum(), decodeTerms(expected.GetTerms(column)).computeSum()
+		return column.Drop == nil && (actualSum.updateCount != expectedSum.updateCount || actualSum.amount.Subtract(expectedSum.amount).GetSign() != 0)
+	})
+}
+
+// removeTerms follows a deletion of the selected row by an author who saw expected. The terms that the plan has written become last values.
+func (p *Planner) removeTerms(column *schema.Column, expected termList) {
+	for _, t := range p.readTerms(column) {
+		if t.version.isDrafted() {
+			p.AddLastValue(*t.version)
+		}
+	}
+	p.supersede(func(version *Version) bool {
+		return version.Column == column.ID.GetTermRegister() && (p.before.IsShown() || version.isDrafted() || expected.includesVersion(version))
+	})
+}
+
+// revertTerms follows the rest of the revert of target in the selected row.
+func (p *Planner) revertTerms(target *rowEffect) {
+	for _, column := range listTermColumns(p.table) {
+		written, superseded := decodeTerms(target.Written.GetTerms(column)), target.Superseded.GetTerms(column)
+		changed, returnsTerms := slices.Clone(written), target.isReturned && (p.row.IsShown() || target.Superseded.findLiveVersion() != nil)
+		if target.Kind == commit.KindRevert && target.Written.IsDeleted() && (returnsTerms || p.row.IsShown()) {
+			last := filterGeneration(p.getTimeline().readLastValues(target.Dot), p.generation)
+			changed = decodeTerms(slices.Concat(target.Written.GetTerms(column), last.GetTerms(column)))
+		}
+		changed = slices.DeleteFunc(changed, func(t *term) bool { return t.updateCount == 0 || !target.wroteFirst(t.version) })
+		if returnsTerms {
+			p.returnTerms(column, slices.Concat(superseded, p.listTermsToReturn(column, target)))
+		} else if target.Written.findLiveVersion() == nil {
+			withdrawn := slices.DeleteFunc(slices.Clone(written), func(t *term) bool {
+				return t.kind != termAcceptance && (target.wroteFirst(t.version) || p.row.IsShown() && target.Kind != commit.KindResolution)
+			})
+			p.supersede(func(version *Version) bool {
+				return version.Column == column.ID.GetTermRegister() && version.Dot == target.Dot && withdrawn.includesVersion(version)
+			})
+		}
+		for _, t := range slices.Backward(changed) { // a merge can hold an update and, later in the list, its revert
+			priority := commit.Derived
+			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && p.row.findVersion(t.version.GetReference()) >= 0 &&
+				t.version.Priority != commit.Pending && (prior == nil || prior.version.Priority == commit.Pending) {
+				priority = commit.Pending
+			}
+			p.invertChange(column, t, priority)
+		}
+		if target.isDeleted {
+			p.removeTerms(column, written)
+		}
+		held := p.readTerms(column)
+		p.copyTerms(column, slices.DeleteFunc(decodeTerms(superseded), func(t *term) bool {
+			return changed.includesTerm(t) || changed.mayHaveFolded(t) || held.mayHaveFolded(t)
+		}))
+		p.recordResults(column, func(version *Version) bool { return version.Origin.IsZero() })
+	}
+}
+
+// listTermsToReturn returns all that the deletions of the selected row have removed, except the last values of target if that is a merge.
+func (p *Planner) listTermsToReturn(column *schema.Column, target *rowEffect) []Version {
+	if !p.stored.IsDeleted() {
+		return nil
+	}
+	tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
+	return slices.DeleteFunc(tombstone.Last.GetTerms(column), func(version Version) bool { return version.Dot == target.Dot && target.Kind == commit.KindMerge })
+}
+
+// invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
+func (p *Planner) invertChange(column *schema.Column, changed *term, priority commit.Priority) {
+	inverse := *changed
+	if changed.kind == termUpdate {
+		inverse = term{kind: termRevert, id: changed.id, chain: changed.chain, start: changed.end - changed.updateCount, end: changed.end, amount: changed.difference}
+		if inverse.start < changed.start {
+			inverse.previous = changed.previous
+		}
+	}
+	inverse.termChange = termChange{changed.updateCount, changed.difference.Negate(), changed.result.Subtract(changed.difference)}
+	if held := p.readTerms(column).findState(&inverse); held != nil && held.revision >= inverse.revision {
+		if held.revision%2 != inverse.revision%2 {
+			return // another revert has done so
+		}
+		if inverse.revision = held.revision; held.version.isDrafted() && held.version.Origin.IsZero() && held.updateCount > 0 {
+			inverse.updateCount = 0 // the two steps cancel out
+		}
+	}
+	inverse.revision++
+	version := Version{Column: column.ID.GetTermRegister(), Value: inverse.encode()}
+	if p.before.HasTags() {
+		version = version.WithTags(p.before.ListTagsOf(changed.version))
+	}
+	p.supersedeTerms(column, termList{&inverse})
+	p.rewrite(version, priority)
+}
+
+// recordResults gives the cell's total to the drafted terms for which isChanged is true.
+func (p *Planner) recordResults(column *schema.Column, isChanged func(*Version) bool) {
+	total, isNumber := p.row.GetTotal(column, new(p.row.findBase(p.table, column))).ToAmount()
+	for _, t := range decodeTerms(p.row.GetTerms(column)) {
+		if isNumber && p.row.IsShown() && t.version.isDrafted() && isChanged(t.version) {
+			t.result = total
+			t.version.Value = t.encode()
+		}
+	}
+}
+
+// mergeTerms adds to the selected row the unmerged terms of a branch: those that change has written, and those in last, which its deletion removed.
+func (p *Planner) mergeTerms(change *branchRow, last *Row) {
+	for _, column := range listTermColumns(p.table) {
+		added, superseded := decodeTerms(slices.Concat(change.written.GetTerms(column), last.GetTerms(column))), decodeTerms(change.superseded.GetTerms(column))
+		if len(added)+len(superseded) == 0 {
+			continue
+		}
+		onBranch := change.After.SelectRow(p.generation).GetTerms(column)
+		if len(last.Versions) > 0 {
+			removed, _ := change.Timeline.readRemoval(p.generation, func(*Supersession) bool { return true })
+			onBranch = slices.Concat(onBranch, removed.GetTerms(column))
+		}
+		kept, known := decodeTerms(onBranch), decodeTerms(slices.Concat(p.row.GetTerms(column), change.Before.SelectRow(p.generation).GetTerms(column)))
+		for _, t := range added {
+			t.setChangeSince(known, kept)
+			t.version.Value = t.encode()
+		}
+		p.supersedeTerms(column, slices.DeleteFunc(superseded, func(t *term) bool {
+			return !kept.mayHaveFolded(t) && (t.kind != termAcceptance || len(change.deletions) > 0)
+		}))
+		p.copyTerms(column, added)
+		p.recordResults(column, func(*Version) bool { return true })
+	}
+}
+
+// setChangeSince sets the termChange of t, one of the terms in kept, to what it adds to known. That includes the terms before it which kept has folded.
+func (t *term) setChangeSince(known, kept termList) {
+	held := known.findState(t)
+	position, sum := t.start, t.prefix
+	switch {
+	case t.kind == termAcceptance:
+		return
+	case t.kind == termRevert:
+		if t.updateCount = t.end - t.start; t.revision%2 == cmp.Or(held, new(term)).revision%2 {
+			t.updateCount = 0
+		}
+		return
+	case held != nil:
+		position, sum = min(held.end, t.end), held.prefix.Add(held.amount)
+	case kept.selectChain(t).findPrevious(t) == nil:
+		position, sum = 0, value.Amount{}
+		for _, earlier := range known.selectChain(t) {
+			if earlier.end <= t.start && earlier.end > position {
+				position, sum = earlier.end, earlier.prefix.Add(earlier.amount)
+			}
+		}
+	}
+	t.updateCount, t.difference = t.end-position, t.prefix.Add(t.amount).Subtract(sum)
+}
