@@ -16,6 +16,14 @@ import (
 	"meshdb/internal/storage/store"
 )
 
+// hasDivisibleValue reports whether a version has several lines, or can be a JSON object. Edits of other values always overlap.
+func (d *detail) hasDivisibleValue() bool {
+	return slices.ContainsFunc(d.Versions, func(version versionDetail) bool {
+		text, _ := version.Value.(string)
+		return strings.HasPrefix(text, "{") || strings.Contains(text, "\n")
+	})
+}
+
 // combineVersions applies ActionCombine to a conflict of kind update.
 func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 	records, err := r.rows.GetHistory(row.table.ID, row.record.BirthKey, row.record)

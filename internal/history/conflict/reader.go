@@ -49,7 +49,7 @@ func (c *openConflict) describeHeading() Conflict {
 	return described
 }
 
-// listActions returns the actions that fit the conflict's kind. ActionSeparate, and those of a foreign_key conflict, need its detail.
+// listActions returns the actions that fit the conflict's kind. ActionSeparate, ActionCombine, and those of a foreign_key conflict, need its detail.
 func (c *openConflict) listActions() []Action {
 	switch {
 	case c.change != nil:
@@ -64,7 +64,7 @@ func (c *openConflict) listActions() []Action {
 		return []Action{ActionKeep, ActionSeparate, ActionDelete}
 	case c.Kind == merge.ConflictDelete && c.detail != nil && c.detail.isSeparable:
 		return []Action{ActionKeep, ActionRestore, ActionSeparate, ActionDelete}
-	case c.Kind == merge.ConflictUpdate && merge.CanCombine(c.getColumn()):
+	case c.Kind == merge.ConflictUpdate && merge.CanCombine(c.getColumn()) && c.detail != nil && c.detail.hasDivisibleValue():
 		return []Action{ActionKeep, ActionChoose, ActionCombine, ActionDelete}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}

@@ -183,7 +183,7 @@ func (r *resolution) checkAction(open *openConflict) error {
 	case ActionKeep:
 		reason = "would leave the constraint broken"
 	case ActionCombine:
-		reason = "needs edits of one JSON or text value that is in no key or group"
+		reason = "needs edits of one JSON object, or of a text with several lines, that is in no key or group"
 	}
 	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",
 		open.getID(), open.Kind, r.request.Action, reason, strings.Trim(strings.ReplaceAll(fmt.Sprint(actions), " ", " or "), "[]"))

@@ -37,7 +37,7 @@ func findVersion(t *testing.T, open conflict.Conflict, expected any) string {
 func TestEveryActionOnEveryKind(t *testing.T) {
 	t.Parallel()
 	allowed := map[string][]conflict.Action{
-		"update": {"keep", "choose", "combine", "delete"}, "delete": {"keep", "restore", "delete"}, "foreign_key": {"restore", "delete"},
+		"update": {"keep", "choose", "delete"}, "delete": {"keep", "restore", "delete"}, "foreign_key": {"restore", "delete"},
 		"unique": {"delete"}, "check": {"delete"}, "schema": {"keep", "restore", "delete"},
 	}
 	for kind, actions := range allowed {

@@ -152,9 +152,7 @@ function describeUpdate(conflict) {
   const explanation = versions.some(({ computed }) => computed)
     ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits. If none is right, correct it in your application first.`
     : `Separate edits gave ${conflict.column_name} different values. Choose the right one.`;
-  // Edits of a value that has one line, and is no object, always overlap.
-  const isCombinable = conflict.actions.includes('combine') && versions.some(({ value }) => /^\{|\n/.test(String(value)));
-  return { explanation, sides, resolutions: isCombinable ? [combination] : [] };
+  return { explanation, sides, resolutions: conflict.actions.includes('combine') ? [combination] : [] };
 }
 
 /**
