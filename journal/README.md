@@ -126,6 +126,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Library hooks, one lexer and the golden corpus](library-hooks.md)
 - [The SQL of existing applications](application-sql.md)
 - [Real applications on two nodes](real-applications.md)
+- [Merge policies, `combine` and `sum`](merge-policies.md)
 
 ## Bugs
 

@@ -90,7 +90,12 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, priority co
 		}
 	}
 	inverse.termChange = termChange{changed.updateCount, changed.difference.Negate(), changed.result.Subtract(changed.difference)}
-	if held := p.readTerms(column).findState(&inverse); held != nil && held.revision >= inverse.revision {
+	states := slices.Clone(p.row.GetTerms(column))
+	if p.row.IsDeleted() && p.stored.IsDeleted() {
+		tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
+		states = append(states, tombstone.Last.GetTerms(column)...)
+	}
+	if held := decodeTerms(states).findState(&inverse); held != nil && held.revision >= inverse.revision {
 		if held.revision%2 != inverse.revision%2 {
 			return // another revert has done so
 		}

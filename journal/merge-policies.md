@@ -1,0 +1,52 @@
+# Merge policies, `combine` and `sum`
+
+Unmodified applications opened conflicts in counters, caches and JSON values. They cannot carry column comments, and their migrations would drop them.
+
+## The attribute
+
+A policy is a field of the column's definition. A `MODIFY` inherits it in the SQL layer, not in replay, so changes of formats 1 to 3 replay as before and need no migration.
+The first version refused a type that the policy did not fit. That would stop an application's migration, so it now removes the policy with a warning.
+
+## `combine`
+
+| Diff library | 5,000 lines, 500 separate changes on each side |
+|---|---|
+| go-udiff 0.4.1 | A false overlap: its search stops at 100 edits |
+| sergi/go-diff 1.4.0 | Merges |
+
+A pending version of a revert or merge superseded nothing, so its base comes from the commit's settings. After a refresh the branch's base includes the competing edit, which a
+combination would silently remove, so that case is refused.
+
+## `sum`: what differs from the first design
+
+| First design | Problem | Now |
+|---|---|---|
+| A replacing write stores its value minus the terms seen | Writing 5 after +10 stores -5 in an unsigned column; NULL has no such form | It stores the value, and the sum seen as a mark |
+| The copy with the highest original clock counts | Copies keep no clock | Updates are numbered in their chain, and reverts have a revision |
+| A term's ID is its first dot | The dot is unknown when the operation is built | A random ID |
+| Equal inserts always conflict | Two zeros lose nothing | Zero is exempt |
+| Only an update closes an overflow | Assigning the shown bound changes no row | `keep` does too |
+| Only a revert closes overlapping reverts | It can be pruned | `keep` does too |
+
+`TestSumHistories`, which computes totals from the requests alone, found these mistakes:
+
+- An ID from the epoch and the clock repeated, because a process has no epoch before its first commit.
+- Reverting a merge that held an update and its revert must undo the revert first.
+- A revision must never decrease. Withdrawing a term, or omitting a deletion's last values, let an older concurrent state win.
+- A revert in a deleted row started at revision 1, below the one in the tombstone.
+
+`BenchmarkCounter`, three runs of 20,000 commits on a busy machine:
+
+| Policy | Microseconds | Allocations |
+|---|---|---|
+| `conflict` | 324, 354, 357 | 196 |
+| `sum` | 336, 343, 350 | 219 |
+
+## Open
+
+- Seeds 485, 620 and 684 of `TestSumHistories` show another total than the ledger, without a conflict. Each undoes a revert that involves a merge or a refresh. The likely cause, not confirmed:
+  reverts of two overlapping merges share a term, so undoing either puts that update back, while the ledger keeps them apart.
+- A revert in a deleted row whose tombstone is collected cannot read the removed revisions.
+- A late difference whose author saw both inserts stays with the old row after `separate`, without a conflict.
+- The history of `keep`, or of the revert of a replacing write, shows the value without the terms.
+- An update reads all terms of its cell. That is not measured for many writers.
