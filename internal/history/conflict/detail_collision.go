@@ -21,8 +21,10 @@ const causeConcurrentInserts = "concurrent_inserts"
 // describeUpdate describes the update conflict of column.
 func (b *detailBuilder) describeUpdate(column *schema.Column) error {
 	competing := b.row.ListCompetingVersions(b.table, column)
-	b.Group, b.Cause = column.Group, b.row.GetDoubtCause(b.table, column)
-	b.Reason = doubtReasons[b.Cause]
+	b.Group = column.Group
+	if cause := b.row.GetDoubtCause(b.table, column); cause != "" {
+		b.Cause, b.Reason = cause, doubtReasons[cause]
+	}
 	b.addVersions(column, competing)
 	b.addGroupValues(column)
 	for index := range competing {
