@@ -42,10 +42,22 @@ combination would silently remove, so that case is refused.
 | `conflict` | 324, 354, 357 | 196 |
 | `sum` | 336, 343, 350 | 219 |
 
+## Undoing one of two reverts
+
+Three seeds of `TestSumHistories` put an update back although another revert of it was in effect. The ledger was right in each.
+
+| Seeds | Cause | Rule now |
+|---|---|---|
+| 485, 684 | The revert of a merge wrote one term for each epoch, which could be the term of a single update's revert. So the total depended on whether the branch's process had restarted between two updates. | A revert term's identity includes a hash of all updates that its target added to the cell. Equal ranges still subtract once. |
+| 620 | A refresh into a deleted row did not see the revert that the deletion had removed, and recorded the branch's equal revert as its own change. | Merges read the tombstone's terms, as reverts do. |
+
+The first guess, two overlapping merges, was wrong: one merge suffices. A ledger with one state for each update was rejected without a run, because one term
+cancels all updates of an epoch together.
+
 ## Open
 
-- Seeds 485, 620 and 684 of `TestSumHistories` show another total than the ledger, without a conflict. Each undoes a revert that involves a merge or a refresh. The likely cause, not confirmed:
-  reverts of two overlapping merges share a term, so undoing either puts that update back, while the ledger keeps them apart.
+- Seeds 95 and 326 of `TestPolicyHistories` list a conflict after its resolution: a bulk `delete` of `foreign_key` conflicts, and a `separate` of one of four inserts,
+  after which the other three still conflict. The second may be an error of the test's expectation.
 - A revert in a deleted row whose tombstone is collected cannot read the removed revisions.
 - A late difference whose author saw both inserts stays with the old row after `separate`, without a conflict.
 - The history of `keep`, or of the revert of a replacing write, shows the value without the terms.

@@ -2,7 +2,10 @@ package merge
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -52,13 +55,14 @@ func (p *Planner) revertTerms(target *rowEffect) {
 				return version.Column == column.ID.GetTermRegister() && version.Dot == target.Dot && withdrawn.includesVersion(version)
 			})
 		}
+		group := changed.computeGroup()
 		for _, t := range slices.Backward(changed) { // a merge can hold an update and, later in the list, its revert
 			priority := commit.Derived
 			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && p.row.findVersion(t.version.GetReference()) >= 0 &&
 				t.version.Priority != commit.Pending && (prior == nil || prior.version.Priority == commit.Pending) {
 				priority = commit.Pending
 			}
-			p.invertChange(column, t, priority)
+			p.invertChange(column, t, group, priority)
 		}
 		if target.isDeleted {
 			p.removeTerms(column, written)
@@ -80,22 +84,41 @@ func (p *Planner) listTermsToReturn(column *schema.Column, target *rowEffect) []
 	return slices.DeleteFunc(tombstone.Last.GetTerms(column), func(version Version) bool { return version.Dot == target.Dot && target.Kind == commit.KindMerge })
 }
 
-// invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
-func (p *Planner) invertChange(column *schema.Column, changed *term, priority commit.Priority) {
-	inverse := *changed
-	if changed.kind == termUpdate {
-		inverse = term{kind: termRevert, id: changed.id, chain: changed.chain, start: changed.end - changed.updateCount, end: changed.end, amount: changed.difference}
-		if inverse.start < changed.start {
-			inverse.previous = changed.previous
-		}
-	}
-	inverse.termChange = termChange{changed.updateCount, changed.difference.Negate(), changed.result.Subtract(changed.difference)}
+// listKnownTerms returns the terms of the selected row, and those that its deletions have removed.
+func (p *Planner) listKnownTerms(column *schema.Column) []Version {
 	states := slices.Clone(p.row.GetTerms(column))
 	if p.row.IsDeleted() && p.stored.IsDeleted() {
 		tombstone := p.getTimeline().GetRowTombstone(p.table, p.generation)
 		states = append(states, tombstone.Last.GetTerms(column)...)
 	}
-	if held := decodeTerms(states).findState(&inverse); held != nil && held.revision >= inverse.revision {
+	return states
+}
+
+// computeGroup returns a hash of the updates that one commit added with the terms l, or zero if one term has them all. Two reverts thus share
+// their terms only if their targets added the same updates, however epochs divide those.
+func (l termList) computeGroup() uint64 {
+	updates := slices.DeleteFunc(slices.Clone(l), func(t *term) bool { return t.kind != termUpdate })
+	if len(updates) <= 1 {
+		return 0
+	}
+	var encoded []byte
+	for _, t := range updates {
+		encoded = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(encoded, t.id), t.end), t.updateCount)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+// invertChange cancels the updates that the commit of changed has added or put back, or puts back those that it has cancelled.
+func (p *Planner) invertChange(column *schema.Column, changed *term, group uint64, priority commit.Priority) {
+	inverse := *changed
+	if changed.kind == termUpdate {
+		inverse = term{kind: termRevert, id: changed.id, chain: changed.chain, start: changed.end - changed.updateCount, end: changed.end, amount: changed.difference}
+		if inverse.group = group; inverse.start < changed.start {
+			inverse.previous = changed.previous
+		}
+	}
+	inverse.termChange = termChange{changed.updateCount, changed.difference.Negate(), changed.result.Subtract(changed.difference)}
+	if held := decodeTerms(p.listKnownTerms(column)).findState(&inverse); held != nil && held.revision >= inverse.revision {
 		if held.revision%2 != inverse.revision%2 {
 			return // another revert has done so
 		}
@@ -135,7 +158,7 @@ func (p *Planner) mergeTerms(change *branchRow, last *Row) {
 			removed, _ := change.Timeline.readRemoval(p.generation, func(*Supersession) bool { return true })
 			onBranch = slices.Concat(onBranch, removed.GetTerms(column))
 		}
-		kept, known := decodeTerms(onBranch), decodeTerms(slices.Concat(p.row.GetTerms(column), change.Before.SelectRow(p.generation).GetTerms(column)))
+		kept, known := decodeTerms(onBranch), decodeTerms(slices.Concat(p.listKnownTerms(column), change.Before.SelectRow(p.generation).GetTerms(column)))
 		for _, t := range added {
 			t.setChangeSince(known, kept)
 			t.version.Value = t.encode()

@@ -40,6 +40,8 @@ type term struct {
 	previous uint64
 	prefix   value.Amount
 	revision uint64
+	// group is the result of computeGroup for the commit whose updates a termRevert cancels.
+	group uint64
 	termChange
 }
 
@@ -54,9 +56,9 @@ type termChange struct {
 
 // encode returns a TagBytes value, whose numbers are varints and whose amounts are values:
 //
-//	kind (1 byte), id (8 bytes), start, [chain (8 bytes), previous (8 bytes), prefix], end - start, amount, revision, update count, difference, result
+//	kind (1 byte), id (8 bytes), start, [chain (8 bytes), previous (8 bytes), prefix], end - start, amount, revision, update count, difference, result, group
 //
-// The bracketed fields are absent from a termUpdate whose start is zero.
+// The bracketed fields are absent from a termUpdate whose start is zero. Only a termRevert has a group.
 func (t *term) encode() value.Value {
 	buffer := binary.AppendUvarint(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), byte(t.kind)), t.id), t.start)
 	if t.start > 0 || t.kind != termUpdate {
@@ -64,7 +66,11 @@ func (t *term) encode() value.Value {
 	}
 	buffer = append(binary.AppendUvarint(buffer, t.end-t.start), t.amount.Encode()...)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, t.revision), t.updateCount)
-	return value.FromBytes(append(append(buffer, t.difference.Encode()...), t.result.Encode()...))
+	buffer = append(append(buffer, t.difference.Encode()...), t.result.Encode()...)
+	if t.kind == termRevert {
+		buffer = binary.AppendUvarint(buffer, t.group)
+	}
+	return value.FromBytes(buffer)
 }
 
 // decode returns false for a malformed term, which counts for nothing.
@@ -79,6 +85,9 @@ func (t *term) decode(version *Version) bool {
 	}
 	t.end, t.amount, t.revision = t.start+reader.ReadUvarint(), readAmount(&reader), reader.ReadUvarint()
 	t.termChange = termChange{reader.ReadUvarint(), readAmount(&reader), readAmount(&reader)}
+	if t.kind == termRevert {
+		t.group = reader.ReadUvarint()
+	}
 	return reader.Err() == nil && t.kind <= termAcceptance
 }
 
@@ -99,7 +108,7 @@ func compareTermIdentities(left, right *term) int {
 	} else if order := cmp.Or(cmp.Compare(left.start, right.start), cmp.Compare(left.id, right.id)); order != 0 || left.kind != termRevert {
 		return order
 	}
-	return cmp.Compare(right.end, left.end)
+	return cmp.Or(cmp.Compare(right.end, left.end), cmp.Compare(left.group, right.group))
 }
 
 func compareTermStates(left, right *term) int {

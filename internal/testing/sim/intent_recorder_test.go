@@ -36,10 +36,7 @@ func recordHistory(t testing.TB, seed uint64, run func(h *intentHistory)) histor
 	recorder := &failureRecorder{TB: t}
 	h := newIntentHistory(recorder, seed)
 	h.skipsReference = true
-	recorder.runUntilFailure(func() { run(h) })
-	for _, cleanup := range slices.Backward(recorder.cleanups) {
-		recorder.runUntilFailure(cleanup)
-	}
+	recorder.runWithCleanups(func() { run(h) })
 	return historyResult{seed, recorder.kinds, h.paths, recorder.output.String(), h.stepIndexes}
 }
 
@@ -54,6 +51,13 @@ func reportFailure(t testing.TB, kind, message string) {
 		recorder.kinds = append(recorder.kinds, kind)
 	}
 	recorder.Logf("%s", message)
+}
+
+func (r *failureRecorder) runWithCleanups(run func()) {
+	r.runUntilFailure(run)
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		r.runUntilFailure(cleanup)
+	}
 }
 
 func (r *failureRecorder) runUntilFailure(run func()) {

@@ -36,30 +36,50 @@ func TestSumHistories(t *testing.T) {
 		"exact total", "restored disk", "cloned disk", "state sync into a node with data", "branch merge", "branch refresh", "key update", "restore", "keep",
 		"revert of a write", "revert of a revert", "revert of a merge",
 	}
-	runSeeds(t, 30, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		h := &sumHistory{cluster: newEmptyCluster(t, seed), effects: map[causal.Dot]ledger{}}
-		for index := range 2 {
-			h.addNode(fmt.Sprint("n", index), vfs.NewCrashableMem())
-		}
-		h.nodes[0].ChangeSchema("CREATE TABLE stock (id INT PRIMARY KEY, item INT, amount BIGINT COMMENT 'mesh:merge=sum', KEY (amount))")
-		h.nodes[0].checkState()
-		for item := range int64(2) {
-			h.writeRow(&h.nodes[0].replica, func(transaction *store.Transaction, table *schema.Table) error {
-				return transaction.Put(table, []value.Value{value.FromInteger(item), value.FromInteger(item), value.FromInteger(initialAmount)})
-			})
-		}
-		syncNodes(h.nodes)
-		steps := h.drawSteps()
-		for range stepCount {
-			n := chooseItem(h.random, h.nodes...)
-			chooseItem(h.random, steps...)(n)
-			h.checkTotals(&n.replica)
-		}
-		syncNodes(h.nodes)
-		h.checkTotals(&h.nodes[0].replica)
-		verifyStore(t, h.nodes[0].Store)
-		return h.paths
-	})
+	runSeeds(t, 30, expectedPaths, runSumHistory)
+}
+
+// TestSumRegressions replays histories of TestSumHistories that undo one of two reverts of an update. The other must stay in effect.
+func TestSumRegressions(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{485, 620, 684} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumHistory(t, seed) })
+	}
+}
+
+// TestOpenPolicyHistoriesStillFail replays the known failures of TestPolicyHistories, which the README lists.
+func TestOpenPolicyHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{95, 326} {
+		recorder := &failureRecorder{TB: t}
+		recorder.runWithCleanups(func() { runWorkload(recorder, seed, workload.Policies) })
+		require.Contains(t, recorder.output.String(), "is open after its resolution", "seed %d", seed)
+	}
+}
+
+func runSumHistory(t testing.TB, seed uint64) PathCounts {
+	h := &sumHistory{cluster: newEmptyCluster(t, seed), effects: map[causal.Dot]ledger{}}
+	for index := range 2 {
+		h.addNode(fmt.Sprint("n", index), vfs.NewCrashableMem())
+	}
+	h.nodes[0].ChangeSchema("CREATE TABLE stock (id INT PRIMARY KEY, item INT, amount BIGINT COMMENT 'mesh:merge=sum', KEY (amount))")
+	h.nodes[0].checkState()
+	for item := range int64(2) {
+		h.writeRow(&h.nodes[0].replica, func(transaction *store.Transaction, table *schema.Table) error {
+			return transaction.Put(table, []value.Value{value.FromInteger(item), value.FromInteger(item), value.FromInteger(initialAmount)})
+		})
+	}
+	syncNodes(h.nodes)
+	steps := h.drawSteps()
+	for range stepCount {
+		n := chooseItem(h.random, h.nodes...)
+		chooseItem(h.random, steps...)(n)
+		h.checkTotals(&n.replica)
+	}
+	syncNodes(h.nodes)
+	h.checkTotals(&h.nodes[0].replica)
+	verifyStore(t, h.nodes[0].Store)
+	return h.paths
 }
 
 const initialAmount, itemPosition, amountPosition = 1000, 1, 2

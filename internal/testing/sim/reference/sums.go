@@ -24,9 +24,9 @@ const (
 )
 
 type term struct {
-	kind                                      byte
-	id, chain, previous, start, end, revision uint64
-	prefix, amount, difference                value.Amount
+	kind                                             byte
+	id, chain, previous, start, end, revision, group uint64
+	prefix, amount, difference                       value.Amount
 }
 
 func decodeTerm(encoded value.Value) (t term) {
@@ -42,6 +42,9 @@ func decodeTerm(encoded value.Value) (t term) {
 	t.end, t.amount, t.revision = t.start+reader.ReadUvarint(), readAmount(), reader.ReadUvarint()
 	reader.SkipUvarint()
 	t.difference = readAmount()
+	if readAmount(); t.kind == kindRevert {
+		t.group = reader.ReadUvarint()
+	}
 	return t
 }
 
@@ -55,13 +58,13 @@ func (r Row) listTerms(column *schema.Column) []term {
 	latest := map[string]term{}
 	for _, version := range r[column.ID.GetTermRegister()] {
 		t := decodeTerm(version.Value)
-		name := fmt.Sprint(t.kind, t.id, t.start, uint64(t.kind)*t.end)
+		name := fmt.Sprint(t.kind, t.id, t.start, uint64(t.kind)*t.end, t.group)
 		if held := latest[name]; t.revision >= held.revision && t.end >= held.end {
 			latest[name] = t
 		}
 	}
 	return slices.SortedFunc(maps.Values(latest), func(a, b term) int {
-		return slices.Compare([]uint64{uint64(a.kind), a.chain, a.start, a.id, b.end}, []uint64{uint64(b.kind), b.chain, b.start, b.id, a.end})
+		return slices.Compare([]uint64{uint64(a.kind), a.chain, a.start, a.id, b.end, a.group}, []uint64{uint64(b.kind), b.chain, b.start, b.id, a.end, b.group})
 	})
 }
 
@@ -101,6 +104,7 @@ func sumTerms(terms []term) (sum value.Amount, doubts []uint64) {
 		}
 	}
 	active := filterTerms(terms, func(t term) bool { return t.kind == kindRevert && t.revision%2 == 1 })
+	active = slices.CompactFunc(active, func(a, b term) bool { return a.id == b.id && a.start == b.start && a.end == b.end })
 	reverts := filterTerms(active, func(t term) bool {
 		return len(filterTerms(active, func(outer term) bool { return outer.id == t.id && outer.start <= t.start && outer.end >= t.end })) == 1
 	})
