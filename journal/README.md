@@ -33,6 +33,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [How a scoped node syncs](scoped-sync.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
+- [Changing one's own password on a laptop](own-password.md)
 - [What a scoped node stores about rows that it may not read](scope-membership.md)
 - [Finding what changed in a scope](scope-index.md)
 

@@ -32,21 +32,25 @@ func TestUnsignedAccountsCountOnlyUntilTheUpgrade(t *testing.T) {
 	}
 }
 
+func repairWithoutManifests(t *testing.T, directory string, options node.RepairOptions) {
+	manifests, err := filepath.Glob(filepath.Join(directory, "store", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range manifests {
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, node.Repair(t.Context(), node.Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, options,
+		func(node.RepairReport) error { return nil }))
+}
+
 func TestRepairKeepsTheAccountsOfFormat1(t *testing.T) {
 	t.Parallel()
 	for _, hasPeer := range []bool{true, false} {
 		directory, laptop := copyDirectory(t, firstFixtures, "clinic"), openCopy(t, firstFixtures, "laptop")
-		manifests, err := filepath.Glob(filepath.Join(directory, "store", "MANIFEST-*"))
-		require.NoError(t, err)
-		for _, path := range manifests {
-			require.NoError(t, os.Remove(path))
-		}
 		options := node.RepairOptions{IsOffline: true}
 		if hasPeer {
 			options = node.RepairOptions{PeerAddress: laptop.address}
 		}
-		require.NoError(t, node.Repair(t.Context(), node.Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, options,
-			func(node.RepairReport) error { return nil }))
+		repairWithoutManifests(t, directory, options)
 
 		clinic := startNode(t, directory, node.Open)
 		clinic.syncWith(laptop)
@@ -108,4 +112,25 @@ func TestAccountsOfALaptopEndIfTheAdministratorInheritedNone(t *testing.T) {
 	vector := clinic.Store.GetGraph().GetVector()
 	laptop.syncWith(clinic)
 	require.Equal(t, vector, clinic.Store.GetGraph().GetVector())
+}
+
+func TestUpgradedAccountChangesItsPasswordAndRepairKeepsIt(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, fixtures string) {
+		directory := copyDirectory(t, fixtures, "laptop")
+		clinic, laptop := openCopy(t, fixtures, "clinic"), startNode(t, directory, node.Open)
+		laptop.syncWith(clinic)
+		require.ErrorContains(t, laptop.Engine.ChangePassword(t.Context(), "nurse", "test-password", "changed"), "change it once on an administrator node")
+		require.NoError(t, clinic.Engine.ChangePassword(t.Context(), "nurse", "test-password", "test-password"))
+		laptop.syncWith(clinic)
+		require.NoError(t, laptop.Engine.ChangePassword(t.Context(), "nurse", "test-password", "changed"))
+		require.NoError(t, laptop.closeOnce())
+
+		repairWithoutManifests(t, directory, node.RepairOptions{PeerAddress: clinic.address})
+		laptop = startNode(t, directory, node.Open)
+		laptop.syncWith(clinic)
+		for _, member := range []*testNode{clinic, laptop} {
+			_, err := member.Engine.Authenticate("nurse", "changed")
+			require.NoError(t, err)
+		}
+	})
 }

@@ -65,6 +65,7 @@ func (s *Server) addRoutes() {
 	}{
 		{"GET", "/account", allowAccount, respond(s.getAccount)},
 		{"POST", "/logout", allowAccount, respondWithoutBody(s.logOut)},
+		{"POST", "/password", allowAccount, s.requireReady(respondToBody(s.changePassword))},
 		{"GET", "/status", allowAccount, respond(s.getStatus)},
 		{"GET", "/members", allowAccount, respond(s.listMembers)},
 

@@ -12,6 +12,14 @@ const immutableKeyPrefix = "immutable/"
 // GetImmutablePrefix returns the common key prefix of the immutable settings of one category.
 func GetImmutablePrefix(category string) string { return immutableKeyPrefix + category + "/" }
 
+// PasswordCategory is that of the immutable settings in which an account's owner changes its password.
+const PasswordCategory = "password"
+
+// IsPasswordChange reports whether the setting is of PasswordCategory.
+func (s Setting) IsPasswordChange() bool {
+	return strings.HasPrefix(s.Key, GetImmutablePrefix(PasswordCategory))
+}
+
 // NewImmutableSetting returns a setting whose key ends with the digest of value.
 func NewImmutableSetting(category string, value []byte) Setting {
 	return Setting{GetImmutablePrefix(category) + getValueDigest(value), value}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"meshdb/internal/model/password"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/storage/store"
@@ -55,6 +56,20 @@ func (s accountSettings) getGeneration(name accountName) string {
 // getCredentialsKey returns the key of the account's setting in its current generation.
 func (s accountSettings) getCredentialsKey(name accountName) string {
 	return name.getKey() + s.getGeneration(name)
+}
+
+func (s accountSettings) getCredentialVersion(name accountName) string {
+	key := s.getCredentialsKey(name)
+	return key + string(s[passwordVersionKeyPrefix+name.getKey()]) + string(s[password.KeyPrefix+key])
+}
+
+// applyChangedPasswords gives each of users the hash that its owner has set, if any.
+func (s accountSettings) applyChangedPasswords(users []*mysql_db.User) []*mysql_db.User {
+	for _, user := range users {
+		state, _ := password.FindState(s, s.getCredentialsKey(accountName{user.User, user.Host}))
+		user.AuthString = cmp.Or(state.Hash, user.AuthString)
+	}
+	return users
 }
 
 func (s accountSettings) hasAccount(name accountName) bool {
@@ -138,6 +153,7 @@ func (s accountSettings) loadAccounts(parsed grantCache) (*mysql_db.MySQLDb, err
 			return nil, fmt.Errorf("loading %s: %w", key, err)
 		}
 	}
+	s.applyChangedPasswords(listUsers(loaded))
 	editor := loaded.Editor()
 	defer editor.Close()
 	grants, err := s.listHeldGrants(parsed)
@@ -156,6 +172,8 @@ type accountEdit struct {
 	initialVersions grantVersions
 	nodeName        string
 	transaction     *store.Transaction
+	// passwordStates has the public key of each password of the statement, by its login hash.
+	passwordStates map[string]password.State
 }
 
 // writeSetting deletes key if value is nil. It records the write also if key has that value, so that it outranks an
@@ -199,7 +217,7 @@ func (s accountSettings) loadCredentials(name accountName) (_ []*mysql_db.User, 
 	if s.hasAccount(name) {
 		err = loaded.LoadData(nil, s[s.getCredentialsKey(name)])
 	}
-	return listUsers(loaded), err
+	return s.applyChangedPasswords(listUsers(loaded)), err
 }
 
 // writeCredentials creates an account, or changes its password. user has no privileges.
@@ -219,6 +237,12 @@ func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 	editor.PutUser(user)
 	err := single.Persist(nil, editor)
 	e.writeSetting(e.getCredentialsKey(name), *output)
+	var encodedState []byte
+	if state, hasKey := e.passwordStates[user.AuthString]; hasKey {
+		state.CredentialsDigest = password.ComputeDigest(*output)
+		encodedState = state.Encode()
+	}
+	e.writeSetting(password.KeyPrefix+e.getCredentialsKey(name), encodedState)
 	return cmp.Or(err, e.transaction.ChangeSchema(schema.SetCredentials(name.String())))
 }
 

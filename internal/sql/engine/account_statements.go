@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,11 +14,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"gopkg.in/src-d/go-errors.v1"
+	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/membership"
 )
 
 // This file turns account statements into settings. go-mysql-server binds them. Its own execution matches
@@ -33,14 +37,11 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 		return resultSet{}, backend.NewUnsupportedError("ACCOUNT LOCK", "create the account without a password, with which it cannot log in")
 	}
 	// The parser gives an empty password for a missing IDENTIFIED clause.
-	if alteration, ok := tree.(*sqlparser.DDL); ok && *alteration.Authentication == (sqlparser.Authentication{}) {
+	if alteration, ok := tree.(*sqlparser.DDL); ok && *alteration.Authentication == (sqlparser.Authentication{}) && alteration.SubStatementStr == "" {
 		return resultSet{}, backend.NewUnsupportedError("ALTER USER without a new password", "give one with IDENTIFIED BY, or use DROP USER")
 	}
 	if s.transaction.ProcedureDepth > 0 {
 		return resultSet{}, errAccountStatementInProgram
-	}
-	if err := hashNewPasswords(tree); err != nil {
-		return resultSet{}, err
 	}
 	if err := s.commitImplicitly(ctx); err != nil {
 		return resultSet{}, err
@@ -48,14 +49,7 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 	ctx.ClearWarnings()
 	s.transaction.Statement = backend.Statement{IsReadOnly: true, NeedsDeclarations: true}
 	options := store.CommitOptions{Kind: commit.KindAccount, Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}
-	begin := func() (*store.Transaction, error) { return beginAccountChange(ctx, s.engine.options.Store, tree) }
-	committed, err := s.engine.accounts.change(ctx, begin, options, func(edit *accountEdit) error {
-		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(tree, statement.text, nil)
-		if err != nil {
-			return err
-		}
-		return edit.applyStatement(ctx, tree, bound)
-	})
+	committed, err := s.commitAccountStatement(ctx, statement.text, resolveCurrentAccount(ctx, tree), options)
 	if err != nil {
 		return resultSet{}, err
 	}
@@ -63,6 +57,32 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 	seenCommits := slices.Clone(view.GetHeads())
 	view.Release()
 	return newOkResult(), s.acknowledgeResult(ctx, backend.CommitResult{Commit: committed.Commit, SeenCommits: seenCommits})
+}
+
+func (s *Session) commitAccountStatement(ctx *sql.Context, text string, tree sqlparser.Statement, options store.CommitOptions) (store.CommitResult, error) {
+	alteration, isAlter := tree.(*sqlparser.DDL)
+	if isAlter {
+		if currentPassword, hasClause := syntax.GetReplacedPassword(alteration); hasClause {
+			return s.engine.replacePassword(ctx, alteration, currentPassword, options)
+		}
+	}
+	tree, states, err := hashNewPasswords(tree)
+	if err != nil {
+		return store.CommitResult{}, err
+	}
+	begin := func() (*store.Transaction, error) { return beginAccountChange(ctx, s.engine.options.Store, tree) }
+	committed, err := s.engine.accounts.change(ctx, begin, options, func(edit *accountEdit) error {
+		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(tree, text, nil)
+		if err != nil {
+			return err
+		}
+		edit.passwordStates = states
+		return edit.applyStatement(ctx, tree, bound)
+	})
+	if isAlter && errors.Is(err, membership.ErrNotAdministrator) {
+		err = fmt.Errorf("%w. To change your own password here, add REPLACE 'current password'", err)
+	}
+	return committed, err
 }
 
 // beginAccountChange starts a serial transaction for a statement that writes credentials, which is a change of the catalog.
@@ -180,7 +200,7 @@ func (e *accountEdit) changePassword(ctx *sql.Context, node *plan.AlterUser) err
 
 // visitAccounts fails with the result of newError for an account that does not exist, unless allowsUnknown is set. It then
 // visits that one too, because another administrator can have created it.
-func (e *accountEdit) visitAccounts(names []plan.UserName, allowsUnknown bool, newError func(...any) *errors.Error, visit func(accountName)) error {
+func (e *accountEdit) visitAccounts(names []plan.UserName, allowsUnknown bool, newError func(...any) *errorkinds.Error, visit func(accountName)) error {
 	for _, given := range names {
 		name := convertUserName(given)
 		if err := checkChangeable(name); err != nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/password"
 	"meshdb/internal/storage/store"
 )
 
@@ -29,6 +30,8 @@ type AccountRegistry interface {
 	ListAccountSettings() (map[string][]byte, error)
 	// CommitAccountChange commits transaction with options.Settings.
 	CommitAccountChange(ctx context.Context, transaction *store.Transaction, options store.CommitOptions) (store.CommitResult, error)
+	// CommitPasswordChange commits a change by an account's owner, on any node.
+	CommitPasswordChange(ctx context.Context, change password.Change, options store.CommitOptions) (store.CommitResult, error)
 }
 
 // accounts keeps go-mysql-server's grant tables equal to the registry's settings plus this node's root.

@@ -58,6 +58,7 @@ var sentinelCodes = map[error]errorCode{
 	typing.ErrDocumentTooDeep:         {3157, "22032"},
 	typing.ErrValueTooLong:            {1301, "HY000"},
 	store.ErrTransactionTooLarge:      {1197, "HY000"},
+	membership.ErrRevokedNode:         {1227, "42000"},
 	membership.ErrNotAdministrator:    {1227, "42000"},
 	ErrClosed:                         {1053, "08S01"},
 	context.Canceled:                  {1317, "70100"},

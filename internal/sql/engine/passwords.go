@@ -6,11 +6,14 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/password"
 )
 
 const (
@@ -24,38 +27,53 @@ const (
 	errorInvalidPassword = 1819
 )
 
-// hashPassword returns a hash in the format of MySQL's caching_sha2_password, with a new salt.
-func hashPassword(password string) (string, error) {
-	if len(password) > maxPasswordBytes {
-		return "", mysql.NewSQLError(errorInvalidPassword, "", "the password has %d bytes, and the limit is %d", len(password), maxPasswordBytes)
+// hashPassword returns a hash in the format of MySQL's mysql_native_password if that is plugin, and otherwise in that of
+// caching_sha2_password, with a new salt.
+func hashPassword(plugin, plaintext string) (string, error) {
+	if plugin == string(mysql.MysqlNativePassword) {
+		return hashNativePassword(plaintext), nil
+	} else if len(plaintext) > maxPasswordBytes {
+		return "", mysql.NewSQLError(errorInvalidPassword, "", "the password has %d bytes, and the limit is %d", len(plaintext), maxPasswordBytes)
 	}
-	hash, err := mysql.SerializeCachingSha2PasswordAuthString(password, []byte(rand.Text()[:saltBytes]), hashIterationThousands)
+	hash, err := mysql.SerializeCachingSha2PasswordAuthString(plaintext, []byte(rand.Text()[:saltBytes]), hashIterationThousands)
 	return string(hash), err
 }
 
-// hashNewPasswords replaces each password in an account statement with its salted hash, unless the statement
-// names another plugin. go-mysql-server's default is unsalted SHA-1.
-func hashNewPasswords(tree sqlparser.Statement) error {
-	var clauses []*sqlparser.Authentication
-	switch tree := tree.(type) {
+func hashNativePassword(plaintext string) string {
+	inner := sha1.Sum([]byte(plaintext))
+	return fmt.Sprintf("*%X", sha1.Sum(inner[:]))
+}
+
+// hashNewPasswords returns a copy of an account statement with a salted hash in place of each password, unless the statement
+// names another plugin. go-mysql-server's default is unsalted SHA-1. states is for accountEdit.passwordStates.
+func hashNewPasswords(tree sqlparser.Statement) (_ sqlparser.Statement, states map[string]password.State, _ error) {
+	var clauses []**sqlparser.Authentication
+	switch original := tree.(type) {
 	case *sqlparser.CreateUser:
-		for _, user := range tree.Users {
-			clauses = append(clauses, user.Auth1)
+		copied := *original
+		tree, copied.Users = &copied, slices.Clone(original.Users)
+		for index := range copied.Users {
+			clauses = append(clauses, &copied.Users[index].Auth1)
 		}
 	case *sqlparser.DDL:
-		clauses = append(clauses, tree.Authentication)
+		copied := *original
+		tree, clauses = &copied, append(clauses, &copied.Authentication)
 	}
-	for _, clause := range clauses {
-		if clause == nil || clause.Password == "" || clause.Plugin != "" && clause.Plugin != string(mysql.CachingSha2Password) {
+	states = map[string]password.State{}
+	for _, field := range clauses {
+		clause := *field
+		if clause == nil || clause.Password == "" {
 			continue
 		}
-		hash, err := hashPassword(clause.Password)
+		hash, err := hashPassword(clause.Plugin, clause.Password)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
-		clause.Plugin, clause.Identity, clause.Password = string(mysql.CachingSha2Password), hash, ""
+		if states[hash] = password.NewState(clause.Password); clause.Plugin == "" || clause.Plugin == string(mysql.CachingSha2Password) {
+			*field = &sqlparser.Authentication{Plugin: string(mysql.CachingSha2Password), Identity: hash}
+		}
 	}
-	return nil
+	return tree, states, nil
 }
 
 // passwordVerifier checks passwords against stored hashes. As in MySQL, only the first correct login computes the
@@ -77,8 +95,7 @@ func (v *passwordVerifier) getCachedDigest(user mysql_db.User) []byte {
 func (v *passwordVerifier) matchesPassword(user mysql_db.User, password string) bool {
 	isEqual := func(left, right []byte) bool { return subtle.ConstantTimeCompare(left, right) == 1 }
 	if user.Plugin != string(mysql.CachingSha2Password) {
-		inner := sha1.Sum([]byte(password))
-		return isEqual(fmt.Appendf(nil, "*%X", sha1.Sum(inner[:])), []byte(user.AuthString))
+		return isEqual([]byte(hashNativePassword(password)), []byte(user.AuthString))
 	}
 	// The library indexes a stored hash without checking its length.
 	if len(password) > maxPasswordBytes || len(user.AuthString) != saltedHashBytes {

@@ -32,8 +32,7 @@ func (p Privileges) GetName() string { return getClientAccount(p.ctx.Client()).S
 
 // GetCredentialVersion returns a text that changes with each new password of the account, also one that it had before.
 func (p Privileges) GetCredentialVersion() string {
-	settings, name := *p.accounts.loadedSettings.Load(), getClientAccount(p.ctx.Client())
-	return settings.getCredentialsKey(name) + string(settings[passwordVersionKeyPrefix+name.getKey()])
+	return p.accounts.loadedSettings.Load().getCredentialVersion(getClientAccount(p.ctx.Client()))
 }
 
 func (p Privileges) getPrivilegeSet() mysql_db.PrivilegeSet {

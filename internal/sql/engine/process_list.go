@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/sql/syntax"
 )
 
 // activity is what other sessions can see and cancel of a session.
@@ -62,6 +64,7 @@ func (l processList) Processes() (processes []sql.Process) {
 	seesAll := engine.accounts.hasPrivilege(l.session.newContext(context.Background(), ""), sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Process)
 	for _, session := range engine.listSessions() {
 		if process := session.activity.getProcess(); process.User == l.session.state.Client().User || seesAll && process.User != "" {
+			process.Query = syntax.RedactPasswords(process.Query)
 			processes = append(processes, process)
 		}
 	}

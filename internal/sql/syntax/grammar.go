@@ -41,10 +41,11 @@ var (
 // parseExtended parses the first statement of query, which is normalized, and returns its text. It extends the library's
 // grammar by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields, the types of temporal
 // literals, parentheses around a whole query, and the syntax of dropped_clauses.go, marked_tokens.go, synonyms.go,
-// maintenance.go, alterations.go and functions.go.
+// maintenance.go, alterations.go, passwords.go and functions.go.
 func parseExtended(ctx context.Context, query string, allowsMore bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, error) {
 	statement, end, err := parseWithinLimits(ctx, query, allowsMore, options)
 	_, isSyntaxError := vterrors.AsSyntaxError(err)
+	isSyntaxError = isSyntaxError || isSetPassword(statement, query[:end], options)
 	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(query[:end]) && !hasMarkedClause(statement, query[:end], options)) {
 		return statement, query[:end], err
 	}
@@ -55,7 +56,9 @@ func parseExtended(ctx context.Context, query string, allowsMore bool, options s
 		return statement, query[:end], nil
 	}
 	editor := newTokenEditor(replaceSynonyms(query, options), options)
-	for _, convert := range []func() restoreFunc{editor.convertMaintenance, editor.convertFunction, editor.convertProcedure, editor.convertTableCondition} {
+	for _, convert := range []func() restoreFunc{
+		editor.convertMaintenance, editor.convertFunction, editor.convertProcedure, editor.convertTableCondition, editor.convertPasswordChange,
+	} {
 		if restore := convert(); restore != nil {
 			return parseConverted(ctx, editor, restore, allowsMore, options)
 		}

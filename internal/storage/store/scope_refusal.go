@@ -48,7 +48,7 @@ func (c *localCommit) checkScope() error {
 	view, kind := c.base, c.commit.Kind
 	if !view.state.IsScoped {
 		return nil
-	} else if kind == commit.KindAccount {
+	} else if kind == commit.KindAccount && !slices.ContainsFunc(c.commit.Settings, commit.Setting.IsPasswordChange) {
 		return view.CheckFullNode("a change of accounts")
 	} else if len(c.changes) > 0 {
 		return view.CheckFullNode("a schema change")

@@ -1,11 +1,12 @@
-// Package accounts replicates the SQL accounts as records that an administrator has signed. The SQL engine interprets their
-// keys and values.
+// Package accounts replicates the SQL accounts as records that an administrator has signed, and the password changes that
+// their owners have proven. The SQL engine interprets their keys and values.
 package accounts
 
 import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +24,11 @@ type Registry struct {
 	inheritance inheritance
 	// splitRoster is the last one in which SplitRecords found nothing to split.
 	splitRoster atomic.Pointer[membership.Roster]
+	// decodedPasswords caches the results of decodePasswordRecord, and checkedProofs those of isProven, by the record's key.
+	decodedPasswords, checkedProofs sync.Map
+	// confirmationMutex guards confirmedRoster, the last one in which ConfirmPasswordChanges found nothing to confirm.
+	confirmationMutex sync.Mutex
+	confirmedRoster   *membership.Roster
 }
 
 // NewRegistry returns the registry of source, whose administrators members knows.
@@ -63,13 +69,19 @@ func (r *Registry) listChanges(members *membership.Roster) (changes []*accountCh
 	return changes
 }
 
-// ListSignedChangeIDs returns the sorted IDs of the account changes that signerName signed and that count.
+// ListSignedChangeIDs returns the sorted IDs of the account and password changes that signerName signed and that count.
 func (r *Registry) ListSignedChangeIDs(members *membership.Roster, signerName string) (ids []string) {
 	for _, change := range r.listChanges(members) {
 		if change.record.Signer.GetLeaf().Name == signerName {
 			ids = append(ids, change.record.ID)
 		}
 	}
+	for _, change := range r.listPasswordRecords(members) {
+		if change.record.Signer.GetLeaf().Name == signerName {
+			ids = append(ids, change.record.ID)
+		}
+	}
+	slices.Sort(ids)
 	return ids
 }
 
@@ -78,12 +90,19 @@ func (r *Registry) GetAccountGeneration() uint64 {
 	return r.store.GetSettingsGeneration() + r.inheritance.writeCount.Load()
 }
 
-// ListAccountSettings returns the keys and values that CommitAccountChange has written on any administrator.
+// ListAccountSettings returns the keys and values that CommitAccountChange has written on any administrator, with
+// the result of CommitPasswordChange on any member.
 func (r *Registry) ListAccountSettings() (map[string][]byte, error) {
 	members, err := r.members.GetRoster()
 	if err != nil {
 		return nil, err
 	}
+	settings, _, err := r.computeSettings(members)
+	return settings, err
+}
+
+// computeSettings also returns the result of applyPasswordChanges.
+func (r *Registry) computeSettings(members *membership.Roster) (_ map[string][]byte, unconfirmedDigests []string, _ error) {
 	changes := r.listChanges(members)
 	for index, change := range changes {
 		changes[index] = change.addImpliedWrites()
@@ -91,17 +110,17 @@ func (r *Registry) ListAccountSettings() (map[string][]byte, error) {
 	if len(changes) == 0 || r.canSignInheritedAccounts() {
 		inherited, err := r.loadInheritedAccounts()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		changes = append(changes, &accountChange{Writes: inherited})
 	}
 	settings := map[string][]byte{}
 	for key, write := range foldAccountChanges(changes) {
-		if len(write.Value) > 0 {
+		if len(write.Value) > 0 && !strings.HasPrefix(key, confirmationKeyPrefix) {
 			settings[key] = write.Value
 		}
 	}
-	return settings, nil
+	return settings, r.applyPasswordChanges(members, changes, settings), nil
 }
 
 // CommitAccountChange commits transaction with options.Settings as one signed record. It fails with ErrNotAdministrator.

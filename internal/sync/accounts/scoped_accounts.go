@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/password"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 )
@@ -17,9 +18,9 @@ import (
 // A scope can name its accounts. Its nodes then get only the records without a password hash of another, and verify them as usual.
 // So no record holds the hashes of two users.
 
-// getCredentialsUser returns the user whose password hash the write holds.
+// getCredentialsUser returns the user whose password hash or public key the write holds. Either lets its holder test guesses.
 func (w accountWrite) getCredentialsUser() (user string, hasCredentials bool) {
-	suffix, isAccount := strings.CutPrefix(w.Key, "account/")
+	suffix, isAccount := strings.CutPrefix(strings.TrimPrefix(w.Key, password.KeyPrefix), "account/")
 	if !isAccount || len(w.Value) == 0 {
 		return "", false
 	}
@@ -57,9 +58,15 @@ func (r *Registry) ListRecordKeys(members *membership.Roster, users []string) (k
 		change := r.decodeChange(record)
 		if change != nil && (users == nil || !slices.ContainsFunc(change.Writes, func(write accountWrite) bool {
 			user, hasCredentials := write.getCredentialsUser()
-			return hasCredentials && !slices.Contains(users, user) && !isRole(write.Value)
+			return hasCredentials && !slices.Contains(users, user) && (strings.HasPrefix(write.Key, password.KeyPrefix) || !isRole(write.Value))
 		})) {
 			keys = append(keys, record.Key)
+		}
+	}
+	for _, change := range r.listPasswordRecords(members) {
+		user, _ := accountWrite{Key: change.CredentialsKey, Value: []byte(change.Next.Hash)}.getCredentialsUser()
+		if users == nil || slices.Contains(users, user) {
+			keys = append(keys, change.record.Key)
 		}
 	}
 	return keys

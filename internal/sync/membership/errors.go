@@ -5,6 +5,8 @@ import "errors"
 var (
 	// ErrNotEnrolled reports a directory without an identity.
 	ErrNotEnrolled = errors.New("the directory belongs to no cluster member")
+	// ErrRevokedNode reports a password change on a node that has received its own revocation.
+	ErrRevokedNode = errors.New("this node is no longer a member")
 	// ErrNotAdministrator reports an invitation, revocation or account change on a node that is no administrator.
 	ErrNotAdministrator = errors.New("this node is not an administrator")
 	// ErrUnknownMember reports a name that this node has no record of.

@@ -30,7 +30,7 @@ type Roster struct {
 	Newest        map[string]*Chain
 	revocations   map[string][]*revocation // by name
 	Addresses     map[string]string
-	signedRecords map[string]*Record // by ID
+	signedRecords map[string]*Record // by the signer's key and ID, since a member with a weak key can choose an ID
 	// ListNames returns the sorted keys of newest.
 	ListNames func() []string
 	// records lets the next membership verify only the settings that changed.
@@ -106,7 +106,7 @@ func (m *Roster) addSetting(verifier recordVerifier, setting settingText, record
 	case record.enrolment != nil:
 		m.enrolments[setting.key] = record.enrolment
 	case record.signed != nil:
-		m.signedRecords[record.signed.ID] = record.signed
+		m.signedRecords[string(record.signed.Signer.GetLeaf().NodeKey)+record.signed.ID] = record.signed
 	}
 	return record.err
 }

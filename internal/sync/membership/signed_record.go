@@ -16,12 +16,17 @@ const (
 	CategoryRevocation = "revocation"
 	CategoryAccount    = "account"
 	CategoryScope      = "scope"
-	// CategoryPin is the only one that any full node can sign.
-	CategoryPin = "pin"
+	// Any full node can sign a record of CategoryPin, and any member one of CategoryPassword.
+	CategoryPin      = "pin"
+	CategoryPassword = commit.PasswordCategory
 )
 
 // recordCategories lists the categories of a Record.
-var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin}
+var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin, CategoryPassword}
+
+func (c *Certificate) canSignCategory(category string) bool {
+	return c.IsAdministrator || category == CategoryPassword || category == CategoryPin && !c.IsScoped
+}
 
 // signedRecord is the value of a setting that counts only with an administrator's signature.
 type signedRecord struct {
@@ -69,7 +74,7 @@ func (v recordVerifier) verifyRecord(category string, value []byte, content any)
 		}
 		v.signers[string(signed.Chain)] = signer
 	}
-	if leaf := signer.GetLeaf(); !leaf.IsAdministrator && (category != CategoryPin || leaf.IsScoped) ||
+	if leaf := signer.GetLeaf(); !leaf.canSignCategory(category) ||
 		!v.skipsSignatures && !IsSignatureValid(leaf.NodeKey, getRecordText(v.root, category, signed.Content), signed.Signature) {
 		return nil, nil, fmt.Errorf("the %s record in the name of %s is not signed by an administrator", category, leaf.Name)
 	}

@@ -33,4 +33,23 @@ func (n *Network) publishInheritedAccounts() {
 	if err != nil && !errors.Is(err, membership.ErrNotAdministrator) {
 		n.logger.Error("publishing the accounts and membership of format 1 failed", "error", err)
 	}
+	n.confirmPasswordChanges() // for an administrator that is open only during commands
+}
+
+// watchPasswordChanges confirms each password change when it arrives, after which the replaced password proves nothing.
+func (n *Network) watchPasswordChanges() {
+	for isRunning := true; isRunning; {
+		generation := n.store.GetSettingsGeneration()
+		n.confirmPasswordChanges()
+		isRunning = n.waitUntil(n.lifetime, func() bool { return n.enforced.SettingsGeneration > generation && n.GetLoss() == nil }) == nil
+	}
+}
+
+func (n *Network) confirmPasswordChanges() {
+	if n.GetLoss() != nil {
+		return
+	}
+	if err := n.accounts.ConfirmPasswordChanges(n.lifetime); err != nil && !errors.Is(err, membership.ErrNotAdministrator) && n.lifetime.Err() == nil {
+		n.logger.Error("confirming password changes failed", "error", err)
+	}
 }

@@ -59,6 +59,9 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 		}
 		n.workers.Go(n.maintainAddress)
 	}
+	if n.identity.IsAdministrator() {
+		n.workers.Go(n.watchPasswordChanges)
+	}
 	n.step(markStarted)
 }
 

@@ -10,6 +10,9 @@ const loginController = new AbortController();
 /** Aborts when the login ends. */
 export const loginSignal = loginController.signal;
 
+/** Settles when a password change, which invalidates the token, has replaced it. @type {Promise<unknown>} */
+let tokenRenewal = Promise.resolve();
+
 export class APIError extends Error {
   /** @param {number} status 0 if there was no response. @param {string} message */
   constructor(status, message) {
@@ -32,7 +35,8 @@ export function parseJSON(text) {
 
 /** @param {string} method @param {string} path @param {RequestOptions} options */
 async function sendRequest(method, path, { query = {}, body, signal, keepalive }) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, 'Content-Type': 'application/json' };
+  const token = sessionStorage.getItem(tokenKey);
+  const headers = { Authorization: `Bearer ${token}`, 'Content-Type': 'application/json' };
   const response = await fetch(`api/v1${path}${encodeParameters(query)}`, { method, headers, body: JSON.stringify(body), signal, keepalive })
     .catch(() => {
       signal?.throwIfAborted();
@@ -40,7 +44,10 @@ async function sendRequest(method, path, { query = {}, body, signal, keepalive }
       throw new APIError(0, `The node does not respond. Check that meshdb is running.${outcome}`);
     });
   if (response.ok) return response;
-  if (response.status === 401 && isLoggedIn()) endLogin();
+  if (response.status === 401 && token !== null && path !== '/password' && path !== '/login') {
+    await tokenRenewal;
+    if (token === sessionStorage.getItem(tokenKey)) endLogin();
+  }
   const failure = await response.json().catch(() => null);
   throw new APIError(response.status, failure?.error?.message ?? `The request failed with HTTP status ${response.status}.`);
 }
@@ -94,6 +101,14 @@ export function isLoggedIn() {
 /** @param {string} account @param {string} password */
 export async function logIn(account, password) {
   sessionStorage.setItem(tokenKey, (await callAPI('POST', '/login', { body: { account, password } })).token);
+}
+
+/** Changes the password, and logs in with it. @param {string} account @param {string} currentPassword @param {string} newPassword */
+export async function changePassword(account, currentPassword, newPassword) {
+  const change = callAPI('POST', '/password', { body: { current_password: currentPassword, new_password: newPassword } })
+    .then(() => logIn(account, newPassword).catch(endLogin));
+  tokenRenewal = change.catch(() => null);
+  await change;
 }
 
 function endLogin() {

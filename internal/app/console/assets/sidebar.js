@@ -6,6 +6,7 @@ import { renderButton, renderLink } from './components.js';
 import { createElement, createSVGElement, setContent, updateContent } from './dom.js';
 import { formatCount } from './format.js';
 import { buildURL } from './navigation.js';
+import { showPasswordDialog } from './password-dialog.js';
 import { subscribeToStatus } from './status.js';
 import { renderTransfers, summarizeSync } from './sync-state.js';
 
@@ -90,5 +91,6 @@ export function renderSidebar() {
         label, name === 'conflicts' && conflictCount))),
     createElement('footer', '', indicators,
       createElement('p', 'muted', 'Logged in as ', createElement('bdi', '', account.account)),
-      createElement('div', 'actions', renderButton('Log out', logOut, 'small'), renderButton('Light / dark', toggleTheme, 'small'))));
+      createElement('div', 'actions', renderButton('Log out', logOut, 'small'), renderButton('Light / dark', toggleTheme, 'small'),
+        account.account !== 'root' && renderButton('Change password', showPasswordDialog, 'small'))));
 }

@@ -3,6 +3,8 @@ package storetest
 import (
 	"context"
 
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/password"
 	"meshdb/internal/storage/store"
 )
 
@@ -17,6 +19,12 @@ func (a UnsignedAccounts) ListAccountSettings() (map[string][]byte, error) {
 	view := a.Store.AcquireView()
 	defer view.Release()
 	return view.ListSettings("")
+}
+
+// CommitPasswordChange commits change.Next without a proof.
+func (a UnsignedAccounts) CommitPasswordChange(ctx context.Context, change password.Change, options store.CommitOptions) (store.CommitResult, error) {
+	options.Settings = []commit.Setting{{Key: password.KeyPrefix + change.CredentialsKey, Value: change.Next.Encode()}}
+	return a.Store.Begin().Commit(ctx, options)
 }
 
 // CommitAccountChange commits transaction with options.Settings as they are.
