@@ -31,8 +31,6 @@ type failureRecorder struct {
 
 // recordHistory calls run and then its cleanup functions.
 func recordHistory(t testing.TB, seed uint64, run func(h *intentHistory)) historyResult {
-	engineMutex.Lock()
-	defer engineMutex.Unlock()
 	recorder := &failureRecorder{TB: t}
 	h := newIntentHistory(recorder, seed)
 	h.skipsReference = true

@@ -127,6 +127,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"refreshed key update competes with the node's deletion":            5713,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "regressions"), seed, nil))
 		})
 	}

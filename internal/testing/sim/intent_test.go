@@ -2,12 +2,8 @@ package sim
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 )
-
-// engineMutex makes histories run one at a time, because creating an engine writes global variables of go-mysql-server.
-var engineMutex sync.Mutex
 
 // TestIntentHistories checks random SQL, resolutions, reverts, branch work, drops and erasures against package intent.
 func TestIntentHistories(t *testing.T) {
@@ -17,8 +13,6 @@ func TestIntentHistories(t *testing.T) {
 		"delete by restore", "foreign_key by restore", "foreign_key by delete", "unique by delete", "schema by keep", "schema by restore",
 	}
 	runSeeds(t, 20, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		engineMutex.Lock()
-		t.Cleanup(engineMutex.Unlock)
 		return runIntentHistory(t, seed)
 	})
 }

@@ -15,8 +15,6 @@ func TestWideIntentHistories(t *testing.T) {
 		"revert of several commits", "immediate revert", "request after collection", "cascade on a branch", "delete by restore",
 	}
 	runSeedsOnWorkers(t, 1, 12, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		engineMutex.Lock()
-		t.Cleanup(engineMutex.Unlock)
 		return runWideIntentHistory(t, seed)
 	})
 }

@@ -8,10 +8,14 @@ import (
 // TestSurveyRegressions replays one history of TestIntentSurvey for each rule that it has corrected. A change of the workload gives the seeds
 // other histories, so the main cases are scenarios too.
 func TestSurveyRegressions(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{
 		1001489, 1001925, 1002763, 1006249, 1006687, 1007170, 1007882, 7000506, 7000712, 7001508, 7003117, 7003575, 7007624, 7007718, 7009609,
 		41002922, 41005440, 41006265, 41010145, 41014196, 41016140, 41017786, 41018119, 41021308, 41023190, 41024881, 41028505, 54001181,
 	} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "mixed", seed, nil)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireNoFailure(t, surveyHistory(t, "mixed", seed, nil))
+		})
 	}
 }

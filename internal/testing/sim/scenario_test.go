@@ -28,6 +28,7 @@ import (
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		t.Parallel()
 		var current *scenario
 		datadriven.RunTest(t, path, func(_ *testing.T, command *datadriven.TestData) string {
 			if command.Cmd == "init" {
