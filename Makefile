@@ -5,7 +5,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
-.PHONY: build install demo test test-short known-bugs lint release
+.PHONY: build install demo test test-packages test-simulator test-processes test-short known-bugs lint release
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -20,9 +20,21 @@ demo: build
 # By default the race detector calls mmap for each large allocation, which serializes parallel tests.
 test: export GORACE += clear_shadow_mmap_threshold=1073741824
 
-# The timeout is for each package, on a machine with two cores.
 test:
-	go test -timeout 30m $(TESTFLAGS) ./...
+	$(MAKE) -j 3 -k test-packages test-simulator test-processes
+
+# The timeout is for each process, on a machine with two cores. Under the race detector, many parallel tests in one
+# process slow each other down by over ten times, so each of the simulator's tests has its own.
+test-packages:
+	go test -timeout 30m -parallel 4 $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$')
+
+test-simulator:
+	go test -c -o bin/sim.test $(TESTFLAGS) ./internal/testing/sim
+	cd internal/testing/sim && names=$$(../../../bin/sim.test -test.list '^(Test|Fuzz)') && \
+		echo "$$names" | xargs -P 8 -I NAME ../../../bin/sim.test -test.timeout 30m -test.parallel 3 -test.run '^NAME$$'
+
+test-processes:
+	go test -timeout 30m $(TESTFLAGS) ./test/...
 
 # For use while editing. It omits the tests that start processes, and by their names those that try many seeds or every crash point.
 test-short:

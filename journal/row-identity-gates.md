@@ -82,8 +82,10 @@ node had seen it. But the manual says that the prior value returns, so the produ
 |---|---|---|---|
 | ec7ec5d8 | 1.49, 1.62, 1.63, 1.50, 1.53, 1.75 | 5.28 to 6.33 | 27.030 |
 | fa7e7a6a | 1.62, 1.69, 1.72, 1.61, 1.74, 1.96 | 5.66 to 7.04 | 27.044 |
+| ec7ec5d8, seed 5303 | 1.48, 1.49, 1.59, 1.61, 1.79, 1.72 | 5.17 to 6.42 | 27.010 |
+| 28f647f9, seed 5303 | 1.53, 1.51, 1.63, 2.00, 2.04, 1.80 | 5.39 to 7.33 | 27.035 |
 
-The medians differ by 8%, and every pair by 4 to 14%, so that build missed the gate of 5%. Earlier runs on a busy machine had shown no difference. Five profiles of each build have no single cause:
+The medians differ by 8%, and by 7% with scopes, `sum` and the new log. The new build is slower in all twelve pairs, so it misses the gate of 5%. Earlier runs on a busy machine had shown no difference. Five profiles of each build have no single cause:
 `Record.Apply` and the parent lookups of foreign keys each add under 1% of the laptop's time.
 
 ## Saved stores

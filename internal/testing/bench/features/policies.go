@@ -32,7 +32,8 @@ func (s *suite) measureCombine() error {
 	}
 	return runSteps(s.execute(s.server, "CREATE TABLE profiles (id INT PRIMARY KEY, facts JSON)", "INSERT INTO profiles VALUES "+strings.Join(rows, ", "),
 		"CALL mesh_branch('diets')", "UPDATE `main@diets`.profiles SET facts = JSON_SET(facts, '$.diet', id)",
-		"UPDATE profiles SET facts = JSON_SET(facts, '$.allergy', id)", "CALL mesh_merge('diets')", "CALL mesh_branch_delete('diets')"), func() error {
+		"UPDATE profiles SET facts = JSON_SET(facts, '$.allergy', id)", "CALL mesh_merge('diets')", "CALL mesh_branch_delete('diets')",
+		"SELECT id FROM mesh_conflicts WHERE table_name = 'profiles'"), func() error {
 		return s.measureRequest(&Result{Name: "combine", Count: int64(len(rows))}, s.execute(s.server, "CALL mesh_resolve_all('combine', '--table=profiles')"),
 			s.checkPairs("SELECT 'both', COUNT(*) FROM profiles WHERE facts->'$.diet' = id AND facts->'$.allergy' = id", map[string]string{"both": fmt.Sprint(len(rows))}))
 	})
