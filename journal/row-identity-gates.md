@@ -36,8 +36,8 @@ So the ratio holds, and each failure has a reading of its shrunk trace. Those re
 
 | Seeds | Reading |
 |---|---|
-| 83006101, 83016152, 83047173, 83049891 | As 41047858: a child has accepted a parent, and that also covers a late, equal reference which meant another row. |
-| 83048397 | `restore` gives a child the key of its parent, which is a hidden duplicate. It then belongs to the shown row, without a conflict. |
+| 83006101, 83016152, 83047173, 83049891 | As 41047858: a child has accepted a parent, and that also covers a late, equal reference which meant another row. All but 83016152 are [fixed](row-identity-redesign.md#what-random-histories-corrected). |
+| 83048397 | `restore` gives a child the key of its parent, which is a hidden duplicate. It then belongs to the shown row, without a conflict. That `restore` is now refused. |
 | 83037638 | Undoing the revert of a patient merge removes the values of a link row's other insert from their conflict. It passes on beff506f. |
 | 83023421, 83040818, 83041644 | The revert of a `restore` withholds the parent's deletion, and closes the conflict of a child that had stayed deleted. |
 | 83030480 | A `restore` and a revert each undo one deletion of a row. It returns without its child. |
@@ -48,7 +48,7 @@ So the ratio holds, and each failure has a reading of its shrunk trace. Those re
 
 ```sh
 go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 83000000 -histories 50000 -timeout 0 -v   # 17 minutes with 12 processes
-go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 83048397 -histories 1
+go test ./internal/testing/sim -run '^TestIntentSurvey$' -survey mixed -seed 83016152 -histories 1
 experiments/format-3-histories/run.sh -run TestIntentSurvey -survey mixed -seed 41000000 -histories 50000
 ```
 
@@ -66,7 +66,7 @@ It was changed only where it contradicted the manual or the design. Together the
 | 41009244 | A second `separate` moves late versions to the existing row. | That row's key is expected. |
 | 41012975, 41028878 | A late deletion or key update of a separated row is a conflict of the old row. | That row's keys count too. |
 | 41023043 | A revert can return a child under its earlier parent. | It is then no longer missing from the later one. |
-| Saved store 3483 | Inserting a missing parent accepts the children that it sees. | That covers an equal reference to another insert of the same parent. |
+| Saved store 3483 | Inserting a missing parent accepts the children that it sees. | That covers an equal reference to another insert of the same parent. A later review disputes this: by R8 those can be two patients, so it excuses a wrong parent. |
 | Wide 36791, 53277 | `gc` removes deleted values, and the record of what an edit replaced. | A pruned node's `restore` must give equal tables, but can differ in new conflicts whose hidden values were all deleted. The manual had stated only the second half. |
 
 41037939 is the oracle's too, and is not corrected: the moved child was deleted under a third parent, so R9 leaves it in a `delete` conflict.

@@ -83,6 +83,11 @@ with merges, and shared their cause with three others. Shrink and read each trac
 | 41014196, 41017786, 54001181 | A revert withdrew a value that its target had only repeated. | Neither an effective copy, nor that of a demoted edit, stands for a pending repetition. |
 | 7000712, 41016140 | A child had the union of two concurrent parents, or was adopted from a hidden duplicate. | Acceptances must agree, and only a shown parent passes its children on. |
 | 7003117, 41002922, 7007718, 41006265 | `restore` missed a child, or joined it to another row. | It reads the parent that the child had accepted and that of each insert, and repoints parents before their children. |
+| 83006101, 83047173, 83049891 | An acceptance covered a late, equal reference that meant a third row. | It records the parents that it covers. Recording the versions that it saw was rejected: reverts, merges and `restore` write those again. |
+| 83048397 | `restore` gave a child the key of its parent, a hidden duplicate. | A hidden duplicate is a missing parent under any key, so that `restore` is refused. |
+| 55000237 | The first insert of a key adopted no orphan that had meant a moved row. | Every insert of a missing parent adopts the orphans that it sees. |
+
+With the last three rules, which were surveyed only together, none of 1,500 histories from seed 91,000,000 fails. At the earlier rate that shows no regression, and no gain.
 
 A revert now follows a separated insert: the planner hands that part of its target to the other record (`revert_separated_row.go`).
 
@@ -112,11 +117,11 @@ It allows three results that it took for displaced edits: a revert demotes the d
 
 Open:
 
-- An acceptance also covers an equal reference that arrives later and means a third row (seed 41047858, `kept_parent_covers_late_reference`). It would have to record the parents that it overrode.
-  A cheaper rule, not built: it covers references that disagree only if it says that its author saw them disagree.
+- An acceptance also covers a late reference to a concurrent insert of a covered parent, since both inserts have one identity (`kept_parent_covers_other_insert`; by their traces, 41047858 and 83016152).
+  It would have to record tags too. A reference's default tags follow from its old parent's record, which the child's rules do not read.
 - Seed 41039572 reverts an update of a collision after `separate`. The prior value is shown in the separated row, which the revert does not write, so a concurrent deletion of that row opens no conflict.
 - Of 5,000 histories from seed 53,000,000, two fail. In 53000355 a revert and a `restore` concurrently undo the two deletions of a child, which returns; that is probably right. 53001747, a wrong parent after swaps of a `UNIQUE` value, is not traced.
-  Nor are 55000237, a wrong parent and the only failure of 1,500 under the last rules, and 83023421, in which a revert closes the conflict of a hidden child.
+  Nor is 83023421, in which a revert closes the conflict of a hidden child.
 - `TestRandomHistories` fails 5 of its first 800 seeds, and about one in 100 beyond. In 267, 463, 534 and 797 a resolution leaves its conflict open; only 797 is explained, probably, by two holders of one value that share a tag.
   In 473 the revert of a row's return hides an older edit in a `delete` conflict.
 - Two nodes' concurrent separations and a revert can leave a column with only strays. It shows NULL, in an `update` conflict that holds them.

@@ -112,7 +112,7 @@ func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, chil
 		return err
 	})
 	parents, listErr := r.view.ListParents(key, reference)
-	child.selectDraft().AcceptParents(append(marks, merge.MarkParents(key, reference, parents)...)...)
+	child.selectDraft().AcceptParents(key, reference, parents, marks)
 	return cmp.Or(err, listErr)
 }
 
@@ -146,7 +146,7 @@ func (d *draftRow) replaceReference(key *schema.ForeignKey, versions []merge.Ver
 
 func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 	return history.NewError(history.ErrRefused,
-		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, it has lost that value, a discarded row had that key too, or gc removed it",
+		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, it has lost that value, a unique conflict hides it, a discarded row had that key too, or gc removed it",
 		key.Name, key.Child.Name, key.ParentTable)
 }
 

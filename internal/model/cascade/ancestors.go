@@ -113,7 +113,7 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, chil
 		return r.visitShownParent(key, id, func(parent *Parent) error {
 			if isSame := EncodeReferenced(key, parent.Values) == reference; isSame && r.restored[rowID{key.Parent.ID, id}] != nil {
 				return nil
-			} else if isSame || CopyReference(key, parent.Values) == nil { // a hidden duplicate, or a row without such a value
+			} else if isSame || CopyReference(key, parent.Values) == nil { // the index does not find the row, or it has no such value
 				return r.visitor.ReportMissingParent(key)
 			}
 			values, err := r.visitor.RepointChild(key, child, reference, parent)
@@ -157,7 +157,8 @@ func (r *Restoration) addParentRow(key *schema.ForeignKey, id merge.RowID) error
 	return nil
 }
 
-// visitShownParent calls visit if the row id of key.Parent is shown or has returned.
+// visitShownParent calls visit if the row id of key.Parent is shown or has returned. A hidden duplicate is a missing parent,
+// because its key names another row.
 func (r *Restoration) visitShownParent(key *schema.ForeignKey, id merge.RowID, visit func(*Parent) error) error {
 	if restored := r.restored[rowID{key.Parent.ID, id}]; restored != nil {
 		if err := r.followParents(rowID{key.Parent.ID, id}); err != nil {
@@ -173,6 +174,15 @@ func (r *Restoration) visitShownParent(key *schema.ForeignKey, id merge.RowID, v
 	values, err := new(merge.Projection).GetValues(key.Parent, record.BirthKey, row)
 	if values == nil {
 		return err
+	}
+	isHidden := false
+	if err := r.source.FindRowIDs(key.Parent, key.Parent.Primary, row.GetKey(row.BirthKey), func(shown merge.RowID) error {
+		isHidden = shown != row.GetID()
+		return nil
+	}); err != nil {
+		return err
+	} else if isHidden {
+		return r.visitor.ReportMissingParent(key)
 	}
 	return visit(&Parent{row, values})
 }

@@ -78,7 +78,7 @@ func (m *marker) adoptChild(reference referencedValue, child merge.RowID, isSele
 			reference.acceptsAny(draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents...) {
 			return false
 		}
-		draft.AcceptParents(append(reference.markIdentities(parents), markAllTags(key, parents)...)...)
+		draft.AcceptParents(key, []byte(reference.encoded), listIdentities(parents), markAllTags(key, parents))
 		return true
 	})
 }

@@ -276,7 +276,7 @@ func (r Request) mayAdoptChildren(kind commit.Kind, operation *commit.Operation,
 	if !key.RefersToUniqueKey() || !mayChangeColumns(operation, key.Parent, key.ParentIndex.Positions[:key.ColumnCount]) {
 		return false
 	}
-	return key.RefersToUniqueIndex() && (!isFirstInsert(kind, operation) || r.Snapshot.HasConflicts(key.Child.ID)) ||
+	return key.RefersToUniqueIndex() && !isFirstInsert(kind, operation) || isFirstInsert(kind, operation) && r.hasMarkedParents(key) && r.Snapshot.HasConflicts(key.Child.ID) ||
 		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Generation > 0 || write.Column == commit.KeyColumn })
 }
 

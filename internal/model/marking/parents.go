@@ -45,10 +45,6 @@ func (r referencedValue) acceptsAny(marks merge.ReferenceMarks, parents ...paren
 	return marks.AcceptsParent(r.key, []byte(r.encoded), listIdentities(parents))
 }
 
-func (r referencedValue) markIdentities(parents []parent) merge.ReferenceMarks {
-	return merge.MarkParents(r.key, []byte(r.encoded), listIdentities(parents))
-}
-
 // parentChange holds the rows that lose and gain a referenced value in a commit.
 type parentChange struct {
 	removed, added []parent

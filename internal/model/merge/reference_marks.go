@@ -36,8 +36,9 @@ func GetDefaultIdentity(key []byte, generation uint32) uint32 {
 	return commit.GetDefaultIdentity(key, generation)
 }
 
-// The subjects from seenTermsSubject on are no references. Package legacymove has the others.
+// The subjects from coveredSubject on are no references. Package legacymove has the others.
 const (
+	coveredSubject = math.MaxUint32 - 12 // see markCovered
 	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.
 	seenTermsSubject = math.MaxUint32 - 11
 	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum.
@@ -50,7 +51,7 @@ const (
 	copySubject       = math.MaxUint32 - 3 // see CopyRole
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < seenTermsSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < coveredSubject }
 
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
@@ -217,21 +218,39 @@ func combineEqualReferences(register []Version, shown Version) Version {
 	return shown
 }
 
-// getKeyMarks returns the marks with which the references in the row's primary key were written.
-func (r *Row) getKeyMarks() ReferenceMarks {
-	presence := slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration()))
-	marks := ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool {
-		return version.Priority == commit.Pending && (r.Versions[0].Priority != commit.Pending || !version.isKeyWrite()) || version.HasFlag(FlagRowless)
-	}))
+// listKeyRegisters returns the key versions and the presence versions that must agree on the parents in the row's primary key.
+func (r *Row) listKeyRegisters() (keys, presence []Version) {
 	if register := r.GetRegister(commit.KeyColumn); len(register) > 0 {
-		return marks.OverrideMarks(ReferenceMarks(nil).addAgreedMarks(listEqualReferences(register, &register[0])))
+		keys = listEqualReferences(register, &register[0])
 	}
-	return marks
+	return keys, slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
+		return version.Priority == commit.Pending && (r.Versions[0].Priority != commit.Pending || !version.isKeyWrite()) || version.HasFlag(FlagRowless)
+	})
+}
+
+// listReferenceRegisters returns the results of listKeyRegisters, each of which overrides what follows it, and then the
+// equal references of each stored column of index.
+func (r *Row) listReferenceRegisters(table *schema.Table, index *schema.Index) [][]Version {
+	keys, presence := r.listKeyRegisters()
+	registers := append(make([][]Version, 0, 2+len(index.Positions)), keys, presence)
+	for _, position := range index.Positions {
+		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
+			registers = append(registers, listEqualReferences(r.GetRegister(shown.Column), shown))
+		}
+	}
+	return registers
+}
+
+// getKeyMarks returns the marks with which the references in the row's primary key were written.
+func (r *Row) getKeyMarks() ReferenceMarks { return combineKeyMarks(r.listKeyRegisters()) }
+
+func combineKeyMarks(keys, presence []Version) ReferenceMarks {
+	return ReferenceMarks(nil).addAgreedMarks(presence).OverrideMarks(ReferenceMarks(nil).addAgreedMarks(keys))
 }
 
 // GetPresenceMarks returns the marks of the references in the row's primary key, overridden by the parents that it has accepted.
 func (r *Row) GetPresenceMarks() ReferenceMarks {
-	return r.getKeyMarks().OverrideMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration())))
+	return r.getKeyMarks().OverrideMarks(r.listAcceptedParents().ReplaceSubject(coveredSubject))
 }
 
 // GetReferenceMarks returns the marks of the values that the row shows in index, overridden by its presence. They include its
@@ -241,12 +260,12 @@ func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []
 		return nil
 	}
 	var marks ReferenceMarks
-	for _, position := range index.Positions {
-		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
-			marks = marks.addAgreedMarks(listEqualReferences(r.GetRegister(shown.Column), shown))
-		}
+	registers := r.listReferenceRegisters(table, index)
+	keys, presence, columns := registers[0], registers[1], registers[2:]
+	for _, register := range columns {
+		marks = marks.addAgreedMarks(register)
 	}
-	marks = marks.OverrideMarks(r.GetPresenceMarks())
+	marks = marks.OverrideMarks(combineKeyMarks(keys, presence).OverrideMarks(r.listEffectiveAcceptances(registers)))
 	if index.Unique && r.hasKeyMarks() {
 		return append(marks, commit.Mark{Identity: r.GetIdentity(key)})
 	}

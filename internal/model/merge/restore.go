@@ -49,7 +49,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	d.alignGroupWrites()
 	d.rewriteExcused()
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], slices.Concat(tombstone.writers, tombstone.Causes)...)
-	d.AcceptParents(tombstone.accepted.OverrideMarks(d.stored.listAcceptedParents())...)
+	d.addAcceptance(tombstone.accepted.extendAcceptance(d.stored.listAcceptedParents()))
 	d.markDiscardedInserts(tombstone)
 	d.shareSoleValues()
 	if showsEdits {

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,9 +90,12 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 			}))
 		}
 	}
+	if isMarked {
+		return slices.DeleteFunc(meant, func(accepted uint32) bool { return hasUncoveredReference(child, registers, subject, accepted) }), true
+	}
 	for index, register := range registers {
-		if isMarked && index < 2 {
-			break // an acceptance overrides the presence, and either overrides the columns
+		if isMarked && index == 1 {
+			break // the primary key overrides the columns
 		}
 		for _, version := range register {
 			for _, identity := range listIdentities(version, subject) {
@@ -102,6 +106,32 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 		}
 	}
 	return meant, isMarked
+}
+
+// hasUncoveredReference reports whether the acceptances of child record the parents that they cover, which then include accepted,
+// and a version of registers means none of those. The first register is that of the primary key.
+func hasUncoveredReference(child Row, registers [][]Version, subject, accepted uint32) bool {
+	isCovered := func(identity uint32) bool {
+		hash := hashMark(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, subject), identity), "")
+		return slices.ContainsFunc(child.listCurrent(new(schema.Column)), func(version Version) bool {
+			return IsAcceptance(version.Write) && slices.Contains(listIdentities(version, coveredSubject), hash)
+		})
+	}
+	var references []Version
+	for index, register := range registers {
+		if slices.ContainsFunc(register, func(version Version) bool { return len(listIdentities(version, subject)) > 0 }) {
+			if references = append(references, register...); index == 0 {
+				break
+			}
+		}
+	}
+	if references == nil {
+		references = []Version{{}}
+	}
+	return isCovered(accepted) && slices.ContainsFunc(references, func(version Version) bool {
+		identities := listIdentities(version, subject)
+		return !slices.ContainsFunc(identities, isCovered) && (len(identities) > 0 || !isCovered(math.MaxUint32))
+	})
 }
 
 // listMeantRows returns the shown rows with the value referenced that the child id belongs to.

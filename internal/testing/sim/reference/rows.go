@@ -18,9 +18,10 @@ import (
 const (
 	flagTagged, flagDeleted, flagRowless, flagHasKey, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 128, 256
 
-	minReservedSubject, tagSubject, contentSubject, sourceSubject = 1<<32 - 11, 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
-	restoreSubject                                                = minReservedSubject + 1
-	greatestSubject                                               = minReservedSubject
+	minReservedSubject, tagSubject, contentSubject, sourceSubject = 1<<32 - 13, 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
+	restoreSubject                                                = minReservedSubject + 3
+	greatestSubject                                               = minReservedSubject + 2
+	coveredSubject                                                = minReservedSubject
 )
 
 // decodePresence returns the state of a presence value, which is its flags and the length of its range, and its spelling.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# A visit's conflict is resolved for Eve, who has got the key 3. A late edit gives the visit the same key and means Dan, and no conflict opens.
+# A visit's conflict is resolved for Eve, who has replaced Cy. A late edit means Dan, whom another node inserted under Cy's key, and no conflict opens.
 # The control omits the resolution.
 import os
 
@@ -9,10 +9,11 @@ server, laptop, tablet = create_cluster(
     3,
     "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(20))",
     "CREATE TABLE visits (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id))",
-    "INSERT INTO patients VALUES (3, 'Cy'), (4, 'Dan')",
     "INSERT INTO visits VALUES (1, NULL)",
 )
-tablet.commit_statements("UPDATE patients SET id = 9 WHERE id = 3", "UPDATE patients SET id = 3 WHERE id = 4", "UPDATE visits SET patient = 3")
+tablet.commit_statements("INSERT INTO patients VALUES (3, 'Dan')", "UPDATE visits SET patient = 3")
+server.run_query("INSERT INTO patients VALUES (3, 'Cy')")
+sync_nodes(server, laptop)
 laptop.run_query("UPDATE visits SET patient = 3")
 server.run_query("REPLACE INTO patients VALUES (3, 'Eve')")
 sync_nodes(server, laptop)
