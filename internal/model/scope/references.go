@@ -34,7 +34,44 @@ func (r *Rule) AppendReferences(references []Reference, row *merge.Row) []Refere
 			references = append(references, Reference{r.encodeReference(row, row.GetKey(row.BirthKey), &row.Versions[0]), &row.Versions[0]})
 		}
 	}
+	if !r.IsInPrimaryKey() && row.MayHaveUncertainChildren() && row.IsShown() {
+		references = append(references, r.listImpliedReferences(row, references[start:])...)
+	}
 	return append(references[:start], slices.DeleteFunc(references[start:], func(reference Reference) bool { return reference.Key == nil })...)
+}
+
+// listImpliedReferences returns the reference of each insert of row that is older than the column, and that no author of written saw.
+func (r *Rule) listImpliedReferences(row *merge.Row, written []Reference) (implied []Reference) {
+	remaining := row.GetTags()
+	for _, reference := range written {
+		remaining = subtractTags(remaining, row.ListTagsOf(reference.Version))
+	}
+	for _, insert := range row.GetPresence() {
+		if !insert.IsDeletion() && !insert.HasFlag(merge.FlagAffirmation) && slices.Contains(remaining, insert.GetInsertTag()) {
+			implied = append(implied, Reference{r.encodeReference(new(merge.Row), row.GetKey(row.BirthKey), &insert), &insert})
+		}
+	}
+	return implied
+}
+
+// IsAmbiguous reports whether the author of reference saw several inserts of a collision to which references, those of row, give different owners.
+// It can then be meant for either entity.
+func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Reference) bool {
+	if len(references) < 2 || !row.HasCollision(r.Table) {
+		return false
+	}
+	seen, tagsByOwner := row.ListTagsOf(reference.Version), map[string]merge.Tags{}
+	for _, other := range references {
+		if tags := row.ListTagsOf(other.Version); len(tags) < len(seen) && seen.Includes(tags) {
+			tagsByOwner[string(other.Key)] = tagsByOwner[string(other.Key)].Add(tags...)
+		}
+	}
+	for _, tags := range tagsByOwner {
+		if tags.Includes(seen) {
+			return false
+		}
+	}
+	return len(tagsByOwner) > 0
 }
 
 // encodeReference returns the reference that the author of written left in row, whose primary key is primaryKey, or nil.

@@ -47,6 +47,14 @@ func (r *Rule) IsInPrimaryKey() bool {
 	return len(r.Positions) > 0 && !slices.ContainsFunc(r.Positions, isOutside)
 }
 
+// HasMergePolicy reports whether a column at Positions merges different values without a conflict.
+func (r *Rule) HasMergePolicy() bool {
+	return slices.ContainsFunc(r.Positions, func(position int) bool {
+		column := r.Table.Columns[position]
+		return column.IsStored && !column.HasUpdateConflicts()
+	})
+}
+
 // IsEnforced reports whether OwnerKey is a live constraint.
 func (r *Rule) IsEnforced() bool { return slices.Contains(r.Table.ForeignKeys, r.OwnerKey) }
 

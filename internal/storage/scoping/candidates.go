@@ -122,6 +122,9 @@ func (p *pass) scanHidingConflicts(rule *scope.Rule, visit func(store.Conflict))
 	for _, position := range rule.Positions {
 		prefixes = append(prefixes, derive.EncodeConflictKey(merge.Conflict{Kind: merge.ConflictUpdate, Subject: uint64(rule.Table.Columns[position].ID)}, nil, nil))
 	}
+	if rule.HasMergePolicy() {
+		prefixes = append(prefixes, []byte{byte(merge.ConflictUpdate)})
+	}
 	for index := 0; index < len(prefixes) && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0; index++ {
 		err = cmp.Or(err, p.scanConflicts(rule, prefixes[index], visit))
 	}

@@ -72,7 +72,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 			selection.parents = append(selection.parents, parentKey{string(presentKey), newParent(row, access).GetFingerprint()})
 		}
 	}
-	isHeld := len(selection.Members) > 0 || s.isOwnedKey(rule, key)
+	isHeld := len(selection.Members) > 0 || s.isOwnedKey(rule, record)
 	for _, holder := range record.Forwarding.ListHolders() {
 		if holder.Key != string(key) {
 			// The deletion of a moved row writes to the record of its present key, and must not cover the rows of that.
@@ -92,14 +92,17 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	return selection, cmp.Or(s.err, s.checkReads())
 }
 
-// isOwnedKey reports whether key contains a value of the scope or a reference to a member, so that the scope's nodes can insert it.
-func (s *Selector) isOwnedKey(rule *scope.Rule, key []byte) bool {
-	reference := rule.ExtractReference(key)
+// isOwnedKey reports whether the key of record contains a value of the scope or a reference to a member, so that the scope's nodes can insert it.
+// A key that was written only for another row with the parent's key is that row's data.
+func (s *Selector) isOwnedKey(rule *scope.Rule, record *merge.Record) bool {
+	reference := rule.ExtractReference(record.BirthKey)
 	if reference == nil || rule.Kind == scope.KindRoot {
 		return s.values[string(reference)]
 	}
 	parent := s.findParent(rule.Parent, reference)
-	return parent != nil && !parent.HasWithheldInsert()
+	return parent != nil && !parent.HasWithheldInsert() && slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
+		return rule.IsChildOf(new(merge.Row), scope.Reference{Key: reference, Version: &version}, parent)
+	})
 }
 
 // listVerdicts returns what selection.Record needs to have the conflicts of its members in record, and no other.

@@ -140,7 +140,11 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] {
 		return scope.FullAccess
 	}
-	for _, reference := range s.listEffectiveReferences(rule, row) {
+	references := s.listEffectiveReferences(rule, row)
+	for _, reference := range references {
+		if rule.IsAmbiguous(row, reference, references) {
+			continue
+		}
 		if rule.Kind == scope.KindRoot && s.values[string(reference.Key)] {
 			access.AddGrant(row, reference.Version)
 		} else if parent := s.findParent(rule.Parent, reference.Key); parent != nil && rule.IsChildOf(row, reference, parent) {
@@ -149,6 +153,8 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	}
 	if !access.IsMember {
 		s.addAuthorGrants(&access, rule, row)
+	} else if rule.Kind == scope.KindOwned && row.MayHaveUncertainChildren() && row.HasKeyVersion() && rule.IsInPrimaryKey() {
+		s.addMovedInsertGrants(&access, rule, row)
 	}
 	return access
 }
@@ -172,7 +178,8 @@ func (s *Selector) listEffectiveReferences(rule *scope.Rule, row *merge.Row) []s
 func canHideReference(rule *scope.Rule, conflict merge.Conflict) bool {
 	switch conflict.Kind {
 	case merge.ConflictUpdate:
-		return slices.Contains(rule.Positions, rule.Table.GetPosition(commit.ColumnID(conflict.Subject)))
+		// Under a merge policy, a collision in any column keeps the reference of each insert.
+		return rule.HasMergePolicy() || slices.Contains(rule.Positions, rule.Table.GetPosition(commit.ColumnID(conflict.Subject)))
 	case merge.ConflictUnique:
 		return conflict.Subject == uint64(rule.Table.Primary.ID)
 	default:
@@ -188,11 +195,38 @@ func (s *Selector) addAuthorGrants(access *scope.Access, rule *scope.Rule, row *
 			granted.AddGrant(row, &row.Versions[index])
 		}
 	}
-	isOfOwnerKey := func(open merge.Verdict) bool {
-		return rule.OwnerKey != nil && open.Conflict == derive.GetForeignKeyConflict(rule.OwnerKey)
-	}
-	if granted.IsMember && (!s.isShown(rule.Table, row) || slices.ContainsFunc(s.listEntryConflicts(rule.Table, row), isOfOwnerKey)) {
+	if granted.IsMember && (!s.isShown(rule.Table, row) || s.isOrphan(rule, row)) {
 		*access = granted
+	}
+}
+
+// isOrphan reports whether the owner key of row, which is shown, leads to none of the inserts that it means. A child of a collision has its parent.
+func (s *Selector) isOrphan(rule *scope.Rule, row *merge.Row) bool {
+	meansSeparatedInsert := func(reference scope.Reference) bool {
+		parent := s.loadShownRow(rule.Parent.Table, string(reference.Key))
+		return parent != nil && row.ListParentTagsOf(reference.Version, rule.OwnerKey, parent).Intersects(parent.GetSeparatedTags())
+	}
+	return rule.OwnerKey != nil && slices.ContainsFunc(s.listEntryConflicts(rule.Table, row), func(open merge.Verdict) bool {
+		return open.Conflict == derive.GetForeignKeyConflict(rule.OwnerKey) &&
+			(open.Kind != merge.VerdictUncertainParent || slices.ContainsFunc(rule.AppendReferences(nil, row), meansSeparatedInsert))
+	})
+}
+
+// addMovedInsertGrants applies to a member whose key update has also moved concurrent inserts. Each belongs to the parent in the birth key or, like
+// an orphan, to its author if there is none.
+func (s *Selector) addMovedInsertGrants(access *scope.Access, rule *scope.Rule, row *merge.Row) {
+	parentKey := rule.ExtractReference(row.BirthKey)
+	if parentKey == nil {
+		return
+	}
+	parent, isOrphan := s.findParent(rule.Parent, parentKey), s.loadShownRow(rule.Parent.Table, string(parentKey)) == nil
+	for _, insert := range row.GetPresence() {
+		if insert.IsDeletion() || insert.HasFlag(merge.FlagAffirmation) {
+			continue
+		}
+		if isOrphan && s.isAuthor(&insert) || parent != nil && rule.IsChildOf(row, scope.Reference{Key: parentKey, Version: &insert}, parent) {
+			access.AddGrant(row, &insert)
+		}
 	}
 }
 

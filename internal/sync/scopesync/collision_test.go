@@ -1,0 +1,94 @@
+package scopesync_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+func TestUpdateOfCollidedScopeColumnDisclosesNothing(t *testing.T) {
+	server, laptop := newClinic(t)
+	south := scopetest.NewLaptop(server, "second", "south")
+	south.Run("INSERT INTO patients VALUES (1, 2, NULL, 'secret twin');\nINSERT INTO visits VALUES (11, 1, 1, 'secret note')")
+	south.Sync(server)
+	server.Run("UPDATE patients SET clinic = 1 WHERE id = 1")
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	assert.Equal(t, []string{"Ada", "cough", "latex"}, laptop.Run(listNotes))
+}
+
+func TestCollisionWithinOneScopeCanBeTransferred(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nINSERT INTO visits VALUES (30, 3, 1, 'fever')")
+	server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
+	laptop.Sync(server)
+	server.Run("UPDATE patients SET clinic = 2 WHERE id = 3")
+	assert.Contains(t, scopetest.NewLaptop(server, "second", "south").Run(listNotes), "fever")
+}
+
+func TestChildOfCollisionDoesNotReturnToItsAuthor(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, NULL)")
+	laptop.Sync(server)
+	server.Run("UPDATE patients SET clinic = 3 WHERE id = 1;\nUPDATE visits SET note = 'secret note'")
+	south := scopetest.NewLaptop(server, "second", "south")
+	south.Run("INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')")
+	south.Sync(server)
+	laptop.Sync(server)
+	assert.Empty(t, laptop.Run(listNotes))
+}
+
+func TestReusedKeyBringsOnlyMarkersOfNewParent(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(`CREATE TABLE diagnoses (patient INT, code VARBINARY(40), PRIMARY KEY (patient, code), FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE);
+INSERT INTO diagnoses VALUES (2, 'secret');
+DELETE FROM patients WHERE id = 2;
+INSERT INTO patients VALUES (2, 1, NULL, 'Eve');
+INSERT INTO diagnoses VALUES (2, 'own');
+DELETE FROM diagnoses`)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	laptop.Run("INSERT INTO diagnoses VALUES (2, 'own')")
+	laptop.Sync(server)
+	assert.Empty(t, listConflicts(server))
+}
+
+func TestCollisionEvictsNeitherPatient(t *testing.T) {
+	for name, scripts := range map[string][2]string{
+		"latest":  {"CALL mesh_set_policy('patients', 'clinic', 'latest')", "INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')"},
+		"max":     {"CALL mesh_set_policy('patients', 'clinic', 'max')", "INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')"},
+		"default": {"ALTER TABLE patients ADD site INT DEFAULT 1;\nUPDATE patients SET site = 2 WHERE id = 2;\nCALL mesh_set_scope_root('patients', 'site')", "INSERT INTO patients VALUES (1, 2, NULL, 'secret twin', 2)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, laptop := newClinic(t)
+			server.Run(scripts[0])
+			laptop.Sync(server)
+			south := scopetest.NewLaptop(server, "second", "south")
+			south.Run(scripts[1])
+			south.Sync(server)
+			assert.NotContains(t, south.Run(listNotes), "cough")
+			laptop.Sync(server)
+			server.Run("CALL mesh_set_scope('unindexed', '[1]')")
+			for _, receiver := range []*scopetest.Node{laptop, scopetest.NewLaptop(server, "third", "unindexed")} {
+				requireNoSecret(t, receiver)
+				assert.Equal(t, []string{"Ada", "cough", "latex"}, receiver.Run(listNotes))
+				assert.Contains(t, listConflicts(receiver), "update|patients|[1]|name")
+			}
+		})
+	}
+}
+
+func TestKeyUpdateWithholdsNoInsertOfSameScope(t *testing.T) {
+	for _, statement := range []string{"SELECT 1", "DELETE FROM patients WHERE id = 3"} {
+		server, laptop := newClinic(t)
+		server.Run("ALTER TABLE allergies ADD severity TEXT;\nINSERT INTO patients VALUES (3, 1, NULL, 'Ada')")
+		laptop.Sync(server)
+		server.Run("INSERT INTO allergies VALUES (3, 'nuts', 'mild');\nUPDATE allergies SET patient = 1 WHERE patient = 3;\n" + statement)
+		laptop.Run("INSERT INTO allergies VALUES (3, 'nuts', 'severe')")
+		laptop.Sync(server)
+		const query = "SELECT severity FROM allergies WHERE name = 'nuts' UNION ALL SELECT JSON_LENGTH(detail, '$.versions') FROM mesh_conflicts WHERE column_name = 'severity'"
+		assert.Equal(t, server.Run(query), laptop.Run(query), statement)
+	}
+}
