@@ -36,3 +36,25 @@ the server. The author of an outside version is a setting that the node keeps fo
 - A record with withheld versions was omitted as one that the receiver had computed.
 
 The scan and the index share the rules of membership, so only the hand-written cases of `membership_test.go` check the rules themselves.
+
+## Counterexamples to the rules
+
+A test of running nodes found these, which the random test cannot see. `collision_test.go` has each.
+
+| Wrong assumption | Counterexample | Rule now |
+|---|---|---|
+| An epoch never inserts a live key twice | The first insert was transferred and evicted. The second got its tag, and so its visits. | Such a commit opens a new epoch. One at each eviction would add an epoch for each sync under an audit trigger. |
+| A reference opens all inserts that its author saw | A server's `UPDATE` of the scope column gave one clinic both patients. | Only if those inserts have one owner |
+| A `foreign_key` conflict means an orphan | A collision returned a transferred visit, with later values, to its author. | The insert that the row means must be missing. |
+| A key with a member's key in it is the member's | A reused patient key brought the markers of the earlier patient's diagnoses. | The marker must mean that parent. The cost: inserting the same link for the new patient opens a `delete` conflict. |
+| Each insert has a stored, shown reference | A column's default, or the policy `latest`, let a collision evict the other patient. | During a collision, each insert has its own. |
+| A key update's author saw all inserts that it moves | A concurrent insert of the same clinic was withheld. | It belongs to the parent in the birth key, or else to its author. |
+| An insert beside a held marker is safe | It hid the outside row that had reused the key. | Refused |
+| An insert with a UUID reads nothing | An upsert of a `full_only` counter ran as an insert. | Refused |
+
+Open:
+
+- A marker has no owner, so a laptop loses that of a row which a server deleted, and its next insert of the key is hidden. The deletion would have to store the last owner.
+- A laptop can generate an `INT` key that a server has explicitly given to an outside row. A download would have to carry the highest key of the laptop's range.
+- The author of a hidden row or an orphan gets all its versions, also those that another clinic wrote after a transfer.
+- If a policy merges the scope column, and two inserts conflict in no other column, only the scope of the shown value keeps the row: no index or conflict leads to the other value.

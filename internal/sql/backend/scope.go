@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
@@ -68,6 +69,8 @@ type scopedWrite struct {
 	before, after []value.Value
 	// hasGeneratedNumber is true if the statement has generated the value of the AUTO_INCREMENT column.
 	hasGeneratedNumber bool
+	// actsOnDuplicates is Statement.ActsOnDuplicates.
+	actsOnDuplicates bool
 }
 
 // checkScopedWrite refuses write, or returns a warning if the row leaves the scope.
@@ -82,7 +85,7 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 	}
 	number := findAutoIncrementPosition(table)
 	switch hasNumberInKey := slices.Contains(table.Primary.Positions, number); {
-	case rule.Kind == scope.KindFullOnly && write.before == nil && (hasNumberInKey && write.hasGeneratedNumber || hasRandomKey(table, write.after)):
+	case rule.Kind == scope.KindFullOnly && write.before == nil && !write.actsOnDuplicates && (hasNumberInKey && write.hasGeneratedNumber || hasRandomKey(table, write.after)):
 		return "", nil
 	case rule.Kind == scope.KindFullOnly:
 		return "", view.CheckFullNode(fmt.Sprintf("a write to the full_only table %s, except an insert with a generated key,", table.Name))
@@ -94,12 +97,35 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 			return "", cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a new explicit value for the AUTO_INCREMENT column %s.%s", table.Name, table.Columns[number].Name)))
 		}
 	}
+	if write.before == nil && write.after != nil {
+		if err := checkOutsideDuplicate(view, table, write.after); err != nil {
+			return "", err
+		}
+	}
 	columns := &schema.Index{Positions: rule.Positions}
 	if write.before != nil && hasSameKey(table, columns, write.before, write.after) ||
 		!hasNull(write.after, rule.Positions) && (rule.Kind != scope.KindRoot || held.values[string(table.AppendKey(nil, columns, write.after))]) {
 		return "", nil
 	}
 	return fmt.Sprintf("a row of table %s is outside the scope %s; unless it is pinned, it leaves this node once a server has it", table.Name, held.name), nil
+}
+
+// checkOutsideDuplicate refuses the insert of values if the node has the presence of a live outside row with that primary key. The insert would
+// take the next generation, and hide that row.
+func checkOutsideDuplicate(view *store.View, table *schema.Table, values []value.Value) error {
+	if hasNull(values, table.Primary.Positions) {
+		return nil
+	}
+	var record merge.Record
+	if err := view.GetState().ReadPresence(&record, table.ID, table.AppendKey(nil, table.Primary, values)); err != nil {
+		return err
+	}
+	for _, generation := range record.ListVerdictGenerations(merge.VerdictOutside) {
+		if record.SelectRow(generation).IsShown() {
+			return view.CheckFullNode(fmt.Sprintf("inserting a primary key of table %s that a row outside the scope has taken", table.Name))
+		}
+	}
+	return nil
 }
 
 // hasRandomKey reports whether the primary key in values is hidden or has a UUID.
@@ -118,6 +144,7 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
 		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next
 	}
+	write.actsOnDuplicates = transaction.Statement.ActsOnDuplicates
 	warning, err := transaction.provider.checkScopedWrite(w.source, write)
 	if warning != "" {
 		w.ctx.Warn(mysql.ERUnknownError, "%s", warning)

@@ -52,6 +52,8 @@ type Statement struct {
 	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so
 	// that tables must appear as they were declared.
 	NeedsDeclarations bool
+	// ActsOnDuplicates is true for REPLACE, INSERT IGNORE and ON DUPLICATE KEY UPDATE.
+	ActsOnDuplicates bool
 	// AllowsDuplicates is true if a duplicate in a UNIQUE index becomes a conflict instead of an error.
 	AllowsDuplicates bool
 	// AllowsInvalidRows is true if a row that breaks a CHECK or NOT NULL does so too.

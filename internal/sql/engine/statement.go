@@ -128,11 +128,10 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 }
 
 func getInsertProperties(ctx *sql.Context, tree *sqlparser.Insert) backend.Statement {
-	// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
-	allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
-		getVariable[int8](ctx, "unique_checks") == 0
+	actsOnDuplicates := tree.Action != sqlparser.InsertStr || tree.Ignore != "" || len(tree.OnDup) > 0
+	allowsDuplicates := !actsOnDuplicates && getVariable[int8](ctx, "unique_checks") == 0
 	return backend.Statement{
-		InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
+		InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns, ActsOnDuplicates: actsOnDuplicates,
 		AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
 	}
 }

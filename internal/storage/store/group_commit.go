@@ -92,7 +92,7 @@ func (s *Store) commitGroupLocked(queued []*localCommit) {
 // together open a conflict, it cannot tell whose that is: it then commits none and returns isAmbiguous.
 func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err error) {
 	current, epoch := s.written, s.GetLocalEpoch()
-	if epoch == 0 {
+	if epoch == 0 || s.evictedInserts.needsNewEpoch(epoch, group) {
 		if epoch, err = s.generateEpoch(); err != nil {
 			return false, err
 		}

@@ -65,7 +65,8 @@ type Store struct {
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
 
-	hasOtherWriter atomic.Bool   // see mayCollide
+	hasOtherWriter atomic.Bool // see mayCollide
+	evictedInserts evictedInserts
 	localEpoch     atomic.Uint64 // zero until this process commits
 	clock          atomic.Uint64
 	randomMutex    sync.Mutex

@@ -134,7 +134,11 @@ func (t *Transaction) predictEpoch() causal.Epoch {
 	if len(pending.changes)+pending.operationCount > 0 || pending.byteCount > maxPredictedBytes || pending.keyCount > t.store.options.MaxGroupedRowCount/2 {
 		return 0
 	}
-	return t.store.GetLocalEpoch()
+	epoch := t.store.GetLocalEpoch()
+	if t.store.options.IsScoped && t.store.evictedInserts.hasKeysOf(epoch) {
+		return 0
+	}
+	return epoch
 }
 
 // mayCollide reports whether the store is a branch or scoped, or has a commit of another node. Until then its inserts need no tags, because

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/sync/scopesync/scopetest"
 )
@@ -91,4 +92,39 @@ func TestKeyUpdateWithholdsNoInsertOfSameScope(t *testing.T) {
 		const query = "SELECT severity FROM allergies WHERE name = 'nuts' UNION ALL SELECT JSON_LENGTH(detail, '$.versions') FROM mesh_conflicts WHERE column_name = 'severity'"
 		assert.Equal(t, server.Run(query), laptop.Run(query), statement)
 	}
+}
+
+func TestSecondInsertOfEvictedKeyIsAnotherEntity(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Eve')")
+	laptop.Sync(server)
+	server.Run("UPDATE patients SET clinic = 2 WHERE id = 7;\nINSERT INTO visits VALUES (70, 7, 1, 'secret note')")
+	laptop.Sync(server)
+	laptop.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Fay')")
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	assert.Contains(t, listConflicts(server), "foreign_key|visits|[70]|NULL")
+}
+
+func TestInsertOfKnownOutsideKeyIsRefused(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("DELETE FROM patients WHERE id = 1")
+	laptop.Sync(server)
+	server.Run("INSERT INTO patients VALUES (1, 2, NULL, 'secret successor')")
+	laptop.Sync(server)
+	_, err := laptop.TryRun("INSERT INTO patients VALUES (1, 1, NULL, 'Fay')")
+	require.ErrorContains(t, err, "a row outside the scope has taken")
+}
+
+func TestUpsertOfFullOnlyTableIsRefused(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("CREATE TABLE counters (id CHAR(36) PRIMARY KEY, total INT);\nCREATE TRIGGER count_visit AFTER INSERT ON visits FOR EACH ROW INSERT INTO counters VALUES (UUID(), 1)")
+	laptop.Sync(server)
+	for _, statement := range []string{"INSERT INTO counters VALUES (UUID(), 1) ON DUPLICATE KEY UPDATE total = total + 1", "REPLACE INTO counters VALUES (UUID(), 1)"} {
+		_, err := laptop.TryRun(statement)
+		require.ErrorContains(t, err, "full_only table counters", statement)
+	}
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'new') ON DUPLICATE KEY UPDATE note = 'old'")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"1"}, server.Run("SELECT total FROM counters"))
 }

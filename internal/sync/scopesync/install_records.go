@@ -216,7 +216,11 @@ func (i *interval) keepRecord(updater *derive.RowUpdater, key, stored []byte) er
 // replaceRecord stores received, which is nil for an eviction, with the tail applied.
 func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, received *merge.Record) error {
 	return updater.EditRow(key, func(record *merge.Record) error {
-		operations := i.tailOperations[derive.RowID{Table: i.table.ID, Key: string(key)}]
+		id := derive.RowID{Table: i.table.ID, Key: string(key)}
+		operations := i.tailOperations[id]
+		if received == nil {
+			i.replacement.RecordEviction(id, record)
+		}
 		if record.History.HasArchive {
 			if err := updater.DeleteArchive(key); err != nil {
 				return err

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/derive"
+)
+
+// maxEvictedInsertCount bounds the memory of evictedInserts. From there on, any commit opens a new epoch.
+const maxEvictedInsertCount = 4096
+
+// evictedInserts has the keys that one epoch of a scoped node has inserted, and that a download has evicted. An insert's merge.Tag is that of
+// its epoch, so a second insert of such a key needs a new epoch to stay another entity.
+type evictedInserts struct {
+	mutex sync.Mutex
+	epoch causal.Epoch
+	keys  map[derive.RowID]bool
+}
+
+// RecordEviction precedes the removal of record, at id. It is safe for concurrent use.
+func (r BaseReplacement) RecordEviction(id derive.RowID, record *merge.Record) {
+	e, epoch := &r.view.Store.evictedInserts, r.view.Store.GetLocalEpoch()
+	if !slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
+		return version.GetOrigin().Epoch == epoch && version.HasFlag(merge.FlagTagged) && !version.HasFlag(merge.FlagGeneratedKey)
+	}) {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.epoch != epoch {
+		e.epoch, e.keys = epoch, map[derive.RowID]bool{}
+	}
+	if len(e.keys) < maxEvictedInsertCount {
+		e.keys[id] = true
+	}
+}
+
+// hasKeysOf reports whether needsNewEpoch can be true for epoch.
+func (e *evictedInserts) hasKeysOf(epoch causal.Epoch) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.epoch == epoch
+}
+
+// needsNewEpoch reports whether a commit of group can repeat an insert of epoch.
+func (e *evictedInserts) needsNewEpoch(epoch causal.Epoch, group []*localCommit) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.epoch != epoch {
+		return false
+	}
+	for _, local := range group {
+		for reader := wire.NewReader(local.commit.Body); len(reader.Remaining()) > 0; {
+			if table, key, _ := commit.ReadEnvelope(&reader); e.keys[derive.RowID{Table: table, Key: string(key)}] {
+				return true
+			}
+		}
+	}
+	return len(e.keys) >= maxEvictedInsertCount
+}
