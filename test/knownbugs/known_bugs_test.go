@@ -37,7 +37,7 @@ func listScripts(t *testing.T) (names []string) {
 	paths, err := filepath.Glob("testdata/*.py")
 	require.NoError(t, err)
 	for _, path := range paths {
-		if name := strings.TrimSuffix(filepath.Base(path), ".py"); name != "harness" {
+		if name := strings.TrimSuffix(filepath.Base(path), ".py"); !strings.HasSuffix(name, "harness") {
 			names = append(names, name)
 		}
 	}
