@@ -31,7 +31,7 @@ func (c *checker) checkScopes() {
 }
 
 func selectSharedTables(state *record.State) []any {
-	return []any{state.Counters, state.Mirrors, state.Measurements, state.Columns, state.Answers, state.Beds, state.Meals, state.Badges}
+	return []any{state.Counters, state.Mirrors, state.Measurements, state.Columns, state.Answers, state.Beds, state.Meals, state.Badges, state.Supplies, state.Dispensings}
 }
 
 func (c *checker) checkScopedPatients(final *record.Operation) {
