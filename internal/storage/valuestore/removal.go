@@ -1,0 +1,124 @@
+package valuestore
+
+import (
+	"context"
+	"errors"
+	"strings"
+)
+
+// SuspendRemovals keeps every value until resume is called. Meanwhile sweeps and evictions remove nothing.
+func (s *Store) SuspendRemovals() (resume func()) {
+	s.removalMutex.RLock()
+	return s.removalMutex.RUnlock
+}
+
+// runRemoval calls remove unless removals are suspended or another is running.
+func (s *Store) runRemoval(remove func() error) error {
+	if s.pinsErr != nil || !s.removalMutex.TryLock() {
+		return s.pinsErr
+	}
+	defer s.removalMutex.Unlock()
+	return remove()
+}
+
+func (s *Store) isRemovableLocked(key Key) bool {
+	return s.leaseCounts[key] == 0 && s.unsyncedCounts[key] == 0 && !s.openPartials[key] && !s.isUnconfirmedLocked(key)
+}
+
+// removeValueLocked removes the pin, the file and the suppliers of key.
+func (s *Store) removeValueLocked(key Key) error {
+	if pin, isPinned := s.pins[key]; isPinned {
+		if err := ignoreMissing(s.fileSystem.Remove(s.getPinPath(pin))); err != nil {
+			return err
+		}
+		s.forgetPinLocked(key)
+	}
+	s.cache.remove(key)
+	return errors.Join(ignoreMissing(s.fileSystem.Remove(s.getPath(key, ""))), ignoreMissing(s.fileSystem.Remove(s.getPath(key, suppliersSuffix))))
+}
+
+// Evict removes the values of keys with their pins, except unconfirmed and leased ones.
+func (s *Store) Evict(keys []Key) (removed Totals, _ error) {
+	err := s.runRemoval(func() (err error) {
+		for _, key := range keys {
+			s.mutex.Lock()
+			if s.isRemovableLocked(key) && s.hasFile(key) {
+				err = errors.Join(err, s.removeValueLocked(key))
+				removed.Add(key)
+			}
+			s.mutex.Unlock()
+		}
+		return err
+	})
+	return removed, err
+}
+
+// Sweep is one pass of marking and sweeping. It is safe for concurrent use.
+type Sweep struct {
+	store  *Store
+	marked map[Key]bool // guarded by Store.mutex
+}
+
+// BeginSweep must precede the views that are marked. Values that are leased or stored from now on count as marked.
+// The caller must call Close.
+func (s *Store) BeginSweep() *Sweep {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sweep := &Sweep{store: s, marked: map[Key]bool{}}
+	for key := range s.leaseCounts {
+		sweep.marked[key] = true
+	}
+	s.sweeps[sweep] = true
+	return sweep
+}
+
+func (s *Store) markInSweepsLocked(key Key) {
+	for sweep := range s.sweeps {
+		sweep.marked[key] = true
+	}
+}
+
+// Mark keeps the value of key.
+func (w *Sweep) Mark(key Key) {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	w.marked[key] = true
+}
+
+// Close ends the pass.
+func (w *Sweep) Close() {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	delete(w.store.sweeps, w)
+}
+
+// RemoveUnmarked removes all files of the values that are neither marked nor unconfirmed, and the temporary files of
+// crashes. It returns the totals of the complete values among them.
+func (w *Sweep) RemoveUnmarked(ctx context.Context) (removed Totals, _ error) {
+	err := w.store.runRemoval(func() error {
+		names, err := w.store.fileSystem.List(w.store.directory)
+		for _, name := range names {
+			if err := errors.Join(ctx.Err(), w.sweepFile(name, &removed)); err != nil {
+				return err
+			}
+		}
+		return ignoreMissing(err)
+	})
+	return removed, err
+}
+
+func (w *Sweep) sweepFile(name string, removed *Totals) error {
+	s := w.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key, suffix, isValid := parseFileName(name)
+	isGarbage := isValid && !w.marked[key] && s.isRemovableLocked(key)
+	switch {
+	case isGarbage && suffix == "":
+		removed.Add(key)
+		return s.removeValueLocked(key)
+	case isGarbage, isValid && strings.HasPrefix(suffix, temporarySuffix) && s.leaseCounts[key] == 0:
+		return ignoreMissing(s.fileSystem.Remove(s.getPath(key, suffix)))
+	}
+	return nil
+}
