@@ -128,7 +128,7 @@ func (c *call) getRemoteHost() string {
 
 func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
 	err := s.checkCredentials(c, request)
-	if refusal := s.node.Engine.RecordLogin(c.getRemoteHost(), err == nil); refusal != nil {
+	if refusal := s.node.Engine.RecordLogin(c.getRemoteHost(), request.Account, err == nil); refusal != nil {
 		c.Header().Set("Retry-After", strconv.Itoa(refusal.DelaySeconds))
 		return Login{}, classTooManyLogins.newError("%v", refusal)
 	} else if err != nil {

@@ -100,7 +100,7 @@ func (m authenticationMethod) HandleAuthPluginData(
 	if name == RootAccount { // its token cannot be guessed, and must work beside a client with a stale password
 		return authenticated, err
 	}
-	if refusal := m.engine.RecordLogin(getHost(address), err == nil); refusal != nil {
+	if refusal := m.engine.RecordLogin(getHost(address), name, err == nil); refusal != nil {
 		return nil, mysql.NewSQLError(errorHostIsBlocked, "", "%v", refusal)
 	}
 	return authenticated, err

@@ -8,9 +8,11 @@ import (
 	"time"
 )
 
-// An address can fail loginBurstCount logins at once, and then one in each loginRetryInterval.
+// An address can fail loginBurstCount logins of one account at once, and then one in each loginRetryInterval. For all accounts
+// together, it can fail hostLoginFactor times as many.
 const (
 	loginBurstCount    = 10
+	hostLoginFactor    = 10
 	loginRetryInterval = 6 * time.Second
 )
 
@@ -26,8 +28,8 @@ func (e *TooManyLoginsError) Error() string {
 
 // RecordLogin counts a login whose password has been checked, over either protocol. If it returns an error,
 // the client must not learn the result of that check.
-func (e *Engine) RecordLogin(host string, isCorrect bool) *TooManyLoginsError {
-	if delay := e.loginLimiter.recordAttempt(host, isCorrect, time.Now()); delay > 0 {
+func (e *Engine) RecordLogin(host, account string, isCorrect bool) *TooManyLoginsError {
+	if delay := e.loginLimiter.recordAttempt(host, account, isCorrect, time.Now()); delay > 0 {
 		return &TooManyLoginsError{host, int(math.Ceil(delay.Seconds()))}
 	}
 	return nil
@@ -37,27 +39,32 @@ func (e *Engine) RecordLogin(host string, isCorrect bool) *TooManyLoginsError {
 // account out from elsewhere.
 type loginLimiter struct {
 	mutex sync.Mutex
-	// recoveryTimes holds, for each host, when it has its whole burst again.
-	recoveryTimes map[string]time.Time
+	// recoveryTimes holds when each limit has its whole burst again.
+	recoveryTimes map[loginSource]time.Time
 }
 
-// recordAttempt returns zero, or how long host must wait. It runs after the password check, so parallel
-// failures share the limit, and any number of parallel correct logins use none of it.
-func (l *loginLimiter) recordAttempt(host string, isCorrect bool, now time.Time) (delay time.Duration) {
+// loginSource identifies a limit: that of one account from host, or that of all.
+type loginSource struct {
+	host, account string
+	isWholeHost   bool
+}
+
+// recordAttempt returns zero, or how long the client must wait. It runs after the password check, so parallel
+// failures share the limit, and any number of parallel correct logins use none of it. A refused attempt uses none either, so one
+// account cannot exhaust the limit of its host.
+func (l *loginLimiter) recordAttempt(host, account string, isCorrect bool, now time.Time) (delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	recovery := l.recoveryTimes[host]
-	if recovery.Before(now) {
-		recovery = now
-	}
-	recovery = recovery.Add(loginRetryInterval)
-	if delay = recovery.Sub(now) - loginBurstCount*loginRetryInterval; delay > 0 || isCorrect {
+	accountSource, hostSource := loginSource{host: host, account: account}, loginSource{host: host, isWholeHost: true}
+	accountRecovery := max(0, l.recoveryTimes[accountSource].Sub(now)) + loginRetryInterval
+	hostRecovery := max(0, l.recoveryTimes[hostSource].Sub(now)) + loginRetryInterval/hostLoginFactor
+	if delay = max(accountRecovery, hostRecovery) - loginBurstCount*loginRetryInterval; delay > 0 || isCorrect {
 		return max(delay, 0)
 	}
 	if l.recoveryTimes == nil {
-		l.recoveryTimes = map[string]time.Time{}
+		l.recoveryTimes = map[loginSource]time.Time{}
 	}
-	maps.DeleteFunc(l.recoveryTimes, func(_ string, other time.Time) bool { return !other.After(now) })
-	l.recoveryTimes[host] = recovery
+	maps.DeleteFunc(l.recoveryTimes, func(_ loginSource, other time.Time) bool { return !other.After(now) })
+	l.recoveryTimes[accountSource], l.recoveryTimes[hostSource] = now.Add(accountRecovery), now.Add(hostRecovery)
 	return 0
 }

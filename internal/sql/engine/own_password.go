@@ -91,7 +91,7 @@ func (e *Engine) verifyCurrentPassword(settings accountSettings, name accountNam
 		return nil, err
 	}
 	isCorrect := len(users) > 0 && canLogIn(*users[0]) && e.accounts.passwords.matchesPassword(*users[0], currentPassword)
-	if refusal := e.RecordLogin(name.String(), isCorrect); refusal != nil {
+	if refusal := e.RecordLogin(name.String(), name.user, isCorrect); refusal != nil {
 		return nil, mysql.NewSQLError(errorHostIsBlocked, "", "too many incorrect passwords for %s; try again in %d s", name, refusal.DelaySeconds)
 	} else if !isCorrect {
 		return nil, mysql.NewSQLError(errorIncorrectCurrentPassword, "", "the current password of %s is incorrect", name)
