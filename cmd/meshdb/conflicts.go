@@ -27,6 +27,10 @@ func newConflictsCommand() *cobra.Command {
 	addParameterFlag(command, query, "table", tableFilterUsage)
 	addParameterFlag(command, query, "kind", kindFilterUsage)
 	addParameterFlag(command, query, "commit", commitFilterUsage)
+	addParameterFlag(command, query, "author", authorFilterUsage)
+	addParameterFlag(command, query, "user", userFilterUsage)
+	addParameterFlag(command, query, "node", nodeFilterUsage)
+	addParameterFlag(command, query, "search", searchFilterUsage)
 	addPageFlags(command, query)
 	return newClientCommand(command, func(i *invocation) error {
 		if len(i.arguments) == 1 {
@@ -38,6 +42,10 @@ func newConflictsCommand() *cobra.Command {
 				i.printLine("")
 			}
 			printPageEnd(i, len(listing.Conflicts), listing.ConflictCount, "open conflict")
+			if listing.UnattributedCount > 0 {
+				i.printLine("The list omits %s whose authors this node does not retain. Filter by --node alone, or list on another member.",
+					terminal.FormatCount(listing.UnattributedCount, "conflict"))
+			}
 		})
 	})
 }
@@ -46,6 +54,10 @@ const (
 	tableFilterUsage  = "only conflicts in this `TABLE`"
 	kindFilterUsage   = "only conflicts of this `KIND`: update, delete, foreign_key, unique, check or schema"
 	commitFilterUsage = "only conflicts that hold a version from this `COMMIT`"
+	authorFilterUsage = "only conflicts that hold a version or deletion by this `ACCOUNT`"
+	userFilterUsage   = "only conflicts that hold a version or deletion by the application user `TEXT`"
+	nodeFilterUsage   = "only conflicts that hold a version or deletion from the node `NAME`"
+	searchFilterUsage = "only conflicts whose row or competing values contain all `WORDS`"
 )
 
 func getConflictPath(id string) string { return "/conflicts/" + url.PathEscape(id) }

@@ -77,7 +77,15 @@ func addTargetFlags(command *cobra.Command, target *api.Target) {
 	command.Flags().StringVar(&target.Branch, "branch", "", "use the branch `NAME`")
 }
 
+const userFlagName = "as-user"
+
+// addUserFlag is for a client command that commits.
+func addUserFlag(command *cobra.Command) {
+	command.Flags().String(userFlagName, "", "record the application user `TEXT` in the commits, as SET mesh_user does")
+}
+
 func addCommitFlags(command *cobra.Command, options *history.CommitOptions) {
+	addUserFlag(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "report the effect and commit nothing")
 	command.Flags().StringVar(&options.PreviewToken, "preview-token", "", "refuse unless the effect is that of the dry run which printed `TOKEN`")
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the commit's message")

@@ -58,5 +58,13 @@ func describeWriter(commit history.Commit) string {
 	if commit.IsPruned {
 		return "on " + commit.Node + " (pruned)"
 	}
-	return fmt.Sprintf("by %s on %s at %s", commit.Author, commit.Node, terminal.FormatTime(commit.Time))
+	return fmt.Sprintf("by %s on %s at %s", formatAuthor(commit), commit.Node, terminal.FormatTime(commit.Time))
+}
+
+// formatAuthor returns a commit's account, with its application user if it has one.
+func formatAuthor(commit history.Commit) string {
+	if commit.User == "" {
+		return commit.Author
+	}
+	return commit.Author + " (" + commit.User + ")"
 }

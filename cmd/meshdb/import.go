@@ -27,6 +27,7 @@ until a flag settles it. The file - is standard input.`,
 	command.Flags().StringVar(&request.Encoding, "encoding", "utf-8", "the encoding `NAME` of a file without a byte order mark")
 	command.Flags().StringVar(&request.DateOrder, "date-order", "", "read 01/02/2026 in this `ORDER`: dmy or mdy")
 	command.Flags().StringVar(&request.DecimalSeparator, "decimal-separator", "", "the `CHARACTER` before a number's fraction: . or ,")
+	addUserFlag(command)
 	return newClientCommand(command, func(i *invocation) error {
 		request.Table = i.arguments[0]
 		var result api.ImportResult

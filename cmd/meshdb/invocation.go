@@ -69,6 +69,9 @@ func newClientCommand(command *cobra.Command, run func(*invocation) error) *cobr
 		if current.client, err = server.Connect(current.ctx, current.getNodeOptions()); err != nil {
 			return err
 		}
+		if flag := command.Flags().Lookup(userFlagName); flag != nil {
+			current.client.User = flag.Value.String()
+		}
 		return errors.Join(run(current), current.client.Close())
 	})
 }

@@ -26,6 +26,7 @@ the clock of the node that made it. With --arrived, or --node of another node, -
 	command.Flags().Var(parameterFlag{query, "row_key"}, "row", "only commits to the row with this `KEY`; needs --table")
 	addParameterFlag(command, query, "table", "only commits to this `TABLE`")
 	addParameterFlag(command, query, "author", "only commits by this `ACCOUNT`")
+	addParameterFlag(command, query, "user", "only commits by the application user `TEXT`")
 	addParameterFlag(command, query, "node", "only commits made on the node `NAME`")
 	addParameterFlag(command, query, "kind", "only commits of this `KIND`, such as write, schema or revert")
 	addParameterFlag(command, query, "message", "only commits whose message contains `TEXT`")
@@ -43,7 +44,7 @@ the clock of the node that made it. With --arrived, or --node of another node, -
 			table := terminal.NewTable(i.output, "COMMIT", "TIME", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
 			defer table.Flush()
 			for _, commit := range list.Commits {
-				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), commit.Node, commit.Author, commit.Kind, commit.RowCount, commit.Message)
+				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), commit.Node, formatAuthor(commit), commit.Kind, commit.RowCount, commit.Message)
 			}
 		})
 	})

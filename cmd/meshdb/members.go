@@ -23,6 +23,7 @@ func newMembersCommand() *cobra.Command {
 	}, listMembers)
 	command.AddCommand(
 		newClientCommand(&cobra.Command{Use: "list --data DIR", Short: "List the members"}, listMembers),
+		newClientCommand(&cobra.Command{Use: "invitations --data DIR", Short: "List this administrator's pending invitations"}, listInvitations),
 		newClientCommand(&cobra.Command{
 			Use:   "revoke --data DIR NAME",
 			Short: "Refuse a member's connections from now on",
@@ -42,6 +43,16 @@ func listMembers(i *invocation) error {
 		for _, member := range list.Members {
 			table.AddRow(member.Name, describeRole(member), describeContact(member), cmp.Or(member.LastContactWith, "-"),
 				member.CommitsBehind, member.CommitsAhead, cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
+		}
+	})
+}
+
+func listInvitations(i *invocation) error {
+	return readAPI(i, "/invitations", nil, func(list api.InvitationList) {
+		table := terminal.NewTable(i.output, "NAME", "ROLE", "EXPIRES")
+		defer table.Flush()
+		for _, pending := range list.Invitations {
+			table.AddRow(pending.Name, describeRole(peer.Member{IsAdministrator: pending.IsAdministrator, Scope: pending.Scope}), terminal.FormatTime(pending.ExpiresAt))
 		}
 	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -18,7 +19,7 @@ func newResolveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resolve --data DIR [ID] ACTION [VERSION [KEY]]",
 		Short: "Resolve one conflict, or many as one commit",
-		Long: `Resolve the conflict ID. With --table, --kind, --commit or --all, omit the ID to resolve every matching conflict.
+		Long: `Resolve the conflict ID. With a filter or --all, omit the ID to resolve every matching conflict.
 A conflict that has changed since this account last listed it is refused.
 
 Actions:
@@ -38,10 +39,19 @@ Actions:
 	command.Flags().StringVar(&request.Table, "table", "", tableFilterUsage)
 	command.Flags().StringVar(&request.Kind, "kind", "", kindFilterUsage)
 	command.Flags().StringVar(&request.Commit, "commit", "", commitFilterUsage)
+	command.Flags().StringVar(&request.Account, "author", "", authorFilterUsage)
+	command.Flags().StringVar(&request.User, "user", "", userFilterUsage)
+	command.Flags().StringVar(&request.Node, "node", "", nodeFilterUsage)
+	command.Flags().StringVar(&request.Search, "search", "", searchFilterUsage)
 	command.Flags().BoolVar(&request.All, "all", false, "every open conflict")
 	command.Flags().BoolVar(&request.SkipsChanged, "skip-changed", false, "leave open the conflicts that have changed since they were listed, and resolve the others")
 	addCommitFlags(command, &request.CommitOptions)
 	return newClientCommand(command, func(i *invocation) error {
+		for _, name := range []string{"author", "user", "node"} {
+			if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty; omit it to resolve everybody's conflicts", name)
+			}
+		}
 		printText := func(result conflict.Result) {
 			printCommitResult(i, result.CommitResult)
 			i.printLine("It resolves %s.", terminal.FormatCount(result.ResolvedCount, "conflict"))
@@ -68,6 +78,6 @@ Actions:
 			}
 			return callAPI(i, "Resolving", http.MethodPost, getConflictPath(i.arguments[0])+"/resolve", request.Request, printText)
 		}
-		return addUsageHint(command, errors.New("give an action, and either a conflict's ID or --table, --kind, --commit or --all"))
+		return addUsageHint(command, errors.New("give an action, and either a conflict's ID or --table, --kind, --commit, --author, --user, --node, --search or --all"))
 	})
 }

@@ -39,7 +39,7 @@ func printCommit(i *invocation, detail history.CommitDetail) {
 	defer table.Flush()
 	table.AddRow("Commit", commit.ID)
 	table.AddRow("Kind", commit.Kind)
-	table.AddRow("Author", commit.Author+" on "+commit.Node)
+	table.AddRow("Author", formatAuthor(commit)+" on "+commit.Node)
 	table.AddRow("Time", terminal.FormatTime(commit.Time))
 	table.AddRow("Parents", strings.Join(parents, " "))
 	if commit.Message != "" {

@@ -29,6 +29,7 @@ With --json, each statement prints one line: an object with "row_count" and, for
 	}
 	var target api.Target
 	addTargetFlags(command, &target)
+	addUserFlag(command)
 	return newClientCommand(command, func(i *invocation) error {
 		return runSession(i, target, func(runner *statementRunner) error {
 			switch {

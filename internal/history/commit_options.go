@@ -11,7 +11,7 @@ import (
 
 // CommitOptions holds what a revert, a merge and a resolution have in common.
 type CommitOptions struct {
-	Author string `json:"-"`
+	Author string `json:"-"` // see commit.JoinAuthor
 	// Message defaults to a description of the request.
 	Message string `json:"message"`
 	DryRun  bool   `json:"dry_run"`

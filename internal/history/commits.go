@@ -16,8 +16,9 @@ import (
 )
 
 func describeHeader(view *store.View, header *commit.Header) Commit {
+	account, user := commit.SplitAuthor(header.Author)
 	return Commit{
-		ID: header.Dot, Node: view.GetNodeName(header.Dot), Author: header.Author, Time: time.UnixMilli(header.UnixMillis).UTC(),
+		ID: header.Dot, Node: view.GetNodeName(header.Dot), Author: account, User: user, Time: time.UnixMilli(header.UnixMillis).UTC(),
 		Kind: header.Kind.String(), Message: header.Message, Parents: append([]causal.Dot{}, header.Parents...), RowCount: header.OperationCount,
 	}
 }

@@ -12,6 +12,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrRefused reports a well-formed request that the current state does not allow. Nothing was committed.
 	ErrRefused = errors.New("refused")
+	// ErrForbidden reports a request that exceeds the privileges of its author.
+	ErrForbidden = errors.New("forbidden")
 	// ErrInvalidInput reports a malformed request.
 	ErrInvalidInput = errors.New("invalid input")
 )

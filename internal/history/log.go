@@ -23,6 +23,7 @@ type LogFilter struct {
 	Since   time.Time `json:"since"` // inclusive
 	Until   time.Time `json:"until"` // exclusive
 	Author  string    `json:"author"`
+	User    string    `json:"user"`
 	Node    string    `json:"node"`
 	Kind    string    `json:"kind"`
 	Message string    `json:"message"` // a substring, compared without case
@@ -174,7 +175,7 @@ func (s *logSearch) parseFilter() (err error) {
 
 // matches applies the filters that need neither the commit's node nor its body.
 func (f *LogFilter) matches(author, kind, message string, unixMillis int64) bool {
-	return (f.Author == "" || f.Author == author) && (f.Kind == "" || f.Kind == kind) && f.overlapsTimes(unixMillis, unixMillis) &&
+	return matchesAuthor(author, f.Author, f.User) && (f.Kind == "" || f.Kind == kind) && f.overlapsTimes(unixMillis, unixMillis) &&
 		(f.Message == "" || strings.Contains(strings.ToLower(message), f.Message))
 }
 
@@ -200,7 +201,7 @@ func (s *logSearch) mayMatchBlock(block *commitlog.Block, ranges []causal.Range)
 	}
 	filter := &s.filter
 	return err == nil && filter.overlapsTimes(summary.MinUnixMillis, summary.MaxUnixMillis) &&
-		(filter.Author == "" || summary.MayHaveAuthor(filter.Author)) &&
+		summary.MayHaveAuthor(filter.Author, filter.User) &&
 		(filter.Kind == "" || summary.MayHaveKind(commit.Kind(slices.Index(ListCommitKinds(), filter.Kind)))) &&
 		(filter.Message == "" || summary.MayHaveMessage()) &&
 		(s.table == nil || summary.MayChangeTable(s.table.ID)), err
@@ -230,7 +231,7 @@ func (s *logSearch) searchRow() error {
 func (s *logSearch) emitMatches(commits []Commit) error {
 	for _, found := range commits {
 		if !found.IsPruned && s.matchesNode(found.ID.Epoch) &&
-			s.filter.matches(found.Author, found.Kind, found.Message, s.getComparedTime(found.ID, found.Time.UnixMilli())) {
+			s.filter.matches(commit.JoinAuthor(found.Author, found.User), found.Kind, found.Message, s.getComparedTime(found.ID, found.Time.UnixMilli())) {
 			if err := s.emit(found); err != nil {
 				return err
 			}

@@ -303,6 +303,6 @@ func TestLogFiltersFindCommitsInSummarizedBlocks(t *testing.T) {
 	summary, err := block.GetSummary()
 	require.NoError(t, err)
 	require.Equal(t, now.Add(-2*time.Hour).UnixMilli(), summary.MaxUnixMillis)
-	require.False(t, summary.MayHaveAuthor("bo") || summary.MayHaveKind(commit.KindRevert) || summary.MayHaveMessage() ||
+	require.False(t, summary.MayHaveAuthor("bo", "") || summary.MayHaveKind(commit.KindRevert) || summary.MayHaveMessage() ||
 		summary.MayChangeTable(clinic.GetTable("rooms").ID))
 }

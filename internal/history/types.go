@@ -17,6 +17,7 @@ type Commit struct {
 	ID       causal.Dot   `json:"id"`
 	Node     string       `json:"node"`
 	Author   string       `json:"author"`
+	User     string       `json:"user,omitempty"` // the application user
 	Time     time.Time    `json:"time,omitzero"`
 	Kind     string       `json:"kind"`
 	Message  string       `json:"message"`

@@ -67,6 +67,6 @@ func (s *Server) mergeBranch(c *call, options history.CommitOptions) (history.Co
 	if err := c.privileges.CheckBranchMerge(c.request.PathValue("name")); err != nil {
 		return history.CommitResult{}, err
 	}
-	options.Author = c.account.Name
+	options.Author = c.getAuthor()
 	return s.node.Branches.Merge(c.getContext(), c.request.PathValue("name"), options)
 }

@@ -9,9 +9,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/sql/engine"
 )
 
@@ -28,6 +30,9 @@ const (
 	// A download reports its outcome in one of these trailers, as JSON, if the request has "TE: trailers".
 	resultTrailer = "Meshdb-Result"
 	errorTrailer  = "Meshdb-Error"
+
+	// userHeader is the request's mesh_user, percent-encoded.
+	userHeader = "Meshdb-User"
 )
 
 // call is one request and its response.
@@ -37,6 +42,7 @@ type call struct {
 	// account and privileges are zero before authentication.
 	account    engine.Account
 	privileges engine.Privileges
+	user       string // the application user
 	// hasWritten is true once the status can no longer change.
 	hasWritten bool
 	err        error // of the routed handler
@@ -82,6 +88,20 @@ func (c *call) Write(data []byte) (int, error) {
 func (c *call) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
 func (c *call) getContext() context.Context { return c.request.Context() }
+
+// readUser sets the application user from userHeader.
+func (c *call) readUser() (err error) {
+	if c.user, err = url.PathUnescape(c.request.Header.Get(userHeader)); err == nil {
+		err = commit.ValidateUser(c.user)
+	}
+	if err != nil {
+		return classInvalidInput.newError("header %s: %v", userHeader, err)
+	}
+	return nil
+}
+
+// getAuthor returns the commit.Header.Author of the request's commits.
+func (c *call) getAuthor() string { return commit.JoinAuthor(c.account.Name, c.user) }
 
 func (c *call) getBearerToken() string {
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")

@@ -13,6 +13,9 @@ import (
 
 // Client calls the API of one node. It is safe for concurrent use.
 type Client struct {
+	// User is the application user of the commits that requests make. It must not change during a request.
+	User string
+
 	baseURL string
 	token   string
 	client  *http.Client
@@ -32,6 +35,9 @@ func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) 
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("TE", "trailers")
+	if c.User != "" {
+		request.Header.Set(userHeader, url.PathEscape(c.User))
+	}
 	response, err := c.client.Do(request)
 	if err != nil || response.StatusCode < http.StatusBadRequest {
 		return response, err

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"slices"
+
+	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
 	"meshdb/internal/storage/store"
 )
@@ -17,7 +20,8 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	query := c.readParameters()
 	filter := conflict.Filter{
 		Table: query.getText("table"), Kind: query.getText("kind"), Commit: query.getText("commit"),
-		RowKey: query.getText("row_key"), DuplicatesOf: query.getText("duplicates_of"),
+		RowKey: query.getText("row_key"), DuplicatesOf: query.getText("duplicates_of"), Search: query.getText("search"),
+		AuthorFilter: history.AuthorFilter{Account: query.getText("author"), User: query.getText("user"), Node: query.getText("node")},
 	}
 	page, isPoll := query.getPage(), query.getBoolean("poll")
 	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
@@ -39,20 +43,35 @@ func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 	})
 }
 
+// authorizeResolution limits request to the caller's own conflicts, unless the caller has the privilege of one of procedures.
+func authorizeResolution(c *call, request *conflict.Request, procedures ...string) error {
+	canCall := func(procedure string) bool { return allowCaller(procedure)(c) == nil }
+	if request.IsLimitedToOwn = !slices.ContainsFunc(procedures, canCall); request.IsLimitedToOwn && !canCall(conflict.OwnProcedure) {
+		return allowCaller(procedures[0])(c)
+	}
+	return nil
+}
+
 func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Result, error) {
-	request.Author, request.IsFromClient, request.GenerateKey = c.account.Name, true, s.node.Engine.GenerateKey
+	if err := authorizeResolution(c, &request, "mesh_resolve"); err != nil {
+		return conflict.Result{}, err
+	}
+	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
 	return conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
 }
 
 func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict.Result, error) {
-	// Listed conflicts could be resolved one at a time, so either privilege covers them.
-	if err := allowCaller("mesh_resolve_all")(c); err != nil && (len(request.IDs) == 0 || allowCaller("mesh_resolve")(c) != nil) {
+	procedures := []string{"mesh_resolve_all"}
+	if len(request.IDs) > 0 { // they could be resolved one at a time
+		procedures = append(procedures, "mesh_resolve")
+	}
+	if err := authorizeResolution(c, &request.Request, procedures...); err != nil {
 		return conflict.Result{}, err
 	}
 	if hasFilter := request.Filter != (conflict.Filter{}) || request.All; hasFilter == (len(request.IDs) > 0) {
-		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all", or only "ids"`)
+		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit", "author", "user", "node", "search" or "all", or only "ids"`)
 	}
-	request.Author, request.IsFromClient, request.GenerateKey = c.account.Name, true, s.node.Engine.GenerateKey
+	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
 	if len(request.IDs) > 0 {
 		return conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
 	}

@@ -75,7 +75,7 @@ var sentinelClasses = []struct {
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
 	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, membership.ErrInvalidInvitation, bundle.ErrInvalid, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{engine.ErrAccessDenied}},
-	{classForbidden, []error{membership.ErrNotAdministrator}},
+	{classForbidden, []error{membership.ErrNotAdministrator, history.ErrForbidden}},
 	{classNotFound, []error{history.ErrNotFound, scope.ErrUnknownScope, membership.ErrUnknownMember}},
 	{classRefused, []error{history.ErrRefused, store.ErrNeedsFullNode, commitlog.ErrHistoryPending, bundle.ErrOutOfOrder, store.ErrSerialization}},
 	{classUnavailable, []error{readiness.ErrNotReady, store.ErrClosed, peer.ErrClosed, engine.ErrClosed, context.Canceled}},

@@ -124,6 +124,6 @@ func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertRe
 	if len(request.Commits) == 0 {
 		return history.RevertResult{}, classInvalidInput.newError(`the request needs "commit" or "commits"`)
 	}
-	request.Author = c.account.Name
+	request.Author = c.getAuthor()
 	return history.Revert(c.getContext(), s.node.Store, request.Commits, request.CommitOptions)
 }

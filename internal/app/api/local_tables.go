@@ -12,6 +12,6 @@ type LocalTablesRequest struct {
 }
 
 func (s *Server) setLocalTables(c *call, request LocalTablesRequest) (history.CommitResult, error) {
-	request.Author = c.account.Name
+	request.Author = c.getAuthor()
 	return history.SetLocal(c.getContext(), s.node.Store, node.DefaultDatabase, request.Tables, request.CommitOptions)
 }

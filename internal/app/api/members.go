@@ -37,6 +37,11 @@ type Invitation struct {
 	Text string `json:"invitation"`
 }
 
+// InvitationList is the response of GET /invitations.
+type InvitationList struct {
+	Invitations []membership.PendingInvitation `json:"invitations"`
+}
+
 // MemberList is the response of GET /members.
 type MemberList struct {
 	Members []peer.Member `json:"members"`
@@ -75,13 +80,18 @@ func (s *Server) createInvitation(c *call, request InvitationRequest) (invitatio
 	if lifetime <= 0 {
 		return Invitation{}, classInvalidInput.newError("lifetime %s is not positive", lifetime)
 	}
-	options := membership.InviteOptions{Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime}
+	options := membership.InviteOptions{Name: request.Name, IsAdministrator: request.IsAdministrator, Lifetime: lifetime, ScopeName: request.Scope}
 	if invitation.Name = request.Name; request.Scope == "" {
 		invitation.Text, err = s.node.Network.GetMembers().Invite(options)
 	} else {
-		invitation.Text, err = s.node.Network.GetScopes().Invite(c.getContext(), options, request.Scope, c.account.Name)
+		invitation.Text, err = s.node.Network.GetScopes().Invite(c.getContext(), options, request.Scope, c.getAuthor())
 	}
 	return invitation, err
+}
+
+func (s *Server) listInvitations(*call) (InvitationList, error) {
+	invitations, err := s.node.Network.GetMembers().ListPendingInvitations()
+	return InvitationList{invitations}, err
 }
 
 func (s *Server) listMembers(*call) (MemberList, error) {
@@ -91,7 +101,7 @@ func (s *Server) listMembers(*call) (MemberList, error) {
 
 func (s *Server) revokeMember(c *call) (Revocation, error) {
 	name := c.request.PathValue("name")
-	dot, err := s.node.Network.Revoke(c.getContext(), name, c.account.Name)
+	dot, err := s.node.Network.Revoke(c.getContext(), name, c.getAuthor())
 	return Revocation{Name: name, Commit: dot}, err
 }
 

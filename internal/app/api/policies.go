@@ -34,6 +34,6 @@ func (s *Server) listPolicies(c *call) (PolicyList, error) {
 }
 
 func (s *Server) setPolicy(c *call, request PolicyRequest) (history.CommitResult, error) {
-	request.Author, request.Database = c.account.Name, cmp.Or(request.Database, node.DefaultDatabase)
+	request.Author, request.Database = c.getAuthor(), cmp.Or(request.Database, node.DefaultDatabase)
 	return history.SetPolicy(c.getContext(), s.node.Store, request.ColumnPolicy, request.CommitOptions)
 }

@@ -97,7 +97,13 @@ func (t Target) getSQLName() string {
 }
 
 func (s *Server) openSession(c *call, target Target) (*engine.Session, error) {
-	return s.node.Engine.NewSession(c.account.Name, target.getSQLName())
+	session, err := s.node.Engine.NewSession(c.account.Name, target.getSQLName())
+	if err == nil && c.user != "" {
+		if err = session.SetUser(c.getContext(), c.user); err != nil {
+			session.Close()
+		}
+	}
+	return session, err
 }
 
 // answerQuery holds the request's resultSlot until the response is written.

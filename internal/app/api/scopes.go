@@ -22,7 +22,7 @@ func (s *Server) addScopeRoutes() {
 	s.addRoute("POST "+Prefix+"/scopes/fetch", allowCaller(fetchProcedure), s.requireReady(respondToBody(s.fetchRow)))
 	for _, operation := range scopeadmin.Operations {
 		applyChange := func(c *call, request scopeadmin.Request) (scopeadmin.Result, error) {
-			request.Author = c.account.Name
+			request.Author = c.getAuthor()
 			result, err := operation.ApplyChange(c.getContext(), s.node.Store, s.node.Engine.GetScopeAuthority(), request)
 			return result, classifyScopeError(err)
 		}

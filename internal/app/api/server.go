@@ -92,8 +92,8 @@ func (s *Server) addRoutes() {
 		{"POST", "/policies", allowCaller("mesh_set_policy"), s.requireReady(respondToBody(s.setPolicy))},
 		{"POST", "/local-tables", allowCaller("mesh_set_local"), s.requireReady(respondToBody(s.setLocalTables))},
 		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
-		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // the privilege depends on the body
-		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},
+		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // see authorizeResolution
+		{"POST", "/conflicts/{id}/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflict))},
 		{"POST", "/branches", allowCaller("mesh_branch"), s.requireReady(respondToBody(s.createBranch))},
 		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.requireReady(respondWithoutBody(s.refreshBranch))},
 		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.requireReady(respondWithoutBody(s.deleteBranch))},
@@ -101,6 +101,7 @@ func (s *Server) addRoutes() {
 
 		{"POST", "/sync", allowAdministrator, s.requireStore(respondToBody(s.syncWithPeer))},
 		{"POST", "/accept-loss", allowAdministrator, s.requireStore(respondWithoutBody(s.acceptLoss))},
+		{"GET", "/invitations", allowAdministrator, s.requireReady(respond(s.listInvitations))},
 		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
 		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respondWithoutBody(s.revokeMember))},
 		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireStore(s.writeBundle)},
@@ -119,7 +120,7 @@ func (s *Server) addRoute(pattern string, authorize authorizer, handle handler) 
 		// Only ServeHTTP reaches the mux, and it passes the call as the writer.
 		routed := writer.(*call)
 		routed.request = request
-		if routed.err = cmp.Or(authorize(routed), routed.checkQueryParameters()); routed.err == nil {
+		if routed.err = cmp.Or(authorize(routed), routed.checkQueryParameters(), routed.readUser()); routed.err == nil {
 			routed.err = handle(routed)
 		}
 	})

@@ -93,7 +93,7 @@ const jointBatchIndex = -1
 func resolveSelected(
 	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]selectedConflict, error),
 ) (result Result, err error) {
-	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate, ActionCombine}, request.Action) {
+	if !request.Action.IsKnown() {
 		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore, delete, separate or combine", request.Action)
 	}
 	if err := target.CheckFullNode("the action " + string(request.Action)); err != nil && request.Action == ActionSeparate {
@@ -147,10 +147,11 @@ type rowUse struct {
 
 func (a *batchAttempt) resolveBatches(selected []selectedConflict) error {
 	if expected := a.current.request.ExpectedCount; expected != 0 && expected != len(selected) {
-		return history.NewError(history.ErrRefused,
-			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
+		return newChangedCountError(len(selected), expected)
 	}
 	if err := a.current.chooseListings(selected); err != nil {
+		return err
+	} else if err := a.current.checkAttributedCount(len(selected)); err != nil {
 		return err
 	}
 	var joint []int
@@ -227,7 +228,7 @@ func (p *batchPlan) skipConflicts(changed []*openConflict) {
 func (a *batchAttempt) commitOperations() (Result, error) {
 	r := a.current
 	if r.request.DryRun && r.request.filter != nil {
-		if err := r.request.getViewer().recordListing(r.view, nil, r.request.filter); err != nil {
+		if err := r.request.getViewer().recordListing(r.view, nil, listingCount{Filter: r.request.filter}); err != nil {
 			return Result{}, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -17,10 +18,8 @@ import (
 // findLastCount returns the record at which the author learned how many conflicts pass filter: the last that counted them, or the
 // one at oldestShownIndex if that is later. Without either, it is the last record, or nil.
 func (l listingRecords) findLastCount(filter Filter, oldestShownIndex int) *listingRecord {
-	includes := func(counted, selected string) bool { return counted == "" || counted == selected }
 	for index, record := range slices.Backward(l) {
-		if counted := record.count.Filter; index == oldestShownIndex ||
-			counted != nil && includes(counted.Table, filter.Table) && includes(counted.Kind, filter.Kind) && includes(counted.Commit, filter.Commit) {
+		if counted := record.count.Filter; index == oldestShownIndex || counted != nil && counted.includesFilter(filter) {
 			return record
 		}
 	}
@@ -28,6 +27,29 @@ func (l listingRecords) findLastCount(filter Filter, oldestShownIndex int) *list
 		return nil
 	}
 	return l[len(l)-1]
+}
+
+// includesFilter reports whether f selects every conflict that other, the filter of a bulk resolution, does.
+func (f *Filter) includesFilter(other Filter) bool {
+	includes := func(counted, selected string) bool { return counted == "" || counted == selected }
+	return includes(f.Table, other.Table) && includes(f.Kind, other.Kind) && includes(f.Commit, other.Commit) &&
+		includes(f.Account, other.Account) && includes(f.User, other.User) && includes(f.Node, other.Node) && includes(f.Search, other.Search)
+}
+
+// checkAttributedCount refuses a filter that selects more conflicts than at its listing, at which some authors were unknown.
+func (r *resolution) checkAttributedCount(selectedCount int) error {
+	if r.lastCount == nil || r.request.DryRun || r.request.PreviewToken != "" {
+		return nil
+	}
+	if listed := r.lastCount.count; listed.AttributedCount != nil && listed.Filter.includesFilter(*r.request.filter) && selectedCount > *listed.AttributedCount {
+		return newChangedCountError(selectedCount, *listed.AttributedCount)
+	}
+	return nil
+}
+
+func newChangedCountError(selectedCount, expectedCount int) error {
+	return history.NewError(history.ErrRefused,
+		"the conflicts have changed since they were listed: %d match, expected %d; list them again", selectedCount, expectedCount)
 }
 
 // findFirstCounted returns the commits that open had at the oldest of the account's listings since which it can have been open, or nil.

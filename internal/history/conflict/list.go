@@ -5,6 +5,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -62,6 +63,10 @@ type Filter struct {
 	Kind  string `json:"kind"`
 	// Commit selects the conflicts that hold a version written by the commit with this ID.
 	Commit string `json:"commit"`
+	// AuthorFilter selects the conflicts that hold a version or deletion of a commit that passes it.
+	history.AuthorFilter
+	// Search selects the conflicts whose row or versions contain each of its words, compared without case.
+	Search string `json:"search,omitempty"`
 	// RowKey selects the conflicts of one row of Table; see history.ParseRowKey.
 	RowKey string `json:"-"`
 	// DuplicatesOf is the ID of a unique conflict. It selects those of the other rows that share its value.
@@ -93,6 +98,26 @@ func ReadHeadings(ctx context.Context, view *store.View, filter Filter) iter.Seq
 	}
 }
 
+// ReadAuthors is ReadHeadings with each conflict's Commits.
+func ReadAuthors(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		yieldError(yield, scanBatches(ctx, view, filter, &pageCursor{}, func(batch []*openConflict) error {
+			described := make([]Conflict, len(batch))
+			err := readInParallel(ctx, view, len(batch), func(conflicts *reader, index int) error {
+				described[index] = batch[index].describeHeading()
+				return conflicts.loadDetail(batch[index])
+			})
+			if err == nil {
+				err = addCommits(ctx, view, described, batch)
+			}
+			for index := 0; index < len(batch) && err == nil; index++ {
+				err = yieldOrStop(yield, described[index])
+			}
+			return err
+		}))
+	}
+}
+
 func yieldOrStop(yield func(Conflict, error) bool, described Conflict) error {
 	if !yield(described, nil) {
 		return errStopScan
@@ -110,6 +135,8 @@ func yieldError(yield func(Conflict, error) bool, err error) {
 type Listing struct {
 	Conflicts     []Conflict `json:"conflicts"`
 	ConflictCount int        `json:"conflict_count"` // on all pages
+	// UnattributedCount counts the conflicts that the filter omits, and might select if the log had their commits.
+	UnattributedCount int `json:"unattributed_count,omitempty"`
 
 	filter Filter
 }
@@ -123,7 +150,11 @@ func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
 	if l.filter.RowKey != "" || l.filter.DuplicatesOf != "" { // no bulk resolution has such a filter
 		return viewer.RecordShown(view, ids)
 	}
-	return viewer.recordListing(view, ids, &l.filter)
+	count := listingCount{Filter: &l.filter}
+	if l.UnattributedCount > 0 {
+		count.AttributedCount = &l.ConflictCount
+	}
+	return viewer.recordListing(view, ids, count)
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {
@@ -153,21 +184,25 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	if err := paged.describePage(filter, &cursor); err != nil {
 		return Listing{}, err
 	}
-	listing.ConflictCount = cursor.conflictCount
+	listing.ConflictCount, listing.UnattributedCount = cursor.conflictCount, cursor.unattributedCount
 	return listing, annotateConflicts(ctx, view, listing.Conflicts, shown)
 }
 
 // annotateConflicts sets the Commits and Revision of conflicts, to which sources is parallel.
 func annotateConflicts(ctx context.Context, view *store.View, conflicts []Conflict, sources []*openConflict) error {
-	reader := newReader(view)
-	defer reader.close()
+	return cmp.Or(addCommits(ctx, view, conflicts, sources), readInParallel(ctx, view, len(sources), func(rows *reader, index int) (err error) {
+		conflicts[index].Revision, err = rows.computeRevision(sources[index], &conflicts[index])
+		return err
+	}))
+}
+
+func addCommits(ctx context.Context, view *store.View, conflicts []Conflict, sources []*openConflict) error {
 	commitLists := make([][]causal.Dot, len(sources))
 	for index, open := range sources {
 		commitLists[index] = open.detail.listCommits()
 	}
 	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
 	for index := 0; index < len(sources) && err == nil; index++ {
-		conflicts[index].Revision, err = reader.computeRevision(sources[index], &conflicts[index])
 		for _, dot := range commitLists[index] {
 			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
 		}
@@ -177,19 +212,28 @@ func annotateConflicts(ctx context.Context, view *store.View, conflicts []Confli
 
 // Get returns the conflict with the given ID, or history.ErrNotFound if it is not open.
 func Get(view *store.View, id string) (Conflict, error) {
-	reader := newReader(view)
-	defer reader.close()
-	open, err := reader.find(id)
-	if err != nil {
-		return Conflict{}, err
-	}
-	described, err := reader.describe(open)
+	open, described, err := describeByID(view, id)
 	if err != nil {
 		return Conflict{}, err
 	}
 	conflicts := []Conflict{described}
 	err = annotateConflicts(context.Background(), view, conflicts, []*openConflict{open})
 	return conflicts[0], err
+}
+
+// GetDetail is Get without Commits and Revision, and so does not read the log.
+func GetDetail(view *store.View, id string) (Conflict, error) {
+	_, described, err := describeByID(view, id)
+	return described, err
+}
+
+func describeByID(view *store.View, id string) (open *openConflict, described Conflict, err error) {
+	reader := newReader(view)
+	defer reader.close()
+	if open, err = reader.find(id); err == nil {
+		described, err = reader.describe(open)
+	}
+	return open, described, err
 }
 
 // ComputeDigest returns a hexadecimal digest of all open conflicts with their details.

@@ -33,6 +33,8 @@ type listingCount struct {
 	OpenCount int64 `json:"open_count"`
 	// Filter selects the conflicts whose number the viewer was told, and is nil if there was no such number.
 	Filter *Filter `json:"filter,omitempty"`
+	// AttributedCount is that number, if Listing.UnattributedCount was not zero. It can then grow without a new commit.
+	AttributedCount *int `json:"attributed_count,omitempty"`
 	// AreAllShown is true if the listing showed every open conflict.
 	AreAllShown bool `json:"all_shown,omitempty"`
 	// FollowsRemoved is true if the limit has removed a count with other commits between the previous one and this.

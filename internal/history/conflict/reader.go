@@ -131,8 +131,10 @@ type selection struct {
 	exactTableName string
 	kind           string
 	commit         causal.Dot
-	rowKey         []byte
-	duplicate      *openConflict
+	// readsContent is true if the filter needs the row of each conflict.
+	readsContent bool
+	rowKey       []byte
+	duplicate    *openConflict
 }
 
 func (r *reader) parseFilter(filter Filter) (selected selection, err error) {
@@ -146,6 +148,10 @@ func (r *reader) parseFilter(filter Filter) (selected selection, err error) {
 	}
 	if selected.exactTableName = filter.ExactTableName; filter.Commit != "" {
 		selected.commit, err = history.ParseCommitID(filter.Commit)
+	}
+	selected.readsContent = filter.Commit != "" || filter.Search != "" || filter.AuthorFilter != history.AuthorFilter{}
+	if len(filter.Search) > maxSearchBytes || filter.Search != "" && strings.TrimSpace(filter.Search) == "" {
+		return selected, history.NewError(history.ErrInvalidInput, "search must have a word, and at most %d bytes", maxSearchBytes)
 	}
 	if filter.Table != "" && err == nil {
 		selected.table, err = history.FindTable(r.view.GetCatalog(), filter.Table)

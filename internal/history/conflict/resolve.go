@@ -31,6 +31,11 @@ const (
 	ActionCombine Action = "combine"
 )
 
+// IsKnown reports whether a is one of the actions.
+func (a Action) IsKnown() bool {
+	return slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete, ActionSeparate, ActionCombine}, a)
+}
+
 // Request says how to resolve conflicts.
 type Request struct {
 	Action Action `json:"action"`
@@ -50,6 +55,8 @@ type Request struct {
 	Connection *ConnectionListings `json:"-"`
 	// IsFromClient is true if the IDs can come from a listing on another node. It is false for a caller that has read them from the store.
 	IsFromClient bool `json:"-"`
+	// IsLimitedToOwn confines the request to the conflicts of its Author; see ownership.go.
+	IsLimitedToOwn bool `json:"-"`
 	// GenerateKey, if set, returns the next AUTO_INCREMENT key of table for a request without a Key.
 	GenerateKey func(context.Context, *store.Transaction, *schema.Table) (uint64, error) `json:"-"`
 
@@ -57,7 +64,7 @@ type Request struct {
 	filter       *Filter // nil unless it selects the conflicts
 }
 
-func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
+func (r *Request) getViewer() Viewer { return Viewer{r.getOwner().Account, r.Connection} }
 
 // Result describes a resolution or its dry run.
 type Result struct {
@@ -105,6 +112,9 @@ func ResolveListed(ctx context.Context, target *store.Store, ids []string, reque
 // of them, none is resolved. If there are none, the result has no Commit.
 func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	if err := request.limitFilter(&filter.AuthorFilter); err != nil {
+		return Result{}, err
+	}
 	request.Version, request.filter = cmp.Or(request.Version, filter.Commit), &filter
 	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, err error) {
 		memory := history.NewMemoryCharge(conflicts.view, fewerConflictsAdvice)
@@ -117,6 +127,9 @@ func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request
 }
 
 func (r *resolution) resolveConflicts(selected []*openConflict) error {
+	if err := r.checkOwnership(selected); err != nil {
+		return err
+	}
 	for _, open := range selected {
 		r.selectedIDs[open.getID()] = true
 	}
@@ -129,6 +142,8 @@ func (r *resolution) resolveConflicts(selected []*openConflict) error {
 		}
 	}
 	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
+		return err
+	} else if err := r.checkOwnedEffects(); err != nil {
 		return err
 	} else if err := r.checkSeen(selected); err != nil {
 		return err

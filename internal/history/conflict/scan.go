@@ -3,7 +3,7 @@ package conflict
 import (
 	"context"
 	"math"
-	"slices"
+	"strings"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/merge"
@@ -16,6 +16,8 @@ import (
 type pageCursor struct {
 	history.Page
 	conflictCount int
+	// unattributedCount is Listing.UnattributedCount.
+	unattributedCount int
 }
 
 // getRemainingRange returns the page's first and end index among the conflicts that are not counted yet.
@@ -31,12 +33,23 @@ func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConfli
 	return r.scanPage(ctx, filter, &pageCursor{}, visit)
 }
 
-// scanPage is scan for one page. Unless filter has a commit, it decodes no conflict of another page, row or value.
+// scanPage is scan for one page. Unless filter needs a contentFilter, it decodes no conflict of another page, row or value.
 func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor, visit func(*openConflict) error) error {
 	selected, err := r.parseFilter(filter)
 	if err != nil {
 		return err
 	}
+	visitSelected := func(open *openConflict) error {
+		if cursor.conflictCount++; !cursor.Contains(cursor.conflictCount - 1) {
+			return nil
+		}
+		return visit(open)
+	}
+	content := contentFilter{
+		ctx: ctx, view: r.view, commit: selected.commit, words: strings.Fields(strings.ToLower(filter.Search)),
+		authors: history.NewAuthorMatcher(r.view, filter.AuthorFilter), visit: visitSelected, unattributedCount: &cursor.unattributedCount,
+	}
+	candidates := conflictBatcher{handleBatch: content.filterBatch}
 	visitCandidate := func(open *openConflict) error {
 		if err := ctx.Err(); err != nil || !selected.includesKey(open) {
 			return err
@@ -44,15 +57,10 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 		if isSelected, err := r.hasRowKey(open, selected.rowKey); !isSelected {
 			return err
 		}
-		if !selected.commit.IsZero() {
-			if err := r.loadDetail(open); err != nil || !slices.Contains(open.detail.listCommits(), selected.commit) {
-				return err
-			}
+		if selected.readsContent {
+			return candidates.add(open)
 		}
-		if cursor.conflictCount++; !cursor.Contains(cursor.conflictCount - 1) {
-			return nil
-		}
-		return visit(open)
+		return visitSelected(open)
 	}
 	if !filter.IsLocal {
 		for _, open := range r.listSchemaConflicts() {
@@ -69,7 +77,7 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 			}
 		}
 	}
-	return nil
+	return candidates.flush()
 }
 
 // scanCandidates calls visit, which filters and counts, for conflicts of table. It adds to cursor the selected ones that it omits.
@@ -86,7 +94,7 @@ func (r *reader) scanCandidates(ctx context.Context, table *schema.Table, select
 	if other := selected.duplicate; other != nil {
 		prefix = derive.EncodeConflictKey(other.Conflict.Conflict, other.ConstraintValue, nil)
 	}
-	if selected.duplicate != nil || !selected.commit.IsZero() {
+	if selected.duplicate != nil || selected.readsContent {
 		_, err := r.view.ScanConflictRange(ctx, table, prefix, 0, math.MaxInt, visit)
 		return err
 	}

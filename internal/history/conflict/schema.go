@@ -50,6 +50,9 @@ func (r *resolution) acceptDrop(drop *schema.Drop, change schema.Change) error {
 }
 
 func (r *resolution) changeSchema(change schema.Change) error {
+	if r.request.IsLimitedToOwn {
+		return newOwnershipError("this decides a change of the schema")
+	}
 	if err := r.transaction.ChangeSchema(change); err != nil {
 		return history.NewError(history.ErrRefused, "%w", err)
 	}

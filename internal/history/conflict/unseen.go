@@ -134,8 +134,8 @@ func (r *resolution) discardsValueOf(open *openConflict, dot causal.Dot) bool {
 	})
 }
 
-// refuseUnseen accepts the commits of the request's own connection. An account can be shared, so it accepts that account's
-// other commits on this node only if they are resolutions or lose no value. A conflict that was not listed here can
+// refuseUnseen accepts the commits of the request's own connection. An account can be shared, so it accepts the
+// other commits of that account and application user on this node only if they are resolutions or lose no value. A conflict that was not listed here can
 // be resolved in a way that discards no value.
 func (r *resolution) refuseUnseen(candidates []unseenCommit) error {
 	dots := make([]causal.Dot, len(candidates))
@@ -148,7 +148,7 @@ func (r *resolution) refuseUnseen(candidates []unseenCommit) error {
 	}
 	for _, unseen := range candidates {
 		made, open := commits[unseen.dot], unseen.open
-		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && made.Author == r.request.Author
+		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && commit.JoinAuthor(made.Author, made.User) == r.request.Author
 		_, isUnlisted := r.inferred[open.getID()]
 		if r.request.Connection.hasCommit(made.ID) || (isOfAccount || isUnlisted) && !unseen.isDiscarded ||
 			isOfAccount && made.Kind == commit.KindResolution.String() {

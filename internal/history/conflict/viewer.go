@@ -57,15 +57,16 @@ var listingMutex sync.Mutex
 
 // RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
 func (v Viewer) RecordShown(view *store.View, ids []string) error {
-	return v.recordListing(view, ids, nil)
+	return v.recordListing(view, ids, listingCount{})
 }
 
-// recordListing is RecordShown for a listing that has also counted the conflicts which pass countedFilter, unless that is nil.
-func (v Viewer) recordListing(view *store.View, shownIDs []string, countedFilter *Filter) error {
+// recordListing is RecordShown for a listing that has also counted the conflicts which pass counted.Filter, unless that is nil.
+func (v Viewer) recordListing(view *store.View, shownIDs []string, counted listingCount) error {
 	vector := view.DescribeShownCommits()
 	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
 	openCount := view.GetTotalCounts().Conflicts
-	count := &listingRecord{vector: vector, count: listingCount{OpenCount: openCount, Filter: countedFilter, AreAllShown: int64(len(shown.conflicts)) == openCount}}
+	counted.OpenCount, counted.AreAllShown = openCount, int64(len(shown.conflicts)) == openCount
+	count := &listingRecord{vector: vector, count: counted}
 	return v.updateListings(view, func(client, account *listingRecords) error {
 		for _, records := range []*listingRecords{client, account} {
 			if err := records.removeClosed(view); err != nil {

@@ -46,7 +46,7 @@ type Header struct {
 	Clock          causal.Clock
 	UnixMillis     int64 // wall time at the origin
 	Kind           Kind
-	Author         string
+	Author         string // see JoinAuthor
 	Message        string
 	Schema         []byte // schema.EncodeChanges; empty for most commits
 	Settings       []Setting

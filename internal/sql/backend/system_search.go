@@ -34,6 +34,10 @@ func WithSystemSearch(scanned sql.Table, search SystemSearch) sql.Table {
 		return nil
 	} else if system.name == conflictsTableName {
 		return system.withConflictConditions(search.Conditions)
+	} else if system.name == conflictAuthorsTableName {
+		return system.withAuthorConditions(search.Conditions)
+	} else if system.name != commitsTableName {
+		return nil
 	}
 	narrowed := *system
 	narrowed.readRows = func(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
@@ -71,6 +75,8 @@ func addCondition(ctx *sql.Context, filter *history.LogFilter, condition sql.Exp
 	switch column, text := getTextEquality(condition); {
 	case column == "author":
 		filter.Author = text
+	case column == "user":
+		filter.User = text
 	case column == "node":
 		filter.Node = text
 	case column == "kind" && slices.Contains(history.ListCommitKinds(), text):

@@ -41,6 +41,7 @@ var systemTables = map[string]systemTableDefinition{
 			{Name: "id", Type: nameType}, {Name: "node", Type: nameType}, {Name: "author", Type: nameType},
 			{Name: "time", Type: types.MustCreateDatetimeType(sqltypes.Datetime, 3)}, {Name: "kind", Type: nameType},
 			{Name: "message", Type: types.Text}, {Name: "parents", Type: types.JSON}, {Name: "row_count", Type: types.Int64},
+			{Name: "user", Type: nameType, Nullable: true},
 		},
 		countRows: (*store.View).GetCommitCount,
 		readRows:  readCommits,
@@ -50,7 +51,8 @@ var systemTables = map[string]systemTableDefinition{
 		countRows: func(view *store.View) uint64 { return uint64(view.GetTotalCounts().Conflicts) },
 		readRows:  conflictSearch{}.readRows,
 	},
-	"mesh_local_conflicts": {columns: conflictColumns, countRows: func(*store.View) uint64 { return 1 }, readRows: readLocalConflicts},
+	conflictAuthorsTableName: conflictAuthorsTable,
+	"mesh_local_conflicts":   {columns: conflictColumns, countRows: func(*store.View) uint64 { return 1 }, readRows: readLocalConflicts},
 	"mesh_policies": {
 		columns:   sql.Schema{{Name: "id", Type: nameType}, {Name: "table_name", Type: nameType}, {Name: "column_name", Type: nameType}, {Name: "policy", Type: nameType}},
 		countRows: func(view *store.View) uint64 { return uint64(len(history.ListPolicies(view.GetCatalog()))) },
@@ -97,7 +99,7 @@ func convertCommit(commit history.Commit) (sql.Row, error) {
 	}
 	return sql.Row{
 		commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
-		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
+		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount), convertEmptyToNull(commit.User),
 	}, nil
 }
 
@@ -134,7 +136,7 @@ type conflictSearch struct {
 func (s conflictSearch) readRows(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
 	switch {
 	case id != nil:
-		return convertConflicts(ctx, branchName, yieldOne(conflict.Get(view, *id)))
+		return convertConflicts(ctx, branchName, yieldOne(conflict.GetDetail(view, *id)))
 	case s.skipsDetails:
 		return convertConflicts(ctx, branchName, conflict.ReadHeadings(ctx, view, s.filter))
 	default:
@@ -160,10 +162,7 @@ func convertConflicts(ctx *sql.Context, branchName string, conflicts iter.Seq2[c
 		if !ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(open.Database, branchName), open.Table) {
 			return nil, nil
 		}
-		var column any
-		if open.Column != "" {
-			column = open.Column
-		}
+		column := convertEmptyToNull(open.Column)
 		if open.Detail == nil {
 			return sql.Row{open.ID, open.Kind, open.Table, nil, column, nil}, nil
 		}
@@ -251,7 +250,7 @@ func (t *systemTable) RowCount(ctx *sql.Context) (uint64, bool, error) {
 }
 
 func (t *systemTable) GetIndexes(*sql.Context) ([]sql.Index, error) {
-	return []sql.Index{idIndex{newIndexDescription(t.database.Name(), t.name, t.columns[:1])}}, nil
+	return []sql.Index{idIndex{newIndexDescription(t.database.Name(), t.name, t.columns[:1]), t.name != conflictAuthorsTableName}}, nil
 }
 
 func (t *systemTable) PartitionRows(ctx *sql.Context, scanned sql.Partition) (sql.RowIter, error) {
@@ -292,10 +291,13 @@ func listIDs(ctx *sql.Context, lookup sql.IndexLookup) (ids []*string) {
 }
 
 // idIndex finds rows of a system table by equality on the ID.
-type idIndex struct{ indexDescription }
+type idIndex struct {
+	indexDescription
+	isUnique bool
+}
 
 func (idIndex) ID() string                        { return "id" }
-func (idIndex) IsUnique() bool                    { return true }
+func (i idIndex) IsUnique() bool                  { return i.isUnique }
 func (idIndex) Comment() string                   { return "" }
 func (idIndex) CoversColumns([]string) bool       { return true }
 func (idIndex) PrefixLengths() []uint16           { return nil }

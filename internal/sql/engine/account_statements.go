@@ -48,7 +48,7 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 	}
 	ctx.ClearWarnings()
 	s.transaction.Statement = backend.Statement{IsReadOnly: true, NeedsDeclarations: true}
-	options := store.CommitOptions{Kind: commit.KindAccount, Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}
+	options := store.CommitOptions{Kind: commit.KindAccount, Author: getAuthor(ctx), Message: getVariable[string](ctx, messageVariable)}
 	committed, err := s.commitAccountStatement(ctx, statement.text, resolveCurrentAccount(ctx, tree), options)
 	if err != nil {
 		return resultSet{}, err

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
+	"meshdb/internal/history"
 	"meshdb/internal/history/scopeadmin"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
@@ -58,6 +59,7 @@ var sentinelCodes = map[error]errorCode{
 	typing.ErrDocumentTooDeep:         {3157, "22032"},
 	typing.ErrValueTooLong:            {1301, "HY000"},
 	store.ErrTransactionTooLarge:      {1197, "HY000"},
+	history.ErrForbidden:              {1227, "42000"},
 	membership.ErrRevokedNode:         {1227, "42000"},
 	membership.ErrNotAdministrator:    {1227, "42000"},
 	ErrClosed:                         {1053, "08S01"},

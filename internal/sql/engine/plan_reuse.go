@@ -32,7 +32,7 @@ func (s *Session) restoreLiterals(ctx *sql.Context, statement parsedStatement) (
 }
 
 // transactionVariables are those that clients set for each transaction. No plan depends on them.
-var transactionVariables = []string{sql.AutoCommitSessionVar, messageVariable, minReplicasVariable, replicaTimeoutVariable}
+var transactionVariables = []string{sql.AutoCommitSessionVar, messageVariable, applicationUserVariable, minReplicasVariable, replicaTimeoutVariable}
 
 // SetSessionVariable also forgets the plans, on which variables such as sql_mode and collation_connection act.
 func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value any) error {

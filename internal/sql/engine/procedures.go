@@ -61,13 +61,16 @@ var (
 // commitUsage names the options of each procedure that commits.
 const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
 
+const conflictFilterUsage = " [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--author=ACCOUNT'] [, '--user=TEXT'] [, '--node=NAME']" +
+	" [, '--search=WORDS'] [, '--skip-changed']"
+
 var procedures = map[string]procedure{
-	"mesh_revert":  {"id [, id ...]" + commitUsage, 1, 0, revertColumns, (*procedureCall).revert},
-	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
-	"mesh_resolve": {"id, action [, version [, key]]" + commitUsage, 2, 4, singleResolutionColumns, (*procedureCall).resolve},
-	"mesh_resolve_all": {
-		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--skip-changed']" + commitUsage,
-		1, 2, resolutionColumns, (*procedureCall).resolveAll,
+	"mesh_revert":      {"id [, id ...]" + commitUsage, 1, 0, revertColumns, (*procedureCall).revert},
+	"mesh_review":      {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
+	"mesh_resolve":     {"id, action [, version [, key]]" + commitUsage, 2, 4, singleResolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve_all": {"action [, version]" + conflictFilterUsage + commitUsage, 1, 2, resolutionColumns, (*procedureCall).resolveAll},
+	conflict.OwnProcedure: {
+		"[id,] action [, version [, key]]" + conflictFilterUsage + commitUsage, 1, 4, singleResolutionColumns, (*procedureCall).resolveOwn,
 	},
 	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_set_policy":     {"table, column, policy", 3, 3, defineCommitColumns(), (*procedureCall).setPolicy},
@@ -109,6 +112,7 @@ type procedureCall struct {
 	options                  history.CommitOptions
 	filter                   conflict.Filter
 	isForced, skipsChanged   bool
+	isLimitedToOwn           bool
 }
 
 func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sql.Row, error) {
@@ -122,7 +126,7 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sq
 	}
 	call := &procedureCall{
 		ctx: session.transaction.LimitLockWaits(ctx), session: session,
-		options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)},
+		options: history.CommitOptions{Author: getAuthor(ctx), Message: getVariable[string](ctx, messageVariable)},
 	}
 	call.databaseName, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
 	if !call.parseArguments(p, arguments) {
@@ -163,8 +167,16 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 	flags.StringVar(&c.filter.Table, "table", "", "")
 	flags.StringVar(&c.filter.Kind, "kind", "", "")
 	flags.StringVar(&c.filter.Commit, "commit", "", "")
+	flags.StringVar(&c.filter.Account, "author", "", "")
+	flags.StringVar(&c.filter.User, "user", "", "")
+	flags.StringVar(&c.filter.Node, "node", "", "")
+	flags.StringVar(&c.filter.Search, "search", "", "")
 	isValid := flags.Parse(arguments) == nil
-	flags.Visit(func(flag *pflag.Flag) { isValid = isValid && strings.Contains(called.usage, "--"+flag.Name) })
+	flags.Visit(func(flag *pflag.Flag) {
+		// An empty author, as from an unset variable, would select everybody's conflicts.
+		isEmptyAuthor := flag.Value.String() == "" && slices.Contains([]string{"author", "user", "node"}, flag.Name)
+		isValid = isValid && strings.Contains(called.usage, "--"+flag.Name) && !isEmptyAuthor
+	})
 	c.arguments = flags.Args()
 	return isValid && len(c.arguments) >= called.minCount && (called.maxCount == 0 || len(c.arguments) <= called.maxCount)
 }
@@ -283,10 +295,26 @@ func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 	})
 }
 
+// resolveOwn is resolveAll if the first argument is an action, and otherwise resolve.
+func (c *procedureCall) resolveOwn() ([]sql.Row, error) {
+	c.isLimitedToOwn = true
+	switch isBulk := conflict.Action(strings.ToLower(c.arguments[0])).IsKnown(); {
+	case isBulk && len(c.arguments) <= 2:
+		rows, err := c.resolveAll()
+		if err != nil {
+			return nil, err
+		}
+		return []sql.Row{append(rows[0], nil)}, nil
+	case !isBulk && len(c.arguments) >= 2 && c.filter == conflict.Filter{}:
+		return c.resolve()
+	}
+	return nil, mysql.NewSQLError(mysql.ERWrongArguments, "", "wrong arguments: %s takes those of mesh_resolve, or those of mesh_resolve_all", conflict.OwnProcedure)
+}
+
 // runResolution takes the arguments action and, optionally, version.
 func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
 	request := conflict.Request{
-		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options,
+		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options, IsLimitedToOwn: c.isLimitedToOwn,
 		Connection: &c.session.transaction.ConflictListings, IsFromClient: true, SkipsChanged: c.skipsChanged, GenerateKey: c.session.engine.GenerateKey,
 	}
 	if len(arguments) > 1 {

@@ -292,7 +292,7 @@ func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) 
 			return backend.CommitResult{}, err
 		}
 	}
-	return s.transaction.Commit(ctx, ctx.Client().User, getVariable[string](ctx, messageVariable))
+	return s.transaction.Commit(ctx, getAuthor(ctx), getVariable[string](ctx, messageVariable))
 }
 
 func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"context"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/backend"
@@ -12,9 +14,10 @@ import (
 
 // The session variables that meshdb adds.
 const (
-	messageVariable        = "mesh_message"
-	minReplicasVariable    = "mesh_min_replicas"
-	replicaTimeoutVariable = "mesh_replica_timeout"
+	messageVariable         = "mesh_message"
+	applicationUserVariable = "mesh_user"
+	minReplicasVariable     = "mesh_min_replicas"
+	replicaTimeoutVariable  = "mesh_replica_timeout"
 )
 
 const (
@@ -38,6 +41,7 @@ func registerVariables() {
 	hooks.InitializeVariables([]sql.SystemVariable{
 		rowLockTimeout,
 		define(messageVariable, types.NewSystemStringType(messageVariable), ""),
+		define(applicationUserVariable, types.NewSystemStringType(applicationUserVariable), ""),
 		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
 		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
 			float64(defaultReplicaTimeoutSeconds)),
@@ -52,7 +56,24 @@ func registerVariables() {
 		}
 		return nil
 	})
+	hooks.SetVariableValidator(applicationUserVariable, func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
+		text, _ := setting.Val.(string)
+		if err := commit.ValidateUser(text); err != nil {
+			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s: %v", applicationUserVariable, err)
+		}
+		return nil
+	})
 	restrictVariables()
+}
+
+// getAuthor returns the commit.Header.Author of the session's commits.
+func getAuthor(ctx *sql.Context) string {
+	return commit.JoinAuthor(ctx.Client().User, getVariable[string](ctx, applicationUserVariable))
+}
+
+// SetUser sets mesh_user.
+func (s *Session) SetUser(ctx context.Context, user string) error {
+	return s.state.SetSessionVariable(sql.NewContext(ctx, sql.WithSession(s.state)), applicationUserVariable, user)
 }
 
 // getVariable returns a session variable, or the zero value if it has another type.

@@ -35,6 +35,8 @@ const (
 
 func getAuthorTerm(author string) uint32 { return uint32(xxhash.Sum64String(author)) }
 
+func getUserTerm(user string) uint32 { return ^getAuthorTerm(user) }
+
 // getTableTerm relies on a table's ID being a hash.
 func getTableTerm(table commit.TableID) uint32 { return uint32(table) }
 
@@ -54,7 +56,10 @@ func EncodeSummary(commits []commit.Commit, weight int) []byte {
 	for index := range commits {
 		summarized := &commits[index]
 		minMillis, maxMillis = min(minMillis, summarized.UnixMillis), max(maxMillis, summarized.UnixMillis)
-		addTerm(getAuthorTerm(summarized.Author))
+		account, user := commit.SplitAuthor(summarized.Author)
+		if addTerm(getAuthorTerm(account)); user != "" {
+			addTerm(getUserTerm(user))
+		}
 		addTerm(termFirstKind + uint32(summarized.Kind))
 		if summarized.Message != "" {
 			addTerm(termHasMessage)
@@ -103,8 +108,10 @@ func (s *Summary) mayHaveTerm(term uint32) bool {
 	return found || s.terms == nil
 }
 
-// MayHaveAuthor is false only if no commit of the block has the author.
-func (s *Summary) MayHaveAuthor(author string) bool { return s.mayHaveTerm(getAuthorTerm(author)) }
+// MayHaveAuthor is false only if no commit of the block has the account and the application user. An empty one matches any.
+func (s *Summary) MayHaveAuthor(account, user string) bool {
+	return (account == "" || s.mayHaveTerm(getAuthorTerm(account))) && (user == "" || s.mayHaveTerm(getUserTerm(user)))
+}
 
 // MayHaveKind is false only if no commit of the block is of the kind.
 func (s *Summary) MayHaveKind(kind commit.Kind) bool {

@@ -15,11 +15,7 @@ import (
 // DefaultInvitationLifetime is the validity of an invitation unless InviteOptions.Lifetime is set.
 const DefaultInvitationLifetime = 7 * 24 * time.Hour
 
-const (
-	invitationPrefix = "meshdb-invitation-"
-	// invitedKeyPrefix, with a name, marks locally a member that was invited here and may not have joined.
-	invitedKeyPrefix = "peer/invited/"
-)
+const invitationPrefix = "meshdb-invitation-"
 
 // InviteOptions describes an invitation.
 type InviteOptions struct {
@@ -27,7 +23,9 @@ type InviteOptions struct {
 	IsAdministrator bool
 	// IsScoped makes a scoped certificate. The caller commits the member's assignment.
 	IsScoped bool
-	Lifetime time.Duration // DefaultInvitationLifetime if zero
+	// ScopeName is only recorded, for ListPendingInvitations.
+	ScopeName string
+	Lifetime  time.Duration // DefaultInvitationLifetime if zero
 }
 
 // Invite returns the text of an invitation, which is a secret. It fails with ErrNotAdministrator.
@@ -64,7 +62,7 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 		ExpiryUnix: r.store.GetOptions().Now().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), InvitationKey: getPublicKey(key),
 	})
 	granted.GetLeaf().grantSignature = ed25519.Sign(r.identity.key, granted.getSignedText(granted.GetLeaf(), stageGranted))
-	if err := r.store.SetLocal(invitedKeyPrefix+options.Name, []byte{1}, true); err != nil {
+	if err := r.recordInvitation(granted.GetLeaf(), options.ScopeName); err != nil {
 		return "", err
 	}
 	return invitationPrefix + base64.RawURLEncoding.EncodeToString(append(key.Seed(), granted.Encode()...)), nil
