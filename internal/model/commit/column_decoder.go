@@ -202,6 +202,8 @@ func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRol
 		return append(output, form)
 	case value.TagText, value.TagBytes, value.TagDecimal, value.TagJSON, value.TagGeometry:
 		return d.appendByteString(output, column, form, nil)
+	case formReference:
+		return d.appendReference(output, column)
 	case formSpelledUUID:
 		lastUUID := [1 + len(UUID{})]byte{value.TagUUID}
 		*(*UUID)(lastUUID[1:]) = d.getKnownUUID(1)
@@ -226,6 +228,15 @@ func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRol
 	default:
 		return binary.AppendVarint(append(output, form), d.reader.ReadInteger(&column.fields[form]))
 	}
+}
+
+// appendReference substitutes NULL for a malformed reference, so the commit's hash does not match.
+func (d *columnDecoder) appendReference(output []byte, column *columnModel) []byte {
+	start := len(output)
+	if output = d.appendByteString(output, column, value.TagReference, nil); value.GetLength(output[start:]) < 0 {
+		return append(output[:start], value.TagNull)
+	}
+	return output
 }
 
 func (d *columnDecoder) appendInteger(output []byte, number int64) []byte {

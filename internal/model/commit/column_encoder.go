@@ -161,6 +161,9 @@ func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole
 	case tag == value.TagBytes && e.uuidCount > 0 && bytes.HasSuffix(v.GetPayload(), e.lastUUID[:]):
 		e.writer.WriteCount(&column.forms, int(formSpelledUUID))
 		e.writeByteString(column, tag, bytes.TrimSuffix(v.GetPayload(), e.lastUUID[:]))
+	case tag == value.TagReference:
+		e.writer.WriteCount(&column.forms, int(formReference))
+		e.writeByteString(column, tag, v.GetPayload())
 	case tag >= value.TagText:
 		e.writer.WriteCount(&column.forms, int(tag))
 		e.writeByteString(column, tag, v.GetPayload())

@@ -125,6 +125,8 @@ const (
 	formLocalInteger
 	// formRepeatedInteger is a TagInteger that is among those of repeatedIntegerModel. Only an abbreviated segment has it.
 	formRepeatedInteger
+	// formReference is a TagReference, whose number formLargeInteger has.
+	formReference
 	formCount
 
 	minLargeInteger        = 1 << 32

@@ -209,7 +209,9 @@ func (g *generator) adjustHeader(header *Header) {
 }
 
 func (g *generator) generateEdgeCaseValue() value.Value {
-	switch tag := value.Tag(g.IntN(int(value.TagGeometry) + 1)); {
+	switch tag := value.Tag(g.IntN(int(value.TagReference) + 1)); {
+	case tag == value.TagReference:
+		return value.Reference{Hash: [32]byte{byte(g.IntN(256)), '1'}, Length: int64(g.IntN(1 << 30))}.Encode()
 	case tag == value.TagNull:
 		return value.Null
 	case tag == value.TagFloat:

@@ -224,7 +224,7 @@ func TestInvalidCommitIsRefused(t *testing.T) {
 		{"cannot fit", func(c *Commit) { c.OperationCount = 2 }},
 		{"chunks hold 2 operations", func(c *Commit) { c.Body = bytes.Repeat(c.Body, 2) }},
 		{"malformed", func(c *Commit) { c.Body = encodeWrite(Write{Priority: Direct + 1, Value: value.Null}) }},
-		{"malformed", func(c *Commit) { c.Body = encodeWrite(Write{Value: value.Value{value.TagGeometry + 1}}) }},
+		{"malformed", func(c *Commit) { c.Body = encodeWrite(Write{Value: value.Value{value.TagReference + 1}}) }},
 		{"canonical", func(c *Commit) { c.Body = encodeWrite(Write{Value: value.Value{value.TagInteger, 0x80, 0}}) }},
 		{"canonical", func(c *Commit) { c.Body = paddedKeyLength }},
 		{"out of range", func(c *Commit) {

@@ -31,6 +31,8 @@ var fractionUnits = [maxPrecision + 1]int64{1e6, 1e5, 1e4, 1e3, 100, 10, 1}
 func (t *Type) Coerce(v Value) (Value, bool) {
 	if t.fits(v) {
 		return v, true
+	} else if v[0] == TagReference {
+		return Null, false
 	}
 	if converted := t.convertValue(v); converted != nil {
 		return converted, true
@@ -88,6 +90,8 @@ func (t *Type) fits(v Value) bool {
 		isNegative, whole, fraction, ok := splitDecimal(v.GetPayload())
 		return t.class == classDecimal && ok && len(fraction) == t.scale && len(whole) <= t.precision-t.scale &&
 			(!isNegative || !t.limits.isUnsigned)
+	case TagReference:
+		return t.fitsReference(v.GetReference())
 	case TagJSON:
 		if t.class != classJSON {
 			return false

@@ -2,12 +2,16 @@ package value
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
+
+// ErrUnresolvedReference reports a Reference where its content is needed.
+var ErrUnresolvedReference = errors.New("the content of a lazy value is not available here")
 
 // Decode returns the go-mysql-server value of v, which must fit this type. The result does not alias v.
 func (t *Type) Decode(v Value) (any, error) {
@@ -20,6 +24,8 @@ func (t *Type) Decode(v Value) (any, error) {
 		return string(v.getText(&storage)), nil
 	case t.class == classJSON && v[0] == TagJSON:
 		return ParseJSON(v.GetPayload())
+	case v[0] == TagReference:
+		return nil, ErrUnresolvedReference
 	case !t.fits(v):
 		return nil, t.newFitError()
 	}

@@ -27,6 +27,8 @@ func (v Value) String() string {
 		return formatDatetime(v.getUnixMicros(), maxPrecision)
 	case TagDuration:
 		return types.Time.MicrosecondsToTimespan(min(max(v.GetInteger(), -maxDuration), maxDuration)).String()
+	case TagReference:
+		return v.GetReference().String()
 	case TagBytes, TagGeometry:
 		return "0x" + hex.EncodeToString(v.GetPayload())
 	default:

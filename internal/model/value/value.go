@@ -6,6 +6,7 @@
 package value
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"meshdb/internal/base/wire"
@@ -36,6 +37,8 @@ const (
 	TagDecimal  Tag = 11 // varint length and MySQL's text
 	TagJSON     Tag = 12 // varint length and normalized JSON text
 	TagGeometry Tag = 13 // varint length and MySQL's SRID-prefixed WKB
+
+	TagReference Tag = 14 // a constant varint length and a Reference
 )
 
 // Null is SQL NULL.
@@ -56,7 +59,7 @@ func GetLength(data []byte) int {
 		length += 8
 	case tag == TagUUID:
 		length += 16
-	case tag > TagGeometry:
+	case tag > TagGeometry && !bytes.HasPrefix(data, ReferencePrefix):
 		return -1
 	default:
 		number, numberLength := binary.Uvarint(data[1:])

@@ -1,0 +1,42 @@
+package value
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestReferenceFitsOnlyTypesThatHoldItsContent(t *testing.T) {
+	repeatText := func(text string) Value { return FromText(strings.Repeat(text, 70_000)) }
+	for _, test := range []struct {
+		content            Value
+		fitting, unfitting []string
+	}{
+		{FromBytes(make([]byte, MinReferencedLength)), []string{"blob", "longblob", "varbinary(20000)"}, []string{"tinyblob", "longtext", "json", "int", "varbinary(200)"}},
+		{repeatText("a"), []string{"mediumtext", "longtext character set ascii"}, []string{"varchar(200)", "longblob", "json", "geometry", "enum('a')"}},
+		{repeatText("é"), []string{"longtext character set latin1"}, []string{"longtext character set ascii"}},
+		{repeatText("😀"), []string{"longtext"}, []string{"longtext character set utf8mb3", "longtext character set latin1"}},
+	} {
+		reference, isLarge := test.content.ComputeReference()
+		encoded := reference.Encode()
+		if !isLarge || GetLength(encoded) != len(encoded) || encoded.GetReference() != reference || !bytes.Equal(reference.EncodeContent(test.content.GetPayload()), test.content) {
+			t.Fatalf("%s does not survive its encoding", reference)
+		}
+		for _, name := range test.fitting {
+			if coerced, fits := MustParseType(name).Coerce(encoded); !fits || !bytes.Equal(coerced, encoded) {
+				t.Errorf("%s does not fit %s", reference, name)
+			} else if _, err := MustParseType(name).Decode(encoded); !errors.Is(err, ErrUnresolvedReference) {
+				t.Errorf("Decode of %s as %s: %v", reference, name, err)
+			}
+		}
+		for _, name := range test.unfitting {
+			if shown := MustParseType(name).CoerceForDisplay(encoded); !shown.IsNull() {
+				t.Errorf("%s fits %s", reference, name)
+			}
+		}
+	}
+	if _, isLarge := FromBytes(make([]byte, MinReferencedLength-1)).ComputeReference(); isLarge || GetLength([]byte{TagReference, 1, 0}) >= 0 {
+		t.Error("a short value has a reference, or a short reference is well formed")
+	}
+}
