@@ -35,7 +35,15 @@ require (
 
 require github.com/sergi/go-diff v1.4.0
 
-require github.com/kardianos/service v1.3.0
+require (
+	github.com/kardianos/service v1.3.0
+	github.com/zalando/go-keyring v0.2.9
+)
+
+require (
+	github.com/danieljoos/wincred v1.2.3 // indirect
+	github.com/godbus/dbus/v5 v5.2.2 // indirect
+)
 
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect

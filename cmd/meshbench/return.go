@@ -46,6 +46,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.IntVar(&c.options.PhotoCount, "photos", 0, "time a later sync instead: this many photos of 1.5 MB, and then a prescription")
 	flags.BoolVar(&c.options.ServerWritesPhotos, "photos-on-server", false, "write the photos and the prescription on the server instead of the laptop")
 	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache before each run")
+	flags.BoolVar(&c.options.IsEncrypted, "encrypted", false, "encrypt the nodes' directories before each run")
 	flags.StringVar(&c.profileDirectory, "cpu-profiles", "", "write each node's CPU profile of the sync into this directory")
 	for _, name := range generatorFlagNames {
 		command.MarkFlagsMutuallyExclusive("workload", name)

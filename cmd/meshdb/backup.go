@@ -24,8 +24,12 @@ Writers do not wait for it. To restore, serve the copy; the node gets newer comm
 		if err != nil {
 			return err
 		}
-		return callAPI(i, "Copying", http.MethodPost, "/backup", api.Backup{Directory: destination}, func(backup api.Backup) {
-			i.printLine("Wrote a backup to %s. It holds the node's keys and all its data, unencrypted.", backup.Directory)
+		return callAPI(i, "Copying", http.MethodPost, "/backup", api.Backup{Directory: destination}, func(backup api.BackupResult) {
+			if backup.IsEncrypted {
+				i.printLine("Wrote a backup to %s. It is encrypted with the node's key, except for the token.", backup.Directory)
+			} else {
+				i.printLine("Wrote a backup to %s. It holds the node's keys and all its data, unencrypted.", backup.Directory)
+			}
 		})
 	})
 }

@@ -17,8 +17,8 @@ The node is an administrator, so it can invite others.`,
 	}
 	name := command.Flags().String("name", "", "the node's `NAME` in the cluster")
 	markRequired(command, "name")
-	return newDataCommand(command, func(i *invocation) error {
-		created, err := node.Init(i.ctx, i.getNodeOptions(), *name)
+	return newEncryptingCommand(command, func(i *invocation, options node.Options) error {
+		created, err := node.Init(i.ctx, options, *name)
 		if err != nil {
 			return err
 		}

@@ -78,9 +78,11 @@ func newClientCommand(command *cobra.Command, run func(*invocation) error) *cobr
 
 var errMissingDirectory = errors.New("--data DIR is required")
 
+// addDataFlag adds --data, and --key-file for getCredentials.
 func addDataFlag(command *cobra.Command) *string {
 	directory := command.Flags().String("data", "", "the node's data directory `DIR`")
 	_ = command.MarkFlagDirname("data")
+	command.Flags().String(keyFileFlag, "", "the file `PATH` with the key of an encrypted directory, or with the recovery key (default $"+keyFileVariable+")")
 	return directory
 }
 
@@ -93,7 +95,7 @@ func markRequired(command *cobra.Command, flagNames ...string) {
 // getNodeOptions returns the options of a node that is open only for this command.
 func (i *invocation) getNodeOptions() node.Options {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return node.Options{Directory: i.directory, Logger: logger}
+	return node.Options{Directory: i.directory, Logger: logger, Credentials: getCredentials(i.ctx, i.command.Flags())}
 }
 
 // getArgument returns a positional argument, or "" if it was omitted.

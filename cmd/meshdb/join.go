@@ -27,12 +27,12 @@ name enrols it again and keeps its data.`,
 	address := command.Flags().String("peer", "", "the sync address `HOST:PORT` of any member")
 	isRowsOnly := addRowsOnlyFlag(command)
 	markRequired(command, "invite", "peer")
-	return newDataCommand(command, func(i *invocation) error {
+	return newEncryptingCommand(command, func(i *invocation, options node.Options) error {
 		text, err := readInvitation(i, *invitation)
 		if err != nil {
 			return err
 		}
-		joined, err := server.OpenExclusively(i.ctx, i.getNodeOptions(), func(options node.Options) (*node.Node, error) {
+		joined, err := server.OpenExclusively(i.ctx, options, func(options node.Options) (*node.Node, error) {
 			return node.Join(i.ctx, options, text, *address)
 		})
 		if err != nil {

@@ -54,7 +54,8 @@ Run "meshdb demo" for a tour.`,
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
 		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
-	addGroup(root, "Maintenance", newBackupCommand(), newVerifyCommand(), newRepairCommand(), newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
+	addGroup(root, "Maintenance", newBackupCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
+		newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
-	"io"
 	"net/http"
 	"os"
 
@@ -41,11 +40,11 @@ On a terminal, it asks for the passwords. Otherwise it reads two lines: the curr
 }
 
 func readPasswords(i *invocation) (request api.PasswordRequest, _ error) {
+	if term.IsTerminal(int(os.Stdin.Fd())) {
+		return promptForPasswords(i)
+	}
 	input := readUntilCanceled(i.ctx, os.Stdin)
 	defer input.Close()
-	if descriptor := int(os.Stdin.Fd()); term.IsTerminal(descriptor) {
-		return promptForPasswords(descriptor, input)
-	}
 	lines := bufio.NewScanner(input)
 	for _, field := range []*string{&request.CurrentPassword, &request.NewPassword} {
 		if !lines.Scan() {
@@ -56,24 +55,10 @@ func readPasswords(i *invocation) (request api.PasswordRequest, _ error) {
 	return request, nil
 }
 
-// promptForPasswords reads input, which is that of the terminal with descriptor, without an echo.
-func promptForPasswords(descriptor int, input io.Reader) (request api.PasswordRequest, _ error) {
-	state, err := term.MakeRaw(descriptor)
+func promptForPasswords(i *invocation) (request api.PasswordRequest, _ error) {
+	answers, err := promptForSecrets(i.ctx, "Current password: ", "New password: ", "Repeat the new password: ")
 	if err != nil {
 		return request, err
-	}
-	defer func() { _ = term.Restore(descriptor, state) }()
-	editor := term.NewTerminal(struct {
-		io.Reader
-		io.Writer
-	}{input, os.Stderr}, "")
-	var answers [3]string
-	for index, prompt := range []string{"Current password: ", "New password: ", "Repeat the new password: "} {
-		if answers[index], err = editor.ReadPassword(prompt); errors.Is(err, io.EOF) {
-			return request, errors.New("interrupted")
-		} else if err != nil {
-			return request, err
-		}
 	}
 	if answers[1] != answers[2] {
 		return request, errors.New("the two new passwords differ")

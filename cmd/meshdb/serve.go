@@ -76,7 +76,7 @@ func runServe(ctx context.Context, command *cobra.Command, options *serveFlags, 
 	if *options.directory == "" {
 		return addUsageHint(command, errMissingDirectory)
 	}
-	options.Node.Directory = *options.directory
+	options.Node.Directory, options.Node.Credentials = *options.directory, getCredentials(ctx, command.Flags())
 	options.Node.ClockOffset = time.Duration(options.clockOffset)
 	options.Node.CacheBytes = int64(options.cacheMiB) << 20
 	if options.cacheMiB == 0 && options.Node.AdvertisedAddress != "" {

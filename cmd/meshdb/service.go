@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/app/server"
 	"meshdb/internal/app/service"
+	"meshdb/internal/storage/keyring"
 )
 
 func newServiceCommand() *cobra.Command {
@@ -90,11 +91,27 @@ func defineService(name string, flags *pflag.FlagSet) (definition service.Defini
 		return definition, errMissingDirectory
 	} else if err := errors.Join(node.CheckDirectory(definition.Directory), server.CheckNotServed(definition.Directory)); err != nil {
 		return definition, err
+	} else if err := addServiceKey(&definition, flags); err != nil {
+		return definition, err
 	} else if definition.User, err = service.GetOwner(definition.Directory); err != nil {
 		return definition, err
 	}
 	definition.Executable, err = os.Executable()
 	return definition, err
+}
+
+// addServiceKey fails unless the service can open its directory. A service has no terminal, key store or inherited environment.
+func addServiceKey(definition *service.Definition, flags *pflag.FlagSet) error {
+	keyFile := getKeyFile(flags)
+	source, err := node.CheckAccess(definition.Directory, &keyring.Credentials{KeyFile: keyFile})
+	if source != "" && keyFile == "" {
+		return fmt.Errorf("%s is encrypted, and a service can use neither a terminal nor a user's key store; add --key-file PATH", definition.Directory)
+	} else if source == "" || err != nil || flags.Changed(keyFileFlag) {
+		return err
+	}
+	keyFile, err = filepath.Abs(keyFile)
+	definition.Arguments = append(definition.Arguments, "--"+keyFileFlag+"="+keyFile)
+	return err
 }
 
 // listChangedFlags differs from flags.Visit, which misses the flags that were parsed through another set.

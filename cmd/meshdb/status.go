@@ -59,6 +59,7 @@ func printStatus(i *invocation, report statusReport) {
 	table := terminal.NewTable(i.output)
 	table.AddRow("Node", report.Node)
 	table.AddRow("Cluster", report.Cluster)
+	table.AddRow("Files", describeEncryption(report.EncryptionStatus))
 	for _, finding := range report.Damage {
 		table.AddRow("Damage", finding.File+": "+finding.Problem+"; run `meshdb repair`")
 	}

@@ -101,7 +101,7 @@ func TestIncompleteFirstCopyAnswersNoSQL(t *testing.T) {
 	require.NoError(t, err)
 	laptop := nodes.addNode("laptop")
 	require.NoError(t, os.Mkdir(laptop.Directory, 0o700))
-	_, err = peer.Enrol(nodes.ctx, laptop.Directory, invitation, clinic.SyncAddress)
+	_, err = peer.Enrol(nodes.ctx, vfs.Default, laptop.Directory, invitation, clinic.SyncAddress)
 	require.NoError(t, err)
 	laptop.requireFailure("first copy is incomplete", "sql", "SELECT 1")
 	resumed := nodes.copyNode("resumed", laptop)

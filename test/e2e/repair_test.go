@@ -112,7 +112,7 @@ func TestDamagedIdentityOfAServedNodeIsWrittenAgain(t *testing.T) {
 	for _, arguments := range [][]string{{"verify"}, {"backup", backup.Directory}} {
 		damagetest.DamageAt(t, vfs.Default, filepath.Join(laptop.Directory, "identity"), damagetest.ZeroSector, 0)
 		laptop.runCommand(arguments...)
-		_, err := membership.LoadIdentity(laptop.Directory)
+		_, err := membership.LoadIdentity(vfs.Default, laptop.Directory)
 		require.NoError(t, err)
 	}
 	require.Equal(t, "50", backup.runSQL("SELECT COUNT(*) FROM notes"))

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"meshdb/internal/storage/encryption/encryptiontest"
 )
 
 // RunWithBinary builds meshdb, stores its path in binaryPath and runs the tests. It is the body of a TestMain.
@@ -31,6 +33,11 @@ func RunWithBinary(m *testing.M, binaryPath *string) {
 	reportPrefix := filepath.Join(directory, "race")
 	if err := os.Setenv("GORACE", fmt.Sprintf("%s log_path='%s' atexit_sleep_ms=0", os.Getenv("GORACE"), reportPrefix)); err != nil {
 		panic(err)
+	}
+	if encryptiontest.IsEnabled() {
+		if err := os.Setenv("MESHDB_KEY_FILE", filepath.Join(directory, "key")); err != nil {
+			panic(err)
+		}
 	}
 	m.Run()
 	if paths, _ := filepath.Glob(reportPrefix + ".*"); len(paths) > 0 {

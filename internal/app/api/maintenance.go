@@ -30,9 +30,15 @@ type CollectionRequest struct {
 	OlderThan *node.Duration `json:"older_than"`
 }
 
-// Backup is the body and the response of POST /backup. Directory is an absolute path on the node's machine.
+// Backup is the body of POST /backup. Directory is an absolute path on the node's machine.
 type Backup struct {
 	Directory string `json:"directory"`
+}
+
+// BackupResult is the response of POST /backup.
+type BackupResult struct {
+	Backup
+	IsEncrypted bool `json:"encrypted"`
 }
 
 // requireStore guards a request that does not need a ready node, but does need its data.
@@ -91,9 +97,9 @@ func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
 	return report, err
 }
 
-func (s *Server) writeBackup(c *call, request Backup) (Backup, error) {
+func (s *Server) writeBackup(c *call, request Backup) (BackupResult, error) {
 	if !filepath.IsAbs(request.Directory) {
-		return request, classInvalidInput.newError("directory %q is not an absolute path", request.Directory)
+		return BackupResult{}, classInvalidInput.newError("directory %q is not an absolute path", request.Directory)
 	}
-	return request, s.node.Backup(c.getContext(), request.Directory)
+	return BackupResult{request, s.node.GetStatus().IsEncrypted}, s.node.Backup(c.getContext(), request.Directory)
 }

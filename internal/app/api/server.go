@@ -109,6 +109,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
 		{"POST", "/verify", allowAdministrator, respondWithoutBody(s.verifyStore)},
 		{"GET", "/metrics-token", allowAdministrator, respond(s.getMetricsToken)},
+		{"POST", "/recovery-key", allowAdministrator, s.requireReady(respondToBody(s.setRecoveryKey))},
 		{"POST", "/backup", allowAdministrator, s.requireReady(respondToBody(s.writeBackup))},
 	} {
 		s.addRoute(route.method+" "+Prefix+route.path, route.authorize, route.handle)

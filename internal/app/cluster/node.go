@@ -64,9 +64,9 @@ func (n *Node) Enrol(ctx context.Context, administrator, source *Node, inviteFla
 	return n.Join(ctx, invitation, source.SyncAddress)
 }
 
-// RunCommand is Cluster.RunCommand with --data set to the node's directory.
+// RunCommand is Cluster.RunCommand with --data set to the node's directory, and its --key-file.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return n.cluster.RunCommand(ctx, nil, append(slices.Clip(arguments), "--data", n.Directory)...)
+	return n.cluster.RunCommand(ctx, nil, slices.Concat(arguments, n.listDirectoryFlags())...)
 }
 
 // GetTokenPath returns the file that holds the API token, which is also the password of the SQL account root.

@@ -85,7 +85,7 @@ func PinCommand(cores []int, arguments []string) []string {
 }
 
 func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
-	arguments := []string{n.cluster.options.Binary, "serve", "--data", n.Directory, "--exit-on-stdin-close",
+	arguments := []string{n.cluster.options.Binary, "serve", "--exit-on-stdin-close",
 		"--sql-listen", n.SQLAddress, "--http-listen", n.HTTPAddress, "--sync-listen", n.SyncAddress}
 	for _, address := range options.Peers {
 		arguments = append(arguments, "--peer", address)
@@ -93,7 +93,7 @@ func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
 	if options.Advertise {
 		arguments = append(arguments, "--advertise", n.SyncAddress)
 	}
-	arguments = PinCommand(options.CPUs, slices.Concat(options.Wrapper, arguments, options.Flags))
+	arguments = PinCommand(options.CPUs, slices.Concat(options.Wrapper, arguments, n.listDirectoryFlags(), options.Flags))
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.SysProcAttr = getProcessGroupAttributes()
 	return command

@@ -14,6 +14,8 @@ interface NodeStatus {
   ready: boolean;
   commit_count: number;
   commit_set: string;
+  encrypted: boolean;
+  recovery_key?: string;
   unconfirmed_commit_count: number;
   pending_history_commit_count: number;
   row_count: number;

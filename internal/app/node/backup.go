@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/history"
-	"meshdb/internal/sync/membership"
+	"meshdb/internal/storage/keyring"
 )
 
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
@@ -46,7 +47,7 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 
 // removeIncompleteBackup removes what copyTo has written, so that the same destination can be named again.
 func removeIncompleteBackup(destination string) (err error) {
-	for _, name := range []string{membership.IdentityFileName, tokenFileName, backupFileName, storeDirectoryName, branchesDirectoryName} {
+	for _, name := range slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName}) {
 		err = errors.Join(err, atomicfile.OperatingSystem.RemoveAll(filepath.Join(destination, name)))
 	}
 	return err
@@ -60,11 +61,11 @@ func (n *Node) copyTo(ctx context.Context, destination string) error {
 	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
 		return err
 	}
-	if err := markAsBackup(destination); err != nil {
+	if err := errors.Join(markAsBackup(destination), n.copyKeyring(destination)); err != nil {
 		return err
 	}
 	if err := atomicfile.Write(filepath.Join(destination, tokenFileName), []byte(n.Token)); err != nil {
 		return err
 	}
-	return n.Identity.Save(destination)
+	return n.Identity.Save(n.fileSystem, destination)
 }

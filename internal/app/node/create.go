@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store"
@@ -13,29 +15,35 @@ import (
 
 // Init creates a cluster, its first administrator and an empty default database in a new or empty directory,
 // and returns the open node.
-func Init(ctx context.Context, options Options, name string) (*Node, error) {
+func Init(ctx context.Context, options Options, name string) (_ *Node, err error) {
 	if err := membership.ValidateNewName(name); err != nil {
 		return nil, err
 	}
-	if _, err := createEmptyDirectory(options.Directory); err != nil {
+	removeIfEmpty, err := createEmptyDirectory(options.Directory)
+	if err != nil {
 		return nil, err
 	}
-	return openAfter(options, func() error {
+	defer func() {
+		if !errors.Is(err, ErrLocked) {
+			removeIfEmpty()
+		}
+	}()
+	return openAfter(options, func(fileSystem vfs.FS) error {
 		// Another Init may have finished before this one got the lock.
 		if err := checkEmpty(options.Directory); err != nil {
 			return err
 		}
 		// The database precedes the identity, or a crash would leave a node that waits for a first copy.
-		if err := createDefaultDatabase(ctx, options, name); err != nil {
+		if err := createDefaultDatabase(ctx, options, fileSystem, name); err != nil {
 			return err
 		}
-		_, err := membership.CreateCluster(options.Directory, name)
+		_, err := membership.CreateCluster(fileSystem, options.Directory, name)
 		return err
 	})
 }
 
-func createDefaultDatabase(ctx context.Context, options Options, name string) (err error) {
-	created, err := openStore(options, getStoreOptions(options, name))
+func createDefaultDatabase(ctx context.Context, options Options, fileSystem vfs.FS, name string) (err error) {
+	created, err := openStore(options, getStoreOptions(options, fileSystem, name))
 	if err != nil {
 		return err
 	}
@@ -60,8 +68,8 @@ func Join(ctx context.Context, options Options, invitation, address string) (*No
 		}
 		defer removeIfEmpty()
 	}
-	return openAfter(options, func() error {
-		_, err := peer.Enrol(ctx, options.Directory, invitation, address)
+	return openAfter(options, func(fileSystem vfs.FS) error {
+		_, err := peer.Enrol(ctx, fileSystem, options.Directory, invitation, address)
 		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/sync/membership"
@@ -23,7 +24,7 @@ func TestJoinResumesAfterCrashWhileWritingIdentity(t *testing.T) {
 
 	// The first attempt ends just before the identity's temporary file is renamed.
 	directory := t.TempDir()
-	_, err = peer.Enrol(t.Context(), directory, invitation, listener.Addr().String())
+	_, err = peer.Enrol(t.Context(), vfs.Default, directory, invitation, listener.Addr().String())
 	require.NoError(t, err)
 	temporaryPath := filepath.Join(directory, ".identity.1345836627")
 	require.NoError(t, os.Rename(filepath.Join(directory, membership.IdentityFileName), temporaryPath))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path"
 	"path/filepath"
 	"reflect"
@@ -66,18 +65,18 @@ func (n *Node) CheckHealth() error {
 
 // CheckFiles verifies the checksums of the node and its branches. GetDiskStatus has the result.
 func (n *Node) CheckFiles(ctx context.Context) error {
-	return errors.Join(n.checkIdentity(), n.Store.CheckFiles(ctx), n.Branches.CheckFiles(ctx))
+	return errors.Join(n.checkIdentity(), n.checkKeyring(), n.Store.CheckFiles(ctx), n.Branches.CheckFiles(ctx))
 }
 
 // checkIdentity writes the identity again if its file is no longer what the node has loaded.
 func (n *Node) checkIdentity() error {
-	stored, err := membership.LoadIdentity(n.options.Directory)
+	stored, err := membership.LoadIdentity(n.fileSystem, n.options.Directory)
 	if kv.IsResourceError(err) {
 		return err
 	} else if err == nil && reflect.DeepEqual(stored, n.Identity) {
 		return nil
 	}
-	if err := n.Identity.Save(n.options.Directory); err != nil {
+	if err := n.Identity.Save(n.fileSystem, n.options.Directory); err != nil {
 		return err
 	}
 	return n.Store.GetDamage().Resolve("../"+membership.IdentityFileName, "wrote it again from memory")
@@ -115,7 +114,7 @@ func (n *Node) checkOwnCommits() error {
 // recordMissingStore precedes the creation of a store in place of a lost one. A sync refills it, but only a repair
 // salvages the unsent commits on which its branches are based, so a node with branches reports damage until then.
 func (n *Node) recordMissingStore() error {
-	directory := damage.Directory{FileSystem: atomicfile.OperatingSystem, Path: filepath.Join(n.options.Directory, storeDirectoryName)}
+	directory := damage.Directory{FileSystem: n.fileSystem, Path: filepath.Join(n.options.Directory, storeDirectoryName)}
 	if !directory.LacksDatabase() {
 		return nil
 	}
@@ -124,7 +123,7 @@ func (n *Node) recordMissingStore() error {
 		return err
 	}
 	registry, err := damage.OpenRegistry(directory, n.options.Logger)
-	if err := errors.Join(err, os.MkdirAll(directory.Path, 0o700), atomicfile.SyncParent(directory.Path)); err != nil {
+	if err := errors.Join(err, n.fileSystem.MkdirAll(directory.Path, 0o700), atomicfile.SyncParent(directory.Path)); err != nil {
 		return err
 	}
 	return registry.Record(damage.Finding{File: ".", Problem: damage.ProblemMissingDatabase, Effect: damage.EffectUnverified})

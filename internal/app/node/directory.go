@@ -15,6 +15,7 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/keyring"
 	"meshdb/internal/sync/membership"
 )
 
@@ -25,6 +26,14 @@ const (
 	storeDirectoryName    = "store"
 	branchesDirectoryName = "branches"
 )
+
+// listContentEntries returns the entries that hold data or secrets, and that an encrypted directory encrypts.
+func listContentEntries() []string {
+	return []string{
+		membership.IdentityFileName, membership.JoinSeedFileName, backupFileName, repairReportFileName, repairReportFileName + atomicfile.ReplacementSuffix,
+		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
+	}
+}
 
 // ErrLocked reports a data directory that another process has open.
 var ErrLocked = errors.New("another meshdb process has the data directory open")
@@ -96,11 +105,16 @@ func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
 		return nil, err
 	}
 	return func() {
-		_, seedErr := os.Stat(filepath.Join(directory, membership.JoinSeedFileName))
-		if isNew && checkEmpty(directory) == nil && errors.Is(seedErr, fs.ErrNotExist) {
+		if isNew && isUnused(directory) {
 			_ = atomicfile.OperatingSystem.RemoveAll(directory)
 		}
 	}, atomicfile.SyncParent(directory)
+}
+
+// isUnused reports whether directory holds neither a node nor the seed of an unfinished join.
+func isUnused(directory string) bool {
+	_, seedErr := os.Stat(filepath.Join(directory, membership.JoinSeedFileName))
+	return errors.Is(seedErr, fs.ErrNotExist) && checkEmpty(directory) == nil
 }
 
 func checkEmpty(directory string) error {
@@ -112,16 +126,16 @@ func checkEmpty(directory string) error {
 		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
 	}
 	for _, entry := range entries {
-		if !slices.Contains([]string{lockFileName, membership.JoinSeedFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
+		if !slices.Contains(append(keyring.ListFileNames(), lockFileName, membership.JoinSeedFileName, "lost+found"), entry.Name()) && !isTemporaryFile(entry) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
 		}
 	}
 	return nil
 }
 
-// isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed, the token or the instance file.
+// isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed, the token, the keyring or the instance file.
 func isTemporaryFile(entry fs.DirEntry) bool {
-	return slices.ContainsFunc([]string{membership.IdentityFileName, membership.JoinSeedFileName, tokenFileName, instanceFileName}, func(name string) bool {
+	return keyring.IsTemporaryName(entry.Name()) || slices.ContainsFunc([]string{membership.IdentityFileName, membership.JoinSeedFileName, tokenFileName, instanceFileName}, func(name string) bool {
 		return atomicfile.IsTemporaryName(entry.Name(), name)
 	})
 }
@@ -140,10 +154,7 @@ func removeTemporaryFiles(directory string) error {
 // IsReservedPath reports whether path is, or is inside, an entry that a node or backup keeps in its data directory.
 // additionalNames are the entries of other packages.
 func IsReservedPath(path string, additionalNames ...string) bool {
-	reservedNames := append([]string{
-		membership.IdentityFileName, membership.JoinSeedFileName, tokenFileName, instanceFileName, lockFileName, backupFileName, repairReportFileName,
-		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
-	}, additionalNames...)
+	reservedNames := slices.Concat(listContentEntries(), keyring.ListFileNames(), []string{tokenFileName, instanceFileName, lockFileName}, additionalNames)
 	parent, name := filepath.Split(path)
 	if workingDirectory, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
 		// filepath.Abs would remove a ".." before the link that precedes it is resolved.

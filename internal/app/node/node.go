@@ -16,13 +16,17 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/keyring"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
@@ -45,6 +49,10 @@ type Options struct {
 	SyncListener      net.Listener
 	Peers             []string
 	AdvertisedAddress string
+	// Credentials opens an encrypted directory.
+	Credentials *keyring.Credentials
+	// CreateSecret, if set, makes Init and Join encrypt the directory. Encrypt and ChangeKey require it.
+	CreateSecret func() (*keyring.Secret, error)
 }
 
 // Node is an open data directory. Its parts are safe for concurrent use until Close.
@@ -58,7 +66,11 @@ type Node struct {
 	Engine   *engine.Engine
 
 	options Options
-	closers []func() error // in order of opening
+	// keys is nil in a plain directory. All files but the token, the locks and the instance file are accessed through fileSystem.
+	keys          *keyring.Keyring
+	fileSystem    vfs.FS
+	recoveryMutex sync.Mutex     // orders the calls of adoptRecoveryKey
+	closers       []func() error // in order of opening
 	// isNewMember is true if this process has created the identity.
 	isNewMember bool
 	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
@@ -73,19 +85,22 @@ func Open(options Options) (*Node, error) {
 	if err := CheckDirectory(options.Directory); err != nil {
 		return nil, err
 	}
-	return openAfter(options, func() error { return nil })
+	return openAfter(options, func(vfs.FS) error { return nil })
 }
 
 // openAfter locks the directory, calls prepare, and opens the node.
-func openAfter(options Options, prepare func() error) (*Node, error) {
-	lock, err := lockDirectory(options.Directory)
+func openAfter(options Options, prepare func(vfs.FS) error) (*Node, error) {
+	keys, unlock, err := openDirectory(options)
 	if err != nil {
 		return nil, err
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	node := &Node{options: options, closers: []func() error{lock.Unlock}, repairFindings: listRepairFindings(options.Directory)}
+	if keys == nil && (options.CreateSecret != nil || options.Credentials != nil && options.Credentials.KeyFile != "") {
+		options.Logger.Warn("the data directory is not encrypted, so the key is unused; run `meshdb encrypt`", "directory", options.Directory)
+	}
+	node := &Node{options: options, keys: keys, fileSystem: getFileSystem(keys), closers: []func() error{unlock}, repairFindings: listRepairFindings(options.Directory)}
 	node.isNewMember = !isPresent(options.Directory, membership.IdentityFileName)
-	if err = prepare(); err == nil {
+	if err = prepare(node.fileSystem); err == nil {
 		err = node.openParts()
 	}
 	if err != nil {
@@ -96,7 +111,7 @@ func openAfter(options Options, prepare func() error) (*Node, error) {
 
 func (n *Node) openParts() (err error) {
 	directory := n.options.Directory
-	if n.Identity, err = membership.LoadIdentity(directory); err != nil {
+	if n.Identity, err = membership.LoadIdentity(n.fileSystem, directory); err != nil {
 		return err
 	}
 	if n.Token, err = readOrCreateToken(directory); err != nil {
@@ -107,7 +122,7 @@ func (n *Node) openParts() (err error) {
 	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
 	waitForDelivery := func(ctx context.Context, expired *causal.CommitSet) { n.Network.WaitForDelivery(ctx, expired) }
-	storeOptions := getStoreOptions(n.options, n.Identity.GetName())
+	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity.GetName())
 	storeOptions.BeforePrune, storeOptions.IsScoped = waitForDelivery, n.Identity.IsScoped()
 	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
 	n.Store, err = openStore(n.options, storeOptions)
@@ -138,6 +153,7 @@ func (n *Node) startServices() (err error) {
 	if err != nil {
 		return err
 	}
+	rosterChanged := make(chan struct{}, 1)
 	n.Network, err = peer.Start(peer.Options{
 		Store:             n.Store,
 		Identity:          n.Identity,
@@ -146,12 +162,13 @@ func (n *Node) startServices() (err error) {
 		AdvertisedAddress: n.options.AdvertisedAddress,
 		Version:           GetVersion(),
 		HandleLoss:        keys.AbandonRanges,
+		RosterChanged:     rosterChanged,
 		Restore:           n.restoreProgress,
 	})
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.Network.Close)
+	n.closers = append(n.closers, n.watchRecoveryKey(rosterChanged), n.Network.Close)
 	n.Engine, err = engine.New(engine.Options{
 		Store:           n.Store,
 		Accounts:        n.Network.GetAccounts(),
@@ -171,9 +188,10 @@ func (n *Node) startServices() (err error) {
 	return nil
 }
 
-func getStoreOptions(options Options, name string) store.Options {
+func getStoreOptions(options Options, fileSystem vfs.FS, name string) store.Options {
 	return store.Options{
 		Directory:  filepath.Join(options.Directory, storeDirectoryName),
+		FileSystem: fileSystem,
 		Node:       name,
 		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
 		Logger:     options.Logger,

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/recovery/repair"
@@ -38,6 +37,7 @@ type RepairOptions struct {
 type nodeRepair struct {
 	RepairOptions
 	ctx          context.Context
+	fileSystem   vfs.FS
 	directory    string
 	identity     *membership.Identity
 	storeOptions store.Options
@@ -53,23 +53,23 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	if err := CheckDirectory(options.Directory); err != nil {
 		return err
 	}
-	lock, err := lockDirectory(options.Directory)
+	keys, unlock, err := openDirectory(options)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, lock.Unlock()) }()
-	r := &nodeRepair{RepairOptions: repairOptions, ctx: ctx, directory: options.Directory}
-	if r.identity, err = membership.LoadIdentity(options.Directory); err != nil {
+	defer func() { err = errors.Join(err, unlock()) }()
+	r := &nodeRepair{RepairOptions: repairOptions, ctx: ctx, fileSystem: getFileSystem(keys), directory: options.Directory}
+	if r.identity, err = membership.LoadIdentity(r.fileSystem, options.Directory); err != nil {
 		return err
 	}
 	if err := markFormat1Backup(options.Directory); err != nil {
 		return err
 	}
-	if r.report, err = loadRepairReport(options.Directory); err != nil {
+	if r.report, err = loadRepairReport(r.fileSystem, options.Directory); err != nil {
 		return err
 	}
-	r.storeOptions = getStoreOptions(options, r.identity.GetName())
-	r.storeOptions.FileSystem, r.storeOptions.IsScoped = atomicfile.OperatingSystem, r.identity.IsScoped()
+	r.storeOptions = getStoreOptions(options, r.fileSystem, r.identity.GetName())
+	r.storeOptions.IsScoped = r.identity.IsScoped()
 	r.branches = branch.RepairOptions{
 		KeptDirectory: filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000")),
 		IsOffline:     repairOptions.IsOffline, RecordReport: r.recordBranchReport,
@@ -102,7 +102,7 @@ func (r *nodeRepair) explainMissingCommits(err error, consequence string) error 
 }
 
 func (r *nodeRepair) repairStore() error {
-	branchStores, err := branch.ListStores(atomicfile.OperatingSystem, filepath.Join(r.directory, branchesDirectoryName))
+	branchStores, err := branch.ListStores(r.fileSystem, filepath.Join(r.directory, branchesDirectoryName))
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 	}
 	report.AddEarlier(r.report.Report)
 	r.report.Report = report
-	return r.report.save(r.directory)
+	return r.report.save(r.fileSystem, r.directory)
 }
 
 func (r *nodeRepair) repairBranches() error {
@@ -182,7 +182,7 @@ func (r *nodeRepair) recordBranchReport(name string, report repair.Report) error
 		report.AddEarlier(earlier)
 	}
 	r.report.Branches[name] = report
-	return r.report.save(r.directory)
+	return r.report.save(r.fileSystem, r.directory)
 }
 
 func (r *nodeRepair) syncWithPeer(target *store.Store) error {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage"
@@ -25,15 +27,15 @@ type RepairReport struct {
 
 func (r *RepairReport) hasProblems() bool { return len(r.Problems) > 0 || len(r.Branches) > 0 }
 
-func (r *RepairReport) save(directory string) error {
+func (r *RepairReport) save(fileSystem vfs.FS, directory string) error {
 	encoded, _ := json.Marshal(r) // cannot fail
-	return atomicfile.Replace(atomicfile.OperatingSystem, filepath.Join(directory, repairReportFileName), encoded)
+	return atomicfile.Replace(fileSystem, filepath.Join(directory, repairReportFileName), encoded)
 }
 
 // loadRepairReport returns the replacements that an interrupted repair has made.
-func loadRepairReport(directory string) (RepairReport, error) {
+func loadRepairReport(fileSystem vfs.FS, directory string) (RepairReport, error) {
 	report, path := RepairReport{repair.NewReport(), map[string]repair.Report{}}, filepath.Join(directory, repairReportFileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := atomicfile.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return report, nil
 	} else if err != nil {
@@ -44,7 +46,7 @@ func loadRepairReport(directory string) (RepairReport, error) {
 	// The path can be relative, and the data directory can have moved.
 	isUninstalled := func(part repair.Report) bool {
 		parent, name := filepath.Split(part.KeptDirectory)
-		_, err := os.Stat(filepath.Join(directory, keptDirectoryName, filepath.Base(parent), name))
+		_, err := fileSystem.Stat(filepath.Join(directory, keptDirectoryName, filepath.Base(parent), name))
 		return part.KeptDirectory != "" && errors.Is(err, fs.ErrNotExist)
 	}
 	if isUninstalled(report.Report) {

@@ -38,7 +38,7 @@ func (n *Node) checkRestore() error {
 	if !hasBackupMark(n.options.Directory) {
 		return nil
 	}
-	encoded, err := os.ReadFile(filepath.Join(n.options.Directory, backupFileName))
+	encoded, err := atomicfile.ReadFile(n.fileSystem, filepath.Join(n.options.Directory, backupFileName))
 	if err != nil {
 		return err
 	}
@@ -70,14 +70,14 @@ func (n *Node) saveRestoreProgress() error {
 		return n.removeBackupMark()
 	case !progress.StartedAt.Equal(loaded.StartedAt) || len(progress.AskedMembers) > len(loaded.AskedMembers):
 		lines := append([]string{progress.StartedAt.Format(time.RFC3339Nano)}, progress.AskedMembers...)
-		return atomicfile.Write(filepath.Join(n.options.Directory, backupFileName), []byte(strings.Join(lines, "\n")))
+		return atomicfile.WriteThrough(n.fileSystem, filepath.Join(n.options.Directory, backupFileName), []byte(strings.Join(lines, "\n")))
 	}
 	return nil
 }
 
 func (n *Node) removeBackupMark() error {
 	path := filepath.Join(n.options.Directory, backupFileName)
-	return errors.Join(os.Remove(path), atomicfile.SyncParent(path))
+	return errors.Join(n.fileSystem.Remove(path), atomicfile.SyncParent(path))
 }
 
 // AcceptLoss is peer.Network.AcceptLoss. On a backup that has not been served, it accepts the loss that serving would record.

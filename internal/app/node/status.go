@@ -32,6 +32,7 @@ type Status struct {
 	// Scope is nil on a full node.
 	Scope *peer.ScopeStatus `json:"scope,omitempty"`
 	DiskStatus
+	EncryptionStatus
 	peer.Traffic
 	Links []peer.Link `json:"links"`
 }
@@ -60,6 +61,7 @@ func (n *Node) GetStatus() Status {
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
 	}
+	status.EncryptionStatus = getEncryptionStatus(n.keys)
 	status.PendingHistoryCommitCount = view.GetGaps().CountCommits()
 	if err := n.CheckReady(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -78,7 +79,7 @@ func (f *fixture) editNotes(firstID int, label string) {
 
 func getStoreOptions(disk vfs.FS) store.Options {
 	return store.Options{
-		Directory: "store", Node: "laptop", FileSystem: disk, Logger: slog.New(slog.DiscardHandler),
+		Directory: "store", Node: "laptop", FileSystem: encryptiontest.EncryptIfEnabled(disk), Logger: slog.New(slog.DiscardHandler),
 		CacheBytes: 1 << 20, WorkerCount: 1, DisableBackgroundWork: true,
 	}
 }

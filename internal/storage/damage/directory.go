@@ -82,6 +82,17 @@ func (d Directory) readFile(name string) ([]byte, error) {
 	return content, readSectors(file, content, 0)
 }
 
+// SectorReader reads zeros for the sectors of File that the device cannot read.
+type SectorReader struct{ File io.ReaderAt }
+
+// ReadAt implements io.ReaderAt, for a range that starts at a sector and ends within the file.
+func (r SectorReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := readSectors(r.File, buffer, int(offset)); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
+}
+
 // readSectors bisects buffer to isolate the sectors that the device cannot read.
 func readSectors(file io.ReaderAt, buffer []byte, offset int) error {
 	count, err := file.ReadAt(buffer, int64(offset))

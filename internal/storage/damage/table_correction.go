@@ -7,7 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/storage/encryption"
 )
 
 // Correction is the Content that was written at Offset of a table.
@@ -57,9 +58,9 @@ func (d Directory) CorrectTable(fault TableFault) error {
 	return d.overwriteRange(fault.File, fault.Correction.Offset, fault.Correction.Content)
 }
 
-// overwriteRange writes into a file that Pebble can have open.
+// overwriteRange writes content again where a file, which Pebble can have open, had it.
 func (d Directory) overwriteRange(name string, offset int, content []byte) error {
-	file, err := d.FileSystem.OpenReadWrite(d.GetPath(name), vfs.WriteCategoryUnspecified)
+	file, err := d.FileSystem.OpenReadWrite(d.GetPath(name), encryption.RestoringCategory)
 	if err != nil {
 		return err
 	}

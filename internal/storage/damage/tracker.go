@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/encryption"
 )
 
 // Tracker maintains the watermark, the manifest's mirror and the tables' fingerprints of an open database. It is
@@ -104,7 +105,7 @@ func (t *Tracker) CreateWatermark() {
 	if t.watermarkFile != nil {
 		return
 	}
-	if t.watermarkFile = t.createFile(watermarkFileName); t.watermarkFile != nil {
+	if t.watermarkFile = t.createFile(watermarkFileName, encryption.RewritableCategory); t.watermarkFile != nil {
 		_ = errors.Join(t.writeHeader(), t.watermarkFile.SyncData(), atomicfile.SyncDirectory(t.directory.FileSystem, t.directory.Path))
 	}
 }
@@ -154,7 +155,7 @@ func (t *Tracker) RecordTable(fingerprint Fingerprint) {
 	t.fingerprintMutex.Lock()
 	defer t.fingerprintMutex.Unlock()
 	if t.fingerprintFile == nil {
-		t.fingerprintFile = t.createFile(fingerprintFileName)
+		t.fingerprintFile = t.createFile(fingerprintFileName, encryption.RewritableCategory)
 	}
 	if t.fingerprintFile != nil {
 		_, _ = t.fingerprintFile.Write(appendFingerprint(t.unwrittenFingerprints, fingerprint))
@@ -166,7 +167,7 @@ func (t *Tracker) RecordTable(fingerprint Fingerprint) {
 func (t *Tracker) writeMirror(id fileID, offset int64, data []byte) {
 	if id != t.mirrorID {
 		_ = applyToFiles(vfs.File.Close, t.mirrorFile)
-		t.mirrorID, t.mirrorFile = id, t.createFile(mirrorPrefix+id.getName())
+		t.mirrorID, t.mirrorFile = id, t.createFile(mirrorPrefix+id.getName(), vfs.WriteCategoryUnspecified)
 	}
 	if t.mirrorFile != nil {
 		_, _ = t.mirrorFile.WriteAt(data, offset)
@@ -174,8 +175,8 @@ func (t *Tracker) writeMirror(id fileID, offset int64, data []byte) {
 	}
 }
 
-func (t *Tracker) createFile(name string) vfs.File {
-	file, err := t.directory.FileSystem.Create(t.directory.GetPath(name), vfs.WriteCategoryUnspecified)
+func (t *Tracker) createFile(name string, category vfs.DiskWriteCategory) vfs.File {
+	file, err := t.directory.FileSystem.Create(t.directory.GetPath(name), category)
 	if err != nil {
 		return nil
 	}

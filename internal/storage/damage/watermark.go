@@ -7,6 +7,7 @@ import (
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/encryption"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // watermark says how much of the manifest and of each log file is durable, at least. Its header fills one sector,
-// so that a device writes it atomically:
+// so that a device writes it atomically. What an encrypted sector has no room for is always zero.
 //
 //	header = checksum (4 bytes), last commit, (file ID, fingerprint)..., 0, commit count, tail location, zeros
 type watermark struct {
@@ -57,7 +58,7 @@ func (w watermark) encodeHeader(sector *[sectorBytes]byte) []byte {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Backward(ids) {
-		if len(encoded)+binary.MaxVarintLen64+fingerprintBytes+maxHeaderSuffixBytes <= sectorBytes {
+		if len(encoded)+binary.MaxVarintLen64+fingerprintBytes+maxHeaderSuffixBytes <= encryption.SectorContentBytes {
 			encoded = appendFingerprint(binary.AppendUvarint(encoded, uint64(id)), w.synced[id])
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/storage/encryption"
 )
 
 // WriteUnsynced calls write, which creates a checkpoint in directory, and omits its fsyncs, so that it can hold a lock
@@ -24,7 +25,7 @@ type unsyncedCheckpoint struct {
 
 func (c *unsyncedCheckpoint) syncFiles(fileSystem vfs.FS) error {
 	for _, path := range c.createdPaths {
-		file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := fileSystem.OpenReadWrite(path, encryption.RestoringCategory)
 		if err == nil {
 			err = errors.Join(file.Sync(), file.Close())
 		}

@@ -18,12 +18,13 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store/storetest"
 )
 
 func openDatabase(t *testing.T, fileSystem vfs.FS) *kv.DB {
-	database, err := kv.Open(kv.Options{Directory: "store", FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), CacheBytes: 1 << 20}, nil)
+	database, err := kv.Open(kv.Options{Directory: "store", FileSystem: encryptiontest.EncryptIfEnabled(fileSystem), Logger: slog.New(slog.DiscardHandler), CacheBytes: 1 << 20}, nil)
 	require.NoError(t, err)
 	require.NoError(t, database.RecoverStaging())
 	return database
@@ -137,7 +138,7 @@ func TestLogDamageAfterPowerLossIsRepairedOrReported(t *testing.T) {
 			}
 			disk := damagetest.CloneDisk(image.disk)
 			damagetest.DamageAt(t, disk, path, []damagetest.Kind{damagetest.ZeroSector, damagetest.Truncate, damagetest.Delete}[index%3], offset)
-			database, err := kv.Open(kv.Options{Directory: "store", FileSystem: disk, Logger: slog.New(slog.DiscardHandler), CacheBytes: 1 << 20}, nil)
+			database, err := kv.Open(kv.Options{Directory: "store", FileSystem: encryptiontest.EncryptIfEnabled(disk), Logger: slog.New(slog.DiscardHandler), CacheBytes: 1 << 20}, nil)
 			if err != nil {
 				require.ErrorIs(t, err, damage.ErrDamaged)
 				continue

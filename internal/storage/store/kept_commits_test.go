@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -207,7 +208,7 @@ func TestRebuildOfTheLogIndexKeepsTheCommitsBeforeASkippedOne(t *testing.T) {
 		for offset := size - 1; offset > size*2/3 && damage.IsTable(path); offset -= 8 << 10 {
 			disk := damagetest.CloneDisk(stopped)
 			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, offset)
-			opened, err := store.Open(store.Options{Directory: "store", Node: "archive", FileSystem: disk, Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true})
+			opened, err := store.Open(store.Options{Directory: "store", Node: "archive", FileSystem: encryptiontest.EncryptIfEnabled(disk), Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true})
 			if err != nil {
 				continue
 			}

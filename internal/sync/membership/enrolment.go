@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 )
@@ -22,12 +24,12 @@ type AdmissionRequester func(key ed25519.PrivateKey, accepted *Chain) (_ *Admiss
 
 // RedeemInvitation enrols through the member at address, and writes the identity to an existing
 // directory. The directory can hold an earlier identity of the same cluster and name.
-func RedeemInvitation(directory, invitationText, address string, requestAdmission AdmissionRequester) (*Identity, error) {
+func RedeemInvitation(fileSystem vfs.FS, directory, invitationText, address string, requestAdmission AdmissionRequester) (*Identity, error) {
 	invitationKey, accepted, err := parseInvitation(invitationText)
 	if err != nil {
 		return nil, err
 	}
-	existing, err := loadEarlierIdentity(directory, accepted)
+	existing, err := loadEarlierIdentity(fileSystem, directory, accepted)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +41,7 @@ func RedeemInvitation(directory, invitationText, address string, requestAdmissio
 	}
 	if existing != nil && bytes.Equal(existing.chain.GetLeaf().InvitationKey, leaf.InvitationKey) {
 		identity.key = existing.key
-	} else if seed, err = loadOrCreateJoinSeed(directory); err != nil {
+	} else if seed, err = loadOrCreateJoinSeed(fileSystem, directory); err != nil {
 		return nil, err
 	} else {
 		identity.key = seed.deriveNodeKey(leaf)
@@ -52,20 +54,20 @@ func RedeemInvitation(directory, invitationText, address string, requestAdmissio
 		leaf.endorsementSignature, identity.endorsementSeed, identity.firstCopy = admitted.Endorsement, admitted.EndorsementSeed, admitted.Heads
 		err = identity.validate()
 	} else if seed.isNew && !mayBeEnrolled {
-		err = errors.Join(err, removeJoinSeed(directory))
+		err = errors.Join(err, removeJoinSeed(fileSystem, directory))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
 	}
-	if err := identity.Save(directory); err != nil {
+	if err := identity.Save(fileSystem, directory); err != nil {
 		return nil, err
 	}
-	return identity, removeJoinSeed(directory)
+	return identity, removeJoinSeed(fileSystem, directory)
 }
 
 // loadEarlierIdentity returns the identity in directory, or nil. It fails if that is of another member than granted.
-func loadEarlierIdentity(directory string, granted *Chain) (*Identity, error) {
-	existing, err := LoadIdentity(directory)
+func loadEarlierIdentity(fileSystem vfs.FS, directory string, granted *Chain) (*Identity, error) {
+	existing, err := LoadIdentity(fileSystem, directory)
 	switch {
 	case errors.Is(err, ErrNotEnrolled):
 		return nil, nil

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"unicode"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/model/causal"
@@ -107,11 +108,11 @@ func generateKey() ed25519.PrivateKey {
 func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // CreateCluster writes the identity of a new cluster's first administrator to an existing directory.
-func CreateCluster(directory, name string) (*Identity, error) {
+func CreateCluster(fileSystem vfs.FS, directory, name string) (*Identity, error) {
 	if err := ValidateNewName(name); err != nil {
 		return nil, err
 	}
-	if _, err := LoadIdentity(directory); !errors.Is(err, ErrNotEnrolled) {
+	if _, err := LoadIdentity(fileSystem, directory); !errors.Is(err, ErrNotEnrolled) {
 		return nil, errors.Join(fmt.Errorf("%s already belongs to a cluster", directory), err)
 	}
 	key, endorsementKey := generateKey(), generateKey()
@@ -120,13 +121,13 @@ func CreateCluster(directory, name string) (*Identity, error) {
 		chain:           &Chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
 		endorsementSeed: endorsementKey.Seed(),
 	}
-	return identity, identity.Save(directory)
+	return identity, identity.Save(fileSystem, directory)
 }
 
 // LoadIdentity reads the identity in directory, or fails with ErrNotEnrolled.
-func LoadIdentity(directory string) (*Identity, error) {
+func LoadIdentity(fileSystem vfs.FS, directory string) (*Identity, error) {
 	path := filepath.Join(directory, IdentityFileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := atomicfile.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s does not exist", ErrNotEnrolled, path)
 	} else if err != nil {
@@ -178,12 +179,12 @@ func (i *Identity) validate() error {
 }
 
 // Save replaces the identity file atomically and durably.
-func (i *Identity) Save(directory string) error {
+func (i *Identity) Save(fileSystem vfs.FS, directory string) error {
 	encoded, err := json.MarshalIndent(identityFile{
 		identityVersion, i.key.Seed(), i.chain.Encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies, i.wasOrdinaryMember,
 	}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(directory, IdentityFileName), encoded)
+	return atomicfile.WriteThrough(fileSystem, filepath.Join(directory, IdentityFileName), encoded)
 }

@@ -7,13 +7,14 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store/storetest"
 )
 
 func inviteLaptop(t testing.TB) (founder *Identity, invitation string) {
-	founder, err := CreateCluster(t.TempDir(), "founder")
+	founder, err := CreateCluster(vfs.Default, t.TempDir(), "founder")
 	require.NoError(t, err)
 	invitation, err = NewRegistry(storetest.NewNode(t, "founder").Store, founder).Invite(InviteOptions{Name: "laptop"})
 	require.NoError(t, err)
@@ -22,7 +23,7 @@ func inviteLaptop(t testing.TB) (founder *Identity, invitation string) {
 
 func enrolLaptop(t testing.TB) *Identity {
 	founder, invitation := inviteLaptop(t)
-	laptop, err := RedeemInvitation(t.TempDir(), invitation, "founder", func(_ ed25519.PrivateKey, accepted *Chain) (*Admission, bool, error) {
+	laptop, err := RedeemInvitation(vfs.Default, t.TempDir(), invitation, "founder", func(_ ed25519.PrivateKey, accepted *Chain) (*Admission, bool, error) {
 		return founder.Admit(accepted, nil), true, nil
 	})
 	require.NoError(t, err)
@@ -32,15 +33,15 @@ func enrolLaptop(t testing.TB) *Identity {
 func TestIdentityFile(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	_, err := LoadIdentity(directory)
+	_, err := LoadIdentity(vfs.Default, directory)
 	require.ErrorIs(t, err, ErrNotEnrolled)
-	_, err = CreateCluster(directory, "a/b")
+	_, err = CreateCluster(vfs.Default, directory, "a/b")
 	require.ErrorIs(t, err, ErrInvalidName)
-	created, err := CreateCluster(directory, "clínica-1")
+	created, err := CreateCluster(vfs.Default, directory, "clínica-1")
 	require.NoError(t, err)
-	_, err = CreateCluster(directory, "second")
+	_, err = CreateCluster(vfs.Default, directory, "second")
 	require.ErrorContains(t, err, "already belongs")
-	loaded, err := LoadIdentity(directory)
+	loaded, err := LoadIdentity(vfs.Default, directory)
 	require.NoError(t, err)
 	require.Equal(t, created, loaded)
 
@@ -49,7 +50,7 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, runtime.GOOS == "windows" || info.Mode().Perm() == 0o600)
 	require.NoError(t, os.Truncate(path, info.Size()/2))
-	_, err = LoadIdentity(directory)
+	_, err = LoadIdentity(vfs.Default, directory)
 	require.ErrorContains(t, err, path)
 }
 

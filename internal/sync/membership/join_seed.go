@@ -5,9 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/base/atomicfile"
 )
@@ -21,14 +22,14 @@ type joinSeed struct {
 	isNew  bool // no earlier join has used it
 }
 
-func loadOrCreateJoinSeed(directory string) (joinSeed, error) {
+func loadOrCreateJoinSeed(fileSystem vfs.FS, directory string) (joinSeed, error) {
 	path := filepath.Join(directory, JoinSeedFileName)
-	secret, err := os.ReadFile(path)
+	secret, err := atomicfile.ReadFile(fileSystem, path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return joinSeed{secret: secret}, err
 	}
 	secret = generateKey().Seed()
-	return joinSeed{secret: secret, isNew: true}, atomicfile.Write(path, secret)
+	return joinSeed{secret: secret, isNew: true}, atomicfile.WriteThrough(fileSystem, path, secret)
 }
 
 // deriveNodeKey returns another key for each invitation.
@@ -37,6 +38,6 @@ func (s joinSeed) deriveNodeKey(granted *Certificate) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(digest[:])
 }
 
-func removeJoinSeed(directory string) error {
-	return atomicfile.OperatingSystem.RemoveAll(filepath.Join(directory, JoinSeedFileName))
+func removeJoinSeed(fileSystem vfs.FS, directory string) error {
+	return fileSystem.RemoveAll(filepath.Join(directory, JoinSeedFileName))
 }

@@ -16,13 +16,14 @@ const (
 	CategoryRevocation = "revocation"
 	CategoryAccount    = "account"
 	CategoryScope      = "scope"
+	CategoryRecovery   = "recovery"
 	// Any full node can sign a record of CategoryPin, and any member one of CategoryPassword.
 	CategoryPin      = "pin"
 	CategoryPassword = commit.PasswordCategory
 )
 
 // recordCategories lists the categories of a Record.
-var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin, CategoryPassword}
+var recordCategories = []string{CategoryAccount, CategoryScope, CategoryPin, CategoryPassword, CategoryRecovery}
 
 func (c *Certificate) canSignCategory(category string) bool {
 	return c.IsAdministrator || category == CategoryPassword || category == CategoryPin && !c.IsScoped

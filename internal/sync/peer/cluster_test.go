@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/app/ports"
@@ -89,7 +90,7 @@ func newTestNode(t testing.TB, name string, configure ...func(*store.Options)) *
 // createFounder returns the running first node of a new cluster with a table of notes.
 func createFounder(t testing.TB, name string, configure ...func(*store.Options)) *testNode {
 	node := newTestNode(t, name, configure...)
-	_, err := membership.CreateCluster(node.directory, name)
+	_, err := membership.CreateCluster(vfs.Default, node.directory, name)
 	require.NoError(t, err)
 	node.ChangeSchema("CREATE TABLE notes (id VARCHAR(80) PRIMARY KEY, body LONGTEXT)")
 	node.start(Options{})
@@ -109,7 +110,7 @@ func (n *testNode) start(options Options) {
 	if options.AdvertisedAddress == "self" {
 		options.AdvertisedAddress = n.address
 	}
-	options.Identity, err = membership.LoadIdentity(n.directory)
+	options.Identity, err = membership.LoadIdentity(vfs.Default, n.directory)
 	require.NoError(n.t, err)
 	n.network, err = Start(options)
 	require.NoError(n.t, err)
@@ -130,7 +131,7 @@ func (n *testNode) invite(options membership.InviteOptions) string {
 
 // join enrols the node, starts it and makes its first copy.
 func (n *testNode) join(invitation, address string) error {
-	if _, err := Enrol(n.t.Context(), n.directory, invitation, address); err != nil {
+	if _, err := Enrol(n.t.Context(), vfs.Default, n.directory, invitation, address); err != nil {
 		return err
 	}
 	n.start(Options{})

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -25,8 +27,8 @@ const enrolledKeyPrefix = "peer/enrolled/"
 var errNotRecorded = errors.New("recording the enrolment")
 
 // Enrol redeems an invitation through the member at address, and writes the identity to an existing directory.
-func Enrol(ctx context.Context, directory, invitationText, address string) (*membership.Identity, error) {
-	return membership.RedeemInvitation(directory, invitationText, address, func(key ed25519.PrivateKey, accepted *membership.Chain) (*membership.Admission, bool, error) {
+func Enrol(ctx context.Context, fileSystem vfs.FS, directory, invitationText, address string) (*membership.Identity, error) {
+	return membership.RedeemInvitation(fileSystem, directory, invitationText, address, func(key ed25519.PrivateKey, accepted *membership.Chain) (*membership.Admission, bool, error) {
 		return requestAdmission(ctx, key, accepted, address)
 	})
 }

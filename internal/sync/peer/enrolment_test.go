@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/historytest"
@@ -33,7 +34,7 @@ func TestJoinCanBeRepeatedAfterACrashAtEachWriteOfItsEnrolment(t *testing.T) {
 	server := createFounder(t, "server", recorder.Configure)
 	invitation := server.invite(membership.InviteOptions{Name: "laptop"})
 	enrol := func() {
-		_, err := Enrol(t.Context(), t.TempDir(), invitation, server.address)
+		_, err := Enrol(t.Context(), vfs.Default, t.TempDir(), invitation, server.address)
 		require.NoError(t, err)
 	}
 	for _, disk := range recorder.Record(server.Node, enrol) {
@@ -47,7 +48,7 @@ func TestJoinCanBeRepeatedAfterACrashAtEachWriteOfItsEnrolment(t *testing.T) {
 func TestMemberWithIncompleteDataEnrolsNobody(t *testing.T) {
 	t.Parallel()
 	founder, clinic, laptop := createFounder(t, "founder"), newTestNode(t, "clinic"), newTestNode(t, "laptop")
-	_, err := Enrol(t.Context(), clinic.directory, founder.invite(membership.InviteOptions{Name: "clinic"}), founder.address)
+	_, err := Enrol(t.Context(), vfs.Default, clinic.directory, founder.invite(membership.InviteOptions{Name: "clinic"}), founder.address)
 	require.NoError(t, err)
 	clinic.start(Options{})
 	invitation := founder.invite(membership.InviteOptions{Name: "laptop"})
@@ -70,7 +71,7 @@ func loseAdmission(node, member *testNode, invitation string) {
 	require.NoError(node.t, err)
 	copied := node.t.TempDir()
 	require.NoError(node.t, os.CopyFS(copied, os.DirFS(node.directory)))
-	_, err = Enrol(node.t.Context(), copied, invitation, member.address)
+	_, err = Enrol(node.t.Context(), vfs.Default, copied, invitation, member.address)
 	require.NoError(node.t, err)
 }
 
@@ -124,7 +125,7 @@ func TestJoinThatFinishedThroughAnotherMemberCannotStartOver(t *testing.T) {
 	} {
 		north, laptop := createFounder(t, "north"), newTestNode(t, "laptop")
 		south, invitation := north.addMember("south"), north.invite(membership.InviteOptions{Name: "laptop"})
-		_, err := Enrol(t.Context(), laptop.directory, invitation, north.address)
+		_, err := Enrol(t.Context(), vfs.Default, laptop.directory, invitation, north.address)
 		require.NoError(t, err)
 		south.syncWith(north)
 		finishJoin(laptop, north, south, invitation)
@@ -139,7 +140,7 @@ func TestCutReadmissionLeavesANodeReady(t *testing.T) {
 	founder := createFounder(t, "founder")
 	laptop := founder.addMember("laptop")
 	founder.writeNote(8)
-	_, err := Enrol(t.Context(), laptop.directory, founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address)
+	_, err := Enrol(t.Context(), vfs.Default, laptop.directory, founder.invite(membership.InviteOptions{Name: "laptop"}), founder.address)
 	require.NoError(t, err)
 	laptop.start(Options{})
 	waitUntil(t, "the laptop is ready", laptop.isReady)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
@@ -122,7 +123,7 @@ func TestInvitationIsUsedOnce(t *testing.T) {
 	founder := createFounder(t, "founder")
 	invitation := founder.invite(membership.InviteOptions{Name: "laptop"})
 	abandoned, laptop := newTestNode(t, "laptop"), newTestNode(t, "laptop")
-	_, err := Enrol(t.Context(), abandoned.directory, invitation, founder.address)
+	_, err := Enrol(t.Context(), vfs.Default, abandoned.directory, invitation, founder.address)
 	require.NoError(t, err)
 	require.NoError(t, laptop.join(invitation, founder.address), "a join that did not finish can start over")
 	require.NoError(t, laptop.join(invitation, founder.address), "a join can be repeated")

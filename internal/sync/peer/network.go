@@ -58,6 +58,8 @@ type Options struct {
 	Restore *readiness.RestoreProgress
 	// HandleLoss, if set, is called when a Loss begins or Start finds one. It must not call the Network.
 	HandleLoss func()
+	// RosterChanged, if set, is signalled after a change of the members or their signed records.
+	RosterChanged chan struct{}
 }
 
 // Network syncs one store with other members. It is safe for concurrent use.
@@ -162,7 +164,7 @@ func Start(options Options) (*Network, error) {
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
-	n.workers.Go(func() { n.watchCommits(members) })
+	n.workers.Go(func() { n.watchCommits(members, options.RosterChanged) })
 	n.workers.Go(n.saveStateInBackground)
 	n.workers.Go(n.sampleState)
 	n.workers.Go(func() { n.guardStartup(dialled != nil && n.listener != nil) })
@@ -272,17 +274,18 @@ func (n *Network) waitUntil(ctx context.Context, isSatisfied func() bool) (err e
 }
 
 // watchCommits tells the machine of every new view, and enforces changes of the membership.
-func (n *Network) watchCommits(members *membership.Roster) {
+func (n *Network) watchCommits(members *membership.Roster, rosterChanged chan struct{}) {
 	for {
 		view := n.store.AcquireView()
 		superseded := view.GetSuperseded()
 		view.Release()
 		if latest, err := n.members.GetRoster(); err != nil {
 			n.logger.Error("membership changes are not enforced", "error", err)
-		} else {
-			if latest != members && latest.CountRevocations() != members.CountRevocations() {
+		} else if latest != members {
+			if latest.CountRevocations() != members.CountRevocations() {
 				n.withdrawConfirmations()
 			}
+			concurrent.Signal(rosterChanged)
 			members = latest
 		}
 		n.step(func(time.Duration) {

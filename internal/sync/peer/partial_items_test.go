@@ -5,6 +5,7 @@ import (
 
 	"meshdb/internal/sync/membership"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,7 +33,7 @@ func TestCutSyncWithoutAListenerStoresWhatHasArrived(t *testing.T) {
 	first := server.writeNote(2_200_000)
 	server.writeNote(2_200_000)
 	laptop.stop()
-	identity, err := membership.LoadIdentity(laptop.directory)
+	identity, err := membership.LoadIdentity(vfs.Default, laptop.directory)
 	require.NoError(t, err)
 	laptop.network, err = Start(Options{Store: laptop.Store, Identity: identity})
 	require.NoError(t, err)

@@ -19,7 +19,8 @@ func (n *Network) GetAccounts() *accounts.Registry { return n.accounts }
 // Revoke revokes a member, and keeps the records that it is known to have signed. author is recorded in the commit.
 func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
 	return n.members.Revoke(ctx, name, author, func(members *membership.Roster) []string {
-		return slices.Sorted(slices.Values(slices.Concat(n.accounts.ListSignedChangeIDs(members, name), n.GetScopes().ListSignedRecordIDs(members, name))))
+		return slices.Sorted(slices.Values(slices.Concat(
+			n.accounts.ListSignedChangeIDs(members, name), n.GetScopes().ListSignedRecordIDs(members, name), members.ListRecoveryRecordIDs(name))))
 	})
 }
 

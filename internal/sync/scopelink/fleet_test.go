@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
@@ -49,7 +50,7 @@ type testNode struct {
 // newTestFleet returns servers that have synced and have no link. The first is the administrator.
 func newTestFleet(t *testing.T, serverCount int) (*testFleet, []*testNode) {
 	fleet := &testFleet{Network: replicationtest.NewNetwork(xxhash.Sum64String(t.Name())), t: t}
-	identity, err := membership.CreateCluster(t.TempDir(), "server0")
+	identity, err := membership.CreateCluster(vfs.Default, t.TempDir(), "server0")
 	require.NoError(t, err)
 	founder := fleet.addNode(identity, 0)
 	founder.ChangeSchema("CREATE TABLE patients (id INT PRIMARY KEY, clinic INT, note LONGTEXT)")
@@ -86,7 +87,7 @@ func (f *testFleet) joinNode(name string, clinic int) *testNode {
 		settings = nil
 	}
 	require.NoError(f.t, err)
-	identity, err := membership.RedeemInvitation(f.t.TempDir(), invitation, "", func(_ ed25519.PrivateKey, accepted *membership.Chain) (*membership.Admission, bool, error) {
+	identity, err := membership.RedeemInvitation(vfs.Default, f.t.TempDir(), invitation, "", func(_ ed25519.PrivateKey, accepted *membership.Chain) (*membership.Admission, bool, error) {
 		_, err := founder.replica.Members.CommitSettings(f.t.Context(), "root", "", append(membership.DescribeEnrolment(accepted), settings...)...)
 		return founder.identity.Admit(accepted, nil), true, err
 	})

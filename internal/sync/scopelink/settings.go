@@ -53,7 +53,7 @@ func (r *Replica) selectSettings(view *store.View, scopeName string) (selected [
 	return selected, err
 }
 
-// listAllowedKeys returns the keys of the scope's own records, of its accounts, and of the members that its nodes can dial.
+// listAllowedKeys returns the keys of the scope's own records, of its accounts, of the recovery keys, and of the members that its nodes can dial.
 func (r *Replica) listAllowedKeys(roster *membership.Roster, scopeName string) map[string]bool {
 	current := r.Authority.getDecisions(roster)
 	definitions := current.definitions
@@ -61,6 +61,9 @@ func (r *Replica) listAllowedKeys(roster *membership.Roster, scopeName string) m
 		return enrolled.IsAdministrator || roster.Addresses[enrolled.Name] != "" || definitions.Assignments[enrolled.Name] == scopeName
 	})
 	keys = append(keys, r.Accounts.ListRecordKeys(roster, definitions.Accounts[scopeName])...)
+	for _, record := range roster.ListRecords(membership.CategoryRecovery) {
+		keys = append(keys, record.Key)
+	}
 	for index, change := range current.changes {
 		if change.Root != nil { // Definitions.RootClock depends on the earlier ones
 			keys = append(keys, current.records[index].Key)

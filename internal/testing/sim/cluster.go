@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/testing/sim/workload"
 )
 
@@ -43,13 +44,20 @@ type cluster struct {
 	connections []*connection
 	// skipsReference turns off the comparison with package reference, which implements one version of the merge rules.
 	skipsReference bool
+	// encryptionRandom is apart from random, so that the choice of encrypted disks changes no history.
+	encryptionRandom *rand.Rand
+	keystreams       encryptiontest.Audit
 }
 
 // newEmptyCluster returns a cluster without nodes. If the test fails, it logs the steps.
 func newEmptyCluster(t testing.TB, seed uint64) *cluster {
 	source := rand.NewPCG(seed, seed)
 	c := &cluster{checker: newChecker(t), random: rand.New(source), source: source, paths: PathCounts{}, racedCommits: map[causal.Dot]bool{}}
+	c.encryptionRandom = rand.New(rand.NewPCG(seed, ^seed))
 	t.Cleanup(func() {
+		if _, err := c.keystreams.GetResult(); err != nil {
+			t.Errorf("%v", err)
+		}
 		if t.Failed() {
 			t.Logf("steps of seed %d:\n%s", seed, strings.Join(c.trace, "\n"))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 )
 
@@ -106,7 +107,7 @@ func TestFailedLogSyncIsNotAcknowledged(t *testing.T) {
 		return nil
 	}))
 	// The store cannot be closed after its panic.
-	abandoned, err := store.Open(store.Options{Directory: "store", Node: "server", FileSystem: disk, DisableBackgroundWork: true})
+	abandoned, err := store.Open(store.Options{Directory: "store", Node: "server", FileSystem: encryptiontest.EncryptIfEnabled(disk), DisableBackgroundWork: true})
 	require.NoError(t, err)
 	isBroken.Store(true)
 	defer func() { fmt.Println(survivalText, recover()) }()

@@ -43,7 +43,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 	// Small steps make merges spill their operations and rows, and the smallest also their index changes.
 	stepBytes := []int{0, 64, 1024}[len(c.nodes)%3]
 	minDeferredWeight := []int{1, 0, 8, 1}[len(c.nodes)%4]
-	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
+	n.Node = storetest.OpenEncryptedNode(c.t, name, disk, c.chooseEncryption(disk), func(options *store.Options) {
 		options.Random = c.drawStream()
 		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }
 		options.GetUptime = func() time.Duration { return c.now }

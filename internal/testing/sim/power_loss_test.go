@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -138,9 +139,9 @@ func (f *storageFixture) checkRecovery(image crashImage, second *crashRecorder) 
 			f.t.Logf("after a power loss before %s", image.step)
 		}
 	}()
-	options := store.Options{Directory: "store", Node: "server", FileSystem: image.disk, WorkerCount: 1, DisableBackgroundWork: true}
+	options := store.Options{Directory: "store", Node: "server", FileSystem: encryptiontest.EncryptIfEnabled(image.disk), WorkerCount: 1, DisableBackgroundWork: true}
 	if second != nil {
-		options.FileSystem = second.wrapDisk(image.disk)
+		options.FileSystem = encryptiontest.EncryptIfEnabled(second.wrapDisk(image.disk))
 		second.start(image.disk, func() causal.Coverage { return image.durable })
 	}
 	recovered, err := store.Open(options)

@@ -6,8 +6,8 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"hash/crc32"
-	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -15,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/base/atomicfile"
+	"meshdb/internal/storage/encryption"
+	"meshdb/internal/storage/encryption/encryptiontest"
+	"meshdb/internal/storage/keyring"
 )
 
 // Kind is a way to damage a file.
@@ -35,13 +38,34 @@ var Kinds = []Kind{FlipBit, ZeroSector, Truncate, Delete, MimicFlip}
 
 const sectorBytes = 512
 
-// ReadFile returns the content of a file.
+// findDecryption returns the file system that decrypts the file at path, or nil if it is plain. Its key is that
+// of encryptiontest, or that of the enclosing data directory, which MESHDB_KEY_FILE opens.
+func findDecryption(t testing.TB, disk vfs.FS, path string) *encryption.FileSystem {
+	t.Helper()
+	if !encryptiontest.IsEnabled() {
+		return nil
+	}
+	decrypting := encryptiontest.Encrypt(disk)
+	for directory := disk.PathDir(path); directory != disk.PathDir(directory); directory = disk.PathDir(directory) {
+		keys, err := keyring.Open(keyring.Directory{FileSystem: disk, Path: directory}, &keyring.Credentials{KeyFile: os.Getenv("MESHDB_KEY_FILE")})
+		if require.NoError(t, err); keys != nil {
+			decrypting = keys.NewFileSystem(disk)
+			break
+		}
+	}
+	if isEncrypted, _ := decrypting.HasHeader(path); !isEncrypted {
+		return nil
+	}
+	return decrypting
+}
+
+// ReadFile returns the content of a file, decrypted.
 func ReadFile(t testing.TB, fileSystem vfs.FS, path string) []byte {
 	t.Helper()
-	file, err := fileSystem.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-	content, err := io.ReadAll(file)
+	if decrypting := findDecryption(t, fileSystem, path); decrypting != nil {
+		fileSystem = decrypting
+	}
+	content, err := atomicfile.ReadFile(fileSystem, path)
 	require.NoError(t, err)
 	return content
 }
@@ -62,10 +86,17 @@ func ListFiles(t testing.TB, fileSystem vfs.FS, directory string) (paths []strin
 	return paths
 }
 
-// DamageAt damages the file at path, at offset. Hard links to the file keep the old content.
+// DamageAt damages the file at path, at offset of its content. It changes the stored bytes of an encrypted file.
+// Hard links to the file keep the old content.
 func DamageAt(t testing.TB, fileSystem vfs.FS, path string, kind Kind, offset int) {
 	t.Helper()
-	content := ReadFile(t, fileSystem, path)
+	content, err := atomicfile.ReadFile(fileSystem, path)
+	require.NoError(t, err)
+	if decrypting := findDecryption(t, fileSystem, path); decrypting != nil && fileSystem != vfs.FS(decrypting) {
+		storedOffset, err := decrypting.GetStoredOffset(path, int64(offset))
+		require.NoError(t, err)
+		offset = min(int(storedOffset), len(content)-1)
+	}
 	switch {
 	case kind == Delete:
 		require.NoError(t, fileSystem.Remove(path))

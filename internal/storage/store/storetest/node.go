@@ -13,6 +13,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/statesync"
 )
@@ -25,6 +26,8 @@ type Node struct {
 	Disk    *vfs.MemFS
 	t       testing.TB
 	options store.Options
+	// encrypt returns the file system of the store, given that of options.
+	encrypt func(vfs.FS) vfs.FS
 }
 
 // NewNode opens an empty store. Its epochs are a function of the test's name and name. Each of configure
@@ -37,7 +40,13 @@ func NewNode(t testing.TB, name string, configure ...func(*store.Options)) *Node
 // OpenNode is NewNode on an existing disk. A copy of a disk needs its own Options.Random or name.
 func OpenNode(t testing.TB, name string, disk *vfs.MemFS, configure ...func(*store.Options)) *Node {
 	t.Helper()
-	node := &Node{t: t, options: store.Options{
+	return OpenEncryptedNode(t, name, disk, encryptiontest.EncryptIfEnabled, configure...)
+}
+
+// OpenEncryptedNode is OpenNode for a store that uses each of its disks through encrypt.
+func OpenEncryptedNode(t testing.TB, name string, disk *vfs.MemFS, encrypt func(vfs.FS) vfs.FS, configure ...func(*store.Options)) *Node {
+	t.Helper()
+	node := &Node{t: t, encrypt: encrypt, options: store.Options{
 		Directory: "store", Node: name, CacheBytes: 1 << 20, WorkerCount: 2, DisableBackgroundWork: true,
 		FileSystem: disk, Random: rand.NewChaCha8(sha256.Sum256([]byte(t.Name() + "/" + name))),
 	}}
@@ -54,7 +63,9 @@ func (n *Node) open(disk *vfs.MemFS) {
 	if n.Disk != nil && n.Disk != disk {
 		n.options.FileSystem = disk
 	}
-	opened, err := store.Open(n.options)
+	options := n.options
+	options.FileSystem = n.encrypt(options.FileSystem)
+	opened, err := store.Open(options)
 	require.NoError(n.t, err)
 	n.Replica, err = statesync.OpenReplica(opened)
 	require.NoError(n.t, err)

@@ -109,7 +109,7 @@ func Run(ctx context.Context, fixture *reconcile.Fixture, options reconcile.Opti
 		return runSteps(s.measureHistory, s.measureCopyAndCollection, s.measureStateSync, s.measureAddColumn, s.measureUpdateRevert,
 			s.measureImportAndInsertRevert, s.measureCascadeRevert, s.measureBranch, s.measureConflictListing, s.measureExport,
 			s.measureRowLocks, s.measureLocalTables, s.measureSums, s.measureCombine, s.measureApplicationSQL, s.measurePasswordChanges,
-			s.measureVerification, s.measureRestart)
+			s.measureEncryption, s.measureVerification, s.measureRestart)
 	})
 }
 

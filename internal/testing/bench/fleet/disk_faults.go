@@ -87,7 +87,7 @@ func (i *injector) damageNode(ctx context.Context, node *cluster.Node) error {
 	err := i.runPartitioned([]*cluster.Node{node}, func() error {
 		i.waitRandomly()
 		damageTime = record.GetTime()
-		return errors.Join(node.Kill(), zeroLogSector(node.Directory))
+		return errors.Join(node.Kill(), zeroLogSector(node))
 	})
 	if err != nil {
 		return err
@@ -136,16 +136,17 @@ func RecordRepair(recorder *record.Recorder, node string, damageTime record.Time
 }
 
 // zeroLogSector overwrites the sector in which one of the last records of a stopped node's write-ahead log starts.
-func zeroLogSector(dataDirectory string) error {
+func zeroLogSector(node *cluster.Node) error {
 	const followingRecordCount, wholeRecordType = 8, 9
-	paths, err := filepath.Glob(filepath.Join(dataDirectory, "store", "*.log"))
+	paths, err := filepath.Glob(filepath.Join(node.Directory, "store", "*.log"))
 	if err != nil || len(paths) == 0 {
-		return errors.Join(err, fmt.Errorf("%s has no write-ahead log", dataDirectory))
+		return errors.Join(err, fmt.Errorf("%s has no write-ahead log", node.Directory))
 	}
 	path, logNumber := slices.Max(paths), uint32(0)
 	_, parseErr := fmt.Sscanf(filepath.Base(path), "%d.log", &logNumber)
-	content, err := os.ReadFile(path)
-	if err := errors.Join(parseErr, err); err != nil {
+	content, contentErr := readContent(node, path)
+	stored, err := os.ReadFile(path)
+	if err := errors.Join(parseErr, contentErr, err); err != nil {
 		return err
 	}
 	// Pebble reuses log files, so only the log number in a header tells a current record from a stale one.
@@ -153,6 +154,7 @@ func zeroLogSector(dataDirectory string) error {
 	for range followingRecordCount + 1 {
 		offset = max(0, bytes.LastIndex(content[:offset], header))
 	}
-	copy(content[offset-offset%sectorBytes:], make([]byte, sectorBytes))
-	return os.WriteFile(path, content, 0o600)
+	encryptionHeaderBytes := len(stored) - len(content)
+	copy(stored[encryptionHeaderBytes+offset-offset%sectorBytes:], make([]byte, sectorBytes))
+	return os.WriteFile(path, stored, 0o600)
 }

@@ -26,6 +26,8 @@ const (
 	FaultRestore Fault = "restore"
 	// FaultClock restarts a node with its clock up to maximumClockOffset wrong.
 	FaultClock Fault = "clock"
+	// FaultKeyChange encrypts a killed node, and changes its key with a command that is killed about half of the time.
+	FaultKeyChange Fault = "key-change"
 	// FaultPartition splits the nodes in two. It needs Linux, as do the following faults.
 	FaultPartition Fault = "partition"
 	// FaultBackup restores the result of "meshdb backup", and starts the node twice with no peer in reach.
@@ -37,7 +39,7 @@ const (
 )
 
 // AllFaults lists every Fault.
-var AllFaults = []Fault{FaultKill, FaultPause, FaultRestore, FaultClock, FaultPartition, FaultBackup, FaultDamage, FaultAbsence}
+var AllFaults = []Fault{FaultKill, FaultPause, FaultRestore, FaultClock, FaultKeyChange, FaultPartition, FaultBackup, FaultDamage, FaultAbsence}
 
 const (
 	maximumFaultDuration = 4 * time.Second
@@ -142,6 +144,8 @@ func (i *injector) injectFault(ctx context.Context, node *cluster.Node, fault Fa
 		return i.restoreBackup(ctx, node)
 	case FaultDamage:
 		return i.damageNode(ctx, node)
+	case FaultKeyChange:
+		return i.changeKey(ctx, node)
 	case FaultClock:
 		if err := node.Stop(ctx); err != nil {
 			return err

@@ -87,6 +87,9 @@ func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) err
 		}
 	}
 	f.nodes = nodes.ListNodes()
+	if err := chooseEncryptedNodes(f.nodes[1:], f.Load.Seed); err != nil {
+		return err
+	}
 	for _, server := range f.nodes[:f.Layout.ServerCount] {
 		proxy, err := link.Listen(server.SyncAddress, f.Link)
 		if err != nil {

@@ -45,6 +45,8 @@ type Options struct {
 	ServerWritesPhotos bool
 	// IsCold evicts each node's files from the page cache once it has started.
 	IsCold bool
+	// IsEncrypted encrypts each node's copy of the fixture before it starts.
+	IsEncrypted bool
 	// ProfilePrefix, if not empty, is followed by NODE.pprof in the path of each node's CPU profile.
 	ProfilePrefix string
 }

@@ -141,6 +141,11 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		if err := cluster.CopyDirectory(filepath.Join(f.directory, node.Name), node.Directory); err != nil {
 			return err
 		}
+		if options.IsEncrypted {
+			if err := node.Encrypt(ctx); err != nil {
+				return err
+			}
+		}
 		serveOptions := cluster.ServeOptions{CPUs: options.ListCores(slices.Index(nodes.ListNodes(), node))}
 		switch node.Name {
 		case serverName:

@@ -89,6 +89,7 @@ function renderTotals(status) {
     ['Commits', status.commit_count.toLocaleString()],
     ['Sent since start', formatBytes(status.bytes_sent)],
     ['Received since start', formatBytes(status.bytes_received)],
+    ['Files', status.encrypted ? `Encrypted${status.recovery_key ? '' : ', no recovery key'}` : 'Not encrypted'],
   ].map(([label, text]) => createElement('div', 'card padded', createElement('dt', 'muted', label), createElement('dd', '', text))));
 }
 
