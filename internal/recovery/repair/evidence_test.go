@@ -27,6 +27,7 @@ import (
 	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
@@ -312,7 +313,7 @@ func TestRewrittenCommitKeepsThePrivateOriginOfAValue(t *testing.T) {
 func copyKeySpaces(t *testing.T, node *storetest.Node, kinds ...byte) *vfs.MemFS {
 	disk := vfs.NewMem()
 	require.NoError(t, disk.MkdirAll("store", 0o700))
-	file, err := disk.Create("store/000010.sst", vfs.WriteCategoryUnspecified)
+	file, err := encryptiontest.EncryptIfEnabled(disk).Create("store/000010.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: node.GetDatabase().TableFormat()})
 	entries, err := node.GetDatabase().NewIter(nil)

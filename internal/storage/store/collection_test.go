@@ -3,19 +3,18 @@ package store_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/damage/damagetest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -143,19 +142,10 @@ func readSortedTables(t *testing.T, node *storetest.Node) string {
 	var content []byte
 	for _, name := range names {
 		if strings.HasSuffix(name, ".sst") {
-			content = append(content, readFile(t, node.Disk, "copy/"+name)...)
+			content = append(content, damagetest.ReadFile(t, node.Disk, "copy/"+name)...)
 		}
 	}
 	return string(content)
-}
-
-func readFile(t *testing.T, fileSystem vfs.FS, path string) []byte {
-	file, err := fileSystem.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-	content, err := io.ReadAll(file)
-	require.NoError(t, err)
-	return content
 }
 
 func TestCollectionKeepsUnconfirmedCommitsAndTheirHistory(t *testing.T) {

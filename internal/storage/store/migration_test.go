@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
@@ -27,7 +28,7 @@ func TestMigrationSurvivesPowerLossAtEachSync(t *testing.T) {
 
 func testMigrationUnderPowerLoss(t *testing.T, version, conflictCount int) {
 	disk := vfs.NewCrashableMem()
-	_, err := vfs.Clone(vfs.Default, disk, fmt.Sprintf("../../../test/compatibility/testdata/version%d/clinic/store", version), "store")
+	_, err := vfs.Clone(vfs.Default, encryptiontest.EncryptIfEnabled(disk), fmt.Sprintf("../../../test/compatibility/testdata/version%d/clinic/store", version), "store")
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/disk"
+	"meshdb/internal/storage/encryption"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -141,28 +143,39 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
-	return &smallDiskFile{file, d, strings.HasSuffix(name, ".log")}, err
+	return &smallDiskFile{file, d, strings.HasSuffix(name, ".log"), category}, err
 }
 
 func (d *smallDisk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.ReuseForWrite(oldName, newName, category)
-	return &smallDiskFile{file, d, true}, err
+	return &smallDiskFile{file, d, true, category}, err
 }
 
 type smallDiskFile struct {
 	vfs.File
-	disk  *smallDisk
-	isLog bool
+	disk     *smallDisk
+	isLog    bool
+	category vfs.DiskWriteCategory
 }
 
-func (f *smallDiskFile) Write(data []byte) (int, error) {
+func (f *smallDiskFile) Write(data []byte) (int, error) { return f.writeIfItFits(data, f.File.Write) }
+
+// WriteAt is what each Write to an encrypted file becomes. Only the stream layout has such writes.
+func (f *smallDiskFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !encryptiontest.IsEnabled() || f.category == encryption.RewritableCategory {
+		return f.File.WriteAt(data, offset)
+	}
+	return f.writeIfItFits(data, func(data []byte) (int, error) { return f.File.WriteAt(data, offset) })
+}
+
+func (f *smallDiskFile) writeIfItFits(data []byte, write func([]byte) (int, error)) (int, error) {
 	if usage, _ := f.disk.GetDiskUsage(""); usage.AvailBytes >= uint64(len(data)) && (!f.isLog || !f.disk.isLogFull.Load()) {
-		return f.File.Write(data)
+		return write(data)
 	}
 	if f.isLog {
 		f.disk.failedLogWriteCount.Add(1)
 	}
-	count, _ := f.File.Write(data[:len(data)/2])
+	count, _ := write(data[:len(data)/2])
 	return count, syscall.ENOSPC
 }
 
