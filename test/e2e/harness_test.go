@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,7 +142,7 @@ func runJSON[Result any](n testNode, arguments ...string) (result Result) {
 // statement's rows as "1|a; 2|NULL".
 func (n testNode) runSQL(script string, flags ...string) string {
 	n.t.Helper()
-	output, err := n.Cluster.RunCommand(n.ctx, strings.NewReader(script), append([]string{"sql", "--json", "--data", n.Directory}, flags...)...)
+	output, err := n.Cluster.RunCommand(n.ctx, strings.NewReader(script), slices.Concat([]string{"sql", "--json"}, n.ListDirectoryFlags(), flags)...)
 	require.NoError(n.t, err)
 	output = strings.TrimSpace(output)
 	decoder := json.NewDecoder(strings.NewReader(output[strings.LastIndexByte(output, '\n')+1:]))

@@ -8,8 +8,8 @@ import (
 // GetKeyPath returns the key file that the node's commands use if it exists. If it is empty, Init and Join write a key to it.
 func (n *Node) GetKeyPath() string { return n.Directory + ".key" }
 
-// listDirectoryFlags returns the flags that let a command open the node's directory.
-func (n *Node) listDirectoryFlags() []string {
+// ListDirectoryFlags returns the flags that let a command open the node's directory.
+func (n *Node) ListDirectoryFlags() []string {
 	if _, err := os.Stat(n.GetKeyPath()); err != nil {
 		return []string{"--data", n.Directory}
 	}

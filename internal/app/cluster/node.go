@@ -66,7 +66,7 @@ func (n *Node) Enrol(ctx context.Context, administrator, source *Node, inviteFla
 
 // RunCommand is Cluster.RunCommand with --data set to the node's directory, and its --key-file.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return n.cluster.RunCommand(ctx, nil, slices.Concat(arguments, n.listDirectoryFlags())...)
+	return n.cluster.RunCommand(ctx, nil, slices.Concat(arguments, n.ListDirectoryFlags())...)
 }
 
 // GetTokenPath returns the file that holds the API token, which is also the password of the SQL account root.

@@ -93,7 +93,7 @@ func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
 	if options.Advertise {
 		arguments = append(arguments, "--advertise", n.SyncAddress)
 	}
-	arguments = PinCommand(options.CPUs, slices.Concat(options.Wrapper, arguments, n.listDirectoryFlags(), options.Flags))
+	arguments = PinCommand(options.CPUs, slices.Concat(options.Wrapper, arguments, n.ListDirectoryFlags(), options.Flags))
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.SysProcAttr = getProcessGroupAttributes()
 	return command
