@@ -126,6 +126,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Code audit: libraries, credentials and caveats](code-audit.md)
 - [Library hooks, one lexer and the golden corpus](library-hooks.md)
 - [The SQL of existing applications](application-sql.md)
+- [Views as security barriers](view-security-barrier.md)
 - [Real applications on two nodes](real-applications.md)
 - [Merge policies, `combine` and `sum`](merge-policies.md)
 

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -113,7 +115,7 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 	if err := e.applyCheckOption(ctx, after); err != nil {
 		return err
 	} else if err := writer.writeRow(e.table.definition, before, after); err != nil {
-		return err
+		return e.withholdExcludedRow(ctx, err)
 	}
 	for _, check := range e.table.definition.Checks {
 		if check.DividesByZero(after) && (before == nil || !check.DividesByZero(before)) {
@@ -135,6 +137,25 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 		return err
 	}
 	return e.fireTriggers(ctx, sqlparser.AfterStr, event, oldRow, newRow)
+}
+
+// withholdExcludedRow returns writeErr, unless it is a newDuplicateError with a row that the statement's view excludes. REPLACE and ON DUPLICATE
+// KEY UPDATE would read and change that row, so they get the error of an INSERT.
+func (e *editor) withholdExcludedRow(ctx *sql.Context, writeErr error) error {
+	checkRow := getTransaction(ctx).Statement.CheckExistingRow
+	var wrapper interface{ Cause() error }
+	if checkRow == nil || !errors.As(writeErr, &wrapper) {
+		return writeErr
+	}
+	duplicate, isDuplicate := errors.AsType[sql.UniqueKeyError](wrapper.Cause())
+	if !isDuplicate {
+		return writeErr
+	}
+	err := checkRow(ctx, TriggerTable{e.table}, duplicate.Existing)
+	if sql.ErrCheckConstraintViolated.Is(err) {
+		return mysql.NewSQLError(mysql.ERDupEntry, mysql.SSDupKey, "%s, in a row outside the view", duplicate.Error())
+	}
+	return cmp.Or(err, writeErr)
 }
 
 // addWrite takes nil as before for an insert.

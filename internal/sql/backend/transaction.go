@@ -92,6 +92,8 @@ type Statement struct {
 	FireTriggers TriggerFunc
 	// CheckRow, unless it is nil, applies the CHECK OPTION of a view to each row before it is written.
 	CheckRow func(*sql.Context, TriggerTable, sql.Row) error
+	// CheckExistingRow, unless it is nil, fails like CheckRow for a row that the target view of an upsert or REPLACE excludes.
+	CheckExistingRow func(*sql.Context, TriggerTable, sql.Row) error
 	// CallsWritingFunction is true once the statement has bound a stored function that can write.
 	CallsWritingFunction bool
 	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,9 +32,8 @@ func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement)
 		return statement, err
 	}
 	properties := &s.transaction.Statement
-	if *properties = withRowLocks(*properties, tree); len(checks) > 0 {
-		properties.CheckRow = s.compileCheckOptions(checks)
-	}
+	*properties = withRowLocks(*properties, tree)
+	properties.CheckRow, properties.CheckExistingRow = s.compileCheckOptions(checks, false), s.compileCheckOptions(checks, true)
 	if insert, isInsert := tree.(*sqlparser.Insert); isInsert {
 		properties.InsertedTable, properties.InsertedColumns = insert.Table.Name.String(), insert.Columns
 	}
@@ -47,8 +47,12 @@ func (s *Session) redirectViewWrite(ctx *sql.Context, statement parsedStatement)
 
 const errorCheckOptionFailed = 1369
 
-// compileCheckOptions returns a backend.Statement.CheckRow.
-func (s *Session) compileCheckOptions(checks []viewwrite.Check) func(*sql.Context, backend.TriggerTable, sql.Row) error {
+// compileCheckOptions returns a backend.Statement.CheckRow or CheckExistingRow.
+func (s *Session) compileCheckOptions(checks []viewwrite.Check, isForExistingRow bool) func(*sql.Context, backend.TriggerTable, sql.Row) error {
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check viewwrite.Check) bool { return check.IsForExistingRow != isForExistingRow })
+	if len(checks) == 0 {
+		return nil
+	}
 	runners := make([]routineRunner, len(checks))
 	for index, check := range checks {
 		runners[index] = routineRunner{s, routine.CompileRowCondition(check.Condition), s.triggers.plans}

@@ -22,7 +22,8 @@ import (
 func init() {
 	hooks.SetDefaultParser(binder.Parse)
 	first, last := hooks.GetGlobalBatches()
-	first.AppendRules(binder.BuildBlocks, resolveInsertedColumns, rebindWrite, simplifySimpleWrite, alignOperands, omitGeneratedAssignments, analyzeUpsertSubqueries)
+	first.AppendRules(binder.BuildBlocks, resolveInsertedColumns, rebindWrite, simplifySimpleWrite, alignOperands, unguardLeakproofConditions,
+		omitGeneratedAssignments, analyzeUpsertSubqueries)
 	last.RemoveRule("applyTriggers") // the session fires them
 	last.WrapRule("assignExecIndexes", isolateSubqueries)
 	last.PrependRules(extendToSimpleWrite(removeRemainingSorts(hooks.GetOriginalRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce)
@@ -64,7 +65,7 @@ func editDefaultRules(batch hooks.Batch) {
 	// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 	batch.RemoveRule("hoistOutOfScopeFilters")
 	batch.RemoveRule("replaceSubqueries") // it drops the IDs of columns, which are then confused by name
-	batch.WrapRule("pushdownSubqueryAliasFilters", protectRandomConditions, protectLateralJoins, restoreCollations)
+	batch.WrapRule("pushdownSubqueryAliasFilters", pushOnlyLeakproof, protectLateralJoins, restoreCollations)
 	batch.WrapRule("unnestInSubqueries", extendToDelete)
 	batch.ReplaceRule("replaceCrossJoins", convertCrossJoins)
 	batch.InsertRulesBefore("unnestInSubqueries", unnestInsertSource)
@@ -73,7 +74,7 @@ func editDefaultRules(batch hooks.Batch) {
 func editOnceAfter(batch hooks.Batch) {
 	batch.InsertRulesAfter("unnestExistsSubqueries", removeInnerAliases, widenSubqueryTests)
 	batch.InsertRulesBefore("optimizeJoins", skipUnusedColumns)
-	batch.InsertRulesBefore("pushFilters", reduceOuterJoins, shortenConjunctions)
+	batch.InsertRulesBefore("pushFilters", reduceOuterJoins, filterJoinedViews, shortenConjunctions)
 	batch.WrapRule("pushFilters", protectLateralJoins, restoreCollations)
 	batch.WrapRule("optimizeJoins", keepJoinConditions, keepAliases, hideOuterConditions, protectJoins, planForLimit)
 	batch.ReplaceRule("applyIndexesFromOuterScope", indexCorrelatedKeys)

@@ -93,7 +93,7 @@ func selectKeys(ctx *sql.Context, filter *plan.Filter, column *expression.GetFie
 			return false
 		}
 		conditions := slices.DeleteFunc(expression.SplitConjunction(ctx, filter.Expression), func(condition sql.Expression) bool {
-			return findKeyedIndex(node, []sql.Expression{condition}, isConstantKey) == nil
+			return findKeyedIndex(node, []sql.Expression{condition}, isConstantKey) == nil || !isLeakproof(ctx, condition, sql.ColSet{})
 		})
 		if len(conditions) > 0 {
 			query := plan.NewProject(ctx, []sql.Expression{column}, plan.NewFilter(ctx, expression.JoinAnd(conditions...), node))

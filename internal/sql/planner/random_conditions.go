@@ -2,7 +2,6 @@ package planner
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -31,38 +30,6 @@ func (c *deferredRandomCall) Children() []sql.Expression {
 func (c *deferredRandomCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	call, err := c.Expression.WithChildren(ctx, children[1:]...)
 	return &deferredRandomCall{call}, err
-}
-
-// protectRandomConditions keeps pushDown from moving a conjunct with a random call into a derived table, where it would run
-// before GROUP BY or DISTINCT. pushDown moves none that has the unused column of a deferredRandomCall.
-func protectRandomConditions(pushDown analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		if !containsNode(root, isDerivedTable) {
-			return pushDown(ctx, a, root, scope, selector, flags)
-		}
-		protected, _, err := rewriteConjuncts(ctx, root, func(_ *plan.Filter, conjunct sql.Expression) sql.Expression {
-			if transform.InspectExpr(ctx, conjunct, isRandomCall) {
-				return &deferredRandomCall{conjunct}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, transform.SameTree, err
-		}
-		pushed, identity, err := pushDown(ctx, a, protected, scope, selector, flags)
-		if err != nil || identity == transform.SameTree {
-			return root, transform.SameTree, err
-		}
-		restored, _, err := rewriteConjuncts(ctx, pushed, func(_ *plan.Filter, conjunct sql.Expression) sql.Expression {
-			if deferred, isDeferred := conjunct.(*deferredRandomCall); isDeferred {
-				return deferred.Expression
-			}
-			return nil
-		})
-		return restored, transform.NewTree, err
-	}
 }
 
 // hideRandomCondition keeps a conjunct with a random call from becoming an index range or a join key. It returns nil for any other.

@@ -23,7 +23,7 @@ type restriction struct {
 func findConstantRestriction(ctx *sql.Context, condition sql.Expression) (*expression.GetField, restriction) {
 	switch condition.(type) {
 	case *expression.Equals, *expression.InTuple:
-		if column, isField := condition.Children()[0].(*expression.GetField); isField && isConstantKey(condition.Children()[1]) {
+		if column, isField := condition.Children()[0].(*expression.GetField); isField && isConstantKey(condition.Children()[1]) && isLeakproof(ctx, condition, sql.ColSet{}) {
 			return column, restriction{condition.Children()[1], 1, column.Type(ctx)}
 		}
 	}

@@ -31,7 +31,9 @@ func (r *rewriter) rewriteInsert(insert sqlparser.Insert) (sqlparser.Statement, 
 	if err != nil {
 		return nil, err
 	}
-	r.addCheck(view, written)
+	if r.addCheck(view, written); insert.Action == sqlparser.ReplaceStr || len(insert.OnDup) > 0 {
+		r.addRowConditions(view, written, view.listGuardedConditions(), true)
+	}
 	insert.Table = written.Expr.(sqlparser.TableName)
 	if len(insert.Returning) > 0 {
 		return nil, backend.NewUnsupportedError("RETURNING after an INSERT into a view", "SELECT the rows in the same transaction")

@@ -21,6 +21,8 @@ type Check struct {
 	View, Table sqlparser.TableName
 	// Condition must be true. It names the written row NEW, and has not passed the binder.
 	Condition sqlparser.Expr
+	// IsForExistingRow is true if Condition instead tells whether the view shows the row that REPLACE or ON DUPLICATE KEY UPDATE would change.
+	IsForExistingRow bool
 }
 
 type rewriter struct {
@@ -38,6 +40,8 @@ const errorSeveralTables, errorJoinViewColumns, errorJoinViewDelete, errorNotIns
 func CanWriteView(ctx *sql.Context, tree sqlparser.Statement) bool {
 	var from sqlparser.TableExprs
 	switch tree := tree.(type) {
+	case *sqlparser.Explain:
+		return CanWriteView(ctx, tree.Statement)
 	case *sqlparser.Insert:
 		return findView(ctx, tree.Table) != nil
 	case *sqlparser.Update:
@@ -57,6 +61,12 @@ func CanWriteView(ctx *sql.Context, tree sqlparser.Statement) bool {
 func RewriteStatement(ctx *sql.Context, tree sqlparser.Statement, bind BindFunc) (rewritten sqlparser.Statement, _ []Check, err error) {
 	r := &rewriter{ctx: ctx, bind: bind}
 	switch tree := tree.(type) {
+	case *sqlparser.Explain:
+		explanation := *tree
+		if explanation.Statement, r.checks, err = RewriteStatement(ctx, tree.Statement, bind); explanation.Statement == nil {
+			return nil, nil, err
+		}
+		return &explanation, r.checks, err
 	case *sqlparser.Insert:
 		rewritten, err = r.rewriteInsert(*tree)
 	case *sqlparser.Update:
@@ -82,10 +92,14 @@ func joinConditions(conditions []sqlparser.Expr) sqlparser.Expr {
 
 // addCheck records the CHECK OPTION of view, if it has one, for the rows of written.
 func (r *rewriter) addCheck(view *mergedView, written *sqlparser.AliasedTableExpr) {
-	if len(view.checkedConditions) == 0 {
+	r.addRowConditions(view, written, view.checkedConditions, false)
+}
+
+func (r *rewriter) addRowConditions(view *mergedView, written *sqlparser.AliasedTableExpr, conditions []sqlparser.Expr, isForExistingRow bool) {
+	if len(conditions) == 0 {
 		return
 	}
-	condition := joinConditions(view.checkedConditions)
+	condition := joinConditions(conditions)
 	if others := slices.DeleteFunc(slices.Clone(view.tables), func(table sqlparser.TableExpr) bool { return table == written }); len(others) > 0 {
 		condition = &sqlparser.ExistsExpr{Subquery: &sqlparser.Subquery{Select: &sqlparser.Select{
 			SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: sqlparser.BoolVal(true)}}, From: others, Where: sqlparser.NewWhere(sqlparser.WhereStr, condition),
@@ -96,11 +110,11 @@ func (r *rewriter) addCheck(view *mergedView, written *sqlparser.AliasedTableExp
 			return &sqlparser.ColName{Qualifier: sqlparser.TableName{Name: sqlparser.NewTableIdent("new")}, Name: name.Name}
 		}
 		return nil
-	})})
+	}), isForExistingRow})
 }
 
-// toBoundQuery returns the query of the view after the binder, and the view as a source with the values of that query.
-func (v *mergedView) toBoundQuery() (*sqlparser.Select, source) {
+// applyBinder returns a copy of v whose columns and conditions have passed the binder, and the join of its tables.
+func (v *mergedView) applyBinder() (*mergedView, sqlparser.TableExpr) {
 	var values sqlparser.ValTuple
 	for _, listed := range v.columns {
 		values = append(values, listed.value)
@@ -109,13 +123,12 @@ func (v *mergedView) toBoundQuery() (*sqlparser.Select, source) {
 	if len(v.tables) > 1 {
 		query.From = sqlparser.TableExprs{&sqlparser.ParenTableExpr{Exprs: v.tables}}
 	}
-	if len(v.conditions) > 0 {
-		query.Where = sqlparser.NewWhere(sqlparser.WhereStr, joinConditions(v.conditions))
-	}
+	query.Where = sqlparser.NewWhere(sqlparser.WhereStr, sqlparser.ValTuple(v.conditions))
 	query = binder.RewriteStatement(syntax.CopyTree(query, nil)).(*sqlparser.Select)
-	bound := source{alias: v.alias}
+	bound := *v
+	bound.columns, bound.conditions = nil, query.Where.Expr.(sqlparser.ValTuple)
 	for position, selected := range query.SelectExprs[0].(*sqlparser.AliasedExpr).Expr.(sqlparser.ValTuple) {
 		bound.columns = append(bound.columns, column{v.columns[position].name, selected})
 	}
-	return query, bound
+	return &bound, query.From[0]
 }

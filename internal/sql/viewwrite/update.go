@@ -103,7 +103,7 @@ func (r *rewriter) mergeTargets(
 ) (views []*mergedView, names resolver, err error) {
 	names.rewriter = r
 	replacements := map[*sqlparser.AliasedTableExpr]sqlparser.TableExpr{}
-	var conditions []sqlparser.Expr
+	var boundViews []*mergedView
 	for table := range syntax.ListTables(search.From) {
 		name, isNamed := table.Expr.(sqlparser.TableName)
 		if !isNamed || isDefinedBy(search.With, name) {
@@ -117,12 +117,9 @@ func (r *rewriter) mergeTargets(
 			if err = cmp.Or(err, checkJoins(search.From, table)); err != nil {
 				return nil, names, err
 			}
-			var query *sqlparser.Select
 			view.alias = bound.alias
-			if query, bound = view.toBoundQuery(); query.Where != nil {
-				conditions = append(conditions, query.Where.Expr)
-			}
-			views, replacements[table] = append(views, view), query.From[0]
+			boundView, tables := view.applyBinder()
+			views, boundViews, replacements[table], bound = append(views, view), append(boundViews, boundView), tables, boundView.source
 		}
 		names.sources = append(names.sources, bound)
 	}
@@ -136,8 +133,13 @@ func (r *rewriter) mergeTargets(
 		}
 		return names.replaceNode(node)
 	})
+	var conditions, guards []sqlparser.Expr
+	for _, view := range boundViews {
+		conditions, guards = append(conditions, view.listGuardedConditions()...), append(guards, view.conditions...)
+		err = cmp.Or(err, guardJoins(search.From, search.With, view))
+	}
 	if search.Where != nil {
-		conditions = append(conditions, resolveNames(names, search.Where.Expr))
+		conditions = append(conditions, guardCondition(guards, resolveNames(names, search.Where.Expr)))
 	}
 	if len(conditions) > 0 {
 		search.Where = sqlparser.NewWhere(sqlparser.WhereStr, joinConditions(conditions))

@@ -48,8 +48,10 @@ type mergedView struct {
 	source
 	name sqlparser.TableName
 	// Each of tables has an alias that is unique in the statement.
-	tables     sqlparser.TableExprs
-	conditions []sqlparser.Expr
+	tables sqlparser.TableExprs
+	// conditions has one for each view that filters, after those of the views inside it. innerConditionCounts has their number.
+	conditions           []sqlparser.Expr
+	innerConditionCounts []int
 	// checkedConditions has those of conditions that a CHECK OPTION covers.
 	checkedConditions []sqlparser.Expr
 }
@@ -97,7 +99,11 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 	if query.Where != nil {
 		conditions = append(conditions, resolveNames(names, query.Where.Expr))
 	}
-	if merged.conditions = append(merged.conditions, conditions...); isCascaded || view.CheckOption == sqlparser.ViewCheckOptionLocal {
+	if len(conditions) > 0 {
+		merged.innerConditionCounts = append(merged.innerConditionCounts, len(merged.conditions))
+		merged.conditions = append(merged.conditions, joinConditions(conditions))
+	}
+	if isCascaded || view.CheckOption == sqlparser.ViewCheckOptionLocal {
 		merged.checkedConditions = append(merged.checkedConditions, conditions...)
 	}
 	bound, err := r.bindSource(&sqlparser.AliasedTableExpr{Expr: name})
@@ -173,6 +179,7 @@ func (r *rewriter) addTable(merged *mergedView, table *sqlparser.AliasedTableExp
 		inner, err := r.mergeView(name, isCascaded)
 		if err == nil {
 			merged.tables, merged.conditions = append(merged.tables, inner.tables...), append(merged.conditions, inner.conditions...)
+			merged.innerConditionCounts = append(merged.innerConditionCounts, inner.innerConditionCounts...)
 			merged.checkedConditions = append(merged.checkedConditions, inner.checkedConditions...)
 			return source{alias, inner.columns}, nil
 		} else if !errors.Is(err, errNotMergeable) {
