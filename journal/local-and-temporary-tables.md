@@ -36,9 +36,14 @@ The tester, a model, found these on running nodes.
 | `repair` kept a rolled-back store without the local rows of the rest of its log. | It applies the last state of each row that the damaged log or a later file has, unless the store has a later write. | The last state in all files: an ingested deletion has no sequence number, so truncated rows would return. |
 | A computed value lost its flag in a temporary table or a function. | Temporary and local cells count as variables. A function reports its reads and totals while it runs. | Reading function bodies beforehand misses views. |
 
+## Deletion markers
+
+`repair` ordered a deletion by Pebble's sequence number. An ingested deletion has none, and a rolled-back log assigns its numbers again, so deleted rows returned.
+A deletion now writes its clock to a key space of its own, in the same fold. A marker in the row's record was rejected, since every scan of a session table would step over it.
+Collection removes markers after 7 days at most, once it has compacted the table, and never while damage is unrepaired. The added write was not timed.
+
 ## Open
 
 - The simulator and the fleet checker have neither kind. `TestLocalTableMatchesReplicatedOneUnderRandomOperations` covers merges, state sync, collection and power loss.
 - `repair` holds one local table's rows in memory, and cannot tell whether a damaged block had a later change.
 - The rows of a dropped local table stay on each node until it runs `mesh_erase_dropped`.
-- A deletion leaves no marker. So if a node runs between the rollback of its log and `repair`, a row that it deleted meanwhile can return.

@@ -17,11 +17,19 @@ import (
 type localRow struct {
 	// stored is the state with the highest clock. An ingested one has no sequence number.
 	stored                                 []byte
-	clock                                  causal.Clock
+	clock, deletionClock                   causal.Clock
 	sequenceNumber, deletionSequenceNumber uint64
 	largeValues                            map[commit.Reference][]byte
 	// isInLaterLog and isInLaterTable are true for a row with an entry that the rollback can have discarded.
 	isInLaterLog, isInLaterTable, hasDeletion bool
+}
+
+// isDeleted prefers the marker to sequence numbers, which an ingestion lacks and a rollback assigns again.
+func (r *localRow) isDeleted() bool {
+	if r.deletionClock != 0 {
+		return r.deletionClock > r.clock
+	}
+	return r.sequenceNumber < r.deletionSequenceNumber
 }
 
 // LocalRowState is the last readable state of a row of a node-local table.
@@ -29,7 +37,7 @@ type LocalRowState struct {
 	Key []byte
 	// Record is nil if the row is deleted.
 	Record *merge.Record
-	// Clock is that of the last write. A deletion has none.
+	// Clock is that of the last write, or of the deletion if its marker is readable.
 	Clock causal.Clock
 }
 
@@ -54,6 +62,9 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		switch {
 		case target.Kind == kv.KindLargeValue && record.Decode(entry.Value) == nil && len(record.Versions) == 1:
 			getRow(derive.GetLargeValueRowKey(key)).largeValues[record.Versions[0].GetReference()] = bytes.Clone(record.Versions[0].Value)
+		case target.Kind == kv.KindLocalDeletion:
+			row := getRow(key)
+			row.deletionClock = max(row.deletionClock, derive.DecodeDeletionClock(entry.Value))
 		case target.Kind != kv.KindRow:
 		case entry.Value == nil:
 			row := getRow(key)
@@ -65,11 +76,11 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		}
 	})
 	for key, row := range rows {
-		// A table can be the compaction of old rows, and an ingested deletion has no sequence number to order it after them.
-		if err != nil || rollback != nil && !row.isInLaterLog && (!row.isInLaterTable || row.hasDeletion) {
+		// A table can be the compaction of old rows, and only its marker orders an ingested deletion after them.
+		if err != nil || rollback != nil && !row.isInLaterLog && (!row.isInLaterTable || row.hasDeletion && row.deletionClock == 0) {
 			continue
-		} else if row.sequenceNumber < row.deletionSequenceNumber {
-			err = visit(LocalRowState{Key: []byte(key), Clock: row.clock})
+		} else if row.isDeleted() {
+			err = visit(LocalRowState{Key: []byte(key), Clock: max(row.clock, row.deletionClock)})
 			continue
 		}
 		isReadable := row.stored != nil

@@ -5,12 +5,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
+
+func removeManifests(t *testing.T, disk *vfs.MemFS) {
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.Contains(path, "MANIFEST") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+}
 
 func TestBackupAndRepairKeepLocalRows(t *testing.T) {
 	f := newFixture(t)
@@ -29,11 +40,7 @@ func TestBackupAndRepairKeepLocalRows(t *testing.T) {
 	expected := f.laptop.ListRows("cache")
 	require.Equal(t, expected, storetest.OpenNode(t, "restored", f.getBackupDisk(t)).ListRows("cache"))
 	disk := f.getStoppedDisk()
-	for _, path := range damagetest.ListFiles(t, disk, "store") {
-		if strings.Contains(path, "MANIFEST") {
-			require.NoError(t, disk.Remove(path))
-		}
-	}
+	removeManifests(t, disk)
 	report, err := repairDisk(t, disk, f.server)
 	require.NoError(t, err)
 	require.Empty(t, report.Rewritten)
@@ -68,11 +75,50 @@ func TestRepairSalvagesLocalRowsOfARolledBackLog(t *testing.T) {
 			restarted := storetest.OpenNode(t, "restarted", disk)
 			restarted.Write(func(writer *storetest.Writer) { writer.Update("jobs", 3, "body", "later") })
 			f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("jobs", 3, "later", "first") })
+			for _, node := range []*storetest.Node{restarted, f.laptop} { // the discarded part of the log updates it
+				node.Write(func(writer *storetest.Writer) { writer.Remove("jobs", 2) })
+			}
+			_, err := restarted.CollectGarbage(t.Context(), 0)
+			require.NoError(t, err)
 			disk = damagetest.CloneDisk(restarted.Disk)
 		}
 		report, err := repairDisk(t, disk, f.server)
 		require.NoError(t, err)
 		require.Equal(t, []string{"main.jobs"}, report.SalvagedLocalTables)
 		require.Equal(t, f.laptop.ListRows("jobs"), storetest.OpenNode(t, "repaired", disk).ListRows("jobs"), "isRestarted=%v", isRestarted)
+	}
+}
+
+func TestRepairReturnsNoLocalRowOfAnIngestedDeletion(t *testing.T) {
+	for _, isCollected := range []bool{false, true} {
+		f := newFixture(t)
+		f.laptop.ChangeSchema("CREATE TABLE sessions (id INT PRIMARY KEY)")
+		_, err := history.SetLocal(t.Context(), f.laptop.Store, "main", []string{"sessions"}, history.CommitOptions{})
+		require.NoError(t, err)
+		for id := range 10 {
+			f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("sessions", id) })
+		}
+		node := storetest.OpenNode(t, "ingesting", f.getStoppedDisk(), func(options *store.Options) { options.MaxBatchEntryCount, options.MaxGroupedRowCount = 1, 1 })
+		node.Write(func(writer *storetest.Writer) {
+			for id := range 8 {
+				writer.Remove("sessions", id)
+			}
+		})
+		node.Write(func(writer *storetest.Writer) {
+			writer.Insert("sessions", 1)
+			writer.Insert("sessions", 2)
+		})
+		if isCollected {
+			_, err := node.CollectGarbage(t.Context(), 0)
+			require.NoError(t, err)
+		}
+		markers := kv.NewPebbleCursor(node.GetDatabase(), kv.GetLocalDeletionSpace(node.GetTable("sessions").ID))
+		require.Equal(t, !isCollected, markers.Seek(nil))
+		require.NoError(t, markers.Close())
+		disk := damagetest.CloneDisk(node.Disk)
+		removeManifests(t, disk)
+		_, err = repairDisk(t, disk, f.server)
+		require.NoError(t, err)
+		require.Equal(t, node.ListRows("sessions"), storetest.OpenNode(t, "repaired", disk).ListRows("sessions"), "isCollected=%v", isCollected)
 	}
 }

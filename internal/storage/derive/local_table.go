@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -21,7 +22,7 @@ func ListReplicatedTables(catalog *schema.Catalog) []*schema.Table {
 }
 
 // replaceLocalRow applies f.operation to a row of a node-local table. That is an insert which replaces the record, or a NULL presence
-// which removes it, so such a table has neither history nor deletion markers.
+// which removes it, so such a table has no history.
 func (f *RowUpdater) replaceLocalRow(record *merge.Record, applied stampedOperation) error {
 	if applied.stamp.Dot.Epoch != LocalTableEpoch {
 		return fmt.Errorf("%w: commit %s writes to a node-local table", ErrInvalidCommit, applied.stamp.Dot)
@@ -32,4 +33,17 @@ func (f *RowUpdater) replaceLocalRow(record *merge.Record, applied stampedOperat
 		record.Apply(&f.operation, applied.stamp)
 	}
 	return nil
+}
+
+// addDeletionMarker records when f.operation deleted its row. Only a repair reads that.
+func (f *RowUpdater) addDeletionMarker(clock causal.Clock) {
+	f.runs[localDeletionRun].Add(f.operation.Key, binary.BigEndian.AppendUint64(nil, uint64(clock)))
+}
+
+// DecodeDeletionClock takes a value of kv.KindLocalDeletion. It returns 0 for a missing or malformed one.
+func DecodeDeletionClock(marker []byte) causal.Clock {
+	if len(marker) != binary.Size(uint64(0)) {
+		return 0
+	}
+	return causal.Clock(binary.BigEndian.Uint64(marker))
 }

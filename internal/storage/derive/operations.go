@@ -124,8 +124,11 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			} else if err := updater.replaceLocalRow(row, pending[0]); err != nil {
 				return err
 			}
-			applied := pending[0].stamp.Dot
+			applied, clock := pending[0].stamp.Dot, pending[0].stamp.Clock
 			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), updater.operation.Key) {
+				if updater.Table.IsLocal && len(row.Versions) == 0 {
+					updater.addDeletionMarker(clock)
+				}
 				return nil
 			} else if pending[0].stamp.Dot == applied {
 				return fmt.Errorf("%w: commit %s has two operations on one row", ErrInvalidCommit, applied)

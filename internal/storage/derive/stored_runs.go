@@ -6,21 +6,22 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// A fold writes a row to three spaces of its table. In each, the keys of consecutive rows ascend.
+// A fold writes a row to four spaces of its table. In each, the keys of consecutive rows ascend.
 const (
 	rowRun = iota
 	archiveRun
 	largeValueRun
+	localDeletionRun
 	storedRunCount
 )
 
-var storedRunKinds = [storedRunCount]byte{kv.KindRow, kv.KindArchive, kv.KindLargeValue}
+var storedRunKinds = [storedRunCount]byte{kv.KindRow, kv.KindArchive, kv.KindLargeValue, kv.KindLocalDeletion}
 
 // rowReportBytes is the growth of a task's runs after which it calls RowUpdater.onRowGrowth.
 const rowReportBytes = 256 << 10
 
 func (f *RowUpdater) measureRuns() int {
-	return len(f.runs[rowRun].Data) + len(f.runs[archiveRun].Data) + len(f.runs[largeValueRun].Data)
+	return len(f.runs[rowRun].Data) + len(f.runs[archiveRun].Data) + len(f.runs[largeValueRun].Data) + len(f.runs[localDeletionRun].Data)
 }
 
 func (f *RowUpdater) reportGrowth() error {

@@ -23,14 +23,15 @@ const SpacePrefixLength = 9
 
 // The kinds of space that have an ID.
 const (
-	KindArchive     = 'a' // per table: row key, part ID -> history records moved out of the row
-	KindConflict    = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
-	KindIndex       = 'i' // per index: column components, row key -> nothing
-	KindLargeValue  = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
-	KindRow         = 'r' // per table: row key -> merge.Record
-	KindScopeEntry  = 'm' // per scope: table ID, birth key -> what the scope holds of the record
-	KindScopeChange = 'n' // per scope: sequence, part -> the records that changed; under ID 0: name -> the state of its index
-	KindSuperseded  = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
+	KindArchive       = 'a' // per table: row key, part ID -> history records moved out of the row
+	KindConflict      = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
+	KindIndex         = 'i' // per index: column components, row key -> nothing
+	KindLargeValue    = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
+	KindLocalDeletion = 'l' // per node-local table: row key -> clock of its last deletion
+	KindRow           = 'r' // per table: row key -> merge.Record
+	KindScopeEntry    = 'm' // per scope: table ID, birth key -> what the scope holds of the record
+	KindScopeChange   = 'n' // per scope: sequence, part -> the records that changed; under ID 0: name -> the state of its index
+	KindSuperseded    = 's' // per table: row key -> merge.Record of the versions whose history records are in a commitlog.Gap
 )
 
 // The spaces that exist once.
@@ -75,6 +76,10 @@ func GetArchiveSpace(table commit.TableID) Space    { return Space{KindArchive, 
 func GetSupersededSpace(table commit.TableID) Space { return Space{KindSuperseded, uint64(table)} }
 func GetLargeValueSpace(table commit.TableID) Space { return Space{KindLargeValue, uint64(table)} }
 func GetConflictSpace(table commit.TableID) Space   { return Space{KindConflict, uint64(table)} }
+
+func GetLocalDeletionSpace(table commit.TableID) Space {
+	return Space{KindLocalDeletion, uint64(table)}
+}
 
 // GetIndexSpace returns the space of an index's entries. The primary key's entries are the rows.
 func GetIndexSpace(table *schema.Table, index *schema.Index) Space {

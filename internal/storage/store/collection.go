@@ -37,6 +37,9 @@ type CollectionResult struct {
 // olderThan is measured by the age clock. Each step is atomic, and a later call completes an interrupted one.
 func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (CollectionResult, error) {
 	expired, err := s.findExpiredCommits(olderThan)
+	if err == nil {
+		err = s.collectLocalDeletions(ctx, olderThan)
+	}
 	if err != nil {
 		return CollectionResult{}, err
 	}
@@ -62,7 +65,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 				s.options.Logger.Debug("collected garbage", "tombstones", result.TombstonesCollected, "commits", result.CommitsPruned)
 			}
 		}
-		if err := errors.Join(err, s.runCleanup()); err != nil && ctx.Err() == nil {
+		if err := errors.Join(err, s.runCleanup(), s.collectLocalDeletions(ctx, retention)); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("garbage collection failed", "error", err)
 		}
 	}

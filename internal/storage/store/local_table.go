@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/kv"
 )
 
 // The writes of node-local tables are operations that the pipeline folds together with those of their transaction's commit, and that
@@ -55,11 +56,14 @@ func (b *operationBuilder) keepHiddenValues(record *merge.Record, key []byte) (e
 }
 
 // RestoreLocalRow replaces the row at key of a node-local table by record, with its hidden values, or deletes it if record is nil.
-// It keeps a row that was written after clock. The transaction's reads do not see the change.
+// It leaves a row that was written or deleted after clock. The transaction's reads do not see the change.
 func (t *Transaction) RestoreLocalRow(table commit.TableID, key []byte, record *merge.Record, clock causal.Clock) error {
 	rows := t.view.NewRowReader(table)
 	defer rows.Close()
 	if current, err := rows.GetRow(key); err != nil || len(current.Versions) > 0 && current.Versions[0].Clock > clock {
+		return err
+	}
+	if marker, err := t.view.state.Get(kv.GetLocalDeletionSpace(table), key); err != nil || derive.DecodeDeletionClock(marker) > clock {
 		return err
 	}
 	operation := commit.Operation{Table: table, Key: key, Writes: []commit.Write{{Column: commit.PresenceColumn, Value: value.Null}}}
