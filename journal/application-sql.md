@@ -13,6 +13,8 @@ The change exposed three faults: `SHOW COLUMNS` appended `COLLATE` to each type,
 collated text compared each element. With 500 elements and no index that took 3.37 s, against 0.17 s for binary text. A hash test before the equalities, which remain
 for index ranges, takes 0.09 s. An index on collated text still cannot cover a query.
 
+The random comparison has a table in this collation, with `ß` and `æ`, against MariaDB's `utf8mb4_uca1400_nopad_ai_ci`.
+
 ## Grammar
 
 Syntax with a synonym in MySQL is replaced token by token after a failed parse, so the result can be stored. That missed `SELECT SQL_BUFFER_RESULT a`, which parses as
@@ -23,7 +25,8 @@ The clauses of `ALTER TABLE` still run one at a time, but each waits for those t
 `ADD a AFTER new, ADD b AFTER a, CHANGE old new`.
 
 A foreign key's implicit index could be a real one, as in MySQL. That changes what concurrent migrations conflict on, and MySQL also drops such an index silently.
-Instead, `DROP INDEX` accepts the name of a present or former key. The cost: a second drop succeeds too, and only `SHOW INDEX` lists it.
+Instead, `DROP INDEX` accepts the name of a present or former key. Only `SHOW INDEX` lists it. A second drop first succeeded too. The first is now stored as the creation
+and drop of an index with that name, which needs no new kind of schema change in merges and reverts.
 
 ## Full-text search
 
@@ -52,4 +55,4 @@ Inserting while the client sends would hold row locks at the client's pace, and 
 ## Labels and the YEAR 0
 
 Existing checks and generated columns must keep their results. They already had a version for named collations, which dumps preserve, so that version now also covers an
-expression that reads a `YEAR`, `ENUM` or `SET`. A stored `CAST(0 AS YEAR)` without such a column keeps version 1.
+expression that reads a `YEAR`, `ENUM` or `SET`. It covers `CAST(0 AS YEAR)` too. That was thought to lack only the version, but the library's cast returns another Go type, so its text was `0` in queries as well.

@@ -23,6 +23,9 @@ const testTimeout = 30 * time.Minute
 // binaryCollation is that of the fixture's databases, because MariaDB 10.11 lacks meshdb's default.
 const binaryCollation = "utf8mb4_0900_bin"
 
+// defaultCollation is meshdb's default. MariaDB's equivalent has a later Unicode version, with the same order for the tested characters.
+const defaultCollation, mariaDBDefaultCollation = "utf8mb4_0900_ai_ci", "utf8mb4_uca1400_nopad_ai_ci"
+
 // binaryPath is the meshdb executable that TestMain builds.
 var binaryPath string
 

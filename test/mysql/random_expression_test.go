@@ -133,7 +133,7 @@ func (g *generator) generateComparison(columns []column) string {
 		return fmt.Sprintf("%s %sIN (%s, %s)", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
-	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded"):
+	case choice < 7 && slices.Contains([]string{"text", "collated", "padded", "unicode"}, compared.family):
 		pattern := g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'a %'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")
 		// Under PAD SPACE, MariaDB's index range misses a final tab: for two of the patterns, and for any in the padded key.
 		// An expression makes it compare each row.

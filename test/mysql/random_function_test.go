@@ -62,7 +62,7 @@ func (g *generator) pickOperandColumns(columns []column) operandColumns {
 	}
 	return operandColumns{
 		kindNumber: filterDomains(keyDomain, intDomain, tinyDomain, decimalDomain),
-		kindText:   filterDomains(pickElement(g, []*domain{textDomain, collatedDomain, collatedDomain, paddedDomain, enumDomain})),
+		kindText:   filterDomains(pickElement(g, []*domain{textDomain, collatedDomain, collatedDomain, unicodeDomain, paddedDomain, enumDomain})),
 		kindDate:   filterDomains(dateDomain, datetimeDomain),
 	}
 }

@@ -172,7 +172,7 @@ func (g *generator) generateDerivedQuery() statement {
 	}
 	// LIKE can tell apart the values of which DISTINCT or GROUP BY keeps any one.
 	filterColumns := slices.DeleteFunc(slices.Clone(columns), func(filtered column) bool {
-		return filtered.domain == collatedDomain || filtered.domain == paddedDomain
+		return filtered.domain == collatedDomain || filtered.domain == paddedDomain || filtered.domain == unicodeDomain
 	})
 	return statement{
 		picksRepresentative: true,

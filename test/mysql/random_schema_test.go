@@ -45,6 +45,7 @@ var (
 	textDomain     = newDomain("VARCHAR(8)", "text", textValues+",'a ','😀'", textBounds)
 	longTextDomain = newDomain("TEXT", "text", textValues, textBounds)
 	collatedDomain = newDomain("VARCHAR(8) COLLATE utf8mb4_general_ci", "collated", textValues+paddedValues, textBounds+paddedBounds)
+	unicodeDomain  = newDomain("VARCHAR(8) COLLATE "+defaultCollation, "unicode", textValues+paddedValues+",'ß','ss','æ','ae'", textBounds+paddedBounds+",'SS','s'")
 	paddedDomain   = newDomain("VARCHAR(8) COLLATE utf8mb4_bin", "padded", "'','a','A','ab'"+paddedValues, textBounds+paddedBounds)
 	fixedDomain    = newDomain("CHAR(4)", "text", "'','a','a ','ab','b  '", textBounds+paddedBounds)
 	binaryDomain   = newDomain("VARBINARY(4)", "binary", "x'',x'00',x'0000',x'61',x'6100',x'41',x'ff',x'ffff'", "'a','ab',x'ffffffffff',x'01'")
@@ -105,6 +106,10 @@ var tables = []table{
 		{"synonym", paddedDomain, true}, {"unit", fixedDomain, true}, {"label", collatedDomain, true},
 	},
 		[]string{"ADD INDEX (synonym(2))", "ADD INDEX (unit)", "ADD UNIQUE (label, id)", "ADD CONSTRAINT other_code CHECK (synonym <> code)"}},
+	{"surnames", 2, []column{
+		{"surname", unicodeDomain, false}, {"id", intDomain, false}, {"maiden", unicodeDomain, true}, {"spelling", unicodeDomain, true},
+	},
+		[]string{"ADD INDEX (spelling)", "ADD UNIQUE (maiden, id)"}},
 }
 
 func listNames(columns []column) string {
@@ -123,8 +128,12 @@ func (t table) getKeyColumns() []column { return t.columns[:t.keyColumnCount] }
 
 // createTables creates the tables with nullable columns and no index, except optionally the primary key.
 func (s *session) createTables(hasPrimaryKeys bool) {
+	isMariaDB := strings.Contains(s.queryText("SELECT VERSION()"), "MariaDB")
 	for _, created := range tables {
 		definitions := joinMapped(created.columns, ", ", func(defined column) string { return defined.name + " " + defined.sqlType })
+		if isMariaDB {
+			definitions = strings.ReplaceAll(definitions, defaultCollation, mariaDBDefaultCollation)
+		}
 		if hasPrimaryKeys {
 			definitions += ", PRIMARY KEY (" + listNames(created.getKeyColumns()) + ")"
 		}

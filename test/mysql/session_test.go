@@ -114,6 +114,8 @@ func (s *session) getOutcome(generated statement) outcome {
 	return outcome{[]string{fmt.Sprint("error ", number)}, err}
 }
 
+var baseLetterReplacer = strings.NewReplacer("é", "e", "ß", "ss", "æ", "ae")
+
 func (s *session) runStatement(generated statement) ([]string, error) {
 	if table := generated.changedTable; table != "" {
 		s.execute("BEGIN")
@@ -131,7 +133,7 @@ func (s *session) runStatement(generated statement) ([]string, error) {
 	}
 	lines, err := s.readRows(generated.text, generated.arguments, func(cell string) string {
 		if generated.picksRepresentative {
-			cell = strings.ReplaceAll(strings.ToLower(strings.TrimRight(cell, " ")), "é", "e")
+			cell = baseLetterReplacer.Replace(strings.ToLower(strings.TrimRight(cell, " ")))
 		}
 		return normalizeCell(cell)
 	})

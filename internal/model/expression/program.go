@@ -247,15 +247,15 @@ func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
 }
 
 // HasVersions reports whether an expression can have had another result in formats 1 to 3: text can name a collation or a
-// character set, or it reads a YEAR, or an ENUM or SET whose collation has two versions.
+// character set, or it reads or casts to a YEAR, or an ENUM or SET whose collation has two versions.
 func HasVersions(text string, inputTypes []*value.Type) bool {
-	return collationPattern.MatchString(text) || slices.ContainsFunc(inputTypes, func(inputType *value.Type) bool {
+	return versionedSyntaxPattern.MatchString(text) || slices.ContainsFunc(inputTypes, func(inputType *value.Type) bool {
 		sqlType := inputType.GetSQLType()
 		return types.IsYear(sqlType) || (types.IsEnum(sqlType) || types.IsSet(sqlType)) && value.GetCollation(sqlType).IsLegacy
 	})
 }
 
-var collationPattern = regexp.MustCompile(`(?i)\bcollate\b|utf8mb4`)
+var versionedSyntaxPattern = regexp.MustCompile(`(?i)\bcollate\b|utf8mb4|(\bas|,)\s*year\s*\)`)
 
 var divisionPattern = regexp.MustCompile(`(?i)[/%]|\b(div|mod)\b`)
 

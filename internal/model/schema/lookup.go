@@ -84,6 +84,20 @@ func (c *Catalog) ListDeclaredForeignKeys(id commit.TableID) (keys []ForeignKeyD
 	return keys
 }
 
+// IsIndexDroppedSince reports whether an index with the name has been dropped from a table since its foreign key was created.
+func (c *Catalog) IsIndexDroppedSince(table commit.TableID, name string, foreignKey ID) (isDropped bool) {
+	for _, record := range c.records {
+		for _, change := range record.Changes {
+			if change.Table == table && change.Kind == KindDropIndex && strings.EqualFold(change.TargetName, name) {
+				isDropped = true
+			} else if change.Table == table && change.Kind == KindAddForeignKey && change.NewForeignKey.ID == foreignKey {
+				isDropped = false
+			}
+		}
+	}
+	return isDropped
+}
+
 // ListRestoredTables returns the tables whose drop the commit dot has undone.
 func (c *Catalog) ListRestoredTables(dot causal.Dot) (tables []*Table) {
 	if index := slices.IndexFunc(c.records, func(record Record) bool { return record.Dot == dot }); index >= 0 {

@@ -118,7 +118,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
 	case *Conversion, *CoercibleText, *quotation, *OpaqueCondition, *comparedTime, *assignedDate, *assignedFloat, *assignedLabels, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *assignedJSONNumber, *assignedJSONTime, *binaryJSONValue, *cast, *characterSetConversion, *choice, *dateShift,
-		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *scaledOrder, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
+		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *scaledOrder, *StoredExpression, *yearCast, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:
 		return false

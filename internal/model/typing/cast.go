@@ -82,7 +82,8 @@ func injectCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
 			if getClass(operands[0].Type(ctx)) == classTime {
 				return original.WithChildren(ctx, CoerceToText(ctx, operands[0]))
 			} else if name == expression.ConvertToYear {
-				return original.WithChildren(ctx, &assignedInteger{operands[0]})
+				number, err := original.WithChildren(ctx, &assignedInteger{operands[0]})
+				return &yearCast{number}, err
 			}
 			return original, nil
 		case expression.ConvertToDecimal:
@@ -171,4 +172,21 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return converted, err
 	}
 	return converted, err
+}
+
+// yearCast adds the century to the library's CAST to YEAR, which keeps the numbers 1 to 99.
+type yearCast struct{ sql.Expression }
+
+func (c *yearCast) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *yearCast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &yearCast{children[0]}, nil
+}
+
+func (c *yearCast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	evaluated, err := c.Expression.Eval(ctx, row)
+	if year, _ := evaluated.(uint64); year > 0 && year < 100 && ctx.Value(legacyYearsKey{}) == nil {
+		return uint64(expandYear(int(year))), err
+	}
+	return evaluated, err
 }

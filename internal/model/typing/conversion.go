@@ -155,8 +155,8 @@ func formatText(ctx *sql.Context, original any, source sql.Type) (string, error)
 		return string(original), nil
 	case sql.JSONWrapper:
 		return types.JsonToMySqlString(ctx, original)
-	case int16:
-		if original == 0 && types.IsYear(source) && ctx.Value(legacyYearsKey{}) == nil {
+	case int16, uint64: // a CAST gives the second
+		if (original == int16(0) || original == uint64(0)) && types.IsYear(source) && ctx.Value(legacyYearsKey{}) == nil {
 			return "0000", nil
 		}
 	case bool:

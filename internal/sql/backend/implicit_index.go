@@ -13,7 +13,8 @@ import (
 )
 
 // AlterImplicitIndex drops or renames the index that MySQL gives a foreign key, under the name of the key or of its first column.
-// That index outlives the key, whereas meshdb's is hidden and ends with it. isImplicit is false if table never had such a key.
+// That index outlives the key, whereas meshdb's is hidden and ends with it. isImplicit is false if table never had such a key, or the
+// index is gone. The catalog records that as the creation and drop of an index with its name.
 func AlterImplicitIndex(ctx *sql.Context, databaseName string, table *schema.Table, clause *sqlparser.IndexSpec) (isImplicit bool, _ error) {
 	const errorIndexNeeded = 1553
 	_, branchName := SplitDatabaseName(databaseName)
@@ -25,12 +26,27 @@ func AlterImplicitIndex(ctx *sql.Context, databaseName string, table *schema.Tab
 	for _, key := range slices.Backward(source.GetCatalog().ListDeclaredForeignKeys(table.ID)) {
 		if !strings.EqualFold(key.Name, name) && !strings.EqualFold(key.Columns[0].Name, name) {
 			continue
-		} else if clause.Action == sqlparser.RenameStr {
-			return true, changeSchema(ctx, branchName, schema.CreateIndex(table.ID, schema.IndexDefinition{Name: clause.ToName.String(), Columns: key.Columns}))
-		} else if live := table.GetForeignKey(key.Name); live != nil && live.ChildIndex.Hidden {
-			return true, mysql.NewSQLError(errorIndexNeeded, "", "Cannot drop index '%s': needed in the foreign key constraint %s", name, key.Name)
 		}
-		return true, nil
+		live := table.GetForeignKey(key.Name)
+		isNeeded := live != nil && live.ChildIndex.Hidden
+		if isNeeded && clause.Action != sqlparser.RenameStr {
+			return true, mysql.NewSQLError(errorIndexNeeded, "", "Cannot drop index '%s': needed in the foreign key constraint %s", name, key.Name)
+		} else if !isNeeded && (source.GetCatalog().IsIndexDroppedSince(table.ID, key.Name, key.ID) || source.GetCatalog().IsIndexDroppedSince(table.ID, name, key.ID) ||
+			slices.ContainsFunc(schema.GetColumnNames(key.Columns), func(column string) bool { return table.GetColumn(column) == nil })) {
+			break
+		}
+		if err := changeSchema(ctx, branchName, schema.CreateIndex(table.ID, schema.IndexDefinition{Name: name, Columns: key.Columns})); err != nil {
+			return true, err
+		}
+		table, _, err := findTableDefinition(ctx, databaseName, table.Name)
+		if err != nil {
+			return true, err
+		}
+		changes := []schema.Change{schema.DropIndex(table.ID, table.GetIndex(name).ID)}
+		if clause.Action == sqlparser.RenameStr {
+			changes = append(changes, schema.CreateIndex(table.ID, schema.IndexDefinition{Name: clause.ToName.String(), Columns: key.Columns}))
+		}
+		return true, changeSchema(ctx, branchName, changes...)
 	}
 	return false, nil
 }

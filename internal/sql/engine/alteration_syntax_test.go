@@ -40,3 +40,17 @@ func TestShowIndexListsImplicitIndexes(t *testing.T) {
 	require.Len(t, root.execute("SHOW INDEX FROM c WHERE CONCAT(Key_name, ' ', Column_name) IN ('named a', 'b b', 'declared n')"), 3)
 	require.Len(t, root.execute("ALTER TABLE c ADD KEY wider (b, n); SHOW INDEX FROM c WHERE Column_name = 'b'"), 1)
 }
+
+func TestNodesDropAnImplicitIndexConcurrently(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, parent INT, CONSTRAINT to_parent FOREIGN KEY (parent) REFERENCES t (id))")
+	peer := node.newPeer()
+	node.syncWith(peer)
+	for _, migrated := range []*testNode{node, peer} {
+		migrated.root.execute("ALTER TABLE t DROP FOREIGN KEY to_parent; DROP INDEX to_parent ON t")
+	}
+	node.syncWith(peer)
+	node.root.requireRows("SELECT COUNT(*) FROM mesh_conflicts", "0")
+	node.root.requireError("DROP INDEX to_parent ON t", 1091)
+	node.root.execute("ALTER TABLE t ADD CONSTRAINT to_parent FOREIGN KEY (parent) REFERENCES t (id); ALTER TABLE t DROP FOREIGN KEY to_parent; DROP INDEX to_parent ON t")
+}

@@ -36,3 +36,13 @@ func TestUnionViewExemptsOnlyItsOwnCollationMix(t *testing.T) {
 	root.requireError("SELECT a FROM v UNION ALL SELECT b FROM t", 1267)
 	root.requireError("SELECT * FROM v, (SELECT a FROM t UNION ALL SELECT b FROM t) d", 1267)
 }
+
+func TestStoredCastToYearHasVersions(t *testing.T) {
+	const columns = " (n INT, a TEXT AS (CONCAT(CAST(n AS YEAR))), b INT AS (CONVERT(n + 5, YEAR) + 0))"
+	node := newTestNode(t)
+	node.node.ChangeSchema("CREATE TABLE earlier" + columns) // without NamesCurrentCollation, like format 3
+	node.root.execute("CREATE TABLE later" + columns + "; CREATE TABLE copied LIKE earlier")
+	for table, expected := range map[string]string{"earlier": "0 5", "copied": "0 5", "later": "0000 2005"} {
+		node.root.requireRows("INSERT INTO "+table+" (n) VALUES (0); SELECT a, b FROM "+table, expected)
+	}
+}

@@ -14,7 +14,9 @@ import (
 // view, and the others are the view's. The planner reorders an AND, which also continues after NULL.
 type GuardedCondition struct{ Conditions []sql.Expression }
 
-func (g *GuardedCondition) String() string             { return "guarded" + expression.Tuple(g.Conditions).String() }
+func (g *GuardedCondition) String() string {
+	return "guarded" + expression.Tuple(g.Conditions).String()
+}
 func (g *GuardedCondition) Resolved() bool             { return expression.Tuple(g.Conditions).Resolved() }
 func (*GuardedCondition) Type(*sql.Context) sql.Type   { return types.Boolean }
 func (*GuardedCondition) IsNullable(*sql.Context) bool { return false }

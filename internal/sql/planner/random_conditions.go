@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/operator"
 )
 
 // This file makes a condition with RAND() or UUID() run for each row. go-mysql-server takes any expression without a column
@@ -35,7 +36,7 @@ func (c *deferredRandomCall) WithChildren(ctx *sql.Context, children ...sql.Expr
 // hideRandomCondition keeps a conjunct with a random call from becoming an index range or a join key. It returns nil for any other.
 func hideRandomCondition(ctx *sql.Context, conjunct sql.Expression) sql.Expression {
 	switch conjunct.(type) {
-	case *typing.OpaqueCondition, *lateralCondition:
+	case *typing.OpaqueCondition, *lateralCondition, *operator.GuardedCondition:
 		return nil
 	}
 	if !transform.InspectExpr(ctx, conjunct, isRandomCall) {
