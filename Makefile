@@ -5,7 +5,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PACKAGE_VERSION ?= 0.$(shell git log -1 --format=%ct)+$(subst -,.,$(VERSION))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
-.PHONY: build install demo test test-packages test-simulator test-processes test-short known-bugs lint release
+.PHONY: build install demo test test-packages test-simulator test-processes test-encrypted test-short known-bugs lint release
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -35,6 +35,13 @@ test-simulator:
 
 test-processes:
 	go test -timeout 30m $(TESTFLAGS) ./test/...
+
+# The tests of damage, power loss and full disks again, with every node encrypted.
+test-encrypted: export MESHDB_TEST_ENCRYPTED := 1
+test-encrypted:
+	go test -timeout 30m -parallel 4 $(TESTFLAGS) ./internal/storage/... ./internal/recovery/... ./internal/history/branch ./internal/sync/statesync ./internal/sync/scopelink
+	go test -timeout 30m -parallel 4 $(TESTFLAGS) -run 'PowerLoss|IOErrors' ./internal/testing/sim
+	go test -timeout 30m $(TESTFLAGS) -run 'Damage|Repair|Kill|Crash|Backup|Restor|FullDisk|FileSize|Lost|Secrets|Directory' -skip Console ./test/e2e
 
 # For use while editing. It omits the tests that start processes, and by their names those that try many seeds or every crash point.
 test-short:
