@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/encryption/encryptiontest"
 )
 
 // startLaptopWithUnsentNotes returns a running clinic, and a running laptop that has 50 commits more.
@@ -97,6 +98,10 @@ func TestDamageBesideTheStoreIsNeverSilent(t *testing.T) {
 
 	// The manual's steps for a lost identity.
 	enrolled := clinic.addNode("enrolled")
+	if encryptiontest.IsEnabled() {
+		require.NoError(t, os.Mkdir(enrolled.Directory, 0o700))
+		require.NoError(t, vfs.Copy(vfs.Default, filepath.Join(laptop.Directory, "keyring"), filepath.Join(enrolled.Directory, "keyring")))
+	}
 	invitation, err := clinic.CreateInvitation(clinic.ctx, "laptop")
 	require.NoError(t, err)
 	require.NoError(t, enrolled.Join(clinic.ctx, invitation, clinic.SyncAddress))

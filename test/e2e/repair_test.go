@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/app/node"
 	"meshdb/internal/storage/damage/damagetest"
+	"meshdb/internal/storage/keyring"
 	"meshdb/internal/sync/membership"
 )
 
@@ -77,7 +78,8 @@ func TestInterruptedRepairReportsItsLossesLater(t *testing.T) {
 	require.NoError(t, laptop.Kill())
 	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.ZeroSector, "unsent note 5.")
 	errInterrupted := errors.New("interrupted")
-	err := node.Repair(t.Context(), node.Options{Directory: laptop.Directory}, node.RepairOptions{}, func(node.RepairReport) error { return errInterrupted })
+	options := node.Options{Directory: laptop.Directory, Credentials: &keyring.Credentials{KeyFile: os.Getenv("MESHDB_KEY_FILE")}}
+	err := node.Repair(t.Context(), options, node.RepairOptions{}, func(node.RepairReport) error { return errInterrupted })
 	require.ErrorIs(t, err, errInterrupted)
 
 	require.Contains(t, laptop.runCommand("status"), "a repair was interrupted")
@@ -109,11 +111,12 @@ func TestStatusCountsTheCommitsOfADamagedLog(t *testing.T) {
 func TestDamagedIdentityOfAServedNodeIsWrittenAgain(t *testing.T) {
 	_, laptop := startLaptopWithUnsentNotes(t)
 	backup := laptop.addNode("backup")
+	path := filepath.Join(laptop.Directory, membership.IdentityFileName)
+	expected := damagetest.ReadFile(t, vfs.Default, path)
 	for _, arguments := range [][]string{{"verify"}, {"backup", backup.Directory}} {
-		damagetest.DamageAt(t, vfs.Default, filepath.Join(laptop.Directory, "identity"), damagetest.ZeroSector, 0)
+		damagetest.DamageAt(t, vfs.Default, path, damagetest.ZeroSector, 0)
 		laptop.runCommand(arguments...)
-		_, err := membership.LoadIdentity(vfs.Default, laptop.Directory)
-		require.NoError(t, err)
+		require.Equal(t, expected, damagetest.ReadFile(t, vfs.Default, path))
 	}
 	require.Equal(t, "50", backup.runSQL("SELECT COUNT(*) FROM notes"))
 }
@@ -171,7 +174,8 @@ func TestRepairKeepsTheValuesOfADeletedRowThatItEditsAgain(t *testing.T) {
 	expected, notePath := laptop.runSQL(query), tables[len(tables)-1]
 	content, err := os.ReadFile(notePath)
 	require.NoError(t, err)
-	copy(content[16:], "DAMAGED!")
+	encryptionHeaderBytes := len(content) - len(damagetest.ReadFile(t, vfs.Default, notePath))
+	copy(content[encryptionHeaderBytes+16:], "DAMAGED!")
 	require.NoError(t, os.WriteFile(notePath, content, 0o600))
 
 	require.Contains(t, laptop.runCommand("repair", "--peer", clinic.SyncAddress), "2 under new IDs")

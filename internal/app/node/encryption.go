@@ -60,34 +60,32 @@ func CheckAccess(directory string, credentials *keyring.Credentials) (keyring.So
 // openDirectory locks options.Directory, and returns its keyring, or nil if it is plain. Without the right key, it changes nothing.
 func openDirectory(options Options) (_ *keyring.Keyring, unlock func() error, _ error) {
 	credentials := cmp.Or(options.Credentials, new(keyring.Credentials))
-	if _, err := CheckAccess(options.Directory, credentials); err != nil && !isUnused(options.Directory) {
+	if _, err := CheckAccess(options.Directory, credentials); err != nil {
 		return nil, nil, err
 	}
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
 		return nil, nil, err
 	}
-	keys, err := openKeyring(options, credentials)
-	if err != nil {
-		return nil, nil, errors.Join(err, lock.Unlock())
+	keys, err := keyring.Open(getKeyringDirectory(options.Directory), credentials)
+	if unlock = lock.Unlock; keys == nil && err == nil && options.CreateSecret != nil && checkEmpty(options.Directory) == nil {
+		keys, err = setSecret(options, nil)
+		unlock = func() error { return errors.Join(removeUnusedKeyring(options.Directory), lock.Unlock()) }
 	}
-	return keys, lock.Unlock, nil
+	if err != nil {
+		return nil, nil, errors.Join(err, unlock())
+	}
+	return keys, unlock, nil
 }
 
-func openKeyring(options Options, credentials *keyring.Credentials) (*keyring.Keyring, error) {
-	if isUnused(options.Directory) {
-		// A join that failed has left them.
+// removeUnusedKeyring follows an Init or Join, so that one which failed can be repeated with any key.
+func removeUnusedKeyring(directory string) (err error) {
+	if isUnused(directory) {
 		for _, name := range keyring.ListFileNames() {
-			if err := atomicfile.OperatingSystem.RemoveAll(filepath.Join(options.Directory, name)); err != nil {
-				return nil, err
-			}
+			err = errors.Join(err, atomicfile.OperatingSystem.RemoveAll(filepath.Join(directory, name)))
 		}
 	}
-	keys, err := keyring.Open(getKeyringDirectory(options.Directory), credentials)
-	if keys != nil || err != nil || options.CreateSecret == nil || isPresent(options.Directory, membership.IdentityFileName) {
-		return keys, err
-	}
-	return setSecret(options, nil)
+	return err
 }
 
 func setSecret(options Options, previous *keyring.Keyring) (*keyring.Keyring, error) {

@@ -45,18 +45,16 @@ func findDecryption(t testing.TB, disk vfs.FS, path string) *encryption.FileSyst
 	if !encryptiontest.IsEnabled() {
 		return nil
 	}
-	decrypting := encryptiontest.Encrypt(disk)
+	if stored, _ := atomicfile.ReadFile(disk, path); !bytes.HasPrefix(stored, []byte(encryption.Magic)) {
+		return nil
+	}
 	for directory := disk.PathDir(path); directory != disk.PathDir(directory); directory = disk.PathDir(directory) {
 		keys, err := keyring.Open(keyring.Directory{FileSystem: disk, Path: directory}, &keyring.Credentials{KeyFile: os.Getenv("MESHDB_KEY_FILE")})
 		if require.NoError(t, err); keys != nil {
-			decrypting = keys.NewFileSystem(disk)
-			break
+			return keys.NewFileSystem(disk)
 		}
 	}
-	if isEncrypted, _ := decrypting.HasHeader(path); !isEncrypted {
-		return nil
-	}
-	return decrypting
+	return encryptiontest.Encrypt(disk)
 }
 
 // ReadFile returns the content of a file, decrypted.
@@ -92,7 +90,7 @@ func DamageAt(t testing.TB, fileSystem vfs.FS, path string, kind Kind, offset in
 	t.Helper()
 	content, err := atomicfile.ReadFile(fileSystem, path)
 	require.NoError(t, err)
-	if decrypting := findDecryption(t, fileSystem, path); decrypting != nil && fileSystem != vfs.FS(decrypting) {
+	if decrypting := findDecryption(t, fileSystem, path); decrypting != nil {
 		storedOffset, err := decrypting.GetStoredOffset(path, int64(offset))
 		require.NoError(t, err)
 		offset = min(int(storedOffset), len(content)-1)
