@@ -15,6 +15,7 @@ func newColumnState(id commit.ColumnID, definition *ColumnDefinition, fill value
 	return columnState{
 		ColumnDefinition: *definition, id: id, created: definition, fill: fill,
 		heldNames: []string{strings.ToLower(definition.Name)}, keyWidth: definition.getGeneratedWidth(), mayHaveTerms: definition.DeclaredPolicy == PolicySum,
+		mayHoldReferences: definition.DeclaredPolicy == PolicyLazy,
 	}
 }
 
@@ -27,6 +28,7 @@ func (c *columnState) addWrittenType(writtenType *value.Type) {
 // compareColumnCreation handles a second creation of column under its ID. The first one stands, with the wider type for generated keys.
 func (t *tableState) compareColumnCreation(column *columnState, definition *ColumnDefinition) error {
 	column.mayHaveTerms = column.mayHaveTerms || definition.DeclaredPolicy == PolicySum
+	column.mayHoldReferences = column.mayHoldReferences || definition.DeclaredPolicy == PolicyLazy
 	other := *definition
 	other.Name = column.created.Name                                                      // the names can differ only in case
 	other.Type = other.Type.WithLegacyCollation(column.created.Type.HasLegacyCollation()) // one statement can run under two formats
@@ -226,6 +228,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 		}
 	}
 	column.mayHaveTerms = column.mayHaveTerms || desired.DeclaredPolicy == PolicySum
+	column.mayHoldReferences = column.mayHoldReferences || desired.DeclaredPolicy == PolicyLazy
 	previousType := column.Type
 	column.ColumnDefinition = merged
 	column.addWrittenType(previousType)

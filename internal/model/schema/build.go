@@ -140,6 +140,9 @@ func (t *Table) findPositions(references []ColumnReference, user string) ([]int,
 	for i, reference := range references {
 		positions[i] = t.GetPosition(reference.ID)
 		switch {
+		case positions[i] >= 0 && t.Columns[positions[i]].MayHoldReferences:
+			return nil, newError(ErrInvalidDefinition, "%s cannot use %s.%s together with the policy lazy, even a former one: a node can lack such values",
+				user, t.Name, reference.Name)
 		case positions[i] >= 0:
 		case slices.ContainsFunc(t.DroppedColumns, func(column *Column) bool { return column.ID == reference.ID }):
 			return nil, newError(ErrColumnInUse, "%s needs %s.%s", user, t.Name, reference.Name)

@@ -87,6 +87,8 @@ func (b *builtTable) buildColumns() {
 			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop, IsWidenedKey: source.isWidenedKey,
 		}
 		column.MayHaveTerms = (source.mayHaveTerms || source.allowsOtherTypes) && column.IsStored && hasTermRegister(column.ID)
+		column.MayHoldReferences = source.mayHoldReferences && column.IsStored
+		b.MayHoldReferences = b.MayHoldReferences || column.MayHoldReferences || source.allowsOtherTypes
 		_, fits := column.Type.Coerce(source.fill)
 		column.Fill = column.Type.CoerceForDisplay(source.fill)
 		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault

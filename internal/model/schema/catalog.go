@@ -68,6 +68,8 @@ type Table struct {
 	DroppedColumns []*Column
 	// TermPositions lists the positions of the columns with MayHaveTerms.
 	TermPositions []int
+	// MayHoldReferences is true if a version of any column, live or dropped, can be a value.Reference.
+	MayHoldReferences bool
 	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
 	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.
@@ -121,10 +123,12 @@ type Column struct {
 	MayHoldOtherTypes bool
 	// MayHaveTerms is true if any node may have written the column under PolicySum.
 	MayHaveTerms bool
-	Group        string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
-	Policy       Policy // the one in effect: the declared one, or else the default
-	Hidden       bool   // the primary key of a table declared without one
-	Drop         *Drop
+	// MayHoldReferences is true if any node may have written the column under PolicyLazy. Nothing derived can use it then.
+	MayHoldReferences bool
+	Group             string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
+	Policy            Policy // the one in effect: the declared one, or else the default
+	Hidden            bool   // the primary key of a table declared without one
+	Drop              *Drop
 	// GroupMembers lists the live columns of Group, also for a dropped column.
 	GroupMembers []*Column
 

@@ -21,6 +21,7 @@ const (
 	PolicyMax      Policy = "max"
 	PolicyLatest   Policy = "latest"
 	PolicySum      Policy = "sum"
+	PolicyLazy     Policy = "lazy" // merges as PolicyConflict; large values are written as a value.Reference
 )
 
 // Policies lists the policies that a column can declare.
@@ -91,6 +92,8 @@ func (d *ColumnDefinition) InheritPolicy(previous *ColumnDefinition) (removed Po
 func (p Policy) fitsType(columnType *value.Type) bool {
 	if p == PolicySum {
 		return getBigint(columnType) != nil || types.IsDecimal(columnType.GetSQLType())
+	} else if p == PolicyLazy {
+		return types.IsTextBlob(columnType.GetSQLType())
 	}
 	return p != PolicyMax || columnType.HasOrderedKey()
 }
@@ -139,6 +142,8 @@ func (c *Column) checkPolicy(policy Policy) error {
 		return c.newPolicyError(policy, "it is in the group "+c.Group)
 	case policy == PolicyMax && !policy.fitsType(c.Type):
 		return c.newPolicyError(policy, "values of the type "+c.Type.String()+" have no order")
+	case policy == PolicyLazy && !policy.fitsType(c.Type):
+		return c.newPolicyError(policy, "its type "+c.Type.String()+" is no BLOB or TEXT type")
 	case !policy.fitsType(c.Type):
 		return c.newPolicyError(policy, "its type "+c.Type.String()+" is no integer or DECIMAL type")
 	case policy == PolicySum && !hasTermRegister(c.ID):

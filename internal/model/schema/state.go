@@ -76,6 +76,7 @@ type columnState struct {
 	isHidden          bool
 	mayHoldOtherTypes bool
 	mayHaveTerms      bool
+	mayHoldReferences bool
 	mayHaveOtherKeys  bool // one of those types encodes keys differently
 	allowsOtherTypes  bool // a KindAllowOtherTypes has set both, so no order of the retypes clears them
 	// keyWidth never decreases once the column has been AUTO_INCREMENT or has referred to such a one.

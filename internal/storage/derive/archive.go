@@ -26,6 +26,11 @@ func GetArchivedRowKey(key []byte) []byte { return key[:len(key)-ArchiveSuffixBy
 // ArchiveRecords adds encoded history records to the archive of the row at key, during its EditRow. The first part of an
 // edit is named by its content, so that writing it twice is harmless, and the others count on from it.
 func (f *RowUpdater) ArchiveRecords(key, encoded []byte) error {
+	if f.reportsLazyValues() {
+		if err := f.base.ReportLazyValue.VisitHistory(f.Table.ID, key, encoded); err != nil {
+			return err
+		}
+	}
 	for _, part := range merge.SplitHistory(encoded, ArchivePartBytes) {
 		if f.archiveSuffix++; f.archiveSuffix == 1 {
 			f.archiveSuffix = 1 + xxhash.Sum64(part)>>1

@@ -175,6 +175,9 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	if f.base.Observer != nil && !f.Table.IsLocal {
 		f.base.Observer.ObserveRecord(f.Table, &f.row)
 	}
+	if f.reportsLazyValues() {
+		return f.base.ReportLazyValue.VisitRecord(f.Table.ID, key, &f.row)
+	}
 	return nil
 }
 

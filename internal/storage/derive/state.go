@@ -25,6 +25,8 @@ type State struct {
 	IsScoped bool
 	// Observer, if not nil, learns of each change that is computed on the state.
 	Observer Observer
+	// ReportLazyValue, if not nil, receives the references of each record that such a change edits. It is called concurrently.
+	ReportLazyValue LazyValueVisitor
 }
 
 // Observer receives the parts of a change while it is computed. Its methods are called concurrently, and must not keep their arguments.

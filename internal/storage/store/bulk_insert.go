@@ -52,6 +52,10 @@ func (t *Transaction) NewBulkInsert(table *schema.Table) *BulkInsert {
 // Add adds a row, whose number is above that of the previous one. It computes the generated columns in values.
 func (b *BulkInsert) Add(number int, values []value.Value) error {
 	b.table.ComputeGenerated(values)
+	values, err := b.transaction.storeLazyValues(b.table, nil, values)
+	if err != nil {
+		return err
+	}
 	b.key, b.values = b.table.AppendKey(b.key[:0], b.table.Primary, values), binary.AppendUvarint(b.values[:0], uint64(number))
 	numberBytes := len(b.values)
 	for _, added := range values {

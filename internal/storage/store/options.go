@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/valuestore"
 )
 
 // Options configures a store. Only Directory and Node are required.
@@ -41,6 +42,8 @@ type Options struct {
 	// BranchName is set for the store of a branch, which has the TableLocks of its node.
 	BranchName string
 	TableLocks *TableLocks
+	// Values defaults to the directory valuestore.DirectoryName beside Directory. A branch has that of its node.
+	Values *Values
 	// IsScoped is set for a member that holds one scope. GetFullNodeName, if not nil, returns a full node for its refusals to name, or "".
 	IsScoped        bool
 	GetFullNodeName func() string
@@ -89,6 +92,11 @@ func (o Options) withDefaults() Options {
 	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)
 	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, maxRequestBytes)
 	o.StepBytes = min(cmp.Or(o.StepBytes, maxStepBytes), maxStepBytes)
+	if o.Values == nil {
+		directory := o.FileSystem.PathJoin(o.FileSystem.PathDir(o.Directory), valuestore.DirectoryName)
+		o.Values = new(Values)
+		o.Values.files = valuestore.Open(valuestore.Options{FileSystem: o.FileSystem, Directory: directory, CheckSpace: o.Values.checkSpace})
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}

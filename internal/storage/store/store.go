@@ -51,8 +51,9 @@ type Store struct {
 
 	written *View // the last write, durable or not; guarded by the write lock
 	// recordedScope caches the node's last setting with ScopeAuthorPrefix; guarded by the write lock.
-	recordedScope *string
-	watcher       atomic.Pointer[ChangeWatcher]
+	recordedScope    *string
+	watcher          atomic.Pointer[ChangeWatcher]
+	lazyValueWatcher atomic.Pointer[func(LazyValue)]
 	// conflictLog is that of written.
 	conflictLog  *conflictLogEntry
 	recentWrites recentWrites
@@ -107,6 +108,7 @@ func openOnce(options Options) (*Store, error) {
 		options: options, database: database,
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
+	options.Values.guard.CompareAndSwap(nil, database.Disk)
 	needsRebuild, err := s.loadAndRepair()
 	if err != nil {
 		cancel()

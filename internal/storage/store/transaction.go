@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/valuestore"
 )
 
 // MaxTransactionBytes bounds the keys and values that one transaction writes. Every node holds a commit
@@ -45,6 +46,8 @@ type Transaction struct {
 	// writesLocalTables is true once an operation on a node-local table was built.
 	writesLocalTables bool
 	generatedKeys     map[commit.TableID]generatedKeys
+	// lease is nil until the transaction writes a lazy value.
+	lease *valuestore.Lease
 }
 
 type lockMode int
@@ -135,6 +138,9 @@ func (t *Transaction) Rollback() {
 		return
 	}
 	t.closeReaders()
+	if t.lease != nil {
+		t.lease.Release()
+	}
 	t.file.Release()
 	t.view.Release()
 	for _, unlock := range t.unlock {
@@ -274,7 +280,16 @@ func (t *Transaction) collectDots(table *schema.Table) (causal.Coverage, error) 
 
 // Put inserts or updates the row whose primary key is in values, which is parallel to table.Columns. After a Delete
 // of that key, it inserts another row. Constraints are checked at commit.
-func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
+func (t *Transaction) Put(table *schema.Table, values []value.Value) (err error) {
+	if table.MayHoldReferences {
+		if values, err = t.storeLazyValues(table, table.AppendKey(nil, table.Primary, values), values); err != nil {
+			return err
+		}
+	}
+	return t.putRow(table, values)
+}
+
+func (t *Transaction) putRow(table *schema.Table, values []value.Value) error {
 	values = slices.Clone(values)
 	table.ComputeGenerated(values)
 	key := table.AppendKey(nil, table.Primary, values)

@@ -74,6 +74,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	if err == nil {
 		err = t.markOperations(local)
 	}
+	if err == nil {
+		err = t.pinLazyValues(ctx, local)
+	}
 	if options.Kind != commit.KindWrite {
 		err = cmp.Or(t.checkEpochReads(), err)
 	}

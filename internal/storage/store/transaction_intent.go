@@ -92,11 +92,15 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 	if origin == nil && !previous.isRemoved {
 		origin = bytes.Clone(oldKey)
 	}
+	values, err := t.storeLazyValues(table, oldKey, values)
+	if err != nil {
+		return err
+	}
 	t.pending.hasKeyUpdates = true
 	if err := t.vacateKey(table, oldKey); err != nil {
 		return err
 	}
-	if err := t.Put(table, values); err != nil {
+	if err := t.putRow(table, values); err != nil {
 		return err
 	}
 	if computedPositions != nil {

@@ -68,6 +68,7 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 		writeCount:  s.recentWrites.count,
 	}
 	view.state.IsScoped = s.options.IsScoped || newSummary.scope != nil
+	view.state.ReportLazyValue = s.reportLazyValue
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	return view.Retain()
 }
