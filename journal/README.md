@@ -129,6 +129,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Views as security barriers](view-security-barrier.md)
 - [Real applications on two nodes](real-applications.md)
 - [Merge policies, `combine` and `sum`](merge-policies.md)
+- [Encryption at rest](encryption-at-rest.md)
 
 ## Bugs
 

@@ -65,6 +65,7 @@ func assertEncrypted(t *testing.T, directory string) (paths []string) {
 	plainNames := []string{"token", "instance", "runtime", "keyring"}
 	visitFiles(directory, func(path string, content []byte) {
 		assert.False(t, bytes.Contains(content, []byte(plaintextMarker)) || strings.Contains(path, plaintextMarker), "%s has the marker", path)
+		assert.NotRegexp(t, "^[0-9a-f]{64}", filepath.Base(path), "a name is a plain hash")
 		if name, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(path), "."), "."); len(content) > 0 && !slices.Contains(plainNames, name) {
 			assert.True(t, bytes.HasPrefix(content, []byte(encryption.Magic)), "%s has no header", path)
 			paths = append(paths, filepath.ToSlash(path))
@@ -248,6 +249,7 @@ func TestEncryptionOfAKilledNodeKeepsItsCommitsAndBranches(t *testing.T) {
 	clinic.runCommand("branch", "create", "work")
 	clinic.runSQL("UPDATE patients SET label = '"+plaintextMarker+"' WHERE id = 1", "--branch", "work")
 	clinic.runSQL("UPDATE patients SET label = '" + plaintextMarker + "' WHERE id = 2")
+	clinic.runSQL("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB); INSERT INTO scans VALUES (1, REPEAT('" + plaintextMarker + "', 200000))")
 	clinic.requireFailure("stop it first", "encrypt", "--key-file", clinic.GetKeyPath())
 	require.NoError(t, clinic.Kill())
 	clinic.requireFailure("is not encrypted", "key", "change", "--new-key-file", clinic.GetKeyPath())
@@ -260,5 +262,6 @@ func TestEncryptionOfAKilledNodeKeepsItsCommitsAndBranches(t *testing.T) {
 	require.NoError(t, os.Rename(newPath, clinic.GetKeyPath()))
 	clinic.runCommand("merge", "work")
 	require.Equal(t, "1; 2", clinic.runSQL("SELECT id FROM patients WHERE label = '"+plaintextMarker+"' ORDER BY id"))
+	require.Equal(t, plaintextMarker, clinic.runSQL("SELECT CAST(RIGHT(image, 10) AS CHAR) FROM scans"))
 	clinic.runCommand("verify")
 }

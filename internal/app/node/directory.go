@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/keyring"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/membership"
 )
 
@@ -31,7 +32,7 @@ const (
 func listContentEntries() []string {
 	return []string{
 		membership.IdentityFileName, membership.JoinSeedFileName, backupFileName, repairReportFileName, repairReportFileName + atomicfile.ReplacementSuffix,
-		storeDirectoryName, branchesDirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
+		storeDirectoryName, branchesDirectoryName, valuestore.DirectoryName, keptDirectoryName, damage.Directory{Path: storeDirectoryName}.GetReplacement().Path,
 	}
 }
 
