@@ -142,7 +142,9 @@ type detailBuilder struct {
 
 func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	b.Versions = []versionDetail{}
-	if b.row.HasVerdict(merge.VerdictPartial) {
+	if b.row.HasVerdict(merge.VerdictPartial) && (b.values == nil || b.table.Drop != nil) {
+		b.Reason = "the row has versions outside this node's scope; a full node lists them, and resolves the conflict"
+	} else if b.row.HasVerdict(merge.VerdictPartial) {
 		b.Cause, b.Reason = causeConcurrentInserts, "a row outside this node's scope has the same key; a full node lists its versions, and resolves the conflict"
 	}
 	column := merge.FindColumn(b.table, commit.ColumnID(open.Subject))

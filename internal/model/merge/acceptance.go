@@ -60,6 +60,15 @@ func (r *Row) listEffectiveAcceptances(registers [][]Version) ReferenceMarks {
 	return accepted
 }
 
+// GetMarksOf returns the marks of reference, a version that need not be shown, overridden by those of the primary key, and by each
+// acceptance that covers it.
+func (r *Row) GetMarksOf(reference *Version) ReferenceMarks {
+	keys, presence := r.listKeyRegisters()
+	recorded := r.listAcceptedParents()
+	covering := slices.DeleteFunc(r.listEffectiveAcceptances([][]Version{keys, presence, {*reference}}), func(mark commit.Mark) bool { return !slices.Contains(recorded, mark) })
+	return reference.getMarks().OverrideMarks(combineKeyMarks(keys, presence)).OverrideMarks(covering)
+}
+
 // extendAcceptance returns the marks m of an acceptance with the parents of later in place of its own, and the covered parents of both.
 func (m ReferenceMarks) extendAcceptance(later ReferenceMarks) ReferenceMarks {
 	parents := m.OverrideMarks(later).ReplaceSubject(coveredSubject)

@@ -14,16 +14,17 @@ import (
 
 // A presence value is a state, or a binary string of these parts:
 //
-//	presence = [move record] state [key] spelling
+//	presence = [move record] state [key] [owner] spelling
 //
 // The state is an integer of PresenceFlag bits and, above them, the length of a deletion's range, which is zero if it is open. NULL stands for
 // flagDeleted alone. The key is that of a deleted row, if it is not its birth key. The spelling is the key's values that its encoding
-// does not preserve, as under a case-insensitive collation.
+// does not preserve, as under a case-insensitive collation. The owner is a deletion's scope.Owner, which no merge rule reads.
 type presenceValue struct {
 	move          legacymove.Record
 	flags         PresenceFlag
 	rangeLength   uint32
 	key, spelling []byte
+	owner         []byte
 }
 
 // PresenceFlag is a property of a presence version. The numbers are part of the disk and wire formats.
@@ -48,6 +49,8 @@ const (
 	FlagAffirmation
 	// FlagGeneratedKey is on an insert whose key its node generated. A concurrent insert of that key is another entity, even with equal values.
 	FlagGeneratedKey
+
+	flagHasOwner PresenceFlag = 1 << 11
 
 	rangeLengthShift = 12
 )
@@ -82,13 +85,38 @@ func decodePresence(encoded value.Value) (decoded presenceValue) {
 		reader := wire.NewReader(decoded.spelling)
 		decoded.key, decoded.spelling = reader.ReadBytes(), reader.Remaining()
 	}
+	if decoded.flags&flagHasOwner != 0 {
+		reader := wire.NewReader(decoded.spelling)
+		decoded.owner, decoded.spelling = reader.ReadBytes(), reader.Remaining()
+	}
 	return decoded
+}
+
+// GetOwner returns the encoded scope.Owner of v, or nil.
+func (v *Version) GetOwner() []byte {
+	if !v.HasFlag(flagHasOwner) {
+		return nil
+	}
+	return decodePresence(v.Value).owner
+}
+
+// ReplaceOwner returns deletion, a presence value, with the given result of GetOwner.
+func ReplaceOwner(deletion value.Value, owner []byte) value.Value {
+	decoded := decodePresence(deletion)
+	if decoded.owner == nil && owner == nil {
+		return deletion
+	}
+	decoded.owner = owner
+	return decoded.encode()
 }
 
 func (p presenceValue) encode() value.Value {
 	var key []byte
 	if p.flags &^= flagHasKey; p.key != nil {
 		p.flags, key = p.flags|flagHasKey, wire.AppendBytes(nil, p.key)
+	}
+	if p.flags &^= flagHasOwner; p.owner != nil && p.flags&flagDeleted != 0 {
+		p.flags, key = p.flags|flagHasOwner, wire.AppendBytes(key, p.owner)
 	}
 	if p.rangeLength > 0 {
 		p.flags |= flagExact
@@ -167,7 +195,7 @@ func (v Version) WithRange(start, end uint32) Version {
 		decoded.flags |= flagExact
 	}
 	if start != v.Generation {
-		decoded.flags, decoded.key, v.IsComputed = decoded.flags|FlagRowless, nil, false
+		decoded.flags, decoded.key, decoded.owner, v.IsComputed = decoded.flags|FlagRowless, nil, nil, false
 		v.Marks = commit.NewMarks(v.getMarks().SelectSubject(legacymove.DepartureSubject))
 	}
 	v.Generation, v.Value = start, decoded.encode()

@@ -19,6 +19,9 @@ type Access struct {
 	// isLimited is true if tags lists the inserts that the scope may read.
 	isLimited bool
 	tags      merge.Tags
+	// IsAuthorOnly is true if no owner of the row is in the scope, which then reads none of foreign, the values that others wrote.
+	IsAuthorOnly bool
+	foreign      []commit.Reference
 }
 
 // FullAccess opens every version.
@@ -45,6 +48,17 @@ func (a *Access) AddGrant(row *merge.Row, version *merge.Version) {
 	}
 }
 
+// LimitToAuthor sets IsAuthorOnly, and reports whether that withholds a further version of row.
+func (a *Access) LimitToAuthor(row *merge.Row, isAuthor func(*merge.Version) bool) (isAbridged bool) {
+	a.IsAuthorOnly = true
+	for _, version := range slices.Concat(row.Versions, row.Strays) {
+		if version.Column != commit.PresenceColumn && version.Column != commit.SeparationColumn && !isAuthor(&version) && a.canRead(row, &version) {
+			a.foreign = append(a.foreign, version.GetReference())
+		}
+	}
+	return a.foreign != nil
+}
+
 // listSeenTags returns the inserts that the author of version saw. Unless isExact is true, it saw one of them, which can be superseded.
 func listSeenTags(row *merge.Row, version *merge.Version) (tags merge.Tags, isExact bool) {
 	if tags := version.ListStoredTags(); tags != nil {
@@ -68,7 +82,7 @@ func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
 
 // ListWithheld returns the versions of row that the scope may not read if it holds the record. Of a row that is no member, it reads the presence.
 func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
-	if a.IsMember && !a.isLimited && !a.isPresenceOnly {
+	if a.IsMember && !a.isLimited && !a.isPresenceOnly && a.foreign == nil {
 		return nil
 	}
 	for _, version := range slices.Concat(row.Versions, row.Strays) {
@@ -80,8 +94,10 @@ func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
 }
 
 func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
-	if !a.isLimited {
-		return version.Column == commit.PresenceColumn
+	if slices.Contains(a.foreign, version.GetReference()) {
+		return false
+	} else if !a.isLimited {
+		return version.Column == commit.PresenceColumn || a.IsMember && !a.isPresenceOnly
 	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
 		return true
 	}
@@ -95,6 +111,9 @@ func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 func (p *Parent) GetFingerprint() uint64 {
 	const prime = 0x9e3779b97f4a7c15
 	fingerprint := uint64(p.Identity)
+	if p.Access.IsAuthorOnly {
+		fingerprint |= 1 << 32
+	}
 	if p.Row != nil && p.Access.isLimited {
 		for _, tags := range []merge.Tags{p.Access.tags, p.Row.GetTags(), p.Row.GetSeparatedTags()} {
 			for _, tag := range append(slices.Clip(tags), merge.Tag(len(tags))) {

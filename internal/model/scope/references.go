@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/merge"
@@ -33,6 +34,8 @@ func (r *Rule) AppendReferences(references []Reference, row *merge.Row) []Refere
 		if len(keys) == 0 && len(row.Versions) > 0 {
 			references = append(references, Reference{r.encodeReference(row, row.GetKey(row.BirthKey), &row.Versions[0]), &row.Versions[0]})
 		}
+	} else if !hasCell && r.Positions != nil {
+		references = append(references, r.listRecordedReferences(row)...)
 	}
 	if !r.IsInPrimaryKey() && row.MayHaveUncertainChildren() && row.IsShown() {
 		references = append(references, r.listImpliedReferences(row, references[start:])...)
@@ -140,7 +143,7 @@ func (r *Rule) appendKeyComponent(key, primaryKey []byte, position int) []byte {
 	return nil
 }
 
-// Parent is a shown member, as its children need it.
+// Parent is a member, as its children need it.
 type Parent struct {
 	Identity uint32
 	Access   Access
@@ -148,21 +151,32 @@ type Parent struct {
 	Row *merge.Row
 }
 
-// IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
-func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
-	marks := merge.ReferenceMarks(reference.Version.Marks.GetList())
-	if row.HasReferenceMarks() {
-		marks = marks.OverrideMarks(row.GetPresenceMarks())
+// listMeantIdentities returns the identities of the parents that reference, of row, means, or nil if it means any row with its key.
+func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identities []uint32) {
+	if r.isRecorded(reference) {
+		return []uint32{cmp.Or(ReadOwner(reference.Version).ParentIdentity, merge.GetDefaultIdentity(reference.Key, 0))}
 	}
-	// Nothing marks the references that are written while the constraint is dropped.
-	if r.IsEnforced() || len(marks.SelectMeantParents(r.OwnerKey, reference.Key)) > 0 {
-		key := *r.OwnerKey
-		if key.ParentIndex = key.Parent.Primary; !marks.AcceptsParent(&key, reference.Key, []uint32{parent.Identity}) {
-			return false
+	if row.HasReferenceMarks() || !reference.Version.Marks.IsEmpty() {
+		for _, mark := range row.GetMarksOf(reference.Version).SelectMeantParents(r.OwnerKey, reference.Key) {
+			identities = append(identities, mark.Identity)
 		}
 	}
-	if parent.Row == nil {
+	// Nothing marks the references that are written while the constraint is dropped.
+	if identities == nil && r.IsEnforced() {
+		return []uint32{merge.GetDefaultIdentity(reference.Key, 0)}
+	}
+	return identities
+}
+
+// IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
+func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
+	switch identities := r.listMeantIdentities(row, reference); {
+	case identities != nil && !slices.Contains(identities, parent.Identity):
+		return false
+	case parent.Row == nil:
 		return true
+	case r.isRecorded(reference): // it has no tags
+		return !parent.HasWithheldInsert() && len(parent.Row.GetSeparatedTags()) == 0
 	}
 	return parent.Access.includesSeen(parent.Row, row.ListParentTagsOf(reference.Version, r.OwnerKey, parent.Row))
 }

@@ -41,7 +41,7 @@ func (p *pass) addWithChildren(keys []derive.RowID) {
 	}
 }
 
-// addWholeScope adds the records that the scope held, and all that it can hold except the markers of addWrittenKeys.
+// addWholeScope adds the records that the scope held, and all that it can hold except those of addAllMarkers.
 func (p *pass) addWholeScope() {
 	p.isWhole = true
 	p.recordError(p.index.scanEntries(func(id derive.RowID, _ entry) { p.addKey(id.Table, id.Key) }))
@@ -134,13 +134,30 @@ func (p *pass) scanHidingConflicts(rule *scope.Rule, visit func(store.Conflict))
 // addReferringRows adds the rows that the tableWork.references of the tables of level describe.
 func (p *pass) addReferringRows(level []*scope.Rule) {
 	level = slices.DeleteFunc(slices.Clone(level), func(rule *scope.Rule) bool { return len(p.tables[rule.Table.ID].references) == 0 })
-	found := make([][]string, len(level))
-	p.runTasks(len(level), func(index int) error {
-		return p.scanReferringRows(level[index], p.tables[level[index].Table.ID].references, func(key []byte) { found[index] = append(found[index], string(key)) })
+	p.addFoundKeys(level, func(rule *scope.Rule, visit func(key []byte)) error {
+		return p.scanReferringRows(rule, p.tables[rule.Table.ID].references, visit)
+	})
+}
+
+// addFoundKeys runs scanTable for each of rules in parallel, and adds the keys that it visits.
+func (p *pass) addFoundKeys(rules []*scope.Rule, scanTable func(rule *scope.Rule, visit func(key []byte)) error) {
+	found := make([][]string, len(rules))
+	p.runTasks(len(rules), func(index int) error {
+		return scanTable(rules[index], func(key []byte) { found[index] = append(found[index], string(key)) })
 	})
 	for index, keys := range found {
 		for _, key := range keys {
-			p.addKey(level[index].Table.ID, key)
+			p.addKey(rules[index].Table.ID, key)
+		}
+	}
+}
+
+// addChildrenOfFormerParents adds the orphans and hidden rows under the table of parent. No index leads from an ancestor to their deleted parents.
+func (p *pass) addChildrenOfFormerParents(parent *scope.Rule) {
+	for _, rule := range parent.Children {
+		if rule.IsEnforced() && p.View.GetTableCounts(rule.Table.ID).Conflicts > 0 {
+			p.recordError(p.scanHidingConflicts(rule, func(open store.Conflict) { p.addKey(rule.Table.ID, string(open.RowKey)) }))
+			p.addConflictingRows(rule.Table.ID, string(derive.EncodeConflictKey(derive.GetForeignKeyConflict(rule.OwnerKey), nil, nil)))
 		}
 	}
 }
@@ -185,48 +202,25 @@ func mayHaveMarker(stored []byte) bool {
 	return !merge.IsShownEncoding(stored) || merge.HasMarksEncoding(stored)
 }
 
-// addWrittenKeys adds the records that the scope's nodes have written since the previous pass. If the log lacks those commits, or earlier
-// ones matter too, it scans for their deletion markers, which nothing else leads to.
-func (p *pass) addWrittenKeys(needsEarlierCommits bool) {
-	written := p.View.SelectCommits().SelectNodes(p.isAuthorNode)
-	if written.IsEmpty() {
-		return
-	}
-	selector := p.NewSelector()
-	isOfScope := func(held *commit.Commit) bool { return p.authors.hasWritten(selector.epochs, held.Dot) }
-	isLogged := len(p.index.state.runs) > 0 && ScanWrittenKeys(p.View, written.ListMissing(p.index.indexed), isOfScope, func(table commit.TableID, key []byte) {
+// addWrittenKeys adds the records that the scope's nodes have written since the previous pass. It returns false if the log lacks those commits.
+func (p *pass) addWrittenKeys() bool {
+	written, epochs := p.View.SelectCommits().SelectNodes(p.isAuthorNode), epochScopes{}
+	isOfScope := func(held *commit.Commit) bool { return p.authors.hasWritten(epochs, held.Dot) }
+	return written.IsEmpty() || len(p.index.state.runs) > 0 && ScanWrittenKeys(p.View, written.ListMissing(p.index.indexed), isOfScope, func(table commit.TableID, key []byte) {
 		p.addKey(table, string(key))
 		p.tables[table].isWritten[string(key)] = true
 	}) == nil
-	if isLogged && !needsEarlierCommits && (!p.isWhole || p.addRevertedKeys() == nil) {
-		return
-	}
-	for _, rule := range p.Rules.Ordered {
-		if rule.Positions != nil {
-			p.recordError(p.addScannedKeys(rule, func(key, stored []byte) bool {
-				return mayHaveMarker(stored) && slices.ContainsFunc(selector.decodeRecord(rule.Table, key, stored, false).GetPresence(),
-					func(version merge.Version) bool { return selector.isAuthor(&version) })
-			}))
-		}
-	}
-	if p.recordError(selector.err); !p.isWhole {
-		p.addWholeScope()
-	}
 }
 
-// addRevertedKeys adds the records of the reverts since the previous pass, which can have written a marker of the scope again.
-func (p *pass) addRevertedKeys() error {
-	reverts := map[causal.Dot]bool{}
-	err := p.View.ScanSettings(store.RevertKeyPrefix, func(_ string, version store.SettingVersion) {
-		if !p.index.indexed.Covers(version.Dot) {
-			reverts[version.Dot] = true
-		}
+// addAllMarkers scans the tables for the scope's deletion markers, which nothing else leads to.
+func (p *pass) addAllMarkers() {
+	p.addFoundKeys(slices.DeleteFunc(slices.Clone(p.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Positions == nil }), func(rule *scope.Rule, visit func(key []byte)) error {
+		selector := p.NewSelector()
+		err := p.scanKeys(rule, visit, func(key, stored []byte) bool {
+			return mayHaveMarker(stored) && slices.ContainsFunc(selector.decodeRecord(rule.Table, key, stored, false).GetPresence(), selector.isMarkerOfScope)
+		})
+		return cmp.Or(err, selector.err)
 	})
-	for dot := range reverts {
-		err = cmp.Or(err, ScanWrittenKeys(p.View, []causal.Range{{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}},
-			func(*commit.Commit) bool { return true }, func(table commit.TableID, key []byte) { p.addKey(table, string(key)) }))
-	}
-	return err
 }
 
 // ScanWrittenKeys calls visitKey for each operation of the commits in ranges that isSelected selects.

@@ -1,6 +1,7 @@
 package scoping
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -63,6 +64,11 @@ func (m *Membership) ScanConflicts(ctx context.Context, table *schema.Table, vis
 	return m.View.ScanConflicts(table, func(open store.Conflict) error {
 		stored, err := selector.state.Get(kv.GetRowSpace(table.ID), open.RowKey)
 		row, selectErr := selector.selectRow(table.ID, open.GetRowID(), stored)
+		if row != nil && !open.IsOfIndexEntry() && row.HasVerdict(merge.VerdictPartial) { // its present key can be withheld
+			if open.ConstraintValue = row.GetKey(row.BirthKey); bytes.Equal(open.ConstraintValue, row.BirthKey) {
+				open.ConstraintValue = nil
+			}
+		}
 		// The conflict of a withheld value would disclose that.
 		if row != nil && (!open.IsOfIndexEntry() || !row.HasVerdict(merge.VerdictPartial) || row.FindConflictVerdict(open.Conflict, open.ConstraintValue) != nil) {
 			visit(open, row)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -153,6 +154,7 @@ func (i *index) applyMembership(ctx context.Context, membership *Membership, use
 		_, i.minGeneration = i.indexer.watcher.addKeys(i.slot, hashes)
 	}
 	dirtyKeys, oldestGeneration := i.indexer.watcher.takeDirtyKeys(i.slot, membership.View.GetCommitCount())
+	hasAllMarkers := len(i.state.runs) > 0 && i.state.ruleSignature == hashRules(membership)
 	if hasSameRules && oldestGeneration >= i.minGeneration {
 		pass.addDirtyKeys(dirtyKeys, i.last.pins)
 		for _, added := range i.additions {
@@ -160,10 +162,13 @@ func (i *index) applyMembership(ctx context.Context, membership *Membership, use
 				pass.addWithChildren(added.keys)
 			}
 		}
-	} else if pass.signature != i.state.definitionSignature || !pass.addLoggedKeys() {
+	} else if hasAllMarkers = hasAllMarkers && pass.addLoggedKeys(); hasAllMarkers && pass.signature != i.state.definitionSignature {
 		pass.addWholeScope()
 	}
-	pass.addWrittenKeys(i.state.ruleSignature != hashRules(membership.Rules))
+	if !pass.addWrittenKeys() || !hasAllMarkers {
+		pass.addAllMarkers()
+		pass.addWholeScope()
+	}
 	if err := pass.run(); err != nil {
 		return err
 	}
@@ -177,10 +182,10 @@ func (i *index) applyMembership(ctx context.Context, membership *Membership, use
 	return i.writeChanges(pass, usedAge)
 }
 
-// hashRules identifies the tables whose markers the scope's own nodes can own.
-func hashRules(rules *scope.Rules) uint64 {
-	encoded := []byte{0}
-	for _, rule := range rules.Ordered {
+// hashRules identifies the values and tables that decide which markers the scope has.
+func hashRules(m *Membership) uint64 {
+	encoded := []byte(strings.Join(slices.Sorted(maps.Keys(m.values)), ""))
+	for _, rule := range m.Rules.Ordered {
 		if rule.Positions != nil {
 			encoded = binary.BigEndian.AppendUint64(encoded, uint64(rule.Table.ID))
 		}
@@ -226,7 +231,7 @@ func (i *index) addToFilter(keys []derive.RowID) {
 // writeChanges stores the result of done as the next sequence. A cursor is given out only afterwards.
 func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 	state, isNew := &i.state, len(i.state.runs) == 0
-	isNewRun, signature := isNew || state.runs[len(state.runs)-1].Run != i.run, hashRules(done.Rules)
+	isNewRun, signature := isNew || state.runs[len(state.runs)-1].Run != i.run, hashRules(done.Membership)
 	if len(done.changes)+len(done.entries.Entries) == 0 && !isNewRun && done.signature == state.definitionSignature &&
 		usedAge-state.lastUsedAge < 24*time.Hour && (usedAge != notRequested || done.View.GetCommitCount() == i.storedCommitCount) {
 		return nil

@@ -45,6 +45,8 @@ type tableWork struct {
 	parents map[string][]parentKey
 	// references has the parents' keys, or root values, whose rows are to be added. It is true if that includes rows without an index entry.
 	references map[string]bool
+	// hasChangedOwner is true if an existing row of the table, or of an ancestor, can have entered or left the scope.
+	hasChangedOwner bool
 }
 
 func newPass(ctx context.Context, updated *index, membership *Membership) *pass {
@@ -83,6 +85,10 @@ func (p *pass) run() error {
 		var children []*scope.Rule
 		for _, rule := range level {
 			children = append(children, rule.Children...)
+			if rule.Parent != nil && p.tables[rule.Parent.Table.ID].hasChangedOwner && !p.isWhole {
+				p.tables[rule.Table.ID].hasChangedOwner = true
+				p.addChildrenOfFormerParents(rule)
+			}
 		}
 		level = children
 	}
@@ -102,6 +108,8 @@ type decision struct {
 	writers          []causal.Dot // as in Change
 	// isNew is true if the record was first inserted after the previous pass.
 	isNew bool
+	// hasRewrittenMarker is Selection.hasRewrittenMarker.
+	hasRewrittenMarker bool
 }
 
 // decidePending decides the pending keys of the tables of level, and returns false if there were none. A decision can add keys of its own table.
@@ -148,6 +156,7 @@ func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision
 		if err = cmp.Or(err, p.ctx.Err()); err != nil {
 			return err
 		}
+		result.hasRewrittenMarker = selection.hasRewrittenMarker
 		if result.after, result.linkedKeys = newEntry(table, selection), selection.linkedKeys; result.before.fingerprint == result.after.fingerprint {
 			continue
 		}
@@ -235,6 +244,15 @@ func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
 		p.addedEntryCount++
 	} else if before.isHeld && !after.isHeld {
 		p.addedEntryCount--
+	}
+	hasSameOwner := func(left, right parentKey) bool {
+		return left.key == right.key && left.fingerprint|formerParentFlag == right.fingerprint|formerParentFlag
+	}
+	if result.hasRewrittenMarker || (!result.isNew || before.isHeld) && !slices.EqualFunc(before.parents, after.parents, hasSameOwner) {
+		p.tables[id.Table].hasChangedOwner = true
+	}
+	if result.hasRewrittenMarker {
+		p.addChildren(rule, key, true)
 	}
 	if p.isWhole || !slices.Equal(before.parents, after.parents) {
 		// Every write of a row without an index entry is marked, so a new parent needs no search for those.

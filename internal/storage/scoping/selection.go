@@ -28,7 +28,9 @@ type Selection struct {
 	isAbridged bool
 	// hasMovedRow is true if a row has moved to or from the record's key.
 	hasMovedRow bool
-	// parents has the shown members, if their table has children.
+	// hasRewrittenMarker is the function of that name, in a table with children.
+	hasRewrittenMarker bool
+	// parents has the shown members and the former parents, if their table has children.
 	parents []parentKey
 	// linkedKeys has the other records that share a primary key with a row of this one.
 	linkedKeys []string
@@ -39,6 +41,9 @@ type parentKey struct {
 	key         string
 	fingerprint uint64
 }
+
+// formerParentFlag is set in the fingerprint of a result of Selector.findFormerParent, whose key is the birth key.
+const formerParentFlag = 1 << 33
 
 // SelectRecord decides the record that table stores at key. The result aliases both.
 func (s *Selector) SelectRecord(table commit.TableID, key, stored []byte) (Selection, error) {
@@ -54,6 +59,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		return selection, s.err
 	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
+	selection.hasRewrittenMarker = len(rule.Children) > 0 && hasRewrittenMarker(record)
 	var withheld []commit.Reference
 	var partialRows []*merge.Row
 	for row := range record.IterateRows() {
@@ -64,6 +70,11 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		}
 		if !access.IsMember {
 			continue
+		}
+		if len(rule.Children) > 0 {
+			if former := s.findFormerParent(rule, row); former != nil {
+				selection.parents = append(selection.parents, parentKey{string(key), former.GetFingerprint() | formerParentFlag})
+			}
 		}
 		if selection.Members = append(selection.Members, row.GetGeneration()); len(hidden) > 0 {
 			partialRows = append(partialRows, row)
@@ -87,6 +98,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 				return slices.Contains(withheld, version.GetReference())
 			})
 		}
+		s.removeOutsideOwners(&selection)
 		selection.Record.Verdicts = s.listVerdicts(rule, record, selection, partialRows)
 	}
 	return selection, cmp.Or(s.err, s.checkReads())
@@ -100,7 +112,7 @@ func (s *Selector) isOwnedKey(rule *scope.Rule, record *merge.Record) bool {
 		return s.values[string(reference)]
 	}
 	parent := s.findParent(rule.Parent, reference)
-	return parent != nil && !parent.HasWithheldInsert() && slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
+	return parent != nil && !parent.Access.IsAuthorOnly && !parent.HasWithheldInsert() && slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
 		return rule.IsChildOf(new(merge.Row), scope.Reference{Key: reference, Version: &version}, parent)
 	})
 }
@@ -224,7 +236,7 @@ func (s *Selector) listEntryConflicts(table *schema.Table, row *merge.Row) (verd
 	return verdicts
 }
 
-// GetFingerprint returns a hash of the record's table, key, version IDs and verdicts. It does not depend on the order of the versions.
+// GetFingerprint returns a hash of the record's table, key, version IDs, owner lengths and verdicts. It does not depend on the order of the versions.
 func GetFingerprint(table commit.TableID, record *merge.Record) uint64 {
 	var storage [128]byte
 	var sum uint64
@@ -233,7 +245,7 @@ func GetFingerprint(table commit.TableID, record *merge.Record) uint64 {
 		binary.LittleEndian.PutUint64(storage[:], uint64(version.Column)<<32|uint64(version.Ordinal))
 		binary.LittleEndian.PutUint64(storage[8:], uint64(version.Dot.Epoch))
 		binary.LittleEndian.PutUint64(storage[16:], version.Dot.Sequence)
-		sum += xxhash.Sum64(storage[:24])
+		sum += xxhash.Sum64(storage[:24]) + uint64(len(version.GetOwner()))
 	}
 	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(storage[:0], sum), uint64(table))
 	return xxhash.Sum64(append(merge.AppendVerdicts(encoded, record.Verdicts), record.BirthKey...))

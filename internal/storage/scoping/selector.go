@@ -59,8 +59,9 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 // Selector decides the records of a Membership. It is not safe for concurrent use.
 type Selector struct {
 	*Membership
-	state   derive.State
-	parents map[derive.RowID]*scope.Parent // by present key; nil if that shows no member
+	state         derive.State
+	parents       map[derive.RowID]*scope.Parent   // by present key; nil if that shows no member
+	formerParents map[derive.RowID][]*scope.Parent // caches listFormerParents
 	// findKnownParent, if set, is a shortcut for findParent. It returns nil if the row must be read.
 	findKnownParent func(derive.RowID) (*scope.Parent, error)
 	epochs          epochScopes
@@ -74,7 +75,7 @@ type Selector struct {
 // NewSelector returns a selector for one goroutine.
 func (m *Membership) NewSelector() *Selector {
 	return &Selector{
-		Membership: m, state: m.View.GetState(), parents: map[derive.RowID]*scope.Parent{}, epochs: epochScopes{},
+		Membership: m, state: m.View.GetState(), parents: map[derive.RowID]*scope.Parent{}, formerParents: map[derive.RowID][]*scope.Parent{}, epochs: epochScopes{},
 		constraints: map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
 	}
 }
@@ -132,31 +133,51 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	}
 	if (rule.Kind == scope.KindDropped || !row.IsVisible()) && len(s.listRowConflicts(rule.Table, row)) == 0 {
 		// A marker shows nothing, but an insert of its key must see it.
-		if rule.Kind != scope.KindDropped && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return s.isAuthor(&version) }) {
+		if rule.Kind != scope.KindDropped && slices.ContainsFunc(row.GetPresence(), s.isMarkerOfScope) {
 			return scope.PresenceAccess
 		}
 		return access
 	}
+	if access = s.findOwnerAccess(rule, row); !access.IsMember {
+		return s.findAuthorAccess(rule, row)
+	} else if rule.Kind == scope.KindOwned && row.MayHaveUncertainChildren() && row.HasKeyVersion() && rule.IsInPrimaryKey() {
+		s.addMovedInsertGrants(&access, rule, row)
+	}
+	return access
+}
+
+// findOwnerAccess returns what the scope may read of row because its references lead to the scope, through shown or former parents.
+func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access scope.Access) {
 	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] {
 		return scope.FullAccess
 	}
 	references := s.listEffectiveReferences(rule, row)
 	for _, reference := range references {
-		if rule.IsAmbiguous(row, reference, references) {
-			continue
-		}
-		if rule.Kind == scope.KindRoot && s.values[string(reference.Key)] {
-			access.AddGrant(row, reference.Version)
-		} else if parent := s.findParent(rule.Parent, reference.Key); parent != nil && rule.IsChildOf(row, reference, parent) {
+		if !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {
 			access.AddGrant(row, reference.Version)
 		}
-	}
-	if !access.IsMember {
-		s.addAuthorGrants(&access, rule, row)
-	} else if rule.Kind == scope.KindOwned && row.MayHaveUncertainChildren() && row.HasKeyVersion() && rule.IsInPrimaryKey() {
-		s.addMovedInsertGrants(&access, rule, row)
 	}
 	return access
+}
+
+func (s *Selector) leadsToScope(rule *scope.Rule, row *merge.Row, reference scope.Reference) bool {
+	if rule.Kind != scope.KindOwned {
+		return rule.Kind == scope.KindRoot && s.values[string(reference.Key)]
+	}
+	isMeant := func(parent *scope.Parent) bool { return rule.IsChildOf(row, reference, parent) }
+	if parent := s.findParent(rule.Parent, reference.Key); parent != nil && isMeant(parent) {
+		return !parent.Access.IsAuthorOnly
+	}
+	// Without the constraint, a reference does not tell the rows of a reused key apart.
+	return rule.IsEnforced() && (!s.isShown(rule.Table, row) || s.isOrphan(rule, row) && s.isShownReference(rule, row, reference)) &&
+		slices.ContainsFunc(s.listFormerParents(rule.Parent, reference.Key), isMeant)
+}
+
+// isShownReference reports whether row, which is visible, shows reference.
+func (s *Selector) isShownReference(rule *scope.Rule, row *merge.Row, reference scope.Reference) bool {
+	values, err := s.projection.GetValues(rule.Table, row.BirthKey, row)
+	s.recordError(kv.MarkCorrupt(err))
+	return err == nil && bytes.Equal(reference.Key, rule.Table.AppendKey(nil, &schema.Index{Positions: rule.Positions}, values))
 }
 
 // listEffectiveReferences omits the values that a column's merge policy has discarded without a conflict.
@@ -166,12 +187,7 @@ func (s *Selector) listEffectiveReferences(rule *scope.Rule, row *merge.Row) []s
 		slices.ContainsFunc(s.listRowConflicts(rule.Table, row), func(conflict merge.Conflict) bool { return canHideReference(rule, conflict) }) {
 		return references
 	}
-	values, err := s.projection.GetValues(rule.Table, row.BirthKey, row)
-	if err != nil {
-		return nil // listRowConflicts has recorded it
-	}
-	shown := rule.Table.AppendKey(nil, &schema.Index{Positions: rule.Positions}, values)
-	return slices.DeleteFunc(references, func(reference scope.Reference) bool { return !bytes.Equal(reference.Key, shown) })
+	return slices.DeleteFunc(references, func(reference scope.Reference) bool { return !s.isShownReference(rule, row, reference) })
 }
 
 // canHideReference reports whether a row with conflict can be a member by a reference that no index entry has.
@@ -187,17 +203,23 @@ func canHideReference(rule *scope.Rule, conflict merge.Conflict) bool {
 	}
 }
 
-// addAuthorGrants gives a hidden row or an orphan to the scope, if that wrote a surviving version.
-func (s *Selector) addAuthorGrants(access *scope.Access, rule *scope.Rule, row *merge.Row) {
-	var granted scope.Access
+// findAuthorAccess gives the scope its own versions of a hidden row, an orphan, or a descendant of such an orphan. Others can have written
+// theirs after a transfer. A visible row is whole or absent, because it would show wrong values.
+func (s *Selector) findAuthorAccess(rule *scope.Rule, row *merge.Row) (access scope.Access) {
 	for index := range row.Versions {
 		if !row.Versions[index].HasFlag(merge.FlagRowless) && s.isAuthor(&row.Versions[index]) {
-			granted.AddGrant(row, &row.Versions[index])
+			access.AddGrant(row, &row.Versions[index])
 		}
 	}
-	if granted.IsMember && (!s.isShown(rule.Table, row) || s.isOrphan(rule, row)) {
-		*access = granted
+	hasHeldParent := func(reference scope.Reference) bool {
+		parent := s.findParent(rule.Parent, reference.Key)
+		return parent != nil && parent.Access.IsAuthorOnly && rule.IsChildOf(row, reference, parent)
 	}
+	if !access.IsMember || s.isShown(rule.Table, row) && !s.isOrphan(rule, row) && !slices.ContainsFunc(s.listEffectiveReferences(rule, row), hasHeldParent) ||
+		access.LimitToAuthor(row, s.isAuthor) && row.IsVisible() && rule.Kind != scope.KindDropped {
+		return scope.Access{}
+	}
+	return access
 }
 
 // isOrphan reports whether the owner key of row, which is shown, leads to none of the inserts that it means. A child of a collision has its parent.
@@ -224,7 +246,7 @@ func (s *Selector) addMovedInsertGrants(access *scope.Access, rule *scope.Rule, 
 		if insert.IsDeletion() || insert.HasFlag(merge.FlagAffirmation) {
 			continue
 		}
-		if isOrphan && s.isAuthor(&insert) || parent != nil && rule.IsChildOf(row, scope.Reference{Key: parentKey, Version: &insert}, parent) {
+		if isOrphan && s.isAuthor(&insert) || parent != nil && !parent.Access.IsAuthorOnly && rule.IsChildOf(row, scope.Reference{Key: parentKey, Version: &insert}, parent) {
 			access.AddGrant(row, &insert)
 		}
 	}

@@ -208,6 +208,16 @@ func (o *writeObserver) visitOwners(watched watchedTable, record *merge.Record, 
 		}
 	}
 	var storage [64]byte
+	if !record.IsPlain() {
+		if len(watched.Children) > 0 && hasRewrittenMarker(record) {
+			return false
+		}
+		for index := range record.GetPresence() {
+			for _, component := range scope.ReadOwner(&record.Versions[index]).RootValues {
+				o.filter.visitSlots(hashKey(rootValueTable, component), visit)
+			}
+		}
+	}
 	if reference, isPlain := watched.AppendPlainReference(storage[:0], record); isPlain {
 		o.filter.visitSlots(hashKey(watched.parent, reference), visit)
 		return true

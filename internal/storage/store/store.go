@@ -54,6 +54,7 @@ type Store struct {
 	recordedScope    *string
 	watcher          atomic.Pointer[ChangeWatcher]
 	lazyValueWatcher atomic.Pointer[func(LazyValue)]
+	newOwnerFinder   atomic.Pointer[func(*View) (OwnerFinder, error)]
 	// conflictLog is that of written.
 	conflictLog  *conflictLogEntry
 	recentWrites recentWrites

@@ -77,6 +77,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	if err == nil {
 		err = t.pinLazyValues(ctx, local)
 	}
+	if err == nil {
+		err = local.recordOwners()
+	}
 	if options.Kind != commit.KindWrite {
 		err = cmp.Or(t.checkEpochReads(), err)
 	}

@@ -89,12 +89,11 @@ func findImportedTable(local *localCommit, request marking.Request) (table *sche
 	return table, err
 }
 
-// markImport applies marking.Request.MarkInserts to local, on several workers. A spilled body stays spilled.
+// markImport applies marking.Request.MarkInserts to local, on several workers.
 func (t *Transaction) markImport(local *localCommit, request marking.Request, table *schema.Table) error {
-	unmarked, pool := &localCommit{commit: local.commit, spilled: local.spilled}, concurrent.Pool{Context: context.Background(), Size: t.store.options.WorkerCount}
-	local.commit.Body, local.spilled = nil, nil
-	err := unmarked.scanBody(func(part *commit.Commit) error {
-		bodies := splitOperations(part.Body, pool.Size)
+	pool := concurrent.Pool{Context: context.Background(), Size: t.store.options.WorkerCount}
+	return local.rewriteBody(func(body []byte) ([]byte, error) {
+		bodies := splitOperations(body, pool.Size)
 		err := pool.Run(len(bodies), func(index int) (err error) {
 			readers, own := &RowReaders{View: t.view}, request
 			defer readers.Close()
@@ -102,13 +101,22 @@ func (t *Transaction) markImport(local *localCommit, request marking.Request, ta
 			bodies[index], err = own.MarkInserts(table, bodies[index])
 			return err
 		})
-		if local.commit.Body = slices.Concat(bodies...); err != nil || unmarked.spilled == nil {
+		return slices.Concat(bodies...), err
+	})
+}
+
+// rewriteBody replaces each part of the body by the result of rewritePart. A spilled body stays spilled.
+func (c *localCommit) rewriteBody(rewritePart func(body []byte) ([]byte, error)) error {
+	original := &localCommit{commit: c.commit, spilled: c.spilled}
+	c.commit.Body, c.spilled = nil, nil
+	err := original.scanBody(func(part *commit.Commit) (err error) {
+		if c.commit.Body, err = rewritePart(part.Body); err != nil || original.spilled == nil {
 			return err
 		}
-		return local.spillBody()
+		return c.spillBody()
 	})
-	if local.spilled != nil {
-		local.commit.Body, local.commit.Omitted = nil, &local.spilled.OmittedBody
+	if c.spilled != nil {
+		c.commit.Body, c.commit.Omitted = nil, &c.spilled.OmittedBody
 	}
 	return err
 }

@@ -25,8 +25,9 @@ type Exporter struct {
 	shared  sharedDeltas
 }
 
-// OpenExporter returns the only exporter of source, which must be closed before that.
+// OpenExporter returns the only exporter of source, which must be closed before that. From then on, its deletions record their owners.
 func OpenExporter(source *store.Store, getDefinitions func() (*scope.Definitions, error)) *Exporter {
+	scoping.RecordOwners(source, getDefinitions)
 	if source.GetOptions().IsScoped {
 		return &Exporter{store: source}
 	}

@@ -84,7 +84,7 @@ func TestInstallWaitsForUpload(t *testing.T) {
 		laptop.Run("INSERT INTO allergies VALUES (1, 'nuts')")
 		server.Run("INSERT INTO allergies VALUES (1, 'nuts');\nDELETE FROM allergies WHERE patient = 1")
 		laptop.Download(server)
-		server.Run("UPDATE patients SET clinic = 2")
+		server.Run("CALL mesh_set_scope('north', '[3]')")
 		_, err := laptop.Install(export(t, server, laptop.NewRequest()))
 		require.ErrorIs(t, err, scopesync.ErrUploadFirst)
 		assert.Empty(t, laptop.Run("SELECT * FROM allergies"))

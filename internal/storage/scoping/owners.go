@@ -1,0 +1,145 @@
+package scoping
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/store"
+)
+
+// RecordOwners makes the deletions of target record their scope.Owner, once the cluster has a root table.
+func RecordOwners(target *store.Store, getDefinitions func() (*scope.Definitions, error)) {
+	var cached atomic.Pointer[scope.Rules]
+	target.SetOwnerSource(func(view *store.View) (store.OwnerFinder, error) {
+		definitions, err := getDefinitions()
+		if err != nil || definitions.Root == nil {
+			return nil, err
+		}
+		rules := cached.Load()
+		if rules == nil || rules.Catalog != view.GetCatalog() || rules.Definitions != definitions {
+			rules = scope.NewRules(view.GetCatalog(), definitions)
+			cached.Store(rules)
+		}
+		finder := ownerFinder{&Selector{state: view.GetState()}, map[derive.RowID][][]byte{}}
+		return func(table commit.TableID, id merge.RowID) (owner scope.Owner, _ error) {
+			if rule := rules.ByTable[table]; rule != nil && rule.Positions != nil {
+				owner = finder.findOwner(rule, finder.loadRow(rule.Table, id))
+			}
+			return owner, finder.err
+		}, nil
+	})
+}
+
+// ownerFinder serves one commit. Its Selector only loads rows.
+type ownerFinder struct {
+	*Selector
+	rootValues map[derive.RowID][][]byte // by present key
+}
+
+func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
+	references := rule.AppendReferences(nil, row)
+	owner := rule.DescribeParent(row, references)
+	for _, reference := range references {
+		if rule.Kind == scope.KindRoot {
+			owner.RootValues = append(owner.RootValues, reference.Key)
+		} else {
+			owner.RootValues = append(owner.RootValues, f.findRootValues(rule.Parent, string(reference.Key))...)
+		}
+	}
+	if owner.RootValues == nil && rule.Kind == scope.KindOwned {
+		for index := range row.GetPresence() {
+			owner.RootValues = append(owner.RootValues, scope.ReadOwner(&row.Versions[index]).RootValues...)
+		}
+	}
+	slices.SortFunc(owner.RootValues, bytes.Compare)
+	owner.RootValues = slices.CompactFunc(owner.RootValues, bytes.Equal)
+	return owner
+}
+
+// findRootValues returns the scope.Owner.RootValues of the row that is shown under presentKey, or else of the last that was inserted there.
+func (f ownerFinder) findRootValues(rule *scope.Rule, presentKey string) [][]byte {
+	id := derive.RowID{Table: rule.Table.ID, Key: presentKey}
+	values, isCached := f.rootValues[id]
+	if !isCached {
+		row := f.loadShownRow(rule.Table, presentKey)
+		if row == nil {
+			row = f.loadRecord(rule.Table, presentKey).SelectLastRow()
+		}
+		if values = f.findOwner(rule, row).RootValues; len(f.rootValues) >= maxCachedParentCount {
+			clear(f.rootValues)
+		}
+		f.rootValues[id] = values
+	}
+	return values
+}
+
+// isMarkerOfScope reports whether the scope wrote version, of the presence, or had the row that it deleted.
+func (s *Selector) isMarkerOfScope(version merge.Version) bool {
+	return s.isAuthor(&version) || slices.ContainsFunc(scope.ReadOwner(&version).RootValues, func(component []byte) bool { return s.values[string(component)] })
+}
+
+// removeOutsideOwners removes from selection the owners that the deletions of other scopes record.
+func (s *Selector) removeOutsideOwners(selection *Selection) {
+	for index, version := range selection.Record.GetPresence() {
+		if version.GetOwner() == nil || s.isMarkerOfScope(version) {
+			continue
+		} else if !selection.isAbridged {
+			selection.isAbridged, selection.Record.Versions = true, slices.Clone(selection.Record.Versions)
+		}
+		selection.Record.Versions[index].Value = merge.ReplaceOwner(version.Value, nil)
+	}
+}
+
+// listFormerParents returns the rows of the scope that were inserted under key in the table of rule, and are no longer shown there.
+func (s *Selector) listFormerParents(rule *scope.Rule, key []byte) []*scope.Parent {
+	id := derive.RowID{Table: rule.Table.ID, Key: string(key)}
+	parents, isCached := s.formerParents[id]
+	if isCached {
+		return parents
+	}
+	for row := range s.loadRecord(rule.Table, id.Key).IterateRows() {
+		if parent := s.findFormerParent(rule, row); parent != nil {
+			parents = append(parents, parent)
+		}
+	}
+	if len(s.formerParents) >= maxCachedParentCount {
+		clear(s.formerParents)
+	}
+	s.formerParents[id] = parents
+	return parents
+}
+
+// findFormerParent returns nil if row is shown under its birth key, is not of the scope, or can stand for several entities.
+func (s *Selector) findFormerParent(rule *scope.Rule, row *merge.Row) *scope.Parent {
+	if s.isShown(rule.Table, row) && bytes.Equal(row.GetKey(row.BirthKey), row.BirthKey) {
+		return nil
+	}
+	tags := row.GetSeparatedTags()
+	for _, version := range row.GetPresence() {
+		if stored := version.ListStoredTags(); stored != nil {
+			tags = tags.Add(stored...)
+		} else if scope.NeedsOwner(&version) {
+			tags = tags.Add(0)
+		}
+	}
+	if len(tags) != 1 || !s.findOwnerAccess(rule, row).IsMember {
+		return nil
+	}
+	return &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: scope.FullAccess}
+}
+
+// hasRewrittenMarker reports whether a deleted row of record can have had another owner since its deletion. An index has no entry for a
+// former parent whose marker is of another scope, so it cannot compare those.
+func hasRewrittenMarker(record *merge.Record) bool {
+	return slices.ContainsFunc(record.GetPresence(), func(deletion merge.Version) bool {
+		return scope.NeedsOwner(&deletion) && (deletion.Kind != commit.KindWrite || !deletion.Origin.IsZero() ||
+			slices.ContainsFunc(record.Versions, func(other merge.Version) bool {
+				return other.Generation == deletion.Generation && other.Dot != deletion.Dot
+			}))
+	})
+}

@@ -1,0 +1,107 @@
+package scopesync_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+const transferToSouth = "UPDATE patients SET clinic = 2 WHERE id = 1"
+
+func TestAuthorGetsNothingThatWasWrittenAfterTransfer(t *testing.T) {
+	for name, test := range map[string]struct{ synced, offline, afterTransfer, concurrent string }{
+		"deleted patient": {offline: "DELETE FROM patients", afterTransfer: "UPDATE patients SET name = 'secret' WHERE id = 1"},
+		"deleted visit":   {offline: "DELETE FROM visits", afterTransfer: "UPDATE visits SET note = 'secret' WHERE id = 10"},
+		"cascade":         {offline: "DELETE FROM patients", afterTransfer: "UPDATE visits SET note = 'secret' WHERE id = 10"},
+		"new child":       {offline: "DELETE FROM visits", afterTransfer: "INSERT INTO results (visit, scan) VALUES (10, 'secret')"},
+		"edit of a deleted row": {
+			offline: "UPDATE visits SET drug = NULL", afterTransfer: "UPDATE visits SET note = 'secret' WHERE id = 10", concurrent: "DELETE FROM visits WHERE id = 10",
+		},
+		"orphan": {
+			synced: "INSERT INTO visits VALUES (11, 1, 1, 'own')", afterTransfer: "UPDATE visits SET note = 'secret' WHERE id = 11",
+			concurrent: "SET foreign_key_checks = 0;\nDELETE FROM patients WHERE id = 1",
+		},
+		"child of an orphan": {
+			synced: "INSERT INTO visits VALUES (11, 1, 1, 'own')", afterTransfer: "INSERT INTO results (visit, scan) VALUES (11, 'secret')",
+			concurrent: "SET foreign_key_checks = 0;\nDELETE FROM patients WHERE id = 1",
+		},
+		"dropped table": {
+			offline: "UPDATE visits SET drug = NULL", afterTransfer: "UPDATE visits SET note = 'secret' WHERE id = 10", concurrent: "DROP TABLE results, visits",
+		},
+	} {
+		for _, writerKind := range []string{"server", "laptop"} {
+			t.Run(name+"/"+writerKind, func(t *testing.T) {
+				server, laptop := newClinic(t)
+				south, other := scopetest.NewLaptop(server, "second", "south"), scopetest.NewServer(t, "other")
+				server.Run(transferToSouth)
+				other.CatchUp(server.Node)
+				if test.synced != "" {
+					laptop.Run(test.synced)
+					laptop.Sync(server)
+				} else {
+					laptop.Run(test.offline)
+				}
+				south.Sync(server)
+				map[string]*scopetest.Node{"server": server, "laptop": south}[writerKind].Run(test.afterTransfer)
+				south.Sync(server)
+				if test.concurrent != "" {
+					other.Run(test.concurrent)
+					server.CatchUp(other.Node)
+				}
+				laptop.Sync(server)
+				requireNoSecret(t, laptop)
+				south.Sync(server)
+				assert.NotEmpty(t, listConflicts(server))
+				if name != "dropped table" {
+					assert.Equal(t, listConflicts(server), listConflicts(south))
+				}
+			})
+		}
+	}
+}
+
+func TestHiddenRowsAndOrphansBelongToScopeOfDeletedOwner(t *testing.T) {
+	for _, deletion := range []string{"DELETE FROM patients WHERE id = 1", "DELETE FROM visits WHERE id = 10"} {
+		server, laptop := newClinic(t)
+		south := scopetest.NewLaptop(server, "second", "south")
+		laptop.Run(deletion)
+		server.Run("UPDATE visits SET note = 'edit' WHERE id = 10;\nINSERT INTO visits VALUES (11, 1, 1, 'late');\nINSERT INTO results (visit, scan) VALUES (10, 'orphan')")
+		laptop.Sync(server)
+		assert.Equal(t, listConflicts(server), listConflicts(laptop))
+		assert.Equal(t, []string{"late", "orphan"}, laptop.Run("SELECT note FROM visits UNION ALL SELECT scan FROM results"))
+		assert.Contains(t, laptop.Run("SELECT detail FROM mesh_conflicts WHERE kind = 'delete'")[0], `"edit"`)
+		south.Sync(server)
+		assert.Empty(t, listConflicts(south))
+	}
+}
+
+func TestOrphanFollowsTransferThroughDeletedParent(t *testing.T) {
+	server, laptop := newClinic(t)
+	south := scopetest.NewLaptop(server, "second", "south")
+	laptop.Run("DELETE FROM visits")
+	server.Run("INSERT INTO results (visit, scan) VALUES (10, 'orphan')")
+	laptop.Sync(server)
+	south.Sync(server)
+	server.Run(transferToSouth)
+	laptop.Sync(server)
+	south.Sync(server)
+	assert.Empty(t, laptop.Run("SELECT scan FROM results"))
+	assert.Equal(t, []string{"orphan"}, south.Run("SELECT scan FROM results"))
+}
+
+func TestInsertSeesMarkersThatServerWrote(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("INSERT INTO visits VALUES (11, 1, 1, 'reverted')")
+	server.Run("CALL mesh_revert('" + server.Run("SELECT id FROM mesh_commits ORDER BY time DESC LIMIT 1")[0] + "')")
+	server.Run("DELETE FROM patients")
+	server.CollectAll()
+	laptop.Sync(server)
+	second := scopetest.NewLaptop(server, "second", "north")
+	assert.Len(t, second.DescribeStoredRecords(), 5, "it has the drug, and no marker of another scope")
+	second.Run("INSERT INTO patients VALUES (1, 1, 'N1', 'Ada');\nINSERT INTO visits VALUES (10, 1, 1, 'a'), (11, 1, 1, 'b');\nINSERT INTO allergies VALUES (1, 'latex')")
+	second.Sync(server)
+	assert.Empty(t, listConflicts(server))
+	assert.Equal(t, []string{"Ada", "a", "b", "latex"}, server.Run(listNotes))
+}
