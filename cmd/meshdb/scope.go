@@ -20,7 +20,7 @@ func newScopeCommand() *cobra.Command {
 		Use:   "scope --data DIR",
 		Short: "List or change the scopes, which limit the rows that a laptop holds",
 		Long: `A scope holds the rows of the root table that have one of its values, their descendants, and the shared tables.
-Run the changes on an administrator, "pin" on any full node, and "fetch" on a scoped node that is being served.`,
+Run the changes on an administrator, "pin" and "unpin" on any full node, and "fetch" on a scoped node that is being served.`,
 		Example: `  meshdb scope set-root --data north patients clinic_id
   meshdb scope set-table --data north drugs shared
   meshdb scope set --data north east '[1, 2]' --dry-run
@@ -34,6 +34,7 @@ Run the changes on an administrator, "pin" on any full node, and "fetch" on a sc
 		newScopeChangeCommand(scopeadmin.AssignMember, "MEMBER SCOPE", "Give a scoped member another scope, from its next sync"),
 		newScopeChangeCommand(scopeadmin.SetAccounts, "SCOPE ACCOUNTS", "Limit the logins on a scope's nodes to a JSON array of accounts; null allows all"),
 		newScopeChangeCommand(scopeadmin.PinRow, "SCOPE TABLE COLUMN VALUE", "Add the root row with a unique value to a scope for 30 days"),
+		newScopeChangeCommand(scopeadmin.UnpinRow, "SCOPE TABLE COLUMN VALUE", "Release a pinned or fetched row before its 30 days end"),
 		newClientCommand(&cobra.Command{
 			Use: "fetch --data DIR TABLE COLUMN VALUE", Short: "Have a server pin a row to this node's scope, and download it", Args: acceptArguments(3, 3),
 		}, fetchRow),

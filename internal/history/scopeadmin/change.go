@@ -74,13 +74,16 @@ var (
 	SetAccounts = Operation{"set-accounts", "mesh_set_scope_accounts", func(arguments []string) Request {
 		return Request{Scope: arguments[0], Accounts: json.RawMessage(arguments[1])}
 	}, 2, (*planner).planAccounts}
-	PinRow = Operation{"pin", "mesh_pin_row", func(arguments []string) Request {
-		return Request{Scope: arguments[0], Table: arguments[1], Column: arguments[2], Value: arguments[3]}
-	}, 4, (*planner).planPin}
+	PinRow   = Operation{"pin", "mesh_pin_row", newPinRequest, 4, (*planner).planPin}
+	UnpinRow = Operation{"unpin", "mesh_unpin_row", newPinRequest, 4, (*planner).planRelease}
 )
 
+func newPinRequest(arguments []string) Request {
+	return Request{Scope: arguments[0], Table: arguments[1], Column: arguments[2], Value: arguments[3]}
+}
+
 // Operations lists every Operation.
-var Operations = []Operation{SetRoot, SetTable, SetValues, AssignMember, SetAccounts, PinRow}
+var Operations = []Operation{SetRoot, SetTable, SetValues, AssignMember, SetAccounts, PinRow, UnpinRow}
 
 // ApplyChange commits the change that request describes, unless it is a dry run.
 func (o Operation) ApplyChange(ctx context.Context, target *store.Store, authority scope.Authority, request Request) (result Result, err error) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meshdb/internal/history"
@@ -132,4 +133,17 @@ func (p *planner) planPin() error {
 	pin.Requester = p.view.Store.GetOptions().Node
 	p.change.Pin, p.defaultMessage = &pin, fmt.Sprintf("Pin a row of %s for the scope %s", tableName, pin.Scope)
 	return err
+}
+
+func (p *planner) planRelease() error {
+	if err := p.planPin(); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(p.definitions.Pins, func(pin scope.Pin) bool { return scope.Change{Pin: &pin}.GetKey() == p.change.GetKey() })
+	if index < 0 {
+		return newArgumentError("scope %s has no pin of that row of table %s", p.Scope, p.Table)
+	}
+	p.change.Pin, p.defaultMessage = new(p.definitions.Pins[index]), "Release a pin of scope "+p.Scope
+	p.change.Pin.IsReleased = true
+	return nil
 }

@@ -85,6 +85,9 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 	if table.IsLocal {
 		return a.generator.GenerateLocalKeys(request)
 	}
+	if base := a.written.transaction.GetView().GetScope(); base != nil {
+		request.TakenKeys = base.TakenKeys
+	}
 	keys, err := a.generator.GenerateKeys(request)
 	if keys.Warning != "" {
 		ctx.Warn(mysql.ERUnknownError, "table %s: %s", table.Name, keys.Warning)

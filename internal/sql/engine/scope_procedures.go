@@ -30,6 +30,7 @@ func init() {
 	addScopeProcedure(scopeadmin.AssignMember, "member, name", scopeRuleColumns)
 	addScopeProcedure(scopeadmin.SetAccounts, "name, accounts", scopeCommitColumns)
 	addScopeProcedure(scopeadmin.PinRow, "scope, table, column, value", scopeCommitColumns)
+	addScopeProcedure(scopeadmin.UnpinRow, "scope, table, column, value", scopeCommitColumns)
 	procedures["mesh_fetch_row"] = procedure{"table, column, value", 3, 3, sql.Schema{{Name: "scope", Type: types.TinyText, Nullable: true}}, (*procedureCall).fetchRow}
 }
 

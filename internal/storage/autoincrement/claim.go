@@ -52,9 +52,13 @@ func (c claim) encodeSetting() commit.Setting {
 }
 
 // loadClaims returns the claims of all members. It omits a malformed one, since an error for an immutable setting would be permanent.
-func loadClaims(node *store.Store) (claims []claim, err error) {
+func loadClaims(node *store.Store) ([]claim, error) {
 	view := node.AcquireView()
 	defer view.Release()
+	return readClaims(view)
+}
+
+func readClaims(view *store.View) (claims []claim, err error) {
 	err = view.ScanSettings(ClaimKeyPrefix, func(_ string, version store.SettingVersion) {
 		reader := wire.NewReader(version.Value)
 		start := reader.ReadUvarint()

@@ -86,6 +86,8 @@ type Request struct {
 	Interleaving Interleaving
 	// ContinuesStatement is true if the statement has made an earlier request.
 	ContinuesStatement bool
+	// TakenKeys is store.ScopeState.TakenKeys.
+	TakenKeys []store.TakenKey
 	// IsTaken reports whether a row has or had key.
 	IsTaken func(key uint64) (bool, error)
 	// FindHighestKey returns the highest key from start and below end that a row has, or zero.

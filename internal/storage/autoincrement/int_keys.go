@@ -84,6 +84,7 @@ func (g *Generator) takeIntKeysLocked(moved *cursor, request *Request) (keys Key
 			return keys, err
 		}
 	}
+	g.advancePastTakenKeysLocked(moved, request)
 	hasRoom := func(owned claim) bool { return moved.getUnusedKeys(owned).getLength() >= request.Count }
 	for !slices.ContainsFunc(g.usableClaims, hasRoom) {
 		if isClaimed, err := g.claimRangeLocked(moved.position, request.Count); err != nil {

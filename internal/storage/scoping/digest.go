@@ -64,7 +64,7 @@ func (m *Membership) ScanConflicts(ctx context.Context, table *schema.Table, vis
 	return m.View.ScanConflicts(table, func(open store.Conflict) error {
 		stored, err := selector.state.Get(kv.GetRowSpace(table.ID), open.RowKey)
 		row, selectErr := selector.selectRow(table.ID, open.GetRowID(), stored)
-		if row != nil && !open.IsOfIndexEntry() && row.HasVerdict(merge.VerdictPartial) { // its present key can be withheld
+		if row != nil && open.Kind == merge.ConflictDelete && !row.IsVisible() && row.HasVerdict(merge.VerdictPartial) { // its present key can be withheld
 			if open.ConstraintValue = row.GetKey(row.BirthKey); bytes.Equal(open.ConstraintValue, row.BirthKey) {
 				open.ConstraintValue = nil
 			}
@@ -107,9 +107,12 @@ func digestConflicts(view *store.View, scanConflicts func(*schema.Table, func(st
 		hash.Write(kv.EncodeNumbers(uint64(open.ID)))
 	}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
+		var entries [][]byte // their stored order depends on keys that can be withheld
 		err = cmp.Or(err, scanConflicts(table, func(open store.Conflict, row *merge.Row) {
-			hash.Write(binary.BigEndian.AppendUint64(open.ID[:], GetFingerprint(table.ID, &merge.Record{Versions: row.Versions})))
+			entries = append(entries, binary.BigEndian.AppendUint64(open.ID[:], GetFingerprint(table.ID, &merge.Record{Versions: row.Versions})))
 		}))
+		slices.SortFunc(entries, bytes.Compare)
+		hash.Write(slices.Concat(entries...))
 	}
 	return [sha256.Size]byte(hash.Sum(nil)), err
 }

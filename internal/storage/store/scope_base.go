@@ -34,11 +34,19 @@ type ScopeState struct {
 	// Vector is the part of the base that is in the graph, and VectorHashes the chain hash of each of its commits.
 	Vector       causal.Vector
 	VectorHashes []causal.Hash
+	// TakenKeys has the highest AUTO_INCREMENT keys that other nodes have written in this node's ranges.
+	TakenKeys []TakenKey
 	// outsideCommitCount and digestOffset turn the count and digest of the graph into those of the base and the tail.
 	outsideCommitCount uint64
 	digestOffset       causal.Hash
 	// recentCommits has the last commits of the outside epochs that have grown last.
 	recentCommits []causal.Dot
+}
+
+// TakenKey is a value of a table's AUTO_INCREMENT column.
+type TakenKey struct {
+	Table commit.TableID
+	Key   uint64
 }
 
 // Append appends the encoding of the exported fields.
@@ -47,6 +55,10 @@ func (s *ScopeState) Append(buffer []byte) []byte {
 	buffer = causal.AppendDots(append(binary.AppendUvarint(buffer, s.CommitCount), s.Digest[:]...), s.Vector)
 	for _, hash := range s.VectorHashes {
 		buffer = append(buffer, hash[:]...)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(s.TakenKeys)))
+	for _, taken := range s.TakenKeys {
+		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(taken.Table)), taken.Key)
 	}
 	return buffer
 }
@@ -60,6 +72,9 @@ func ReadScopeState(reader *wire.Reader) *ScopeState {
 	s.Digest, s.Vector = readHash(reader), causal.ReadDots(reader)
 	for range s.Vector {
 		s.VectorHashes = append(s.VectorHashes, readHash(reader))
+	}
+	for range reader.ReadCount() {
+		s.TakenKeys = append(s.TakenKeys, TakenKey{commit.TableID(reader.ReadUint64()), reader.ReadUvarint()})
 	}
 	return s
 }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/snapshot"
@@ -23,6 +25,7 @@ type Exporter struct {
 	store   *store.Store
 	indexer *scoping.Indexer // nil on a scoped node
 	shared  sharedDeltas
+	claims  atomic.Pointer[autoincrement.ClaimList]
 }
 
 // OpenExporter returns the only exporter of source, which must be closed before that. From then on, its deletions record their owners.
@@ -58,8 +61,9 @@ type Download struct {
 	// known is the part of the base that the receiver's graph has after the install.
 	known *causal.CommitSet
 	// coversTail is true if known has a commit of the receiver's tail.
-	coversTail bool
-	shared     *sharedDelta // nil unless other downloads can have the same keys
+	coversTail      bool
+	hasNewTakenKeys bool
+	shared          *sharedDelta // nil unless other downloads can have the same keys
 }
 
 // Export returns the download of the named scope for request. That of a scoped store is a whole copy of its base.
@@ -75,7 +79,7 @@ func (e *Exporter) Export(ctx context.Context, scopeName string, request Request
 	}
 	d.header.previousCursor, d.header.previousDigest, d.header.changeCount = request.Base.Cursor, request.Base.Digest, uint64(len(d.keys))
 	d.header.manifest, d.header.names = &snapshot.Manifest{Clock: d.view.GetClock()}, nodeNames{}
-	if err := errors.Join(d.addEpochs(request), d.addSchema(request), d.addSettings(request, selectSettings), checkReads()); err != nil {
+	if err := errors.Join(e.addTakenKeys(d, request), d.addEpochs(request), d.addSchema(request), d.addSettings(request, selectSettings), checkReads()); err != nil {
 		d.Close()
 		return nil, err
 	}
@@ -123,6 +127,23 @@ func (e *Exporter) startFromIndex(ctx context.Context, scopeName string, request
 		}
 	}
 	return d, nil
+}
+
+func (e *Exporter) addTakenKeys(d *Download, request Request) (err error) {
+	if e.indexer == nil {
+		d.header.base.TakenKeys = request.Base.TakenKeys
+		return nil
+	}
+	claims := e.claims.Load()
+	if claims == nil || claims.SettingsGeneration != d.view.GetSettingsGeneration() {
+		if claims, err = autoincrement.LoadClaimList(d.view); err != nil {
+			return err
+		}
+		e.claims.Store(claims)
+	}
+	d.header.base.TakenKeys, err = claims.ListTakenKeys(d.view, request.Member)
+	d.hasNewTakenKeys = !slices.Equal(d.header.base.TakenKeys, request.Base.TakenKeys)
+	return err
 }
 
 func (d *Download) addEpochs(request Request) error {
@@ -196,9 +217,9 @@ func (d *Download) ListEarlierCursors() []scope.Cursor { return d.header.earlier
 // IsWhole reports whether the download replaces all of the receiver's rows.
 func (d *Download) IsWhole() bool { return d.header.isWhole }
 
-// HasChanges is false if the install would change only the receiver's base: no record, schema commit, setting or commit of its tail.
+// HasChanges is false if the install would change only the receiver's base: no record, schema commit, setting, taken key or commit of its tail.
 func (d *Download) HasChanges() bool {
-	return d.header.isWhole || d.coversTail || len(d.keys)+len(d.header.manifest.Schema)+len(d.header.replacedBuckets) > 0
+	return d.header.isWhole || d.coversTail || d.hasNewTakenKeys || len(d.keys)+len(d.header.manifest.Schema)+len(d.header.replacedBuckets) > 0
 }
 
 // Close releases the view. Closing again does nothing.

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/model/causal"
-	"meshdb/internal/model/scope"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -201,12 +199,10 @@ func TestPinAddsPatientWithDescendants(t *testing.T) {
 	laptop.Sync(server)
 	assert.Contains(t, laptop.Run(listNotes), "secret allergy")
 
-	definitions, err := server.GetScopeDefinitions()
-	require.NoError(t, err)
-	released := definitions.Pins[0]
-	released.IsReleased = true
-	_, err = server.CommitScopeChange(t.Context(), scope.Change{Clock: causal.MaxClock, Pin: &released}, "", "")
-	require.NoError(t, err)
+	const release = "CALL mesh_unpin_row('north', 'patients', 'id', '7')"
+	server.Run(release)
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
+	_, err := server.TryRun(release)
+	require.ErrorContains(t, err, "scope north has no pin of that row")
 }

@@ -170,3 +170,23 @@ func TestSumCountsEachChangeOnce(t *testing.T) {
 	assert.Equal(t, []string{"3133"}, scopetest.NewLaptop(server, "third", "north").Run("SELECT balance FROM patients"))
 	assert.Empty(t, listConflicts(server))
 }
+
+func TestGeneratedKeysSkipExplicitKeysOfOutsideRows(t *testing.T) {
+	for _, outside := range []string{
+		"INSERT INTO notes SELECT MAX(id) + 1, 2 FROM notes",
+		"INSERT INTO notes SELECT MAX(id) + 1, 2 FROM notes;\nDELETE FROM notes WHERE patient = 2",
+		"INSERT INTO notes VALUES (1, 2);\nSET @next = (SELECT MAX(id) + 1 FROM notes);\nUPDATE notes SET id = @next WHERE id = 1",
+	} {
+		server, laptop := newClinic(t)
+		server.Run("CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id))")
+		laptop.Sync(server)
+		laptop.Run("INSERT INTO notes (patient) VALUES (1)")
+		assert.Empty(t, laptop.Sync(server).Base.TakenKeys)
+		server.Run(outside)
+		laptop.Sync(server)
+		laptop.Run("INSERT INTO notes (patient) VALUES (1)")
+		laptop.Sync(server)
+		assert.Empty(t, listConflicts(server), outside)
+		assert.Equal(t, []string{"2"}, server.Run("SELECT COUNT(*) FROM notes WHERE patient = 1"), outside)
+	}
+}

@@ -123,6 +123,8 @@ func (n *Node) RequireScopeOf(server *Node) {
 	for _, open := range n.ListConflicts() {
 		actual = append(actual, describe(open))
 	}
+	slices.Sort(expected)
+	slices.Sort(actual)
 	requireSameLines(expected, actual)
 
 	tables, tablesErr := membership.DigestTables(ctx)

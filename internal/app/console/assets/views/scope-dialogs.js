@@ -1,4 +1,4 @@
-// The dialogs that change the scopes, and that add one row to a scope.
+// The dialogs that change the scopes, and that pin or release one row.
 
 import { callAPI } from '../api.js';
 import { renderField, renderTable, showToast } from '../components.js';
@@ -44,20 +44,23 @@ export function confirmScopeChange(operation, body, title, effect) {
   });
 }
 
-/** @param {ScopeRoot} root @param {string} scope @param {'pin' | 'fetch'} operation */
-export function confirmRowAddition({ database, table_name: tableName }, scope, operation) {
-  const verb = operation === 'pin' ? 'Pin' : 'Fetch';
+/** @param {ScopeRoot} root @param {string} scope @param {'pin' | 'unpin' | 'fetch'} operation */
+export function confirmPinChange({ database, table_name: tableName }, scope, operation) {
+  const verb = { pin: 'Pin', unpin: 'Unpin', fetch: 'Fetch' }[operation];
+  const isRelease = operation === 'unpin';
   confirmAction({
     title: `${verb} a row of ${tableName}`,
     confirmLabel: verb,
-    loadPreview: async () => createElement('p', '', `Every node of scope ${scope} then holds the row and its descendants for 30 days. The request is recorded.`),
+    loadPreview: async () => createElement('p', '', isRelease
+      ? `The nodes of scope ${scope} remove the row and its descendants at their next sync, unless it has one of the scope’s values.`
+      : `Every node of scope ${scope} then holds the row and its descendants for 30 days. The request is recorded.`),
     fields: [
       renderField('A unique column', createElement('input', { name: 'column_name', required: true })),
       renderField('Its value', createElement('input', { name: 'value', required: true, autocomplete: 'off' })),
     ],
     async runAction(values) {
       await callAPI('POST', `/scopes/${operation}`, { body: { ...values, scope, database, table_name: tableName } });
-      showToast(`The row is in scope ${scope} for 30 days.`);
+      showToast(isRelease ? 'The pin is released.' : `The row is in scope ${scope} for 30 days.`);
       reloadView();
     },
   });

@@ -8,7 +8,7 @@ import { formatTableName } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
 import { renderTime } from '../records.js';
 import { latestStatus } from '../status.js';
-import { confirmRowAddition, confirmScopeChange, renderTableRules } from './scope-dialogs.js';
+import { confirmPinChange, confirmScopeChange, renderTableRules } from './scope-dialogs.js';
 
 const evictionEffect = 'Scoped nodes remove the rows that leave their scope, and download those that enter it.';
 const jsonFieldNames = ['values', 'accounts'];
@@ -63,14 +63,17 @@ function renderOwnScope(scope) {
     scope?.limits.map((limit) => renderNotice('warning', limit)));
 }
 
-/** @param {ScopeRoot} root @param {ScopeDescription} description @param {boolean} canPin */
-function renderDefinitions(root, { tables, scopes }, canPin) {
+/** @param {ScopeRoot} root @param {ScopeDescription} description @param {boolean} isFullNode */
+function renderDefinitions(root, { tables, scopes }, isFullNode) {
   const pins = scopes.flatMap((scope) => scope.pins.map((pin) => [scope.name, pin.row_key?.join(', '), pin.requester, renderTime(pin.expires_at)]));
   return [
     scopes.length > 0 && renderTable(['Scope', `Values of ${formatTableName(root.database, root.table_name)}.${root.column_name}`, 'Members', 'Accounts', ''],
-      scopes.map(({ name, values, members, accounts }) => [
+      scopes.map(({ name, values, members, accounts, pins: ownPins }) => [
         name, JSON.stringify(values), members.join(', '), accounts ? ['root', ...accounts].join(', ') : 'All',
-        canPin && renderButton('Pin a row…', () => confirmRowAddition(root, name, 'pin'), 'small'),
+        isFullNode && [
+          canCall('mesh_pin_row') && renderButton('Pin a row…', () => confirmPinChange(root, name, 'pin'), 'small'), ' ',
+          canCall('mesh_unpin_row') && ownPins.length > 0 && renderButton('Release a pin…', () => confirmPinChange(root, name, 'unpin'), 'small'),
+        ],
       ])),
     pins.length > 0 && createElement('section', 'stack compact pins', createElement('h2', '', 'Pinned rows'), renderTable(['Scope', 'Row', 'Requested by', 'Until'], pins)),
     tables.length > 0 && createElement('section', 'stack compact', createElement('h2', '', 'Tables'), renderTableRules(tables)),
@@ -89,9 +92,9 @@ export async function renderScopesView({ signal }) {
   const forms = members.some(({ self, administrator }) => self && administrator) ? changeForms.filter(({ procedure }) => canCall(procedure)) : [];
   return [
     renderHeader('Scopes', 'A scope limits a laptop to a part of the data, such as one clinic’s patients.',
-      scope && root && canCall('mesh_fetch_row') && renderButton(`Fetch a row of ${root.table_name}…`, () => confirmRowAddition(root, scope.name, 'fetch'), 'primary')),
+      scope && root && canCall('mesh_fetch_row') && renderButton(`Fetch a row of ${root.table_name}…`, () => confirmPinChange(root, scope.name, 'fetch'), 'primary')),
     renderOwnScope(scope),
-    root && account.reader && renderDefinitions(root, description, !scope && canCall('mesh_pin_row')),
+    root && account.reader && renderDefinitions(root, description, !scope),
     forms.length > 0 && createElement('section', 'stack', createElement('h2', '', 'Change the scopes'),
       forms.filter(({ operation }) => root || operation === 'set-root').map(renderChangeForm)),
   ];
