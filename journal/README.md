@@ -36,6 +36,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Changing one's own password on a laptop](own-password.md)
 - [What a scoped node stores about rows that it may not read](scope-membership.md)
 - [Finding what changed in a scope](scope-index.md)
+- [Whose row a deleted row is](scope-owners.md)
 
 ## Storage
 

@@ -54,7 +54,4 @@ A test of running nodes found these, which the random test cannot see. `collisio
 
 Open:
 
-- A marker has no owner, so a laptop loses that of a row which a server deleted, and its next insert of the key is hidden. The deletion would have to store the last owner.
-- A laptop can generate an `INT` key that a server has explicitly given to an outside row. A download would have to carry the highest key of the laptop's range.
-- The author of a hidden row or an orphan gets all its versions, also those that another clinic wrote after a transfer.
 - If a policy merges the scope column, and two inserts conflict in no other column, only the scope of the shown value keeps the row: no index or conflict leads to the other value.

@@ -236,7 +236,7 @@ func (s *Selector) listEntryConflicts(table *schema.Table, row *merge.Row) (verd
 	return verdicts
 }
 
-// GetFingerprint returns a hash of the record's table, key, version IDs, owner lengths and verdicts. It does not depend on the order of the versions.
+// GetFingerprint returns a hash of the record's table, key, version IDs, owners and verdicts. It does not depend on the order of the versions.
 func GetFingerprint(table commit.TableID, record *merge.Record) uint64 {
 	var storage [128]byte
 	var sum uint64
@@ -245,7 +245,7 @@ func GetFingerprint(table commit.TableID, record *merge.Record) uint64 {
 		binary.LittleEndian.PutUint64(storage[:], uint64(version.Column)<<32|uint64(version.Ordinal))
 		binary.LittleEndian.PutUint64(storage[8:], uint64(version.Dot.Epoch))
 		binary.LittleEndian.PutUint64(storage[16:], version.Dot.Sequence)
-		sum += xxhash.Sum64(storage[:24]) + uint64(len(version.GetOwner()))
+		sum += xxhash.Sum64(append(storage[:24], version.GetOwner()...))
 	}
 	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(storage[:0], sum), uint64(table))
 	return xxhash.Sum64(append(merge.AppendVerdicts(encoded, record.Verdicts), record.BirthKey...))
