@@ -34,7 +34,7 @@ type pendingListing struct {
 	firstCommits []string
 }
 
-var conflictIDPattern, commitIDPattern = regexp.MustCompile(`[0-9a-f]{24}`), regexp.MustCompile(`[0-9a-f]{16}-\d+`)
+var commitIDPattern = regexp.MustCompile(`[0-9a-f]{16}-\d+`)
 
 // NoteOutput takes the values that the running statement returns, assigns to variables or passes to a procedure.
 func (t *Transaction) NoteOutput(values ...any) {
@@ -58,13 +58,27 @@ func (t *Transaction) NoteOutput(values ...any) {
 					listing.isShown[id] = true
 				}
 			}
+			listing.markIDsShown(text)
 			hash := xxhash.Sum64String(text)
-			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[hash]) {
-				if _, isRead := listing.isShown[id]; isRead {
-					listing.isShown[id] = true
-				}
+			for _, id := range listing.idsByDetail[hash] {
+				listing.isShown[id] = true
 			}
 			delete(listing.idsByDetail, hash) // a bulk update gives many conflicts one detail
+		}
+	}
+}
+
+// markIDsShown marks the conflicts whose ID is in text. A regular expression would take most of a listing's time.
+func (l *pendingListing) markIDsShown(text string) {
+	start := 0
+	for index, digit := range []byte(text) {
+		if (digit < '0' || digit > '9') && (digit < 'a' || digit > 'f') {
+			start = index + 1
+		} else if id := text[start : index+1]; len(id) == 2*len(store.ConflictID{}) {
+			if _, isRead := l.isShown[id]; isRead {
+				l.isShown[id] = true
+			}
+			start = index + 1
 		}
 	}
 }

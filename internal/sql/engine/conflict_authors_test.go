@@ -3,6 +3,8 @@ package engine
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const sharedAccountSchema = `CREATE TABLE patients (id INT PRIMARY KEY, name TEXT, phone TEXT, code INT UNIQUE);
@@ -94,4 +96,24 @@ func TestResolutionByAuthorRefusesAValueThatArrivedAfterTheListing(t *testing.T)
 	peer.root.execute("UPDATE patients SET phone = 'third'")
 	node.syncWith(peer)
 	app.requireError("CALL mesh_resolve_own('keep')", 1105)
+}
+
+// BenchmarkConflictQueries reads all of 100,000 conflicts, and one user's 20, over the MySQL protocol.
+func BenchmarkConflictQueries(b *testing.B) {
+	node := newTestNode(b)
+	node.root.execute(`CREATE TABLE stock (id INT PRIMARY KEY, amount INT); INSERT INTO stock WITH RECURSIVE numbers (n) AS
+		(SELECT 0 UNION ALL SELECT n + 1 FROM numbers WHERE n < 499) SELECT 500 * a.n + b.n, 0 FROM numbers a, numbers b WHERE a.n < 200`)
+	peer := node.newPeer()
+	node.root.execute("UPDATE stock SET amount = 1")
+	peer.root.execute("UPDATE stock SET amount = 2 WHERE id >= 20; SET mesh_user = 'clerk'; UPDATE stock SET amount = 2 WHERE id < 20")
+	node.syncWith(peer)
+	client := node.connect(node.listen(), RootAccount, testPassword, "")
+	for name, query := range map[string]string{"All": "SELECT * FROM mesh_conflicts", "Own": selectKeysByAuthor("user = 'clerk'")} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := client.ExecContext(b.Context(), query)
+				require.NoError(b, err)
+			}
+		})
+	}
 }
