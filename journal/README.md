@@ -77,6 +77,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
 - [A million open conflicts](conflict-paging.md)
+- [Application users, and one's own conflicts](own-conflicts.md)
 - [Scaling beyond the main job](scaling.md)
 - [SQL speed beside MariaDB](sql-speed.md)
 - [Reusing plans](plan-cache.md)

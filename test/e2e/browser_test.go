@@ -191,7 +191,7 @@ func (b browser) typeText(name, text string) {
 func (b browser) selectOption(name, value string) {
 	b.t.Helper()
 	pollPage[bool](b, `(name, value) => {
-		const control = document.querySelector('main:not([aria-busy=true]) select[name=' + name + ']');
+		const control = document.querySelector('main:not([aria-busy=true]) select[name=' + name + '], dialog select[name=' + name + ']');
 		[...control.options].find((option) => option.value === value).selected = true;
 		return control.dispatchEvent(new Event('change', {bubbles: true}));
 	}`, name, value)

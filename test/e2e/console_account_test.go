@@ -79,6 +79,7 @@ func TestConsoleResolvesWithOnlyMeshResolve(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := clinic.openConsole()
 	b.logIn("nurse", "secret")
+	b.clickElement("main a", "Everybody’s")
 	b.requireText("main", "your account needs EXECUTE ON PROCEDURE main.mesh_resolve")
 	b.requireCount(".conflict :is(button, input)", 0)
 

@@ -120,12 +120,14 @@ func TestConsoleOffersCorrectionOnlyWithUpdatePrivilege(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := clinic.openConsole()
 	b.logIn("nurse", "secret")
-	b.requireCount(".conflict", 3)
+	b.clickElement("main a", "Everybody’s")
+	b.requireCount(".conflict", 2)
 	b.requireCount(".conflict button", 0)
 	clinic.runSQL("GRANT UPDATE ON main.beds TO nurse")
 	b.openSection("Tables")
 	b.openSection("Conflicts")
-	b.requireCount(".conflict button", 5)
+	b.clickElement("main a", "Everybody’s")
+	b.requireCount(".conflict button", 3)
 }
 
 func TestConsolePreviewCountsOnlyChangedRows(t *testing.T) {

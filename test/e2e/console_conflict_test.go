@@ -21,7 +21,7 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		INSERT INTO beds (id, code) VALUES (3, 'B1'); UPDATE beds SET high = 4 WHERE id = 1; UPDATE rooms SET note = 'window'`)
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
-	b.requireCount(".conflict", 7)
+	b.requireCount(".conflict", 6) // the duplicates share a card
 	b.requireText("[data-kind=check] .row-context", "code A1 low 6 high 4")
 	b.requireText("[data-kind=delete] .row-context", "Patient 2")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
@@ -30,22 +30,22 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 
 	openCount := 7
 	for _, step := range []struct {
-		kind, explanation, action   string
-		actionCount, remainingCount int
-		query, expected             string
+		kind, explanation, action              string
+		actionCount, remainingCount, cardCount int
+		query, expected                        string
 	}{
-		{"update", "gave phone different values", "Use this value", 2, 6, "SELECT phone FROM patients WHERE id = 1", "111"},
+		{"update", "gave phone different values", "Use this value", 2, 6, 5, "SELECT phone FROM patients WHERE id = 1", "111"},
 		{
 			"delete", "deleted while somebody else edited it", "Restore the row",
-			2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222",
+			2, 5, 4, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222",
 		},
 		{
 			"foreign_key", "refers to patients #3 (Patient 3), which was deleted", "Restore patients #3",
-			2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3",
+			2, 4, 3, "SELECT label FROM patients WHERE id = 3", "Patient 3",
 		},
-		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM rooms WHERE id = 1", "window"},
-		{"unique", "Another row has the same code", "Delete", 8, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
-		{"check", "breaks the rule", "Delete beds #", 2, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
+		{"schema", "the column was dropped", "Undo the drop", 2, 3, 2, "SELECT note FROM rooms WHERE id = 1", "window"},
+		{"unique", "Another row has the same code", "Delete", 4, 1, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
+		{"check", "breaks the rule", "Delete beds #", 2, 0, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
 	} {
 		card := fmt.Sprintf("[data-kind=%s]", step.kind)
 		b.requireText(card, step.explanation)
@@ -53,7 +53,7 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		b.clickElement(card+" button", step.action)
 		b.confirmDialog(step.action, fmt.Sprintf("Closes %d conflict", openCount-step.remainingCount))
 		openCount = step.remainingCount
-		b.requireCount(".conflict", step.remainingCount)
+		b.requireCount(".conflict", step.cardCount)
 		require.Equal(t, step.expected, clinic.runSQL(step.query), step.kind)
 	}
 	b.requireText("main", "No open conflicts")
@@ -167,16 +167,16 @@ func TestConsoleCorrectsADuplicateBesideItsOtherRow(t *testing.T) {
 	laptop.runSQL("INSERT INTO patients VALUES (9007199254740993, 'A1', 'Ola', 'Hagen'), (4, 'b1', 'Liv', 'Dahl')")
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
-	b.requireCount(".side", 8)
+	b.requireCount(".side", 4)
 	b.requireText(".conflict", "#9007199254740992 (Kari Solberg)", "code a1", "#9007199254740993 (Ola Hagen)", "code A1")
 	b.saveScreenshot("duplicate")
 	b.clickElement(".side:nth-child(2) button", "Correct")
 	b.typeText("value0", "B1\n")
-	b.requireText("dialog [role=alert]", "Duplicate entry")
+	b.requireText("dialog [role=alert]", "The row patients #3 (Per Lund) already has this code")
 	b.saveScreenshot("correction")
 	b.typeText("value0", `a'2\`)
 	b.confirmDialog("Correct patients #9007199254740993 (Ola Hagen)")
-	b.requireCount(".conflict", 2)
+	b.requireCount(".conflict", 1)
 
 	b.clickElement("button", "Correct")
 	clinic.runSQL("UPDATE patients SET code = 'c1' WHERE id = 3")

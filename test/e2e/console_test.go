@@ -78,6 +78,7 @@ func TestConsoleShowsTextAndNumbersExactly(t *testing.T) {
 		b.requireCount("body :is(i, script, [onerror])", 0)
 	}
 	b.logIn(author, "secret")
+	b.clickElement("main a", "Everybody’s")
 	rowName := table + " #" + key
 	requireLiteralText("body", "Logged in as "+author, rowName, column, text, amount, "18446744073709551615")
 	b.clickElement("button", "Use this value")

@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/app/tabular"
 	"meshdb/internal/history"
+	"meshdb/internal/history/conflict"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/commitlog"
@@ -31,6 +32,8 @@ type Error struct {
 	Message string `json:"message"`
 	// SQLCode is MySQL's error number, if the error has one.
 	SQLCode int `json:"sql_code,omitzero"`
+	// Obstacle is set for some refused resolutions.
+	Obstacle *conflict.Obstacle `json:"obstacle,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -93,7 +96,11 @@ func classifyError(err error, fallback errorClass) *Error {
 	for _, entry := range sentinelClasses {
 		for _, sentinel := range entry.sentinels {
 			if errors.Is(err, sentinel) {
-				return entry.class.newError("%v", err)
+				failure := entry.class.newError("%v", err)
+				if refusal, ok := errors.AsType[*conflict.ObstacleError](err); ok {
+					failure.Obstacle = &refusal.Obstacle
+				}
+				return failure
 			}
 		}
 	}

@@ -69,6 +69,7 @@ interface Commit {
   id: string;
   node: string;
   author: string;
+  user?: string;
   time?: string;
   kind: string;
   message: string;
@@ -155,7 +156,10 @@ interface Conflict extends RowName {
   };
 }
 
-interface ConflictListing { conflicts: Conflict[]; conflict_count: number }
+interface ConflictListing { conflicts: Conflict[]; conflict_count: number; unattributed_count?: number }
+interface Obstacle { kind: string; table_name?: string; parent_table?: string; columns?: string[]; holder?: RowName }
+
+interface PendingInvitation { name: string; administrator: boolean; scope?: string; expires_at?: string }
 
 interface Branch { name: string; creator?: string; base_time: string; unmerged_commit_count: number; can_merge: boolean; can_replace: boolean }
 

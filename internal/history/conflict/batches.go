@@ -237,7 +237,7 @@ func (a *batchAttempt) commitOperations() (Result, error) {
 	a.rowUses = nil
 	committed, err := r.request.Commit(r.ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
 	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
-		return Result{}, r.describeViolation(&broken.Conflict)
+		return Result{}, describeViolation(r.view.Store, r.request.Action, &broken.Conflict)
 	}
 	committed.RowCount -= r.affirmedRowCount
 	return Result{CommitResult: committed, ResolvedCount: a.resolvedCount, SkippedCount: len(a.skippedIDs), SkippedRows: a.skippedRows}, err

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
 
@@ -70,6 +71,29 @@ func BenchmarkConflicts(b *testing.B) {
 				b.StartTimer()
 			}
 		})
+	}
+}
+
+// BenchmarkAuthorFilter lists the 20 conflicts that hold a version of one application user.
+func BenchmarkAuthorFilter(b *testing.B) {
+	for _, rowCount := range []int{3000, 1_000_000} {
+		node := newConflictedNode(b, rowCount, 2)
+		writer := node.BeginWriter()
+		for index := range 20 {
+			writer.Update("patients", index*rowCount/20, "phone", "own")
+		}
+		_, err := writer.Commit(ctx, store.CommitOptions{Author: commit.JoinAuthor("app", "clerk")})
+		require.NoError(b, err)
+		for name, filter := range map[string]conflict.Filter{"User": {AuthorFilter: history.AuthorFilter{User: "clerk"}}, "Search": {Search: "own"}} {
+			b.Run(fmt.Sprint(name, "/", rowCount), func(b *testing.B) {
+				view := ht.AcquireView(b, node)
+				for b.Loop() {
+					listing, err := conflict.List(ctx, view, filter, history.Page{Limit: 20})
+					require.NoError(b, err)
+					require.Equal(b, 20, listing.ConflictCount)
+				}
+			})
+		}
 	}
 }
 

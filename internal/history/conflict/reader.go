@@ -122,7 +122,7 @@ func (r *reader) find(id string) (*openConflict, error) {
 			return open, nil
 		}
 	}
-	return nil, history.NewError(history.ErrNotFound, "no open conflict has the ID %q", id)
+	return nil, newClosedError(id)
 }
 
 // selection is a parsed Filter.

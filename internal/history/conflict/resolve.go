@@ -303,12 +303,3 @@ func (r *resolution) addOperations(visit func(table commit.TableID, key []byte, 
 	}
 	return len(body), nil
 }
-
-func (r *resolution) describeViolation(broken *store.Conflict) error {
-	problem := fmt.Sprintf("break a %s constraint of table %s", broken.Kind, broken.Table.Name)
-	if key := getForeignKey(broken); key != nil {
-		problem = fmt.Sprintf("leave a row of table %s without its parent in table %s (foreign key %s)",
-			broken.Table.Name, key.ParentTable, key.Name)
-	}
-	return history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", r.request.Action, problem)
-}

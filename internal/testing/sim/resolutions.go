@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/storage/store"
 )
 
 func (r *replica) listConflicts() []conflict.Conflict {
@@ -16,7 +17,29 @@ func (r *replica) listConflicts() []conflict.Conflict {
 	defer view.Release()
 	listing, err := conflict.List(context.Background(), view, conflict.Filter{}, history.Page{})
 	require.NoError(r.t, err)
+	r.checkAuthorFilter(view, listing.Conflicts)
 	return listing.Conflicts
+}
+
+// checkAuthorFilter compares the filters by the authors of one conflict with the commits of all.
+func (r *replica) checkAuthorFilter(view *store.View, all []conflict.Conflict) {
+	if len(all) == 0 {
+		return
+	}
+	for _, sample := range all[len(all)/2].Commits {
+		filter := history.AuthorFilter{Account: sample.Author}
+		if sample.Author == "" {
+			filter.Node = sample.Node
+		}
+		expected := slices.DeleteFunc(slices.Clone(all), func(open conflict.Conflict) bool {
+			return !slices.ContainsFunc(open.Commits, func(other history.Commit) bool {
+				return (filter.Account == "" || other.Author == filter.Account) && (filter.Node == "" || other.Node == filter.Node)
+			})
+		})
+		listing, err := conflict.List(context.Background(), view, conflict.Filter{AuthorFilter: filter}, history.Page{})
+		require.NoError(r.t, err)
+		require.Equal(r.t, expected, listing.Conflicts, "the conflicts of %+v", filter)
+	}
 }
 
 // conflictDetail is the part of a conflict's detail that histories and scenarios read.

@@ -14,10 +14,11 @@ export const loginSignal = loginController.signal;
 let tokenRenewal = Promise.resolve();
 
 export class APIError extends Error {
-  /** @param {number} status 0 if there was no response. @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status 0 if there was no response. @param {string} message @param {{sql_code?: number, obstacle?: Obstacle}} details */
+  constructor(status, message, details = {}) {
     super(message);
     this.status = status;
+    this.details = details;
   }
 }
 
@@ -49,7 +50,7 @@ async function sendRequest(method, path, { query = {}, body, signal, keepalive }
     if (token === sessionStorage.getItem(tokenKey)) endLogin();
   }
   const failure = await response.json().catch(() => null);
-  throw new APIError(response.status, failure?.error?.message ?? `The request failed with HTTP status ${response.status}.`);
+  throw new APIError(response.status, failure?.error?.message ?? `The request failed with HTTP status ${response.status}.`, failure?.error);
 }
 
 /**
@@ -111,6 +112,9 @@ export async function changePassword(account, currentPassword, newPassword) {
   await change;
 }
 
+/** The reason of loginSignal if the user ended the login. */
+export const logoutReason = new DOMException('The user logged out.', 'AbortError');
+
 function endLogin() {
   loginController.abort();
   sessionStorage.clear();
@@ -119,5 +123,6 @@ function endLogin() {
 /** It does not wait for the node, which may not respond. A token that the node still accepts is then known to nobody. */
 export function logOut() {
   callAPI('POST', '/logout', { keepalive: true }).catch(() => null);
+  loginController.abort(logoutReason);
   endLogin();
 }

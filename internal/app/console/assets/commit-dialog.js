@@ -7,6 +7,7 @@ import { createElement } from './dom.js';
 import { conflictKindLabels, formatCount, formatRowName, formatTableName } from './format.js';
 import { buildURL, navigateTo } from './navigation.js';
 import { renderLabelledRowLink } from './records.js';
+import { rewordRefusal } from './refusals.js';
 import { createRowLoader } from './row-loader.js';
 
 /** @import { RowLoader } from './row-loader.js' */
@@ -84,7 +85,7 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
     fields: renderMessageField(defaultMessage),
     async loadPreview(markDestructive) {
       /** @type {[CommitResult, Table[]]} */
-      const [dryRun, tables] = await Promise.all([callAPI('POST', path, { body: { ...body, dry_run: true } }), listTables('')]);
+      const [dryRun, tables] = await Promise.all([callAPI('POST', path, { body: { ...body, dry_run: true } }).catch(rewordRefusal), listTables('')]);
       const { preview, conflict_count: openedCount } = dryRun;
       if (!preview) throw new Error('This would change nothing.');
       shownPreview = preview;
@@ -102,7 +103,7 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
     },
     async runAction({ message }) {
       /** @type {CommitResult} */
-      const result = await callAPI('POST', path, { body: { ...body, message, preview_token: shownPreview.token } });
+      const result = await callAPI('POST', path, { body: { ...body, message, preview_token: shownPreview.token } }).catch(rewordRefusal);
       showToast([formatOutcome(shownPreview), result.conflict_count > 0 && ` ${formatCount(result.conflict_count, 'conflict')} opened.`,
         result.commit && [' ', renderLink(buildURL('commit', { id: result.commit }), 'View the commit')]]);
       navigateTo(nextURL ?? location.hash);

@@ -134,12 +134,19 @@ export function getLastOffset(pageSize, totalCount) {
 /** @param {number} offset @param {number} pageSize @param {number} totalCount @param {string} name The offset's parameter. */
 export function renderOffsetPagination(offset, pageSize, totalCount, name = 'offset') {
   const end = Math.min(offset + pageSize, totalCount);
-  return renderPagination(`${Math.min(offset + 1, end).toLocaleString()}–${end.toLocaleString()} of ${totalCount.toLocaleString()}`, [
+  const pagination = renderPagination(`${Math.min(offset + 1, end).toLocaleString()}–${end.toLocaleString()} of ${totalCount.toLocaleString()}`, [
     ['First', offset > 0 && modifyURL({ [name]: 0 })],
     ['Previous', offset > 0 && modifyURL({ [name]: Math.max(0, offset - pageSize) })],
     ['Next', end < totalCount && modifyURL({ [name]: end })],
     ['Last', end < totalCount && modifyURL({ [name]: getLastOffset(pageSize, totalCount) })],
   ]);
+  const pageCount = Math.ceil(totalCount / pageSize);
+  if (pageCount > 2) {
+    const input = createElement('input', { type: 'number', name: 'page', required: true, min: 1, max: pageCount, value: Math.floor(offset / pageSize) + 1 });
+    pagination.firstChild?.after(renderForm('page-jump', ({ page }) => navigateTo(modifyURL({ [name]: (Number(page) - 1) * pageSize })),
+      renderField(`Page (1–${pageCount.toLocaleString()})`, input), renderSubmitButton('Go', '')));
+  }
+  return pagination;
 }
 
 /**

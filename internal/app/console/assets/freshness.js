@@ -5,6 +5,9 @@ import { createElement, setContent } from './dom.js';
 import { reloadView } from './navigation.js';
 import { latestStatus, subscribeToStatus } from './status.js';
 
+/** The share of the time that the polls of a costly view may keep the node busy. */
+const maxPollDutyCycle = 0.1;
+
 export const staleNotice = createElement('div', { class: 'stale-notice warning', role: 'status' });
 
 /** @param {string} text @param {AbortSignal} signal */
@@ -14,9 +17,9 @@ function showStaleNotice(text, signal) {
   signal.addEventListener('abort', () => setContent(staleNotice));
 }
 
-/** Reports whether reloading the view would discard a dialog, a selection or the keyboard focus. */
+/** Reports whether reloading the view would discard a dialog, a selection or the keyboard focus, or move a card that is about to be clicked. */
 function isViewInUse() {
-  return document.querySelector('dialog, main input:checked, main :focus-visible:not(h1)') !== null || getSelection()?.type === 'Range';
+  return document.querySelector('dialog, .conflict, main input:checked, main :focus-visible:not(h1)') !== null || getSelection()?.type === 'Range';
 }
 
 /**
@@ -42,11 +45,13 @@ export function markStaleAfterCommit({ parameters, signal }) {
 export async function loadAndWatch(loadData, signal, isBranchData = false) {
   let commitSet = latestStatus?.commit_set;
   const data = await loadData(false);
-  let isStale = false;
+  let [isStale, nextPollTime] = [false, 0];
   subscribeToStatus(async (status) => {
-    if (status && (status.commit_set !== commitSet || isBranchData) && !isStale) {
+    if (status && (status.commit_set !== commitSet || isBranchData) && !isStale && performance.now() >= nextPollTime) {
+      const startTime = performance.now();
       isStale = JSON.stringify(await loadData(true)) !== JSON.stringify(data);
       commitSet = status.commit_set;
+      nextPollTime = startTime + (performance.now() - startTime) / maxPollDutyCycle;
     }
     if (!isStale || signal.aborted) return;
     if (isViewInUse()) showStaleNotice('This page is out of date.', signal);

@@ -2,12 +2,13 @@
 
 import { account, loadAccount } from './account.js';
 import { renderAlerts } from './alerts.js';
-import { isLoggedIn, loginSignal } from './api.js';
-import { renderButton, renderEmptyState, renderError, renderHeader, renderLoadingState, toastRegion } from './components.js';
+import { isLoggedIn, loginSignal, logoutReason } from './api.js';
+import { renderButton, renderEmptyState, renderError, renderHeader, renderLoadingState, renderNotice, toastRegion } from './components.js';
 import { createElement, setContent } from './dom.js';
 import { staleNotice } from './freshness.js';
-import { buildURL, parseLocation, reloadView } from './navigation.js';
-import { applyStoredTheme, markSection, renderSidebar } from './sidebar.js';
+import { parseLocation, reloadView } from './navigation.js';
+import { hasDrafts, storeDraftsForReload } from './query-drafts.js';
+import { applyStoredTheme, buildSectionURL, markSection, renderSidebar } from './sidebar.js';
 import { pollStatus, refreshStatus } from './status.js';
 import { renderBranchView } from './views/branch.js';
 import { renderBranchesView } from './views/branches.js';
@@ -15,6 +16,7 @@ import { renderCommitView } from './views/commit.js';
 import { renderConflictsView } from './views/conflicts.js';
 import { renderHistoryView } from './views/history.js';
 import { renderLoginView } from './views/login.js';
+import { renderMembersView } from './views/members.js';
 import { renderQueryView } from './views/query.js';
 import { renderRowView } from './views/row.js';
 import { renderScopesView } from './views/scopes.js';
@@ -36,6 +38,7 @@ const routes = new Map([
   ['table', { section: 'tables', renderView: renderTableView }],
   ['query', { section: 'query', renderView: renderQueryView }],
   ['sync', { section: 'sync', renderView: renderSyncView }],
+  ['members', { section: 'members', renderView: renderMembersView }],
   ['scopes', { section: 'scopes', renderView: renderScopesView }],
 ]);
 
@@ -55,7 +58,7 @@ async function showView() {
   viewController.abort();
   viewController = new AbortController();
   const { signal } = viewController;
-  if (!parseLocation().view) history.replaceState(null, '', buildURL(account.reader ? 'conflicts' : 'tables'));
+  if (!parseLocation().view) history.replaceState(null, '', buildSectionURL(account.reader ? 'conflicts' : 'tables'));
   const { view, parameters, isExpired } = parseLocation();
   const route = routes.get(view);
   // A filter control keeps the focus across the reload that it causes.
@@ -91,10 +94,18 @@ function reloadCurrentLink({ target }) {
 
 /** Removes all data from the page without a request. The next login reloads it, which discards the modules' state. */
 function stopApplication() {
+  const keepsDrafts = loginSignal.reason !== logoutReason && hasDrafts();
+  const queryHash = parseLocation().view === 'query' ? location.hash : '';
   viewController.abort();
   history.replaceState(null, '', location.pathname);
   document.title = 'meshdb';
-  setContent(document.body, renderLoginView(async () => location.reload()));
+  setContent(document.body, renderLoginView(async (accountName) => {
+    if (keepsDrafts && accountName === account?.account) {
+      storeDraftsForReload();
+      history.replaceState(null, '', location.pathname + queryHash);
+    }
+    location.reload();
+  }, keepsDrafts && renderNotice('info', 'The login has ended. Log in with the same account to get back the SQL that you typed.')));
 }
 
 async function startApplication() {

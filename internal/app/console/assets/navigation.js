@@ -24,7 +24,7 @@ export function encodeParameters(parameters) {
 
 /** A key of integers is public, so that a link to its row can be shared. @param {string} name @param {string} value */
 function isPrivateParameter(name, value) {
-  return ['search', 'message', 'after_key', 'before_key'].includes(name) || (name === 'row_key' && !/^\[[\d,]+\]$/.test(value));
+  return ['search', 'message', 'user', 'after_key', 'before_key'].includes(name) || (name === 'row_key' && !/^\[[\d,]+\]$/.test(value));
 }
 
 /** @param {string} value */

@@ -68,10 +68,10 @@ export function renderTime(time) {
   return createElement('time', { datetime: time, title: formatAge(time) }, formatTime(time));
 }
 
-/** @param {{author?: string, node: string, time?: string}} commit */
-export function renderAttribution({ author, node, time }) {
+/** @param {{author?: string, user?: string, node: string, time?: string}} commit */
+export function renderAttribution({ author, user, node, time }) {
   return createElement('span', 'attribution',
-    author && [createElement('bdi', '', author), ' on '], createElement('bdi', '', node), time && [' · ', renderTime(time)]);
+    author && [createElement('bdi', '', author), user && [' (', createElement('bdi', '', user), ')'], ' on '], createElement('bdi', '', node), time && [' · ', renderTime(time)]);
 }
 
 /** @param {RowEffect} effect */

@@ -19,8 +19,19 @@ const sections = [
   { name: 'tables', label: 'Tables', iconPath: 'M3 5h18v14H3zM3 10h18M9 10v9' },
   { name: 'query', label: 'Query', iconPath: 'M5 7l5 5-5 5M12 17h7' },
   { name: 'sync', label: 'Sync', iconPath: 'M4 8h15M15 4l4 4-4 4M20 16H5M9 12l-4 4 4 4' },
+  { name: 'members', label: 'Members', needsAdministrator: true, iconPath: 'M5 5h14v10H5zM2 19h20' },
   { name: 'scopes', label: 'Scopes', iconPath: 'M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18zM12 3v9h9' },
 ];
+
+/** @param {{name: string, needsReader?: boolean, needsAdministrator?: boolean}} section */
+function isSectionAllowed({ needsReader, needsAdministrator }) {
+  return (account.reader || !needsReader) && (account.administrator || !needsAdministrator);
+}
+
+/** The conflicts open on the account's own. @param {string} name */
+export function buildSectionURL(name) {
+  return buildURL(name, { author: name === 'conflicts' && account.account });
+}
 
 export function applyStoredTheme() {
   document.documentElement.style.colorScheme = localStorage.getItem(themeKey) ?? '';
@@ -85,8 +96,8 @@ export function renderSidebar() {
   });
   return createElement('aside', 'sidebar',
     createElement('div', 'brand', renderLogo(), createElement('div', '', createElement('strong', '', 'meshdb'), nodeName)),
-    createElement('nav', { 'aria-label': 'Sections' }, sections.filter(({ needsReader }) => account.reader || !needsReader).map(({ name, label, iconPath }) =>
-      createElement('a', { href: buildURL(name), 'data-section': name },
+    createElement('nav', { 'aria-label': 'Sections' }, sections.filter(isSectionAllowed).map(({ name, label, iconPath }) =>
+      createElement('a', { href: buildSectionURL(name), 'data-section': name },
         createSVGElement('svg', { viewBox: '0 0 24 24', 'aria-hidden': 'true' }, createSVGElement('path', { d: iconPath })),
         label, name === 'conflicts' && conflictCount))),
     createElement('footer', '', indicators,

@@ -107,7 +107,7 @@ func Run(ctx context.Context, fixture *reconcile.Fixture, options reconcile.Opti
 			defer target.database.Close()
 		}
 		return runSteps(s.measureHistory, s.measureCopyAndCollection, s.measureStateSync, s.measureAddColumn, s.measureUpdateRevert,
-			s.measureImportAndInsertRevert, s.measureCascadeRevert, s.measureBranch, s.measureConflictListing, s.measureExport,
+			s.measureImportAndInsertRevert, s.measureCascadeRevert, s.measureBranch, s.measureConflictListing, s.measureOwnConflicts, s.measureExport,
 			s.measureRowLocks, s.measureLocalTables, s.measureSums, s.measureCombine, s.measureApplicationSQL, s.measurePasswordChanges,
 			s.measureEncryption, s.measureVerification, s.measureRestart)
 	})

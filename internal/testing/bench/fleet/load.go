@@ -242,7 +242,7 @@ func (d *driver) insertMeasurement(ctx context.Context, operation *record.Operat
 func (d *driver) insertReplicatedMeasurement(ctx context.Context) {
 	endpoint := d.Endpoint
 	endpoint.SQL = endpoint.SQL.Clone()
-	endpoint.SQL.Params = map[string]string{"mesh_min_replicas": strconv.Itoa(replicaCount)}
+	endpoint.SQL.Params = map[string]string{"mesh_min_replicas": strconv.Itoa(replicaCount), "mesh_user": "'monitor'"}
 	replicated, err := newDriver(endpoint, d.recorder, d.phase)
 	operation := d.newOperation(record.KindMeasure)
 	operation.ReplicaCount = replicaCount

@@ -12,6 +12,7 @@ import { formatCount } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
 import { buildURL, navigateTo } from '../navigation.js';
 import { renderChanges } from '../records.js';
+import { unlinkDeletedBranch } from './query.js';
 
 const pageSize = 50;
 
@@ -92,6 +93,7 @@ function confirmDeletion(name) {
         throw new Error('The branch has changed since this preview, so it was not deleted. Cancel, and review it again.');
       }
       await callAPI('DELETE', getBranchPath(name), { query: { force: unmergedSummary !== '' } });
+      unlinkDeletedBranch(name);
       showToast(`Branch ${name} was deleted.`);
       navigateTo(buildURL('branches'));
     },

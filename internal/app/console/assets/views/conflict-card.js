@@ -1,6 +1,6 @@
 // Loads the rows that a conflict is about, and renders it as a card.
 
-import { canCall } from '../account.js';
+import { account, canCall } from '../account.js';
 import { callAPI, recoverFromStatus } from '../api.js';
 import { renderBadge, renderButton, renderInBatches, renderNotice } from '../components.js';
 import { createElement } from '../dom.js';
@@ -20,13 +20,15 @@ import { confirmSeparation } from './separation.js';
 const sideBatchSize = 6;
 const maxContextColumnCount = 6;
 
-export function canResolve() {
-  return canCall('mesh_resolve') || canCall('mesh_resolve_all');
+/** @param {Conflict} [conflict] If omitted, any conflict. */
+export function canResolve(conflict) {
+  const isOwn = !conflict || Boolean(conflict.commits?.some(({ author }) => author === account.account));
+  return canCall('mesh_resolve') || canCall('mesh_resolve_all') || (canCall('mesh_resolve_own') && isOwn);
 }
 
 /** @param {Conflict} conflict @param {Resolution} resolution */
 function renderResolutionButton(conflict, resolution, label = resolution.label) {
-  return canResolve() && conflict.actions.includes(resolution.action)
+  return canResolve(conflict) && conflict.actions.includes(resolution.action)
     && renderButton(label, () => confirmResolution([conflict], resolution), resolution.action === 'delete' ? 'caution' : '');
 }
 
@@ -49,7 +51,7 @@ function renderSide(conflict, { label, origin, content, isShown, resolution, sep
       resolution && createElement('div', 'actions', violation
         ? [renderCorrectionButton(violation, table), renderResolutionButton(violation, resolution, 'Delete…')]
         : [renderResolutionButton(conflict, resolution),
-          separation && table && canResolve() && renderButton(`${separation.label}…`, () => confirmSeparation(conflict, separation, table))])));
+          separation && table && canResolve(conflict) && renderButton(`${separation.label}…`, () => confirmSeparation(conflict, separation, table))])));
 }
 
 /**
@@ -114,14 +116,38 @@ function renderTitle(conflict, table) {
 }
 
 /**
+ * Returns the index of the card that shows each conflict. The card of a duplicate also shows the rows that share its value.
+ * @param {LoadedConflict[]} conflicts
+ */
+function assignCards(conflicts) {
+  /** @type {Map<string, number>} */
+  const cardIndexes = new Map();
+  conflicts.forEach((conflict, index) => {
+    if (cardIndexes.has(conflict.id)) return;
+    for (const { id } of [conflict, ...conflict.duplicates]) cardIndexes.set(id, cardIndexes.get(id) ?? index);
+  });
+  return conflicts.map(({ id }, index) => cardIndexes.get(id) ?? index);
+}
+
+/** @param {HTMLInputElement | undefined} source @param {HTMLInputElement} target */
+function linkCheckbox(source, target) {
+  source?.addEventListener('change', () => {
+    target.checked = source.checked && !target.disabled;
+    target.dispatchEvent(new Event('change'));
+  });
+}
+
+/**
  * @param {Conflict[]} conflicts @param {Table[]} tables @param {AbortSignal} signal
  * @param {HTMLInputElement[]} checkboxes Parallel to `conflicts`, or empty.
  */
-export function loadConflictCards(conflicts, tables, signal, checkboxes = []) {
+export async function loadConflictCards(conflicts, tables, signal, checkboxes = []) {
   const loadRow = createRowLoader(tables, signal);
-  return Promise.all(conflicts.map(async (listed, index) => {
-    const table = findTable(tables, listed);
-    const conflict = await loadRelatedRows(listed, table, loadRow, signal);
+  const loadedConflicts = await Promise.all(conflicts.map((listed) => loadRelatedRows(listed, findTable(tables, listed), loadRow, signal)));
+  const cardIndexes = assignCards(loadedConflicts);
+  return Promise.all(loadedConflicts.map(async (conflict, index) => {
+    if (cardIndexes[index] !== index) return void linkCheckbox(checkboxes[cardIndexes[index]], checkboxes[index]);
+    const table = findTable(tables, conflict);
     const { explanation, sides, resolutions } = describeConflict(conflict);
     return createElement('article', { class: 'card conflict', 'data-kind': conflict.kind },
       createElement('header', '', checkboxes[index],

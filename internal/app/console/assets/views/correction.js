@@ -1,15 +1,16 @@
 // The dialog that corrects the values with which a row breaks a UNIQUE, CHECK or NOT NULL constraint.
 
-import { callAPI } from '../api.js';
+import { APIError, callAPI } from '../api.js';
 import { renderField, renderNotice, showToast } from '../components.js';
 import { confirmAction, renderMessageField } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatRowName } from '../format.js';
 import { reloadView } from '../navigation.js';
+import { describeDuplicate } from '../refusals.js';
 import { quoteIdentifier, quoteStoredValue, quoteText, quoteValue } from '../sql.js';
 
 /**
- * Refuses text that SQL would round, or read as another date or as the ordinal of a member.
+ * Refuses text that SQL would round or shorten, or read as another date or as the ordinal of a member.
  * @param {TableColumn} column @param {string} text
  */
 function checkTypedValue({ name, type }, text) {
@@ -28,10 +29,38 @@ function checkTypedValue({ name, type }, text) {
   ];
   const [, pattern, description] = formats.find(([applies]) => applies) ?? [];
   if (text && pattern && !new RegExp(`^${pattern}$`).test(text)) throw new Error(`The value of ${name} must be ${description}.`);
+  if (/int$|^(bit|decimal|float|double)$/.test(baseType) && /^-?0\d/.test(text)) {
+    throw new Error(`The column ${name} holds a number, so it cannot keep a leading zero. Type the value without it.`);
+  }
   if (['enum', 'set'].includes(baseType) && !Number.isNaN(Number(text)) && text && !type.includes(`'${text}'`)) {
     throw new Error(`The value of ${name} must be a member of ${type}.`);
   }
 }
+
+/** Refuses a correction that nobody could see. @param {TableColumn} column @param {string} text @param {string} previousText */
+function checkVisibleChange({ name }, text, previousText) {
+  if (/^[\s\p{Cf}]|[\s\p{Cf}]$/u.test(text)) throw new Error(`The value of ${name} must not start or end with a space.`);
+  /** @param {string} typedText */
+  const normalizeText = (typedText) => typedText.normalize().replace(/\p{Cf}/gu, '').replace(/\s+/g, ' ');
+  if (text.length >= previousText.length && normalizeText(text) === normalizeText(previousText)) {
+    throw new Error(`The value of ${name} differs only in spaces or invisible characters, which corrects nothing.`);
+  }
+}
+
+/**
+ * Returns the error for an UPDATE that SQL has refused as a duplicate. It names the other row if the account can find it.
+ * @param {Table} table @param {Map<string, string>} literals The row's new values, by column.
+ */
+async function createDuplicateError(table, literals) {
+  const conditions = [...literals].map(([name, literal]) => `${quoteIdentifier(name)} = ${literal}`);
+  const sql = `SELECT ${table.primary_key.map(quoteIdentifier).join(', ')} FROM ${quoteIdentifier(table.name)} WHERE ${conditions.join(' AND ')} LIMIT 1`;
+  /** @type {{results: StatementResult[]}} */
+  const { results: [{ rows: [key] = [] }] } = await callAPI('POST', '/query', { body: { database: table.database, sql, read_only: true } });
+  const description = await describeDuplicate(key && { database: table.database, table_name: table.name, row_key: key }, [...literals.keys()]);
+  return new Error(`${description} Nothing was saved.`);
+}
+
+const duplicateEntryCode = 1062;
 
 /** @type {Record<string, string>} */
 const childEffects = { CASCADE: 'will get the new value too', 'SET NULL': 'will lose that reference' };
@@ -70,15 +99,20 @@ export function confirmCorrection(conflict, rowTitle, table) {
     ],
     fields: [cells.map(({ column }, index) => renderField(column.name, inputs[index])), renderMessageField(`Correct ${formatRowName(conflict)}`)],
     async runAction({ message }) {
+      const literals = new Map(cells.map(({ column, value }) => [column.name, quoteStoredValue(column, value)]));
       const assignments = cells.flatMap(({ column }, index) => {
         if (inputs[index].value === initialTexts[index]) return [];
         checkTypedValue(column, inputs[index].value);
-        return `${quoteIdentifier(column.name)} = ${quoteValue(column, inputs[index].value || null)}`;
+        checkVisibleChange(column, inputs[index].value, initialTexts[index]);
+        literals.set(column.name, quoteValue(column, inputs[index].value || null));
+        return `${quoteIdentifier(column.name)} = ${literals.get(column.name)}`;
       });
       if (assignments.length === 0) throw new Error('No value was changed.');
       const sql = `SET mesh_message = ${quoteText(message)};
         UPDATE ${quoteIdentifier(table.name)} SET ${assignments.join(', ')} WHERE ${conditions.join(' AND ')}`;
-      const { results } = await callAPI('POST', '/query', { body: { database: table.database, sql } });
+      const { results } = await callAPI('POST', '/query', { body: { database: table.database, sql } }).catch(async (error) => {
+        throw error instanceof APIError && error.details.sql_code === duplicateEntryCode ? await createDuplicateError(table, literals) : error;
+      });
       if (results[1].row_count === 0) throw new Error('Nothing was saved: the value is the same, or the row has changed since it was listed.');
       showToast(`${rowTitle} was corrected.`);
       reloadView();

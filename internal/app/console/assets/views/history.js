@@ -13,7 +13,7 @@ import { renderAttribution, renderCommitLink } from '../records.js';
 import { renderGraph } from './commit-graph.js';
 
 const pageSize = 50;
-const searchParameters = ['message', 'author', 'node', 'kind', 'table', 'row_key', 'since', 'until'];
+const searchParameters = ['message', 'author', 'user', 'node', 'kind', 'table', 'row_key', 'since', 'until'];
 
 /** @param {Record<string, string>} parameters @param {Table[]} tables @param {boolean} isSearch */
 function renderSearchForm(parameters, tables, isSearch) {
@@ -23,6 +23,7 @@ function renderSearchForm(parameters, tables, isSearch) {
   return createElement('div', 'card history-search', renderFilterForm(
     renderInput('Message contains', 'message'),
     renderInput('Author', 'author'),
+    renderInput('Application user', 'user'),
     renderInput('Node', 'node'),
     renderField('Kind', renderSelect('kind', [['', 'All kinds'], ...Object.entries(commitKindLabels)], parameters.kind)),
     renderField('Table', renderSelect('table', [['', 'All tables'], ...tableOptions], parameters.table)),

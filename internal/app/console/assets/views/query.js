@@ -9,17 +9,25 @@ import { confirmAction } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
 import { buildURL } from '../navigation.js';
+import { drafts } from '../query-drafts.js';
 import { renderResultSet } from '../records.js';
 import { setSectionURL } from '../sidebar.js';
 
 const maxRowCount = 500;
 
-/**
- * The editor's text outlives the view. Each branch has its own, under an empty name for main, so that no navigation
- * moves SQL to main. It can hold row values, so it is neither in the URL nor in storage.
- * @type {Map<string, string>}
- */
-const drafts = new Map();
+/** The branch that the Query link of the navigation bar opens. */
+let linkedBranch = '';
+
+/** @param {string} branch */
+function setQueryBranch(branch) {
+  linkedBranch = branch;
+  setSectionURL('query', buildURL('query', { branch }));
+}
+
+/** @param {string} branch */
+export function unlinkDeletedBranch(branch) {
+  if (branch === linkedBranch) setQueryBranch('');
+}
 
 /** @param {StatementResult} result @param {Content} action */
 function renderResult(result, action) {
@@ -36,13 +44,15 @@ function renderResult(result, action) {
 
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderQueryView({ parameters: { branch = '' }, signal }) {
-  setSectionURL('query', buildURL('query', { branch }));
-  const branches = await listBranches(signal).catch(recoverFromStatus(403, []));
+  const branches = await listBranches(signal);
+  const isBranchMissing = branch !== '' && !branches.some(({ name }) => name.toLowerCase() === branch.toLowerCase());
+  setQueryBranch(isBranchMissing ? '' : branch);
   const output = createElement('div', 'stack');
   const runButton = renderSubmitButton('Run');
   const stopButton = renderButton('Stop', () => queryController.abort(new Error('Stopped. An open transaction is rolled back. What was committed stays in effect.')));
   let queryController = new AbortController();
   stopButton.hidden = true;
+  runButton.disabled = isBranchMissing;
 
   /** @param {string} sql @param {{read_only?: boolean, branch_only?: boolean}} restriction */
   async function loadResults(sql, restriction) {
@@ -80,6 +90,7 @@ export async function renderQueryView({ parameters: { branch = '' }, signal }) {
   }, drafts.get(branch));
   return [
     renderHeader('Query', 'Run SQL in MySQL’s dialect, with your account’s privileges.', renderFilterForm(renderBranchField(branches, branch))),
+    isBranchMissing && renderNotice('warning', `Branch ${branch} was deleted, or your account cannot use it. Choose another branch.`),
     renderForm('stack compact', ({ sql }) => runScript(sql, branch ? { branch_only: true } : { read_only: true }),
       renderField(`SQL on ${branch ? `branch ${branch}` : 'main'}`, editor),
       createElement('div', 'actions', runButton, stopButton, createElement('span', 'muted hint',

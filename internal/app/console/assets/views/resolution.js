@@ -5,7 +5,7 @@ import { createElement } from '../dom.js';
 import { formatCount, formatRowName } from '../format.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
-/** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
+/** @typedef {{kind?: string, table?: string, commit?: string, author?: string, user?: string, node?: string, search?: string}} ConflictFilter */
 
 /** @type {Resolution} */
 export const combination = {

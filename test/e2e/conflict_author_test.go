@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history/conflict"
+)
+
+// startNurseConflicts opens 3,000 conflicts. The account nurse, which may resolve its own, has 25, and the application user Åse one.
+func startNurseConflicts(t *testing.T) (clinic, laptop testNode) {
+	clinic, laptop = startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, name TEXT, phone TEXT); INSERT INTO patients`+numberedRows+
+		`SELECT 120 * (a.n - 1) + b.n, CONCAT('Patient ', 120 * (a.n - 1) + b.n), NULL FROM numbers a, numbers b WHERE a.n <= 25;
+		CREATE USER nurse IDENTIFIED BY 'secret'; GRANT SELECT, UPDATE ON main.* TO nurse; GRANT EXECUTE ON PROCEDURE main.mesh_resolve_own TO nurse`)
+	clinic.runSQL("UPDATE patients SET phone = 'home' WHERE id <> 7")
+	clinic.runSQL("UPDATE patients SET phone = 'home' WHERE id = 7", "--as-user", "Åse")
+	laptop.runSQL("UPDATE patients SET phone = 'work' WHERE id % 120 <> 0")
+	require.NoError(t, laptop.executeAs("nurse", "secret", "UPDATE main.patients SET phone = 'mobile' WHERE id % 120 = 0"))
+	laptop.syncWith(clinic)
+	return clinic, laptop
+}
+
+func TestConflictsByAuthorOverHTTPAndCommands(t *testing.T) {
+	clinic, laptop := startNurseConflicts(t)
+	nurse := clinic.logIn("nurse", "secret")
+	listConflicts := func(query string) (listing conflict.Listing) {
+		require.NoError(t, nurse.Call(t.Context(), "GET", "/conflicts?"+query, nil, &listing))
+		return listing
+	}
+	for query, expectedCount := range map[string]int{
+		"author=nurse": 25, "author=nurse&node=laptop": 25, "author=nurse&node=clinic": 0, "node=clinic": 3000, "author=root&user=%C3%85se": 1, "author=absent": 0,
+	} {
+		require.Equal(t, expectedCount, listConflicts(query).ConflictCount, query)
+	}
+	require.JSONEq(t, "[3000]", string(listConflicts("author=nurse&offset=24").Conflicts[0].Key))
+	for _, arguments := range [][]string{{"conflicts", "--user", "Åse"}, {"log", "--user", "Åse"}, {"history", "patients", "7"}} {
+		require.Contains(t, laptop.runCommand(arguments...), "root (Åse)")
+	}
+
+	foreignID := listConflicts("limit=1").Conflicts[0].ID
+	requireAPIError(t, http.StatusForbidden, nurse.Call(t.Context(), "POST", "/conflicts/"+foreignID+"/resolve", map[string]any{"action": "keep"}, nil))
+	requireAPIError(t, http.StatusForbidden, nurse.Call(t.Context(), "POST", "/conflicts/resolve", map[string]any{"action": "keep", "ids": []string{foreignID}}, nil))
+	var result conflict.Result
+	require.NoError(t, nurse.Call(t.Context(), "POST", "/conflicts/resolve", map[string]any{"action": "keep", "all": true}, &result))
+	require.Equal(t, 25, result.ResolvedCount)
+
+	clinic.requireFailure("--user is empty", "resolve", "--table", "patients", "--user", "", "keep")
+	clinic.requireFailure("without control characters", "sql", "--as-user", "a\nb", "SELECT 1")
+	require.Contains(t, clinic.runCommand("resolve", "--user", "Åse", "--as-user", "50% clerk", "keep"), "It resolves 1 conflict.")
+	require.Equal(t, "resolution", clinic.runSQL("SELECT kind FROM mesh_commits WHERE user = '50% clerk'"))
+
+	laptop.syncWith(clinic)
+	clinic.collectAll()
+	require.Equal(t, 2974, listConflicts("author=root").UnattributedCount)
+	require.Equal(t, 2974, listConflicts("node=laptop").ConflictCount)
+	requireAPIError(t, http.StatusForbidden, nurse.Call(t.Context(), "POST", "/conflicts/"+foreignID+"/resolve", map[string]any{"action": "keep"}, nil))
+}
+
+func TestApplicationUserSurvivesScopesBranchesAndBundles(t *testing.T) {
+	nodes, east, _ := newScopedCluster(t)
+	scoped, remote := nodes.joinScoped("scoped", "east", east), nodes.joinWithFlags("remote", east)
+	scoped.runSQL("SET mesh_user = 'ann'; UPDATE patients SET note = 'scoped' WHERE id = 1")
+	east.runSQL("CALL mesh_branch('draft'); UPDATE `main@draft`.patients SET note = 'branch' WHERE id = 1")
+	east.runCommand("merge", "draft", "--as-user", "bo")
+	scoped.start().syncWith(east)
+	bundlePath := filepath.Join(t.TempDir(), "bundle")
+	east.runCommand("bundle", "write", "remote", bundlePath)
+	remote.runCommand("bundle", "apply", bundlePath)
+	for _, holder := range []testNode{east, remote} {
+		require.Equal(t, "east|bo; scoped|ann", holder.runSQL("SELECT node, user FROM mesh_conflict_authors ORDER BY node"))
+	}
+	require.Equal(t, 1, runJSON[conflict.Listing](scoped, "conflicts", "--user", "ann").ConflictCount)
+	require.Equal(t, 1, runJSON[conflict.Listing](scoped, "conflicts", "--user", "bo").UnattributedCount)
+}
