@@ -4,7 +4,7 @@ A scoped laptop's wait should follow its own clinic's changes. `meshbench target
 conflicts from the workload's files. It agreed with every node in every run below, without a change to the database.
 
 All runs used `--cores 0` with `GOMAXPROCS=6`, on 32 cores whose load average was between 20 and 100. Bytes repeat well, and times do not.
-The full size, 30,000,000 rows with 30 laptops, was not run.
+[The full size](#the-full-size) was run later, with pinned cores.
 
 ## One laptop
 
@@ -54,6 +54,42 @@ checks only the end. It took 1.5 to 2.4 s. Acknowledgements had a p99 of 53 to 1
 | A request takes a shared download without listing the changes. Each laptop's first download gives it another cursor, so each had listed all changes under the scope's lock, and then discarded the list. | Listing: 7.4 CPU s to 0.4, 0.9 and 1.2. Thirty laptops: 14.8, 15.6 and 19.0 s to 9.8, 10.0, 11.8, 11.9 and 14.4 s |
 
 What remains in that profile is mostly the encoding of one download for each batch of merged uploads, 3 to 7 CPU s.
+
+## The full size
+
+`meshbench target`: 30,000,000 rows, 3,100 members and 3,750,000 epochs. The fixture took 17 minutes and 18 GB. The servers had 4 cores each, on a machine with a load
+average of 2 to 18. Each figure is one run. The oracle confirmed only the first, because its check takes 5 minutes; the others compared the number of conflicts.
+
+| One laptop | Sync, s | First exchange, s | The server's CPU s; MB read | The laptop's peak MB |
+|---|---|---|---|---|
+| Warm page cache | 1.7 | 0.9 | 6.9; 6 | 281 |
+| Cold | 4.7 | 2.9 | 8.7; 2,439 | 269 |
+
+It downloads 1.06 MB. Over half of the server's time is Pebble's seeks, since nearly every row is in a block of its own.
+
+**Thirty laptops took 79 s, against a goal of 6.** Their 1,500,000 operations change 844,000 records of one scope, and each laptop's second download has them all: 35 MB.
+
+| Change, each on top of the last | Sync, s | First exchange, s | The server's CPU s | Acknowledgement p99, ms |
+|---|---|---|---|---|
+| None, with a cold page cache | 79 | 18.6 | 188 | 83 |
+| The second download waits for the merges of the scope's other uploads; cold | 90 | 24.0 | 218 | 83 |
+| A pass reads a table's conflicts once, and seeks less for children; warm from here on | 72 | 16.5 | 178 | 52 |
+| A shared download does not expire while it is encoded | 75 | 14.7 | 196 | 46 |
+| Sharing accepts a cursor of an earlier process, and a slightly older one | 56 | 9.4 | 119 | 38 |
+
+The first and third changes came from reading a profile, and both guesses were wrong: all uploads already merge in one job, and the expiry was not what prevented sharing. The first was removed again. The third
+stays, because an encoding had taken 13 s. The second took deciding from 34 to 24 CPU s in the profile.
+
+A timeline of the calls showed the causes. No download had been shared by laptops whose cursor preceded the server's start, as it often will after three weeks.
+And the second download was encoded four times, because the first laptop to ask did not have the oldest cursor.
+
+What remains is serial: the merge 9 s, the pass 18, listing 1, encoding 6, the transfer 8 and the install 12. The transfer is 1,044 MB at 1 Gbit/s, so **8.4 s is a floor
+for a sync that shows the server's result of its own edits**. The goal counts only the first exchange. Two ways to return after it were considered and not built:
+
+| Option | Drawback |
+|---|---|
+| Skip a second download that is mostly others' edits | The laptop would not show a conflict between its edit and an outside row, which a finished sync promises. |
+| Export the first download's commits plus that laptop's tail | A fold and a pass for each laptop, about 3 CPU s each |
 
 ## Under faults
 

@@ -178,10 +178,12 @@ func (p *pass) scanReferringRows(rule *scope.Rule, references map[string]bool, v
 	}
 	entries := selector.state.NewCursor(kv.GetIndexSpace(rule.Table, index))
 	defer kv.CloseCursor(entries, &err)
-	includesHidden := false
-	for _, reference := range slices.Sorted(maps.Keys(references)) {
-		includesHidden = includesHidden || references[reference]
-		for valid := entries.Seek([]byte(reference)); valid && bytes.HasPrefix(entries.GetKey(), []byte(reference)); valid = entries.Next() {
+	includesHidden, valid := false, false
+	for position, reference := range p.tables[rule.Table.ID].getSortedReferences() {
+		if includesHidden = includesHidden || references[reference]; position == 0 || valid && string(entries.GetKey()) < reference {
+			valid = entries.Seek([]byte(reference))
+		}
+		for ; valid && bytes.HasPrefix(entries.GetKey(), []byte(reference)); valid = entries.Next() {
 			visit(derive.GetRowKey(rule.Table, index, entries.GetKey()))
 		}
 	}
@@ -206,10 +208,23 @@ func mayHaveMarker(stored []byte) bool {
 func (p *pass) addWrittenKeys() bool {
 	written, epochs := p.View.SelectCommits().SelectNodes(p.isAuthorNode), epochScopes{}
 	isOfScope := func(held *commit.Commit) bool { return p.authors.hasWritten(epochs, held.Dot) }
-	return written.IsEmpty() || len(p.index.state.runs) > 0 && ScanWrittenKeys(p.View, written.ListMissing(p.index.indexed), isOfScope, func(table commit.TableID, key []byte) {
-		p.addKey(table, string(key))
-		p.tables[table].isWritten[string(key)] = true
-	}) == nil
+	return written.IsEmpty() || len(p.index.state.runs) > 0 && p.addKeysOfCommits(written.ListMissing(p.index.indexed), isOfScope) == nil
+}
+
+// addKeysOfCommits adds, as written, the keys of the commits in ranges that isSelected selects. Each table's go to its maps at once,
+// which avoids most cache misses.
+func (p *pass) addKeysOfCommits(ranges []causal.Range, isSelected func(*commit.Commit) bool) error {
+	keys := map[commit.TableID][]string{}
+	err := ScanWrittenKeys(p.View, ranges, isSelected, func(table commit.TableID, key []byte) { keys[table] = append(keys[table], string(key)) })
+	tables := slices.Collect(maps.Keys(keys))
+	p.runTasks(len(tables), func(index int) error {
+		work := p.tables[tables[index]]
+		for _, key := range keys[tables[index]] {
+			work.addKey(key, true)
+		}
+		return nil
+	})
+	return err
 }
 
 // addAllMarkers scans the tables for the scope's deletion markers, which nothing else leads to.

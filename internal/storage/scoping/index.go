@@ -1,7 +1,6 @@
 package scoping
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -296,29 +295,4 @@ func (i *index) scanEntries(visit func(derive.RowID, entry)) error {
 		visit(id, held)
 		return err
 	})
-}
-
-// listChanges combines the changes of each record after the given sequence.
-func (i *index) listChanges(sequence uint64) (combined []Change, err error) {
-	stored := i.indexer.store.ReadScopeIndex().NewCursor(i.changeSpace)
-	defer kv.CloseCursor(stored, &err)
-	positions := map[derive.RowID]int{}
-	for valid := stored.Seek(kv.EncodeNumbers(sequence + 1)); valid && err == nil; valid = stored.Next() {
-		err = decodeChanges(stored.GetValue(), func(change Change) {
-			position, isListed := positions[change.RowID]
-			if !isListed {
-				position = len(combined)
-				positions[change.RowID], combined = position, append(combined, change)
-			} else if earlier := &combined[position]; len(earlier.Writers) > 0 && len(change.Writers) > 0 {
-				earlier.Writers, earlier.Fingerprint = append(earlier.Writers, change.Writers...), change.Fingerprint
-			} else {
-				earlier.Writers, earlier.IsUnaltered = nil, change.IsUnaltered
-			}
-			combined[position].LastSequence = binary.BigEndian.Uint64(stored.GetKey())
-		})
-	}
-	slices.SortFunc(combined, func(left, right Change) int {
-		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
-	})
-	return combined, err
 }

@@ -200,8 +200,9 @@ type Delta struct {
 	Earlier []scope.Cursor
 	// IsWhole is true if Changes has every record that the scope holds, and the node must evict all others.
 	IsWhole bool
-	// Changes is ordered by table and key.
-	Changes []Change
+	// Changes is ordered by table and key. It has all changes after AfterSequence, which is at most that of the requested cursor.
+	Changes       []Change
+	AfterSequence uint64
 }
 
 // ListChanges brings the index of the named scope up to date, and returns the changes after cursor, or else the whole scope.
@@ -220,12 +221,12 @@ func (x *Indexer) ListChanges(ctx context.Context, name string, cursor scope.Cur
 		delta.Cursor = scope.Cursor{Run: used.run, Sequence: used.state.lastSequence, CommitCount: delta.View.GetCommitCount()}
 		runs := used.state.runs
 		delta.Earlier = slices.Clone(runs[max(0, slices.IndexFunc(runs, func(run scope.Cursor) bool { return run.Run == cursor.Run })) : len(runs)-1])
-		if delta.IsWhole = !used.state.canContinue(cursor); delta.IsWhole {
+		if delta.IsWhole, delta.AfterSequence = !used.state.canContinue(cursor), cursor.Sequence; delta.IsWhole {
 			err = used.scanEntries(func(id derive.RowID, held entry) {
 				delta.Changes = append(delta.Changes, Change{RowID: id, IsUnaltered: held.isUnaltered()})
 			})
 		} else {
-			delta.Changes, err = used.listChanges(cursor.Sequence)
+			delta.Changes, delta.AfterSequence, err = used.listChanges(cursor.Sequence)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			delta.View.Release()

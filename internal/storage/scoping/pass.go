@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
@@ -17,6 +19,9 @@ import (
 
 // keysPerTask is about 10 ms of work.
 const keysPerTask = 1024
+
+// scannedConflictsPerLookup is the number of conflicts that a scan reads in the time of one lookup.
+const scannedConflictsPerLookup = 8
 
 // pass is one update of an index. It decides its candidates, parents first, and adds the records that a changed decision can affect.
 type pass struct {
@@ -41,18 +46,39 @@ type tableWork struct {
 	// isWritten has every candidate's birth key. It is true if a new commit of the scope's own nodes wrote there.
 	isWritten map[string]bool
 	pending   []string
+	// conflictingKeys, unless nil, has the present key of each row with a foreign_key or unique conflict.
+	conflictingKeys map[string]bool
 	// parents has the entry.parents of the decided candidates.
 	parents map[string][]parentKey
 	// references has the parents' keys, or root values, whose rows are to be added. It is true if that includes rows without an index entry.
-	references map[string]bool
+	// The tables of one parent share it, and getSortedReferences.
+	references          map[string]bool
+	getSortedReferences func() []string
 	// hasChangedOwner is true if an existing row of the table, or of an ancestor, can have entered or left the scope.
 	hasChangedOwner bool
+}
+
+func (w *tableWork) addKey(key string, isWritten bool) {
+	wasWritten, isAdded := w.isWritten[key]
+	if !isAdded {
+		w.pending = append(w.pending, key)
+	}
+	if !isAdded || isWritten && !wasWritten {
+		w.isWritten[key] = isWritten
+	}
 }
 
 func newPass(ctx context.Context, updated *index, membership *Membership) *pass {
 	p := &pass{Membership: membership, ctx: ctx, index: updated, tables: map[commit.TableID]*tableWork{}, scannedPrefixes: map[derive.RowID]bool{}}
 	for id := range membership.Rules.ByTable {
-		p.tables[id] = &tableWork{isWritten: map[string]bool{}, references: map[string]bool{}, parents: map[string][]parentKey{}}
+		work := &tableWork{isWritten: map[string]bool{}, references: map[string]bool{}, parents: map[string][]parentKey{}}
+		p.tables[id], work.getSortedReferences = work, sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(work.references)) })
+	}
+	for _, parent := range membership.Rules.ByTable {
+		for _, child := range parent.Children {
+			work, first := p.tables[child.Table.ID], p.tables[parent.Children[0].Table.ID]
+			work.references, work.getSortedReferences = first.references, first.getSortedReferences
+		}
 	}
 	return p
 }
@@ -60,18 +86,14 @@ func newPass(ctx context.Context, updated *index, membership *Membership) *pass 
 func (p *pass) recordError(err error) { p.err = cmp.Or(p.err, err, p.ctx.Err()) }
 
 func (p *pass) addKey(table commit.TableID, key string) {
-	work := p.tables[table]
-	if work == nil {
-		return // a later view has the table
-	}
-	if _, isAdded := work.isWritten[key]; !isAdded {
-		work.isWritten[key], work.pending = false, append(work.pending, key)
+	if work := p.tables[table]; work != nil { // otherwise a later view has the table
+		work.addKey(key, false)
 	}
 }
 
 func (p *pass) addChildren(parent *scope.Rule, presentKey string, includesHidden bool) {
-	for _, child := range parent.Children {
-		references := p.tables[child.Table.ID].references
+	if len(parent.Children) > 0 {
+		references := p.tables[parent.Children[0].Table.ID].references
 		references[presentKey] = references[presentKey] || includesHidden
 	}
 }
@@ -121,9 +143,10 @@ func (p *pass) decidePending(level []*scope.Rule) bool {
 		tableKeyCount int
 	}
 	var tasks []task
+	level = slices.DeleteFunc(slices.Clone(level), func(rule *scope.Rule) bool { return len(p.tables[rule.Table.ID].pending) == 0 })
+	p.runTasks(len(level), func(index int) error { return p.prepareTable(level[index]) })
 	for _, rule := range level {
 		work := p.tables[rule.Table.ID]
-		slices.Sort(work.pending)
 		for keys := range slices.Chunk(work.pending, keysPerTask) {
 			tasks = append(tasks, task{rule, keys, make([]decision, len(keys)), len(work.pending)})
 		}
@@ -140,12 +163,30 @@ func (p *pass) decidePending(level []*scope.Rule) bool {
 	return len(tasks) > 0
 }
 
+// prepareTable sorts the pending keys of rule's table, and sets its conflictingKeys if that is cheaper than a lookup for each.
+func (p *pass) prepareTable(rule *scope.Rule) (err error) {
+	work := p.tables[rule.Table.ID]
+	if slices.Sort(work.pending); work.conflictingKeys != nil || p.View.GetTableCounts(rule.Table.ID).Conflicts > scannedConflictsPerLookup*int64(len(work.pending)) {
+		return nil
+	}
+	work.conflictingKeys = map[string]bool{}
+	for _, kind := range []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique} {
+		err = cmp.Or(err, p.scanConflicts(rule, []byte{byte(kind)}, func(open derive.Conflict) { work.conflictingKeys[string(open.RowKey)] = true }))
+	}
+	return err
+}
+
+func (p *pass) mayHaveEntryConflict(table commit.TableID, presentKey []byte) bool {
+	keys := p.tables[table].conflictingKeys
+	return keys == nil || keys[string(presentKey)]
+}
+
 func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision, tableKeyCount int) (err error) {
 	selector, table := p.NewSelector(), rule.Table.ID
-	selector.findKnownParent = p.findIndexedParent
+	selector.findKnownParent, selector.mayHaveEntryConflict = p.findIndexedParent, p.mayHaveEntryConflict
 	rows := selector.state.NewLookupCursor(kv.GetRowSpace(table), tableKeyCount, selector.state.Counts[table].Rows)
 	defer kv.CloseCursor(rows, &err)
-	entries := p.View.Store.ReadScopeIndex().NewCursor(p.index.entrySpace)
+	entries := p.View.Store.ReadScopeIndex().NewLookupCursor(p.index.entrySpace, 0, 0)
 	defer kv.CloseCursor(entries, &err)
 	for index, key := range keys {
 		result := &decisions[index]

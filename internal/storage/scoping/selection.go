@@ -214,6 +214,9 @@ func (s *Selector) listBrokenConstraints(table *schema.Table) []constraint {
 
 // listEntryConflicts returns a verdict for each foreign_key and unique conflict over a value of row, which is shown.
 func (s *Selector) listEntryConflicts(table *schema.Table, row *merge.Row) (verdicts []merge.Verdict) {
+	if s.mayHaveEntryConflict != nil && !s.mayHaveEntryConflict(table.ID, row.GetKey(row.BirthKey)) {
+		return nil
+	}
 	constraints := s.listBrokenConstraints(table)
 	if len(constraints) == 0 {
 		return nil

@@ -64,12 +64,14 @@ type Selector struct {
 	formerParents map[derive.RowID][]*scope.Parent // caches listFormerParents
 	// findKnownParent, if set, is a shortcut for findParent. It returns nil if the row must be read.
 	findKnownParent func(derive.RowID) (*scope.Parent, error)
-	epochs          epochScopes
-	constraints     map[*schema.Table][]constraint
-	duplicates      map[derive.RowID]bool // caches holdsAllDuplicates
-	projection      merge.Projection
-	checkReads      func() error
-	err             error // the first
+	// mayHaveEntryConflict, if set, is a shortcut for listEntryConflicts.
+	mayHaveEntryConflict func(table commit.TableID, presentKey []byte) bool
+	epochs               epochScopes
+	constraints          map[*schema.Table][]constraint
+	duplicates           map[derive.RowID]bool // caches holdsAllDuplicates
+	projection           merge.Projection
+	checkReads           func() error
+	err                  error // the first
 }
 
 // NewSelector returns a selector for one goroutine.

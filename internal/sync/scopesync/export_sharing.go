@@ -19,7 +19,7 @@ const (
 	// A download is shared from minSharedKeyCount records, unless that adds more than 1/sharingOverheadDivisor to those that a node needs.
 	minSharedKeyCount      = 4096
 	sharingOverheadDivisor = 8
-	// sharingDuration is how long later requests can use a view.
+	// sharingDuration is how long later requests can use a view after its last frame was encoded.
 	sharingDuration     = 10 * time.Second
 	maxSharedDeltaCount = 8
 	// maxSharedBytes bounds the frames of one delta in memory. Each node encodes the others itself.
@@ -31,6 +31,7 @@ type sharedDelta struct {
 	scoping.Delta
 	scopeName string
 	after     scope.Cursor
+	expiry    *time.Timer
 
 	mutex sync.Mutex
 	// vector is the base's, which decides the names in a frame. frames is indexed by the position of a frame's first key.
@@ -54,8 +55,9 @@ type sharedDeltas struct {
 
 func (s *sharedDelta) canAnswer(scopeName string, request Request, isWhole bool) bool {
 	commits := s.View.SelectCommits()
+	includesBase := func(cursor scope.Cursor) bool { return cursor.Includes(request.Base.Cursor) }
 	return s.scopeName == scopeName && s.IsWhole == isWhole && request.MinCommitCount != 0 && s.View.GetCommitCount() >= request.MinCommitCount &&
-		(isWhole || request.Base.Cursor.Includes(s.after) && s.Cursor.Includes(request.Base.Cursor)) &&
+		(isWhole || request.Base.Cursor.Includes(s.after) && (includesBase(s.Cursor) || slices.ContainsFunc(s.Earlier, includesBase))) &&
 		!slices.ContainsFunc(slices.Concat(request.Base.Heads, request.TailTips), func(dot causal.Dot) bool {
 			return !commits.Covers(dot) && s.View.Store.GetGraph().Covers(dot)
 		})
@@ -88,7 +90,7 @@ func (e *Exporter) selectDelta(ctx context.Context, scopeName string, request Re
 		return shared.Delta, shared, nil
 	}
 	if request.MinCommitCount != 0 && isWorthSharing(latest.Changes, latest.Changes, cursor, held) {
-		shared = e.shared.addDelta(scopeName, scope.Cursor{Run: cursor.Run, Sequence: cursor.Sequence}, latest)
+		shared = e.shared.addDelta(scopeName, scope.Cursor{Run: cursor.Run, Sequence: latest.AfterSequence}, latest)
 	}
 	return latest, shared, nil
 }
@@ -132,7 +134,7 @@ func (s *sharedDeltas) addDelta(scopeName string, after scope.Cursor, delta scop
 	delta.View.Retain()
 	s.deltas = append(s.deltas, added)
 	expired := weak.Make(added) // a replaced delta leaves memory at once
-	time.AfterFunc(sharingDuration, func() { s.removeDeltas(func(shared *sharedDelta) bool { return shared == expired.Value() }) })
+	added.expiry = time.AfterFunc(sharingDuration, func() { s.removeDeltas(func(shared *sharedDelta) bool { return shared == expired.Value() }) })
 	return added
 }
 
@@ -165,6 +167,7 @@ func (s *sharedDelta) getFrame(vector causal.Vector, position int, encode func()
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.byteCount += len(frame.payload)
+			s.expiry.Reset(sharingDuration)
 			return frame, err
 		})
 		s.frames[position] = getFrame

@@ -36,3 +36,27 @@ func TestDownloadIsSharedOnlyWithNodesThatNeedMostOfIt(t *testing.T) {
 	// 4,901 drugs, and the three rows of the transferred patient, which only oldest lacks.
 	assert.Equal(t, []int{4904, 4904, 1}, recordCounts)
 }
+
+func TestDownloadIsSharedWithSlightlyOlderCursorOfEarlierProcess(t *testing.T) {
+	server, older := newClinic(t)
+	server.Run("UPDATE drugs SET name = 'earlier' WHERE id = 1")
+	newer := scopetest.NewLaptop(server, "newer", "north")
+	server.Run(`INSERT INTO drugs WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n WHERE id < 70)
+		SELECT 100 * high.id + low.id, '' FROM n high, n low`)
+	server.CutPower()
+
+	var recordCounts []int
+	for index, laptop := range []*scopetest.Node{newer, older} {
+		request := laptop.NewRequest()
+		request.MinCommitCount = 1
+		download, err := server.Export(request)
+		require.NoError(t, err)
+		result, err := laptop.Install(download)
+		require.NoError(t, err)
+		if recordCounts = append(recordCounts, result.RecordCount); index == 0 {
+			laptop.RequireScopeOf(server)
+			server.Run("INSERT INTO drugs VALUES (99999, 'after the shared view')")
+		}
+	}
+	assert.Equal(t, []int{4901, 4901}, recordCounts)
+}
