@@ -81,6 +81,8 @@ Omitting the padding after a large write took a million live operations from the
   log before Pebble reads it. Without a watermark it believes them, and can then report a torn write as damage.
 - **Two slots with a header each.** One truncation removed the copy and the other slot's header, and so all evidence. There is now one header, in the first sector.
 - **An empty value as the redo marker** became a deletion in a run without data. The crash tests of state sync found the half-applied ingestions.
+- **A large write was confirmed by the round that created the next file.** After a power loss in that round, a truncation of the older file passed for its end, and recovery replayed the newer one over the gap.
+  `TestLogDamageAfterPowerLossIsRepairedOrReported` failed that way in about one run of 150. The watermark now gets a round of its own first.
 - **`vfs.File.Write` may change its argument**, and does under the race detector. The round now writes a copy.
 - One comparison of six variants ran a single binary by mistake, on the shared machine. Its ratios ranged from 0.32 to 0.46, which is the noise there.
 

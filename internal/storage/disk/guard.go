@@ -180,14 +180,18 @@ func (g *Guard) GetCompactionBytes() uint64 {
 	return max(usage.AvailBytes/4, g.reserveBytes/2)
 }
 
-// waitToRetry returns false at once if the store is closing.
+// waitToRetry returns false at once if the store is closing. A close that begins during the wait allows a last attempt.
 func (g *Guard) waitToRetry() bool {
 	select {
-	case <-time.After(diskRetryDelay):
-		return true
 	case <-g.options.Closed:
 		return false
+	default:
 	}
+	select {
+	case <-time.After(diskRetryDelay):
+	case <-g.options.Closed:
+	}
+	return true
 }
 
 // Unwrap implements vfs.FS.

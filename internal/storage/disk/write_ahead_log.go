@@ -97,7 +97,10 @@ func (l *writeAheadLog) runRoundLocked() {
 		l.mutex.Lock()
 	}
 	next, lastOperation := logRound{guard: l.guard, isDiskSlow: l.isSlow, hasUnconfirmedRound: l.lastConfirmed < l.lastSynced}, l.lastQueued
-	if len(l.files) > 0 {
+	if len(l.files) > 0 && l.files[0].stored == nil && next.hasUnconfirmedRound {
+		// The watermark covers a file before the next exists. Otherwise recovery could not tell that it was truncated, and would replay the next.
+		lastOperation = l.lastSynced
+	} else if len(l.files) > 0 {
 		next.file = l.files[0]
 		next.data, next.isClosing = next.file.queued, next.file.isClosed
 		next.file.queued, l.spareBuffer = l.spareBuffer, nil
