@@ -32,7 +32,8 @@ The two headers of a file are 4 KiB apart, because one bad sector of a real disk
   node. It is also the same code as `encrypt`. They took 0.09 and 0.16 s for 35,840 rows.
 - The recovery key is a signed record and not a flag of `join`: with 600 laptops, some would omit the flag, and nobody would know until a passphrase is forgotten.
 - A key file holds an age identity, so the recovery key needs no flag of its own.
-- A backup's `token` stays plain, like the node's, so that a restored node's clients can read it before it starts.
+- A backup's `token` stays plain, like the node's, so that a restored node's clients can read it before it starts. At first it was a copy of the node's, with which a stolen backup read the running node's rows as `root`. `backup` and `encrypt` now give an encrypted backup a new one.
+- `encrypt` at first left the recovery key to the next command that opened the node. A backup is never opened, and a laptop whose passphrase is forgotten at once cannot be, so neither had one. It now opens the node after the conversion. Opening it before would write a migration's files in plain text.
 
 ## Cost
 

@@ -14,7 +14,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --data DIR DESTINATION",
 		Short: "Copy a node, running or not, to a new directory",
 		Long: `Write a consistent copy of the node, with its branches, keys and token, to a new or empty directory.
-It first verifies all checksums, and fails if a file is damaged.
+It first verifies all checksums, and fails if a file is damaged. An encrypted copy gets a new token.
 Writers do not wait for it. To restore, serve the copy; the node gets newer commits back from its peers.`,
 		Example: `  meshdb backup --data north /var/lib/meshdb-backups/monday
   meshdb serve --data /var/lib/meshdb-backups/monday --peer south.example:7470`,
@@ -26,7 +26,7 @@ Writers do not wait for it. To restore, serve the copy; the node gets newer comm
 		}
 		return callAPI(i, "Copying", http.MethodPost, "/backup", api.Backup{Directory: destination}, func(backup api.BackupResult) {
 			if backup.IsEncrypted {
-				i.printLine("Wrote a backup to %s. It is encrypted with the node's key, except for the token.", backup.Directory)
+				i.printLine("Wrote a backup to %s. It is encrypted with the node's key, and has its own token.", backup.Directory)
 			} else {
 				i.printLine("Wrote a backup to %s. It holds the node's keys and all its data, unencrypted.", backup.Directory)
 			}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
-// interrupted copy lacks the identity, so it cannot be mistaken for a node.
+// interrupted copy lacks the identity, so it cannot be mistaken for a node. An encrypted copy gets a new token, because that file is plain.
 func (n *Node) Backup(ctx context.Context, destination string) error {
 	if damaged := n.GetDiskStatus().Damage; len(damaged) > 0 {
 		return damaged[0]
@@ -64,8 +65,20 @@ func (n *Node) copyTo(ctx context.Context, destination string) error {
 	if err := errors.Join(markAsBackup(destination), n.copyKeyring(destination)); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(filepath.Join(destination, tokenFileName), []byte(n.Token)); err != nil {
+	token := n.Token
+	if n.keys != nil {
+		token = rand.Text()
+	}
+	if err := writeToken(destination, token); err != nil {
 		return err
 	}
 	return n.Identity.Save(n.fileSystem, destination)
+}
+
+// replaceBackupToken gives directory a new token if it is a backup.
+func replaceBackupToken(directory string) error {
+	if err := markFormat1Backup(directory); err != nil || !hasBackupMark(directory) {
+		return err
+	}
+	return writeToken(directory, rand.Text())
 }

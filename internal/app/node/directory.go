@@ -65,7 +65,11 @@ func readOrCreateToken(directory string) (string, error) {
 		return token, err
 	}
 	token = rand.Text()
-	return token, atomicfile.Write(filepath.Join(directory, tokenFileName), []byte(token))
+	return token, writeToken(directory, token)
+}
+
+func writeToken(directory, token string) error {
+	return atomicfile.Write(filepath.Join(directory, tokenFileName), []byte(token))
 }
 
 // lockDirectory takes the lock that makes this process the directory's only user, or fails with ErrLocked.

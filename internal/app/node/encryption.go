@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 
@@ -90,6 +91,9 @@ func removeUnusedKeyring(directory string) (err error) {
 
 func setSecret(options Options, previous *keyring.Keyring) (*keyring.Keyring, error) {
 	secret, err := options.CreateSecret()
+	if err == nil && previous == nil {
+		err = replaceBackupToken(options.Directory)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +103,27 @@ func setSecret(options Options, previous *keyring.Keyring) (*keyring.Keyring, er
 // Encrypt encrypts the files of a node, of any format, for options.CreateSecret. If options.Credentials open it, it only finishes
 // an interrupted call. It fails with ErrLocked if the node is open.
 func Encrypt(options Options) (EncryptionStatus, error) {
-	return changeKeyring(options, func(keys *keyring.Keyring) (*keyring.Keyring, error) {
-		if keys != nil {
-			return keys, nil
+	return changeKeyring(options, func(keys *keyring.Keyring) (_ *keyring.Keyring, err error) {
+		if keys == nil {
+			keys, err = setSecret(options, nil)
 		}
-		return setSecret(options, nil)
+		if err == nil && keys.GetRecoveryKey() == "" {
+			adoptStoredRecoveryKey(options, keys)
+		}
+		return keys, err
 	})
+}
+
+// adoptStoredRecoveryKey opens and closes the node of a locked directory, which calls adoptRecoveryKey.
+// It only logs a failure, so that a damaged directory can be encrypted.
+func adoptStoredRecoveryKey(options Options, keys *keyring.Keyring) {
+	opened, err := openLocked(options, keys, func() error { return nil }, func(vfs.FS) error { return nil })
+	if err == nil {
+		err = opened.Close()
+	}
+	if err != nil {
+		cmp.Or(options.Logger, slog.Default()).Warn("cannot open the node to read the cluster's recovery key", "error", err)
+	}
 }
 
 // ChangeKey encrypts the files of an encrypted node again, for options.CreateSecret. It fails with ErrLocked if the node is open.

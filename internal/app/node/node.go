@@ -94,6 +94,11 @@ func openAfter(options Options, prepare func(vfs.FS) error) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	return openLocked(options, keys, unlock, prepare)
+}
+
+// openLocked is openAfter for the results of openDirectory.
+func openLocked(options Options, keys *keyring.Keyring, unlock func() error, prepare func(vfs.FS) error) (_ *Node, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if keys == nil && (options.CreateSecret != nil || options.Credentials != nil && options.Credentials.KeyFile != "") {
 		options.Logger.Warn("the data directory is not encrypted, so the key is unused; run `meshdb encrypt`", "directory", options.Directory)
