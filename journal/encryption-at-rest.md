@@ -34,6 +34,8 @@ The two headers of a file are 4 KiB apart, because one bad sector of a real disk
 - A key file holds an age identity, so the recovery key needs no flag of its own.
 - A backup's `token` stays plain, like the node's, so that a restored node's clients can read it before it starts. At first it was a copy of the node's, with which a stolen backup read the running node's rows as `root`. `backup` and `encrypt` now give an encrypted backup a new one.
 - `encrypt` at first left the recovery key to the next command that opened the node. A backup is never opened, and a laptop whose passphrase is forgotten at once cannot be, so neither had one. It now opens the node after the conversion. Opening it before would write a migration's files in plain text.
+- Files were at first converted in map order. After a full disk, `identity` was still plain in 8 of 8 trials, and in 6 format 3 took converted tables for damage and advised `repair`. It is now converted first.
+- A `keyring` from before a change of key, opened with the recovery key, overwrote `keyring.copy`, the last copy of the data key. Nothing is now restored before the data key has opened `identity`. A generation number would not have detected another node's keyring.
 
 ## Cost
 

@@ -39,7 +39,7 @@ func newBundleCommand() *cobra.Command {
 
 func writeBundle(i *invocation) error {
 	var report bundle.Report
-	err := downloadFile(i.arguments[1], func(output io.Writer) error {
+	err := i.downloadFile(i.arguments[1], func(output io.Writer) error {
 		return i.client.Download(i.ctx, "/members/"+url.PathEscape(i.arguments[0])+"/bundle", nil, output, &report)
 	})
 	if err != nil {

@@ -58,7 +58,7 @@ func exportRows(i *invocation, request api.ExportRequest, path string) error {
 		}
 		return download(i.output)
 	}
-	if err := downloadFile(path, download); err != nil {
+	if err := i.downloadFile(path, download); err != nil {
 		return err
 	}
 	return i.printResult(result, func() { i.printLine("Exported %s to %s.", terminal.FormatCount(result.RowCount, "row"), path) })

@@ -82,10 +82,33 @@ func (f secretFlags) askNewPassphrase(ctx context.Context) (*keyring.Secret, err
 
 // readOrCreateKeyFile refuses a path inside directory, each copy of which would hold the key.
 func readOrCreateKeyFile(path, directory string) (*keyring.Secret, error) {
-	absolutePath, pathErr := filepath.Abs(path)
-	absoluteDirectory, directoryErr := filepath.Abs(directory)
+	absolutePath, pathErr := resolvePath(path)
+	absoluteDirectory, directoryErr := resolvePath(directory)
 	if relative, err := filepath.Rel(absoluteDirectory, absolutePath); errors.Join(pathErr, directoryErr, err) == nil && filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("the key file %s is inside the data directory; name a path outside it", path)
 	}
 	return keyring.ReadOrCreateKeyFile(path)
+}
+
+// resolvePath returns the absolute form of path without symbolic links. Its last element need not exist.
+func resolvePath(path string) (string, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
+		return resolved, nil
+	}
+	parent, err := filepath.EvalSymlinks(filepath.Dir(absolute))
+	return filepath.Join(parent, filepath.Base(absolute)), err
+}
+
+// isKeyFile reports whether path holds an age key, or is the command's key file.
+func isKeyFile(path string, flags *pflag.FlagSet) bool {
+	if secret, err := keyring.ReadKeyFile(path); err == nil && secret.GetPublicKey() != "" {
+		return true
+	}
+	info, pathErr := os.Stat(path)
+	keyInfo, keyErr := os.Stat(getKeyFile(flags))
+	return pathErr == nil && keyErr == nil && os.SameFile(info, keyInfo)
 }

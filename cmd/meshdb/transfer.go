@@ -40,13 +40,16 @@ func uploadFile(i *invocation, path string, send func(io.Reader) error) error {
 
 // downloadFile lets receive write a file that only its owner can read, and shows progress. The file appears, or
 // replaces an older one, only once it is complete and durable.
-func downloadFile(path string, receive func(io.Writer) error) error {
+func (i *invocation) downloadFile(path string, receive func(io.Writer) error) error {
 	if server.IsReservedPath(path) {
 		return fmt.Errorf("%s is reserved for the files of a node; name a file outside its data directory", path)
 	}
 	// A rename would replace a device or a link instead of writing through it.
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	if isKeyFile(path, i.command.Flags()) {
+		return fmt.Errorf("%s is a key file; name another file", path)
 	}
 	var counter byteCounter
 	defer counter.showProgress("Writing " + path)()

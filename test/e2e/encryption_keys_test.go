@@ -45,3 +45,41 @@ func TestRecoveryKeyOpensADirectoryDirectlyAfterItsEncryption(t *testing.T) {
 		}
 	}
 }
+
+func TestOutdatedKeyringDoesNotReplaceTheLastCopyOfTheDataKey(t *testing.T) {
+	c := newMixedCluster(t)
+	clinic, backup := c.addEncryptedNode("clinic"), c.addNode("backup")
+	require.NoError(t, clinic.Init(c.ctx))
+	clinic.runCommand("backup", backup.Directory)
+	clinic.runCommand("key", "change", "--new-key-file", clinic.GetKeyPath())
+	clinic.runSQL(patientSchema)
+	path := filepath.Join(clinic.Directory, "keyring")
+	require.NoError(t, os.Rename(filepath.Join(backup.Directory, "keyring"), path))
+
+	expected := clinic.hashFiles()
+	clinic.requireFailure("have different keys", "status")
+	clinic.requireFailure("have different keys", "repair")
+	clinic.requireFailure("have different keys", "key", "change", "--new-key-file", clinic.GetKeyPath())
+	require.Equal(t, expected, clinic.hashFiles())
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, "3", clinic.runSQL("SELECT COUNT(*) FROM patients"))
+}
+
+func TestOutputFileDoesNotReplaceAKeyFile(t *testing.T) {
+	c := newMixedCluster(t)
+	clinic, recoveryPath, passphrasePath := c.initNode("clinic").start(), filepath.Join(t.TempDir(), "recovery"), filepath.Join(t.TempDir(), "passphrase")
+	clinic.runSQL(patientSchema)
+	c.joinWithFlags("laptop", clinic)
+	clinic.runCommand("key", "set-recovery", recoveryPath)
+	require.NoError(t, os.WriteFile(passphrasePath, []byte("a passphrase of five words"), 0o600))
+	clinic.requireFailure("is a key file", "bundle", "write", "laptop", recoveryPath)
+	clinic.requireFailure("is a key file", "export", "patients", passphrasePath, "--key-file", passphrasePath)
+}
+
+func TestKeyFileInsideALinkedDirectoryIsRefused(t *testing.T) {
+	clinic, link := newMixedCluster(t).initNode("clinic"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(clinic.Directory, link))
+	clinic.requireFailure("inside the data directory", "encrypt", "--key-file", filepath.Join(link, "key"))
+	clinic.requireFailure("inside the data directory", "encrypt", "--data", link, "--key-file", filepath.Join(clinic.Directory, "key"))
+	require.NoFileExists(t, filepath.Join(link, "key"))
+}

@@ -36,7 +36,7 @@ func getEncryptionStatus(keys *keyring.Keyring) EncryptionStatus {
 
 func getKeyringDirectory(directory string) keyring.Directory {
 	entries := slices.DeleteFunc(listContentEntries(), func(name string) bool { return name == backupFileName && !hasBackupMark(directory) })
-	return keyring.Directory{FileSystem: atomicfile.Private, Path: directory, Entries: entries}
+	return keyring.Directory{FileSystem: atomicfile.Private, Path: directory, Entries: entries, RequiredFile: membership.IdentityFileName}
 }
 
 // getFileSystem returns the file system of a directory's listContentEntries. keys is nil for a plain directory.
@@ -117,6 +117,7 @@ func Encrypt(options Options) (EncryptionStatus, error) {
 // adoptStoredRecoveryKey opens and closes the node of a locked directory, which calls adoptRecoveryKey.
 // It only logs a failure, so that a damaged directory can be encrypted.
 func adoptStoredRecoveryKey(options Options, keys *keyring.Keyring) {
+	options.SyncListener, options.Peers = nil, nil
 	opened, err := openLocked(options, keys, func() error { return nil }, func(vfs.FS) error { return nil })
 	if err == nil {
 		err = opened.Close()

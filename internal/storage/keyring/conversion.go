@@ -35,7 +35,7 @@ type linkKey struct {
 
 func convertFiles(directory Directory, wrappedPrevious []byte, key encryption.Key) error {
 	base := directory.FileSystem
-	c := &conversion{base: base, source: base, target: encryption.NewFileSystem(base, key), files: map[linkKey][][]string{}}
+	c := &conversion{base: base, source: base, target: encryption.NewFileSystem(base, key)}
 	if wrappedPrevious != nil {
 		previousKey, err := key.UnwrapKey(wrappedPrevious)
 		if err != nil {
@@ -44,7 +44,19 @@ func convertFiles(directory Directory, wrappedPrevious []byte, key encryption.Ke
 		c.previous = encryption.NewFileSystem(base, previousKey)
 		c.source = c.previous
 	}
-	if err := c.addEntries(directory.Path, directory.Entries); err != nil {
+	// An earlier release would treat converted files as damaged, so RequiredFile makes it refuse the directory.
+	if directory.RequiredFile != "" {
+		if err := c.convertEntries(directory.Path, []string{directory.RequiredFile}); err != nil {
+			return err
+		}
+	}
+	return c.convertEntries(directory.Path, directory.Entries)
+}
+
+// convertEntries converts the named entries of directory durably.
+func (c *conversion) convertEntries(directory string, names []string) error {
+	c.directories, c.files = nil, map[linkKey][][]string{}
+	if err := c.addEntries(directory, names); err != nil {
 		return err
 	}
 	for common, files := range c.files {
@@ -55,7 +67,7 @@ func convertFiles(directory Directory, wrappedPrevious []byte, key encryption.Ke
 		}
 	}
 	for _, path := range c.directories {
-		if err := atomicfile.SyncDirectory(base, path); err != nil {
+		if err := atomicfile.SyncDirectory(c.base, path); err != nil {
 			return err
 		}
 	}

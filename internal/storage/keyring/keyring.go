@@ -36,6 +36,10 @@ func Open(directory Directory, credentials *Credentials) (*Keyring, error) {
 		return nil, err
 	}
 	key, err := credentials.unwrapKey(directory, stored)
+	if err == nil && !stored.IsConverting {
+		// A keyring from an earlier backup or another node would replace the last copy of the data key.
+		err = directory.checkDataKey(key)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ var expectedFiles = map[string]string{
 }
 
 func getDirectory(disk vfs.FS) keyring.Directory {
-	return keyring.Directory{FileSystem: disk, Path: "node", Entries: []string{"identity", "absent", "store"}}
+	return keyring.Directory{FileSystem: disk, Path: "node", Entries: []string{"identity", "absent", "store"}, RequiredFile: "identity"}
 }
 
 func createPlainDisk(t *testing.T) *vfs.MemFS {
@@ -218,4 +218,19 @@ func TestConversionKeepsHardLinks(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, os.SameFile(first, second))
 	require.Greater(t, first.Size(), int64(len("rows")))
+}
+
+func TestFirstEntryIsConvertedBeforeAnyOtherFile(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	_, secret := createKeyFile(t)
+	// The order of the other files is that of a map.
+	for range 20 {
+		disk := createPlainDisk(t)
+		setSecret(t, storetest.WatchWrites(disk, func(errorfs.Op) {
+			image := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+			if identity, _ := atomicfile.ReadFile(image, "node/identity"); !bytes.HasPrefix(identity, []byte(encryption.Magic)) {
+				requireFiles(t, image, nil)
+			}
+		}), nil, secret)
+	}
 }

@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,9 @@ type Directory struct {
 	Path       string
 	// Entries names the files and subdirectories that are encrypted, if they exist.
 	Entries []string
+	// RequiredFile, if set, is the entry without which no release opens the directory. It is converted first, and shows
+	// whether a keyring belongs to the directory.
+	RequiredFile string
 }
 
 // record is the content of a keyring file, after a line with its SHA-256.
@@ -82,6 +86,20 @@ func (d Directory) readRecord() (_ *record, damageErr error) {
 // NewLostKeyringError returns the error for an encrypted directory without an intact keyring file.
 func (d Directory) NewLostKeyringError() error {
 	return fmt.Errorf("%s is encrypted, but its files keyring and keyring.copy are missing or damaged; copy them from a backup made since its last change of key", d.Path)
+}
+
+// checkDataKey fails if RequiredFile exists, and is not encrypted with key.
+func (d Directory) checkDataKey(key encryption.Key) error {
+	if d.RequiredFile == "" {
+		return nil
+	}
+	path := d.FileSystem.PathJoin(d.Path, d.RequiredFile)
+	hasHeader, err := encryption.NewFileSystem(d.FileSystem, key).HasHeader(path)
+	if hasHeader || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("%s is damaged, or it and the file keyring have different keys; "+
+		"if only keyring was replaced, move it away, so that keyring.copy restores it", path))
 }
 
 // writeRecord replaces each copy that differs from written, and returns their names.
