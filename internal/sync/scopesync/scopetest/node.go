@@ -4,21 +4,16 @@ package scopetest
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/scope"
-	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/scopesync"
@@ -29,11 +24,9 @@ const changeCategory = "unsigned-scope"
 // Node is a store with an engine. It is closed when the test ends.
 type Node struct {
 	*storetest.Node
-	t           testing.TB
-	Exporter    *scopesync.Exporter
-	session     *engine.Session
-	hasDatabase bool // the session has selected main
-	stop        func()
+	*Session
+	t        testing.TB
+	Exporter *scopesync.Exporter
 
 	mutex       sync.Mutex
 	definitions *scope.Definitions
@@ -59,19 +52,13 @@ func NewLaptop(server *Node, name, scopeName string, configure ...func(*store.Op
 }
 
 func (n *Node) start() {
-	options := n.GetOptions()
-	branches, err := branch.OpenManager(n.Store, options.Directory+"-branches")
-	require.NoError(n.t, err)
-	n.hasDatabase, n.definitions, n.Exporter = false, nil, scopesync.OpenExporter(n.Store, n.GetScopeDefinitions)
-	started, err := engine.New(engine.Options{Store: n.Store, Accounts: storetest.UnsignedAccounts{Store: n.Store}, Branches: branches, RootPassword: "test", Scopes: n})
-	require.NoError(n.t, err)
-	n.session, err = started.NewSession(engine.RootAccount, "")
-	require.NoError(n.t, err)
-	n.stop = func() {
-		n.session.Close()
-		n.Exporter.Close()
-		require.NoError(n.t, errors.Join(started.Close(), branches.Close()))
-	}
+	n.definitions, n.Exporter = nil, scopesync.OpenExporter(n.Store, n.GetScopeDefinitions)
+	n.Session = OpenSession(n.t, n.Store, n)
+}
+
+func (n *Node) stop() {
+	n.Exporter.Close()
+	n.CloseSession()
 }
 
 // Restore restarts the node on disk, a result of CopyDisk.
@@ -83,36 +70,6 @@ func (n *Node) Restore(disk *vfs.MemFS) {
 
 // CutPower restarts the node with only the synced data.
 func (n *Node) CutPower() { n.Restore(n.CopyDisk()) }
-
-// TryRun runs one statement in the database main, if that exists. It returns rows like "1|text|NULL".
-func (n *Node) TryRun(statement string) (rows []string, _ error) {
-	if !n.hasDatabase {
-		_, err := n.session.Execute(context.Background(), "USE main", engine.RowHandler{})
-		n.hasDatabase = err == nil
-	}
-	_, err := n.session.Execute(context.Background(), statement, engine.RowHandler{HandleRow: func(row []sqltypes.Value) error {
-		var fields []string
-		for _, field := range row {
-			if fields = append(fields, field.ToString()); field.IsNull() {
-				fields[len(fields)-1] = "NULL"
-			}
-		}
-		rows = append(rows, strings.Join(fields, "|"))
-		return nil
-	}})
-	return rows, err
-}
-
-// Run is TryRun for statements that are separated by ";\n" and must succeed. It returns the rows of the last.
-func (n *Node) Run(script string) (rows []string) {
-	n.t.Helper()
-	for statement := range strings.SplitSeq(script, ";\n") {
-		var err error
-		rows, err = n.TryRun(statement)
-		require.NoError(n.t, err, statement)
-	}
-	return rows
-}
 
 // GetScopeDefinitions implements scope.Authority.
 func (n *Node) GetScopeDefinitions() (*scope.Definitions, error) {

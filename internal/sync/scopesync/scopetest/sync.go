@@ -7,15 +7,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/snapshot"
 )
@@ -88,39 +91,48 @@ func (n *Node) Sync(server *Node) scopesync.InstallResult {
 	return result
 }
 
-// RequireScopeOf requires that the scoped node verifies, has the commit set of server, and stores exactly what a scan of that selects.
+// RequireScopeOf is RequireScope for two nodes of this package.
 func (n *Node) RequireScopeOf(server *Node) {
 	n.t.Helper()
-	ctx, digest := context.Background(), n.GetDigest()
-	own := n.AcquireView()
+	RequireScope(n.t, n.Node, server.Node, server)
+}
+
+// DescribeStoredRecords is the function of that name for the node.
+func (n *Node) DescribeStoredRecords() []string { return DescribeStoredRecords(n.t, n.Store) }
+
+// RequireScope requires that laptop verifies, has the commit set of server, and stores exactly what a scan of that selects.
+func RequireScope(t testing.TB, laptop, server *storetest.Node, authority scope.Authority) {
+	t.Helper()
+	ctx, digest := context.Background(), laptop.GetDigest()
+	own := laptop.AcquireView()
 	defer own.Release()
-	view, definitions, err := scoping.AcquireDefinitions(server.Store, server.GetScopeDefinitions)
-	require.NoError(n.t, err)
+	view, definitions, err := scoping.AcquireDefinitions(server.Store, authority.GetScopeDefinitions)
+	require.NoError(t, err)
 	defer view.Release()
 	membership, err := scoping.NewMembership(view, definitions, own.GetScope().Name)
-	require.NoError(n.t, err)
-	require.Equal(n.t, []any{view.GetCommitCount(), view.GetCommitSet(), view.GetHeads()}, []any{own.GetCommitCount(), digest.CommitSet, digest.Heads})
+	require.NoError(t, err)
+	require.Equal(t, []any{view.GetCommitCount(), view.GetCommitSet(), view.GetHeads()}, []any{own.GetCommitCount(), digest.CommitSet, digest.Heads})
 
 	selector := membership.NewSelector()
 	requireSameLines := func(expected, actual []string) {
 		if !slices.Equal(expected, actual) {
-			require.Equal(n.t, expected, actual, "the server has:\n%s\nthe scoped node has:\n%s",
-				strings.Join(server.DescribeStoredRecords(), "\n"), strings.Join(n.DescribeStoredRecords(), "\n"))
+			require.Equal(t, expected, actual, "the server has:\n%s\nthe scoped node has:\n%s",
+				strings.Join(DescribeStoredRecords(t, server.Store), "\n"), strings.Join(DescribeStoredRecords(t, laptop.Store), "\n"))
 		}
 	}
-	requireSameLines(n.describeRecords(view, func(table commit.TableID, key, stored []byte) (*merge.Record, error) {
+	requireSameLines(describeRecords(t, view, func(table commit.TableID, key, stored []byte) (*merge.Record, error) {
 		selection, err := selector.SelectRecord(table, key, stored)
 		return selection.Record, err
-	}), n.DescribeStoredRecords())
+	}), DescribeStoredRecords(t, laptop.Store))
 
 	var expected, actual []string
 	describe := func(open store.Conflict) string {
 		return fmt.Sprintf("%s %s %x/%d subject %x value %x", open.Kind, open.Table.Name, open.RowKey, open.Generation, open.Subject, open.ConstraintValue)
 	}
 	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
-		require.NoError(n.t, membership.ScanConflicts(ctx, table, func(open store.Conflict, _ *merge.Row) { expected = append(expected, describe(open)) }))
+		require.NoError(t, membership.ScanConflicts(ctx, table, func(open store.Conflict, _ *merge.Row) { expected = append(expected, describe(open)) }))
 	}
-	for _, open := range n.ListConflicts() {
+	for _, open := range laptop.ListConflicts() {
 		actual = append(actual, describe(open))
 	}
 	slices.Sort(expected)
@@ -130,23 +142,23 @@ func (n *Node) RequireScopeOf(server *Node) {
 	tables, tablesErr := membership.DigestTables(ctx)
 	conflicts, conflictsErr := membership.DigestConflicts(ctx)
 	ownConflicts, ownErr := scoping.DigestConflicts(ctx, own)
-	require.NoError(n.t, errors.Join(tablesErr, conflictsErr, ownErr))
-	require.Equal(n.t, []any{tables, conflicts}, []any{digest.Tables, ownConflicts})
+	require.NoError(t, errors.Join(tablesErr, conflictsErr, ownErr))
+	require.Equal(t, []any{tables, conflicts}, []any{digest.Tables, ownConflicts})
 }
 
 // DescribeStoredRecords returns a line for each record of the node, with all its values and verdicts.
-func (n *Node) DescribeStoredRecords() []string {
-	view := n.AcquireView()
+func DescribeStoredRecords(t testing.TB, source *store.Store) []string {
+	view := source.AcquireView()
 	defer view.Release()
-	return n.describeRecords(view, func(table commit.TableID, key, stored []byte) (*merge.Record, error) {
+	return describeRecords(t, view, func(table commit.TableID, key, stored []byte) (*merge.Record, error) {
 		record := new(merge.Record)
 		return record, derive.DecodeRow(record, new(view.GetState()), table, key, stored, derive.SelectAllValues)
 	})
 }
 
-func (n *Node) describeRecords(view *store.View, selectRecord func(commit.TableID, []byte, []byte) (*merge.Record, error)) (lines []string) {
+func describeRecords(t testing.TB, view *store.View, selectRecord func(commit.TableID, []byte, []byte) (*merge.Record, error)) (lines []string) {
 	for _, table := range derive.ListReplicatedTables(view.GetCatalog()) {
-		require.NoError(n.t, view.GetState().ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, stored []byte) error {
+		require.NoError(t, view.GetState().ScanPrefix(kv.GetRowSpace(table.ID), nil, func(key, stored []byte) error {
 			record, err := selectRecord(table.ID, key, stored)
 			if record == nil || len(record.Versions) == 0 {
 				return err

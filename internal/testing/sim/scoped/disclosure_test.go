@@ -1,0 +1,86 @@
+package scoped
+
+import (
+	"regexp"
+	"slices"
+)
+
+// disclosureOracle decides from the statements alone, without the rules of membership, which scopes may hold a written value.
+//
+// Each insert of a patient is an entity. An insert, transfer or pin grants an entity to a clinic. A value of the entity may reach that clinic
+// unless its author had seen a transfer that ended the grant.
+type disclosureOracle struct {
+	grants []*grant
+	values map[string]writtenValue
+	// mergedInto links the entities whose rows a statement has combined.
+	mergedInto map[string]string
+	// entitiesByKey has the entities that have had each table and key.
+	entitiesByKey map[[2]string][]string
+}
+
+type grant struct {
+	entity, clinic, step string
+	// isPermanent is true if no transfer ends the grant.
+	isPermanent bool
+	endingSteps []string
+}
+
+type writtenValue struct {
+	entity, authorClinic string
+	seenSteps            []string
+}
+
+// valuePattern matches the unique values that the workload writes.
+var valuePattern = regexp.MustCompile(`value\d+`)
+
+func (o *disclosureOracle) findEntity(entity string) string {
+	for o.mergedInto[entity] != "" {
+		entity = o.mergedInto[entity]
+	}
+	return entity
+}
+
+// mergeEntities makes entities one, which each clinic that has had any of them may hold for good.
+func (o *disclosureOracle) mergeEntities(entities ...string) {
+	for _, entity := range entities {
+		if merged, target := o.findEntity(entity), o.findEntity(entities[0]); merged != target {
+			o.mergedInto[merged] = target
+		}
+		for _, granted := range o.grants {
+			granted.isPermanent = granted.isPermanent || o.findEntity(granted.entity) == o.findEntity(entity)
+		}
+	}
+}
+
+func (o *disclosureOracle) isMerged(entity string) bool {
+	for merged := range o.mergedInto {
+		if o.findEntity(merged) == o.findEntity(entity) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *disclosureOracle) addGrant(entity, clinic, step string, isPermanent bool) {
+	o.grants = append(o.grants, &grant{entity: entity, clinic: clinic, step: step, isPermanent: isPermanent || o.isMerged(entity)})
+}
+
+func (o *disclosureOracle) endGrants(entity, clinic, step string, seenSteps []string) {
+	for _, granted := range o.grants {
+		if granted.entity == entity && granted.clinic == clinic && slices.Contains(seenSteps, granted.step) {
+			granted.endingSteps = append(granted.endingSteps, step)
+		}
+	}
+}
+
+func (o *disclosureOracle) addKey(table, key string, entities ...string) {
+	o.entitiesByKey[[2]string{table, key}] = append(o.entitiesByKey[[2]string{table, key}], entities...)
+}
+
+func (o *disclosureOracle) mayHold(clinic, text string) bool {
+	written := o.values[text]
+	return written.authorClinic == clinic || slices.ContainsFunc(o.grants, func(granted *grant) bool {
+		return granted.clinic == clinic && o.findEntity(granted.entity) == o.findEntity(written.entity) &&
+			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))
+	})
+}

@@ -1,0 +1,94 @@
+package scoped
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fleetPair runs each step on a fleet with scoped laptops, and on one with full laptops.
+type fleetPair struct {
+	*workload
+	scoped, full *fleet
+	// commits has the ID of each edit in both fleets.
+	commits [][2]string
+}
+
+// The workload avoids what the manual lists as different: keys of outside rows, and refused statements. The servers sync before a laptop
+// changes between them, because a full laptop would carry their commits.
+func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		p := &fleetPair{workload: newWorkload(t, seed, false)}
+		p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
+		serverIndexes := []int{0, 1, 1} // by laptop
+		for p.step = 1; p.step <= stepCount; p.step++ {
+			switch draw, index := p.random.IntN(100), p.random.IntN(3); {
+			case draw < 75:
+				p.runStatement(chooseItem(p.workload, 0, 1, 3, 4, 5), draw)
+			case draw < 94:
+				p.logStep(p.scoped.laptops[index], "sync with server%d", serverIndexes[index])
+				p.runOnBoth(func(f *fleet) { f.laptops[index].syncWith(f.servers[serverIndexes[index]]) })
+				p.requireEqualServers(serverIndexes[index])
+			default:
+				p.logStep(p.scoped.servers[0], "sync of the servers")
+				p.runOnBoth((*fleet).syncServers)
+				serverIndexes[index] = p.random.IntN(2)
+			}
+		}
+		p.runOnBoth((*fleet).syncAll)
+		p.requireEqualServers(0)
+	})
+}
+
+func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
+	runStep(p.scoped)
+	runStep(p.full)
+}
+
+func (p *fleetPair) runStatement(nodeIndex, draw int) {
+	scoped, full := p.scoped.listNodes()[nodeIndex], p.full.listNodes()[nodeIndex]
+	drawn := p.drawStatement(scoped, nil)
+	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
+		drawn = resolution
+	}
+	fullText := drawn.text
+	if id, isResolution := strings.CutPrefix(fullText, "CALL mesh_resolve('"); isResolution { // the fleets' conflicts have different IDs
+		const query = "SELECT id FROM mesh_conflicts WHERE row_key IS NOT NULL AND %s = '%s'"
+		const description = "CONCAT_WS('/', kind, table_name, row_key, column_name)"
+		id, _, _ = strings.Cut(id, "'")
+		matches := full.Run(fmt.Sprintf(query, description, scoped.Run("SELECT " + description + " FROM mesh_conflicts WHERE id = '" + id + "'")[0]))
+		if require.NotEmpty(p.full.t, matches, "only the scoped %s has conflict %s", scoped, id); len(matches) > 1 {
+			return
+		}
+		fullText = strings.Replace(fullText, id, matches[0], 1)
+	}
+	if draw >= 70 && len(p.commits) > 0 {
+		ids := chooseItem(p.workload, p.commits[max(0, len(p.commits)-20):]...)
+		drawn, fullText = statement{text: "CALL mesh_revert('" + ids[0] + "')", recordEffect: func() {}}, "CALL mesh_revert('"+ids[1]+"')"
+	}
+	previous, isAccepted := scoped.getLastCommit(), scoped.beginStatement(drawn.text)
+	if isAccepted {
+		isAccepted = full.finishStatement(full.beginStatement(fullText))
+		require.True(p.full.t, isAccepted || strings.HasPrefix(fullText, "INSERT"), "only the scoped fleet accepts on %s: %s", scoped, drawn.text)
+	}
+	if scoped.finishStatement(isAccepted) {
+		p.logStep(scoped, "%s as %s", drawn.text, scoped.getLastCommit())
+		if drawn.recordEffect(); scoped.getLastCommit() != previous {
+			p.commits = append(p.commits, [2]string{scoped.getLastCommit().String(), full.getLastCommit().String()})
+		}
+	}
+}
+
+func (p *fleetPair) requireEqualServers(index int) {
+	describeServer := func(server *node) []string {
+		lines := server.Run("SELECT kind, table_name, row_key, column_name FROM mesh_conflicts WHERE row_key IS NOT NULL")
+		for _, table := range []string{"patients", "visits", "results", "allergies"} {
+			lines = append(lines, server.Run(fmt.Sprintf("SELECT '%[1]s', %[1]s.* FROM %[1]s", table))...)
+		}
+		return slices.Sorted(slices.Values(lines))
+	}
+	require.Equal(p.full.t, describeServer(p.full.servers[index]), describeServer(p.scoped.servers[index]))
+}

@@ -1,0 +1,205 @@
+package scoped
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/replication/replicationtest"
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+const stepCount = 250
+
+var (
+	firstSeed    = flag.Uint64("seed", 1, "the first seed")
+	historyCount = flag.Uint64("histories", 8, "the number of histories of each test")
+)
+
+func runSeeds(t *testing.T, runHistory func(t *testing.T, seed uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runHistory(t, seed)
+		})
+	}
+}
+
+// faultHistory is one fleet under random statements, links and faults.
+type faultHistory struct {
+	*workload
+	*fleet
+	links []*replicationtest.End
+	// acknowledged has the commits that must outlast the history, by their author.
+	acknowledged map[*node][]causal.Dot
+	// seenSteps has, for each step with a commit, the steps that its node showed.
+	seenSteps map[string][]string
+	// reverts has a revert of each edit.
+	reverts     []statement
+	backups     map[*node]*vfs.MemFS
+	hasLostDisk bool
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
+		h.fleet = newFleet(t, seed, true, h.workload.getTime)
+		for h.step = 1; h.step <= stepCount; h.step++ {
+			h.runStep()
+			h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
+			h.checkLinks()
+			h.checkLaptops()
+		}
+		for _, end := range h.links {
+			end.Cut()
+		}
+		h.Run(time.Minute)
+		h.syncAll()
+		h.checkLaptops()
+		for _, server := range h.servers[1:] {
+			storetest.RequireConverged(h.servers[0].Node, server.Node)
+		}
+		for _, n := range h.listNodes() {
+			require.True(t, h.servers[0].GetGraph().CoversAll(h.acknowledged[n]), "a commit of %s is lost", n)
+		}
+		for _, laptop := range h.laptops {
+			scopetest.RequireScope(t, laptop.Node, h.servers[0].Node, h.servers[0].replica.Authority)
+		}
+	})
+}
+
+func (h *faultHistory) runStep() {
+	n, other := chooseItem(h.workload, h.listNodes()...), chooseItem(h.workload, h.listNodes()...)
+	switch draw := h.random.IntN(100); {
+	case draw < 60:
+		h.runStatement(n, draw)
+	case draw < 85 && n != other:
+		path := replicationtest.Path{Delay: time.Duration(h.random.IntN(100)) * time.Millisecond, BytesPerSecond: 4000 << h.random.IntN(9)}
+		h.logStep(n, "link to %s", other)
+		h.links = append(h.links, n.openLink(other, path, h.random.IntN(8) > 0))
+	case draw < 92 && len(h.links) > 0:
+		chooseItem(h.workload, h.links...).Cut()
+	case draw < 94:
+		h.logStep(n, "collection")
+		n.CollectAll()
+	case draw < 96:
+		h.logStep(n, "power loss")
+		n.restartOn(n.CopyDisk())
+	case h.backups[n] == nil:
+		h.logStep(n, "backup")
+		h.backups[n] = n.CopyDisk()
+	case !h.hasLostDisk && n != h.servers[0]:
+		h.loseDisk(n)
+	}
+}
+
+// loseDisk restores the backup of n, or destroys it. A history loses one disk.
+func (h *faultHistory) loseDisk(n *node) {
+	h.hasLostDisk, h.acknowledged[n] = true, nil
+	if n.clinic != "" || h.random.IntN(2) == 0 {
+		h.logStep(n, "restore of the backup")
+		n.restartOn(h.backups[n])
+		return
+	}
+	h.logStep(n, "destruction")
+	n.stopProcess()
+	h.servers = slices.DeleteFunc(h.servers, func(server *node) bool { return server == n })
+}
+
+func (h *faultHistory) runStatement(n *node, draw int) {
+	seenSteps := n.Run("SELECT id FROM steps")
+	var drawn statement
+	isFound := false
+	if draw < 6 {
+		drawn, isFound = h.drawResolution(n)
+	} else if isFound = draw < 10 && len(h.reverts) > 0; isFound {
+		drawn = chooseItem(h.workload, h.reverts[max(0, len(h.reverts)-20):]...)
+	}
+	if !isFound {
+		drawn = h.drawStatement(n, seenSteps)
+	}
+	previous := n.getLastCommit()
+	if !n.finishStatement(n.beginStatement(drawn.text)) || n.getLastCommit() == previous {
+		return
+	}
+	h.logStep(n, "%s as %s", drawn.text, n.getLastCommit())
+	if drawn.recordEffect(); !isFound {
+		h.reverts = append(h.reverts, statement{text: fmt.Sprintf("CALL mesh_revert('%s')", n.getLastCommit()), recordEffect: func() { h.mergeEntities(drawn.row.entity) }})
+	}
+	n.Run(fmt.Sprintf("INSERT INTO steps VALUES (%d)", h.step))
+	h.seenSteps[fmt.Sprint(h.step)], h.acknowledged[n] = seenSteps, append(h.acknowledged[n], n.getLastCommit())
+	n.driver.NotifyCommit()
+}
+
+func (n *node) getLastCommit() causal.Dot {
+	return causal.Dot{Epoch: n.GetLocalEpoch(), Sequence: n.GetCoverage()[n.GetLocalEpoch()]}
+}
+
+// beginStatement runs text, and reports whether it succeeded. Unless it is a procedure or DDL, finishStatement commits it.
+func (n *node) beginStatement(text string) bool {
+	if !strings.HasPrefix(text, "CALL") && !strings.HasPrefix(text, "ALTER") {
+		n.Run("BEGIN")
+	}
+	for part := range strings.SplitSeq(text, ";\n") {
+		if _, err := n.TryRun(part); err != nil {
+			require.NotRegexp(n.fleet.t, "internal error|corrupt|malformed|syntax", err.Error(), part)
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) finishStatement(isAccepted bool) bool {
+	n.Run(map[bool]string{true: "COMMIT", false: "ROLLBACK"}[isAccepted])
+	n.driver.NotifyCommit()
+	return isAccepted
+}
+
+func (h *faultHistory) checkLinks() {
+	h.links = slices.DeleteFunc(h.links, func(end *replicationtest.End) bool {
+		if err := end.Link.GetError(); err != nil {
+			require.Regexp(h.t, "was cut|stopped|sync it with another server|sync (both|each) with", err.Error())
+		}
+		return end.IsClosed()
+	})
+}
+
+// checkLaptops requires causal order and no outside value on each laptop, and the scope of each server that has the same commits.
+func (h *faultHistory) checkLaptops() {
+	for _, laptop := range h.laptops {
+		commitSet := laptop.getCommitSet()
+		if commitSet == laptop.checkedCommitSet {
+			continue
+		}
+		laptop.checkedCommitSet = commitSet
+		isShown := map[string]bool{}
+		for _, step := range laptop.Run("SELECT id FROM steps ORDER BY id") {
+			isShown[step] = true
+			require.False(h.t, slices.ContainsFunc(h.seenSteps[step], func(seen string) bool { return !isShown[seen] }), "%s shows step %s without its past", laptop, step)
+		}
+		for _, record := range scopetest.DescribeStoredRecords(h.t, laptop.Store) {
+			for _, text := range valuePattern.FindAllString(record, -1) {
+				require.True(h.t, h.mayHold(laptop.clinic, text), "%s holds %s of another scope in %s", laptop, text, record)
+			}
+		}
+		for _, server := range h.servers {
+			if server.getCommitSet() == commitSet && len(laptop.replica.ListTail()) == 0 {
+				scopetest.RequireScope(h.t, laptop.Node, server.Node, server.replica.Authority)
+			}
+		}
+	}
+}
+
+func (n *node) getCommitSet() causal.Hash {
+	view := n.AcquireView()
+	defer view.Release()
+	return view.GetCommitSet()
+}
