@@ -37,6 +37,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [What a scoped node stores about rows that it may not read](scope-membership.md)
 - [Finding what changed in a scope](scope-index.md)
 - [Whose row a deleted row is](scope-owners.md)
+- [Simulating scoped fleets](scope-simulator.md)
 
 ## Storage
 

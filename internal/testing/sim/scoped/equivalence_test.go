@@ -2,6 +2,7 @@ package scoped
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -51,8 +52,12 @@ func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
 func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	scoped, full := p.scoped.listNodes()[nodeIndex], p.full.listNodes()[nodeIndex]
 	drawn := p.drawStatement(scoped, nil)
+	listRows(full) // as drawStatement does on scoped: a session's reads decide whether its writes are computed
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution
+	}
+	if !slices.Equal(listAdoptedOrphans(scoped, drawn.text), listAdoptedOrphans(full, drawn.text)) {
+		return // only the full laptop would adopt the orphans outside the scope
 	}
 	fullText := drawn.text
 	if id, isResolution := strings.CutPrefix(fullText, "CALL mesh_resolve('"); isResolution { // the fleets' conflicts have different IDs
@@ -82,6 +87,18 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	}
 }
 
+// listAdoptedOrphans returns the IDs of the rows on n that refer to the key that text inserts, or nil if text inserts no parent.
+func listAdoptedOrphans(n *node, text string) (ids []string) {
+	if match := insertPattern.FindStringSubmatch(text); match != nil {
+		for _, child := range map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}[match[1]] {
+			ids = append(ids, n.Run(fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", child, match[2]))...)
+		}
+	}
+	return ids
+}
+
+var insertPattern = regexp.MustCompile(`^INSERT INTO (\w+) .* VALUES \((\d+),`)
+
 func (p *fleetPair) requireEqualServers(index int) {
 	describeServer := func(server *node) []string {
 		lines := server.Run("SELECT kind, table_name, row_key, column_name FROM mesh_conflicts WHERE row_key IS NOT NULL")
@@ -90,5 +107,11 @@ func (p *fleetPair) requireEqualServers(index int) {
 		}
 		return slices.Sorted(slices.Values(lines))
 	}
-	require.Equal(p.full.t, describeServer(p.full.servers[index]), describeServer(p.scoped.servers[index]))
+	expected, actual := describeServer(p.full.servers[index]), describeServer(p.scoped.servers[index])
+	for _, line := range p.scoped.servers[index].Run("SELECT kind, table_name, row_key, column_name, detail FROM mesh_conflicts WHERE row_key IS NOT NULL") {
+		if conflict, _, _ := strings.Cut(line, "|{"); !slices.Contains(expected, conflict) {
+			p.full.t.Log("only in the scoped fleet:", line)
+		}
+	}
+	require.Equal(p.full.t, expected, actual)
 }

@@ -1,0 +1,22 @@
+package scoped
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
+func TestOpenScopedHistoriesStillFail(t *testing.T) {
+	for _, seed := range []int{10, 11, 19, 23, 32, 55, 72, 80, 82, 99} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestPromisesHoldUnderFaults$", "-histories=1", fmt.Sprint("-seed=", seed)).CombinedOutput()
+			require.Error(t, err, "seed %d passes; if its bug is fixed, make it an ordinary test", seed)
+			require.Regexp(t, `of another scope|which is not applied|Messages:\s+COMMIT`, string(output))
+		})
+	}
+}
