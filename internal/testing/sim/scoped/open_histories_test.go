@@ -11,12 +11,17 @@ import (
 
 // The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
 func TestOpenScopedHistoriesStillFail(t *testing.T) {
-	for _, seed := range []int{10, 11, 19, 23, 32, 55, 72, 80, 82, 99} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldUnderFaults", `of another scope|which is not applied|errno 1213`, 10, 11, 19, 23, 32, 55, 72, 80, 82, 99)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 18, 31, 57, 72)
+}
+
+func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(testName, ",seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestPromisesHoldUnderFaults$", "-histories=1", fmt.Sprint("-seed=", seed)).CombinedOutput()
+			output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+testName+"$", "-histories=1", fmt.Sprint("-seed=", seed)).CombinedOutput()
 			require.Error(t, err, "seed %d passes; if its bug is fixed, make it an ordinary test", seed)
-			require.Regexp(t, `of another scope|which is not applied|Messages:\s+COMMIT`, string(output))
+			require.Regexp(t, outputPattern, string(output))
 		})
 	}
 }
