@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/app/api"
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/bundle"
 )
@@ -143,7 +144,7 @@ func TestBackupAndGCCommands(t *testing.T) {
 
 		require.Equal(t, "2; 3", restored.runSQL("SELECT id FROM patients ORDER BY id", "--branch", "study"))
 		restored.start(clinic)
-		require.Equal(t, laptop.GetToken(), restored.GetToken())
+		require.Equal(t, encryptiontest.IsEnabled(), laptop.GetToken() != restored.GetToken(), "only an encrypted backup has its own token")
 		require.Equal(t, "laptop", restored.getStatus().Node)
 		require.Equal(t, "1; 2", restored.runSQL("SELECT id FROM patients ORDER BY id"))
 	})
