@@ -90,9 +90,10 @@ func (d *ColumnDefinition) InheritPolicy(previous *ColumnDefinition) (removed Po
 }
 
 func (p Policy) fitsType(columnType *value.Type) bool {
-	if p == PolicySum {
+	switch p {
+	case PolicySum:
 		return getBigint(columnType) != nil || types.IsDecimal(columnType.GetSQLType())
-	} else if p == PolicyLazy {
+	case PolicyLazy:
 		return types.IsTextBlob(columnType.GetSQLType())
 	}
 	return p != PolicyMax || columnType.HasOrderedKey()

@@ -106,11 +106,12 @@ func Build(source *workload.Workload) (*Expectation, error) {
 		return nil, err
 	}
 	expectation := &Expectation{}
-	deletedKeys, memberKeys := make(map[string]map[string]bool), make(map[string]map[string]bool)
+	deletedKeys, memberKeys, ownedKeys := make(map[string]map[string]bool), make(map[string]map[string]bool), make(map[string]map[string]bool)
 	for _, table := range source.Tables {
-		deletedKeys[table.Name], memberKeys[table.Name] = make(map[string]bool), make(map[string]bool)
+		deletedKeys[table.Name], memberKeys[table.Name], ownedKeys[table.Name] = make(map[string]bool), make(map[string]bool), make(map[string]bool)
 		builder := tableBuilder{
-			Table: &Table{Table: table}, scope: source.Scope, deletedKeys: deletedKeys, memberKeys: memberKeys, uniqueValues: make(map[workload.Cell][]string),
+			Table: &Table{Table: table}, scope: source.Scope, deletedKeys: deletedKeys, memberKeys: memberKeys, ownedKeys: ownedKeys,
+			uniqueValues: make(map[workload.Cell][]string),
 		}
 		if source.IsPartial {
 			builder.keys = make(map[string]bool)
@@ -144,7 +145,9 @@ type tableBuilder struct {
 	uniqueValues map[workload.Cell][]string
 	// memberKeys holds the rows of the same tables that are in scope, which can be nil.
 	memberKeys map[string]map[string]bool
-	scope      *workload.Scope
+	// ownedKeys holds those of memberKeys whose last parents lead to a patient of the scope.
+	ownedKeys map[string]map[string]bool
+	scope     *workload.Scope
 }
 
 func (b *tableBuilder) addRow(key string, base []string, history []event) {
@@ -153,10 +156,7 @@ func (b *tableBuilder) addRow(key string, base []string, history []event) {
 	}
 	merged := mergeRow(b.Table.Table, key, base, history)
 	b.Conflicts = append(b.Conflicts, merged.conflicts...)
-	isMember := b.isMember(key, merged, history)
-	if isMember {
-		b.memberKeys[b.Name][key] = true
-	}
+	isMember := b.addMembership(key, base, merged, history)
 	if merged.values == nil {
 		b.deletedKeys[b.Name][key] = true
 		return
