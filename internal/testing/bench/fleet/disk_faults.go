@@ -61,6 +61,10 @@ func (i *injector) restoreBackup(ctx context.Context, node *cluster.Node) error 
 	if _, err := node.RunCommand(ctx, "backup", getBackupDirectory(node)); err != nil {
 		return err
 	}
+	// An encrypted backup has its own token, and each Endpoint keeps the node's.
+	if err := os.WriteFile(filepath.Join(getBackupDirectory(node), filepath.Base(node.GetTokenPath())), []byte(node.GetToken()), 0o600); err != nil {
+		return err
+	}
 	if err := i.replaceDirectory(node, loss); err != nil {
 		return err
 	}
