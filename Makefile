@@ -26,7 +26,7 @@ test:
 # The timeout is for each process, on a machine with two cores. Under the race detector, many parallel tests in one
 # process slow each other down by over ten times, so each of the simulator's tests has its own.
 test-packages:
-	go test -timeout 30m -parallel 4 $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$')
+	go test -timeout 30m -parallel 4 -skip OpenScopedHistories $(TESTFLAGS) $$(go list ./... | grep -v -e '^meshdb/test/' -e '/testing/sim$$')
 
 test-simulator:
 	go test -c -o bin/sim.test $(TESTFLAGS) ./internal/testing/sim
@@ -50,6 +50,7 @@ test-short:
 # The scripts measure memory and time, so they run without the race detector and apart from the other tests.
 known-bugs:
 	go test -timeout 60m -count 1 ./test/knownbugs -scripts
+	go test -run OpenScopedHistories ./internal/testing/sim/scoped
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
