@@ -14,7 +14,6 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
@@ -123,13 +122,12 @@ func ListCommits(ctx context.Context, view *store.View, filter LogFilter) ([]Com
 }
 
 type logSearch struct {
-	ctx      context.Context
-	view     *store.View
-	filter   LogFilter
-	emit     func(Commit) error
-	table    *schema.Table
-	before   causal.Dot
-	arrivals *arrivallog.Reader
+	ctx    context.Context
+	view   *store.View
+	filter LogFilter
+	emit   func(Commit) error
+	table  *schema.Table
+	before causal.Dot
 	// earlyArrivals is the commits that arrived before filter.Since, under filter.IncludesArrivals.
 	earlyArrivals *causal.CommitSet
 	// isOldestFirst reverses the order of the commits.
@@ -143,7 +141,6 @@ func (s *logSearch) run() error {
 	if s.filter.RowKey != "" {
 		return s.searchRow()
 	}
-	s.arrivals = s.view.NewArrivalReader()
 	return s.searchLog()
 }
 
@@ -284,10 +281,7 @@ func (s *logSearch) searchBlocks(blocks []*commitlog.Block) error {
 			slices.Reverse(headers)
 		}
 		for index := 0; index < len(headers) && err == nil; index++ {
-			var described Commit
-			if described, err = describeHeader(s.view, s.arrivals, &headers[index]); err == nil {
-				err = s.emit(described)
-			}
+			err = s.emit(describeHeader(s.view, &headers[index]))
 		}
 	}
 	return err

@@ -52,9 +52,7 @@ func IsLoadingDump(ctx *sql.Context) bool {
 }
 
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
-	if e.table.past != nil {
-		return rowWriter{}, errPastTableWrite
-	} else if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
+	if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)

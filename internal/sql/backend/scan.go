@@ -20,7 +20,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err := scan.transaction.checkInScope(t); err != nil {
 		return nil, err
 	}
-	if scan.transaction.Statement.LocksRows && t.past == nil {
+	if scan.transaction.Statement.LocksRows {
 		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
 	} else {
 		scan.source, err = scan.transaction.open(ctx, t.branchName)
@@ -28,9 +28,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	if t.past == nil {
-		scan.recordRead()
-	}
+	scan.recordRead()
 	if lookup.IsEmptyRange {
 		return scan, nil
 	} else if lookup.IsEmpty() {
@@ -48,9 +46,8 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	if scan.startSkipScan(lookup.IsEmpty()); t.past == nil {
-		scan.locks = scan.chooseLocks(ctx)
-	}
+	scan.startSkipScan(lookup.IsEmpty())
+	scan.locks = scan.chooseLocks(ctx)
 	return scan, nil
 }
 
@@ -110,7 +107,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		if s.stepCount++; s.stepCount%cancellationCheckInterval == 1 && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		key, values, err := s.readNext(ctx)
+		key, values, err := s.readNext()
 		if err != nil {
 			return nil, err
 		}
@@ -163,7 +160,7 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 }
 
 // readNext returns the next row, or nil values after a step that found none.
-func (s *Scan) readNext(ctx *sql.Context) (key []byte, values []value.Value, err error) {
+func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
 	if s.isInRange {
 		key, values, err = s.cursor.readRow()
 		if s.isInRange = values != nil; s.isInRange && s.skip.remainingCount > 0 {
@@ -177,7 +174,7 @@ func (s *Scan) readNext(ctx *sql.Context) (key []byte, values []value.Value, err
 	s.current, s.remaining = s.remaining[0], s.remaining[1:]
 	isRowKey := s.current.isPoint && s.index == s.table.definition.Primary
 	if s.cursor == nil {
-		if s.cursor, err = s.transaction.acquireCursor(ctx, s.source, s.table, s.index); err != nil {
+		if s.cursor, err = s.transaction.acquireCursor(s.source, s.table, s.index); err != nil {
 			return nil, nil, err
 		}
 		if !isRowKey || len(s.remaining) > 0 {

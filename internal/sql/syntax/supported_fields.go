@@ -20,8 +20,7 @@ type refusedFields = map[string]error
 
 var (
 	errAccountOption    = NewUnsupportedError("this option of an account", "give the account one password, and GRANT its roles")
-	errPeriod           = NewUnsupportedError("a period of SYSTEM_TIME", "use AS OF, or the change feed")
-	errAsOf             = NewUnsupportedError("AS OF in this position", "write it after a table or view of a query")
+	errAsOf             = NewUnsupportedError("AS OF", "use meshdb log and meshdb diff, or a branch")
 	errIntoFile         = NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
 	errLoadData         = NewUnsupportedError("LOAD DATA from a file of the server", "use LOAD DATA LOCAL or meshdb import")
 	errOtherDialect     = NewUnsupportedError("syntax that MySQL lacks, such as a function in FROM,", "use MySQL's syntax")
@@ -195,11 +194,11 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.Nextval{}, refusal: errOtherDialect},
 	{
 		node:    sqlparser.AliasedTableExpr{},
-		read:    "Auth Expr As AsOf Lateral",
+		read:    "Auth Expr As Lateral",
 		ignored: "Hints",
-		refused: refusedFields{"Partitions": errPartitioning},
+		refused: refusedFields{"AsOf": errAsOf, "Partitions": errPartitioning},
 	},
-	{node: sqlparser.AsOf{}, read: "Time", ignored: "StartInclusive EndInclusive", refused: refusedFields{"Start": errPeriod, "End": errPeriod, "All": errPeriod}},
+	{node: sqlparser.AsOf{}, refusal: errAsOf},
 	{node: sqlparser.With{}, read: "Ctes Recursive"},
 	{
 		node: sqlparser.Into{},

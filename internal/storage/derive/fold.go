@@ -136,7 +136,6 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 		return kv.MarkCorrupt(err)
 	}
 	forwarding, suppressed := f.row.Forwarding, f.row.ListSuppressed()
-	suppressedBefore := suppressed
 	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint()
 	if err := edit(&f.row); err != nil {
 		return err
@@ -147,9 +146,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	} else if f.base.IsScoped {
 		suppressed = f.row.ListVerdictGenerations(merge.VerdictSuppressed)
 	}
-	if f.row.SetSuppressed(suppressed); !slices.Equal(suppressedBefore, f.row.ListSuppressed()) {
-		f.base.SideEffects.addSuppression(f.Table.ID, key)
-	}
+	f.row.SetSuppressed(suppressed)
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
 		(&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy

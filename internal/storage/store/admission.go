@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -39,8 +38,7 @@ type admission struct {
 	checkReads           func() error
 	lastLocal            causal.Dot      // zero unless the commits were written here
 	abandoned            causal.Coverage // the pending commits that the write gives up
-	arrivalKind          arrivallog.Kind
-	isCollection         bool // the write frees disk space, so it may use the reserve
+	isCollection         bool            // the write frees disk space, so it may use the reserve
 }
 
 // recordSource has the epoch records of the commit set that an admission extends.
@@ -184,9 +182,6 @@ func (a *admission) write(batch *pebble.Batch, current *View, after derive.State
 		}
 	}
 	if err := writeDerivedMetadata(batch, current.state, after); err != nil {
-		return next, err
-	}
-	if err := a.writeArrival(batch, current, &next, after); err != nil {
 		return next, err
 	}
 	return next, batch.Set(kv.SummaryKey, next.encode(), nil)
