@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"cmp"
+	"slices"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/cascade"
@@ -34,12 +35,11 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)
 	}
-	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
-	values, err := new(merge.Projection).GetValues(table, row.record.BirthKey, restored)
+	values, err := row.getValues()
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}
-	return []*merge.Row{restored}, err
+	return []*merge.Row{{BirthKey: row.record.BirthKey, Versions: slices.Clone(row.selectDraft().GetRow().Versions)}}, err
 }
 
 func (r restorer) UndoDeletions(deleted *cascade.DeletedRow, causes []causal.Dot) error {
