@@ -133,10 +133,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Real applications on two nodes](real-applications.md)
 - [Merge policies, `combine` and `sum`](merge-policies.md)
 - [Encryption at rest](encryption-at-rest.md)
-- [Lazy values in SQL](lazy-values.md)
 
 ## Bugs
 
 Each file of [bugs/](bugs) describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.
-
-[Sending lazy values](value-sync.md) records why photos share the credit of a link, and how scopes authorize them.

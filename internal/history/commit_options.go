@@ -17,8 +17,6 @@ type CommitOptions struct {
 	DryRun  bool   `json:"dry_run"`
 	// PreviewToken, if set, refuses the request unless it is the token that a dry run would give now.
 	PreviewToken string `json:"preview_token,omitempty"`
-	// AllowsMissingValues lets the commit write lazy values whose content no connected node holds.
-	AllowsMissingValues bool `json:"allow_missing_values,omitzero"`
 }
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
@@ -56,10 +54,7 @@ func (o CommitOptions) Commit(
 			return err
 		}
 	}
-	view := transaction.GetView().Retain()
-	defer view.Release()
-	committed, err := transaction.Commit(store.AllowMissingValues(ctx, o.AllowsMissingValues), options)
-	err = DescribeMissingValue(view, err)
+	committed, err := transaction.Commit(ctx, options)
 	if err == nil && o.PreviewToken != "" && preview == nil {
 		err = errStalePreview // nothing is left to commit
 	}

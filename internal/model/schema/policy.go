@@ -25,7 +25,7 @@ const (
 )
 
 // Policies lists the policies that a column can declare.
-var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest, PolicySum, PolicyLazy}
+var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest, PolicySum}
 
 const policyOptionPrefix = "mesh:merge="
 

@@ -132,7 +132,7 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
 		return nil
 	}
-	newRow, err := e.table.decodeRow(ctx, after)
+	newRow, err := e.table.decodeRow(after)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (c *RowCounts) addWrite(before, after []value.Value) {
 	switch {
 	case before == nil:
 		c.Inserted++
-	case slices.EqualFunc(before, after, value.Value.HasSameContent):
+	case slices.EqualFunc(before, after, slices.Equal):
 		c.Unchanged++
 	default:
 		c.Changed++
@@ -216,8 +216,6 @@ func (t *table) encodeValue(position int, sqlValue any) (value.Value, error) {
 	column := t.definition.Columns[position]
 	if column.Generated.IsSet() {
 		return value.Null, nil
-	} else if lazy, isLazy := sqlValue.(*lazyValue); isLazy && lazy.table.definition.ID == t.definition.ID && lazy.position == position {
-		return lazy.reference, nil
 	}
 	encoded, err := t.columnTypes[position].Encode(sqlValue)
 	if err != nil {

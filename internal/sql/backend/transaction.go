@@ -78,7 +78,6 @@ type Statement struct {
 	Lock         LockMode
 	LockedBranch *string
 
-	Write WritePlan
 	// InsertedTable is the table that an INSERT names.
 	InsertedTable string
 	// InsertedColumns is its list of columns, which can be empty.

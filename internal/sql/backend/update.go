@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 
@@ -49,7 +50,7 @@ func (t TriggerTable) IsChanged(oldRow, newRow sql.Row) (bool, error) {
 			return false, err
 		}
 		before, err := t.stored.encodeValue(position, oldRow[position])
-		if err != nil || !before.HasSameContent(after) {
+		if err != nil || !bytes.Equal(before, after) {
 			return true, err
 		}
 	}

@@ -59,7 +59,7 @@ var (
 )
 
 // commitUsage names the options of each procedure that commits.
-const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN'] [, '--allow-missing-values']"
+const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
 
 const conflictFilterUsage = " [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--author=ACCOUNT'] [, '--user=TEXT'] [, '--node=NAME']" +
 	" [, '--search=WORDS'] [, '--skip-changed']"
@@ -161,7 +161,6 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	flags.BoolVar(&c.options.DryRun, "dry-run", false, "")
-	flags.BoolVar(&c.options.AllowsMissingValues, "allow-missing-values", false, "")
 	flags.StringVar(&c.options.PreviewToken, "preview-token", "", "")
 	flags.BoolVar(&c.isForced, "force", false, "")
 	flags.BoolVar(&c.skipsChanged, "skip-changed", false, "")
