@@ -53,8 +53,9 @@ func TestDamagedValueCountsAsMissing(t *testing.T) {
 	require.ErrorIs(t, err, ErrHashMismatch)
 	require.False(t, store.Has(key))
 	require.ErrorIs(t, store.NewLease().Pin(key), ErrMissing)
-	require.Equal(t, []Key{key}, store.ListLost())
-	require.NoError(t, store.RemoveLostPins())
+	lost, err := store.RemoveLostPins()
+	require.NoError(t, err)
+	require.Equal(t, []Key{key}, lost)
 	require.Zero(t, store.GetUnconfirmed())
 }
 

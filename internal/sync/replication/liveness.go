@@ -34,8 +34,6 @@ func (m *Machine) ObserveTraffic(now time.Duration, link *Link) {
 
 func isKeepalive(message Message) bool {
 	switch message.(type) {
-	case *ValueQuery, *ValueRequest, *ValueData:
-		return false
 	case *Ping, *Pong, Notice:
 		return true
 	default:
@@ -48,8 +46,7 @@ func (l *liveness) observeMessage(message Message) {
 		l.link.machine.output.HasLinkChanged = true
 	}
 	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive, l.hasSlept = l.link.machine.now, false, false, false
-	switch message.(type) {
-	case *Data, *ValueData:
+	if _, isData := message.(*Data); isData {
 		l.isHeartbeatPending = true
 	}
 	if !isKeepalive(message) {

@@ -33,8 +33,7 @@ function formatTimeLeft({ done_bytes: doneBytes, total_bytes: totalBytes, second
 }
 
 /** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
-export function renderTransfers(status) {
-  const { sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
+export function renderTransfers({ sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount }) {
   /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep @param {boolean} [hasLaterCommits] */
   function renderTransfer(direction, progress, lastStep, hasLaterCommits) {
     const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
@@ -48,9 +47,6 @@ export function renderTransfers(status) {
   }
   // The progress of an interrupted sync lacks the commits that were made after its link ended.
   return (state === 'syncing' || state === 'interrupted') && createElement('div', 'transfers',
-    valueCount > 0 && sending.remaining_commits === 0
-      ? createElement('div', 'transfer', createElement('p', '', createElement('b', '', 'Sending: '),
-        `${formatCount(valueCount, 'large value')} left, ${formatBytes(status.unconfirmed_value_bytes)}`))
-      : renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
+    renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
     renderTransfer('Receiving', receiving, 'merging'));
 }
