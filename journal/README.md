@@ -112,6 +112,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The reference and the simulator](simulator.md)
 - [An oracle of what authors meant](intent-oracle.md)
 - [Judging row identity against format 3](row-identity-gates.md)
+- [An acceptance covers references by origin](acceptance-by-origin.md)
 - [Row identity, computed values and resolutions](row-identity.md)
 - [Which parent a reference means](parent-identity.md)
 - [Comparing SQL with MariaDB](differential-testing.md)

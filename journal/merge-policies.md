@@ -56,9 +56,5 @@ cancels all updates of an epoch together.
 
 ## Open
 
-- Seeds 95 and 326 of `TestPolicyHistories` list a conflict after its resolution: a bulk `delete` of `foreign_key` conflicts, and a `separate` of one of four inserts,
-  after which the other three still conflict. The second may be an error of the test's expectation.
-- A revert in a deleted row whose tombstone is collected cannot read the removed revisions.
-- A late difference whose author saw both inserts stays with the old row after `separate`, without a conflict.
 - The history of `keep`, or of the revert of a replacing write, shows the value without the terms.
 - An update reads all terms of its cell. That is not measured for many writers.

@@ -115,7 +115,7 @@ go test ./internal/history/branch -run TestRandomHistories -histories 1000
 `TestRandomHistories` has three keys for each table, so most rows collide. A resolution must close its conflict, and may open a constraint's only in the documented cases that `resolutionStep` lists.
 It allows three results that it took for displaced edits: a revert demotes the direct claim of the row that it hides, undoing a separation shows the value to which an edit had lost, and a merged separation makes an edit a stray.
 
-Open:
+Open at that time; [most are fixed](acceptance-by-origin.md):
 
 - An acceptance also covers a late reference to a concurrent insert of a covered parent, since both inserts have one identity (`kept_parent_covers_other_insert`; by their traces, 41047858 and 83016152).
   It would have to record tags too. A reference's default tags follow from its old parent's record, which the child's rules do not read.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -30,7 +31,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713, 25021}
+var regressionSeeds = []int{74, 388, 473, 529, 534, 545, 578, 740, 794, 870, 930, 1064, 1220, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713, 25021}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
@@ -394,7 +395,7 @@ func (h *randomHistory) checkRoundTrip(node *storetest.Node) {
 	if !h.resolveAll(node) {
 		return
 	}
-	before := ht.ListAllRows(node)
+	before, storedBefore := ht.ListAllRows(node), readRows(h.t, node)
 	targets := slices.DeleteFunc([]causal.Dot{h.writeRows(node), h.writeRows(node), h.writeRows(node)}, causal.Dot.IsZero)
 	if len(targets) == 0 {
 		return
@@ -402,7 +403,11 @@ func (h *randomHistory) checkRoundTrip(node *storetest.Node) {
 	after := ht.ListAllRows(node)
 	revert := ht.Revert(h.t, node, targets...).Commit
 	require.Equal(h.t, before, ht.ListAllRows(node))
-	require.Empty(h.t, node.DescribeConflicts())
+	if conflicts := ht.ListConflicts(h.t, node); len(conflicts) > 0 {
+		tables := []string{conflicts[0].Table, resolutionStep{t: h.t}.decodeDetail(conflicts[0]).ParentTable}
+		h.t.Fatalf("the revert opened %s; before its targets:%s\nafter it:%s", node.DescribeConflicts(),
+			describeRows(storedBefore, nil, tables), describeRows(readRows(h.t, node), storedBefore, tables))
+	}
 	ht.Revert(h.t, node, revert)
 	require.Equal(h.t, after, ht.ListAllRows(node))
 	require.Empty(h.t, node.DescribeConflicts())
@@ -452,17 +457,25 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	if request.Action == conflict.ActionSeparate {
 		request.Key = fmt.Appendf(nil, "[%d]", 1000+h.random.IntN(10))
 	}
-	before := readRows(h.t, node)
+	before, resolved := readRows(h.t, node), ht.ReadConflictState(h.t, node.Store, open)
 	result, err := conflict.Resolve(ctx, node.Store, open.ID, request)
 	if errors.Is(err, history.ErrRefused) {
 		require.True(h.t, h.hasCollected || !strings.Contains(err.Error(), "cannot be restored"), "%v", err)
 		return
 	}
 	require.NoError(h.t, err)
+	after := readRows(h.t, node)
+	defer func() {
+		if h.t.Failed() {
+			tables := []string{open.Table, resolutionStep{t: h.t}.decodeDetail(open).ParentTable}
+			h.t.Logf("before the resolution of %s:%s\nit changed:%s\nits revert changed:%s", open.RowName,
+				describeRows(before, nil, tables), describeRows(after, before, tables), describeRows(readRows(h.t, node), after, tables))
+		}
+	}()
 	for _, remaining := range ht.ListConflicts(h.t, node) {
 		step := resolutionStep{h.t, open, request, conflicts, before}
-		require.True(h.t, remaining.ID != open.ID || step.explainsSameID(remaining), "%s of %s left open: %s", request.Action, open.Kind, open.Detail)
-		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID) || step.explainsViolation(remaining, readRows(h.t, node)),
+		require.False(h.t, ht.ReadConflictState(h.t, node.Store, remaining).IsUnresolved(resolved, request), "%s of %s left open: %s", request.Action, open.Kind, open.Detail)
+		require.True(h.t, remaining.Kind != "foreign_key" && remaining.Kind != "unique" || isOpen(conflicts, remaining.ID) || step.explainsViolation(remaining, after),
 			"%s of %s opened %s: %s", request.Action, open.Kind, remaining.Kind, remaining.Detail)
 	}
 	if h.random.IntN(4) == 0 {
@@ -474,6 +487,20 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 		require.True(h.t, isOpen(reopened, open.ID) || isParentKept, "%s of %s %s did not reopen: %s",
 			request.Action, open.Kind, open.RowName, open.Detail)
 	}
+}
+
+// describeRows returns the versions of the rows of tables that differ from those in previous.
+func describeRows(rows, previous map[string]*storedRow, tables []string) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(rows)) {
+		if row := rows[name]; slices.Contains(tables, row.table.Name) && (previous[name] == nil || previous[name].GetFingerprint() != row.GetFingerprint()) {
+			fmt.Fprintf(&text, "\n%s %x/%d:", row.table.Name, row.id.Key, row.id.Generation)
+			for _, v := range row.WithStrays().Versions {
+				fmt.Fprintf(&text, " [%d=%x %s %s %s of %s %x]", v.Column, []byte(v.Value), v.Priority, v.Kind, v.Dot, v.GetOrigin(), v.Marks.GetList())
+			}
+		}
+	}
+	return text.String()
 }
 
 func hasConflict(conflicts []conflict.Conflict, kind, table string) bool {
@@ -522,19 +549,6 @@ func (s resolutionStep) decodeDetail(open conflict.Conflict) (detail constraintD
 	return detail
 }
 
-// explainsSameID reports whether remaining, which has the ID of the resolved conflict, is about something else.
-func (s resolutionStep) explainsSameID(remaining conflict.Conflict) bool {
-	switch s.request.Action {
-	case conflict.ActionSeparate: // the versions of other inserts, or a deletion
-		return len(ht.ListVersions(s.t, remaining)) < len(ht.ListVersions(s.t, s.resolved))
-	case conflict.ActionRestore: // the missing parent has returned with a collision
-		return remaining.Kind == "foreign_key" && s.decodeDetail(remaining).Cause == "concurrent_inserts"
-	case conflict.ActionDelete: // a hidden duplicate has taken the deleted row's key
-		return (remaining.Kind == "foreign_key" || remaining.Kind == "unique") && s.decodeDetail(remaining).Constraint != "PRIMARY" && s.hadDuplicate(remaining)
-	}
-	return false
-}
-
 func (s resolutionStep) hadDuplicate(opened conflict.Conflict) bool {
 	return slices.ContainsFunc(s.conflicts, func(other conflict.Conflict) bool {
 		return strings.EqualFold(other.String(), opened.String()) && s.decodeDetail(other).Constraint == "PRIMARY"
@@ -563,6 +577,8 @@ func (s resolutionStep) explainsViolation(opened conflict.Conflict, after map[st
 			detail.Cause == "concurrent_inserts" && (isResolvedRow || hasReturned(opened.Table, opened.Key) || hasReturned(detail.ParentTable, detail.Values))
 	case conflict.ActionDelete:
 		return detail.Cause == "concurrent_inserts" && s.hadDuplicate(opened)
+	case conflict.ActionKeep: // it changes nothing that is shown
+		return false
 	}
 	return detail.Cause == "concurrent_inserts" && (opened.Table == s.resolved.Table || isResolvedParent) // the chosen value joins a child to an insert that its author had not seen
 }

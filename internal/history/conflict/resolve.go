@@ -242,7 +242,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	case open.Kind == merge.ConflictForeignKey:
 		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
 	case open.Kind == merge.ConflictUpdate:
-		return r.chooseVersion(open, row)
+		return cmp.Or(r.chooseVersion(open, row), r.keepDuplicateHidden(open, row))
 	case open.Kind == merge.ConflictCheck:
 		row.selectDraft().KeepBound(open.getColumn())
 	case open.Kind == merge.ConflictUnique:
@@ -268,7 +268,26 @@ func (r *resolution) keepLiveRow(row *draftRow) error {
 		return err
 	}
 	row.selectDraft().KeepRow(commit.Pending)
-	shown, err := r.loadRow(row.table, holders[0])
+	return r.defendKey(row.table, holders[0])
+}
+
+// keepDuplicateHidden follows the resolution of an update conflict. Deciding for the key that a hidden duplicate has does not show that row.
+func (r *resolution) keepDuplicateHidden(open *openConflict, row *draftRow) error {
+	key := row.stored.GetKey(row.record.BirthKey)
+	if open.getColumn().IsStored || !slices.Equal(key, row.selectDraft().GetRow().GetKey(row.record.BirthKey)) {
+		return nil
+	}
+	holders, err := r.rows.ListKeyHolders(row.table.ID, key)
+	if slices.Index(holders, row.id) <= 0 {
+		return err
+	}
+	row.selectDraft().YieldKey()
+	return r.defendKey(row.table, holders[0])
+}
+
+// defendKey keeps the row id shown above the pending claim of a hidden duplicate.
+func (r *resolution) defendKey(table *schema.Table, id merge.RowID) error {
+	shown, err := r.loadRow(table, id)
 	if err == nil && shown.selectDraft().GetRow().GetKeyRank().Priority == commit.Pending {
 		shown.selectDraft().ClaimKey()
 	}

@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"cmp"
-	"slices"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/cascade"
@@ -35,11 +34,12 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)
 	}
-	values, err := row.getValues()
+	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
+	values, err := new(merge.Projection).GetValues(table, row.record.BirthKey, restored)
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}
-	return []*merge.Row{{BirthKey: row.record.BirthKey, Versions: slices.Clone(row.selectDraft().GetRow().Versions)}}, err
+	return []*merge.Row{restored}, err
 }
 
 func (r restorer) UndoDeletions(deleted *cascade.DeletedRow, causes []causal.Dot) error {

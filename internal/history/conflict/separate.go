@@ -274,7 +274,7 @@ func (r *resolution) redirectChild(key *schema.ForeignKey, id merge.RowID, sourc
 	}
 	references := current.ListReferenceVersions(key)
 	selected := slices.DeleteFunc(slices.Clone(references), func(version merge.Version) bool {
-		return tag != nil && !slices.Equal(version.ListParentTags(key, source.stored), merge.Tags{*tag})
+		return tag != nil && !slices.Equal(current.ListParentTagsOf(&version, key, source.stored), merge.Tags{*tag})
 	})
 	if err != nil || len(selected) == 0 {
 		return err

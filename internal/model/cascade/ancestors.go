@@ -68,7 +68,8 @@ func (r *Restoration) isDisplaced(table *schema.Table, id merge.RowID) (bool, er
 	if row == nil {
 		return false, err
 	}
-	last, isDisplaced := row.Tombstone.GetLastRow(row.Record.SelectRow(id.Generation)), false
+	last := row.Tombstone.GetLastRow(row.Record.SelectRow(id.Generation))
+	isDisplaced := r.restoredKeys[tableKey{table.ID, string(last.GetKey(last.BirthKey))}]
 	values, err := new(merge.Projection).GetHiddenValues(table, last.BirthKey, last)
 	err = cmp.Or(err, r.source.FindRowIDs(table, table.Primary, last.GetKey(last.BirthKey), func(merge.RowID) error { isDisplaced = true; return nil }))
 	for _, key := range table.ForeignKeys {

@@ -64,6 +64,8 @@ type Restoration struct {
 	steps, lastSteps []func() error
 	// restored has an entry for each row that was added. It is nil until the row has returned.
 	restored map[rowID]*Parent
+	// restoredKeys holds the primary key of each row that has returned.
+	restoredKeys map[tableKey]bool
 	// repointings holds the steps of followParents.
 	repointings map[rowID][]func() error
 	// undoneCauses holds, for each child, the deletions of its parents that were undone.
@@ -78,6 +80,11 @@ type Restoration struct {
 type rowID struct {
 	table commit.TableID
 	merge.RowID
+}
+
+type tableKey struct {
+	table      commit.TableID
+	primaryKey string
 }
 
 // DeletedRow is a row with its record and its content, which alias nothing of the Source.
@@ -111,8 +118,8 @@ type removedParent struct {
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, restored: map[rowID]*Parent{}, undoneCauses: map[rowID][]causal.Dot{}, displaced: map[rowID]bool{},
-		repointings: map[rowID][]func() error{},
-		references:  map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
+		repointings: map[rowID][]func() error{}, restoredKeys: map[tableKey]bool{},
+		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]*childIndex{}, parents: map[*schema.ForeignKey]*parentIndex{},
 	}
 }
 
@@ -189,6 +196,7 @@ func (r *Restoration) restoreRow(table *schema.Table, id merge.RowID, isMissingP
 	last := row.Tombstone.GetLastRow(stored)
 	restored := &Parent{outcomes[0], contents[0]}
 	r.restored[rowID{table.ID, id}] = restored
+	r.restoredKeys[tableKey{table.ID, string(restored.Row.GetKey(stored.BirthKey))}] = true
 	if len(r.listReferences(table)) == 0 {
 		return nil
 	}
@@ -284,5 +292,31 @@ func (r *Restoration) undoDeletions(table *schema.Table, id merge.RowID) error {
 	if row == nil {
 		return err
 	}
-	return r.visitor.UndoDeletions(row, r.undoneCauses[rowID{table.ID, id}])
+	// The row's own children stay deleted. Their deletion goes on hiding it too, so that undoing another does not return it without them.
+	var causes []causal.Dot
+	for _, cause := range r.undoneCauses[rowID{table.ID, id}] {
+		if hasChildren, err := r.hasRemovedChildren(row, cause); err != nil {
+			return err
+		} else if !hasChildren {
+			causes = append(causes, cause)
+		}
+	}
+	return r.visitor.UndoDeletions(row, causes)
+}
+
+// hasRemovedChildren reports whether cause can have removed a child with row.
+func (r *Restoration) hasRemovedChildren(row *DeletedRow, cause causal.Dot) (bool, error) {
+	last := row.Tombstone.GetLastRow(row.Record.SelectRow(row.ID.Generation))
+	values, err := new(merge.Projection).GetHiddenValues(row.Table, last.BirthKey, last)
+	if err != nil {
+		return false, err
+	}
+	parent := &removedParent{identities: last.ListIdentities(), contents: [][]value.Value{values}}
+	for _, key := range r.listReferences(row.Table) {
+		found, err := r.indexChildren(key)
+		if _, isUnknown := found.unknownCauses[cause]; err != nil || isUnknown || len(found.findChildren(key, cause, parent)) > 0 {
+			return true, err
+		}
+	}
+	return false, nil
 }

@@ -78,7 +78,11 @@ func (m *marker) adoptChild(reference referencedValue, child merge.RowID, isSele
 			reference.acceptsAny(draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents...) {
 			return false
 		}
-		draft.AcceptParents(key, []byte(reference.encoded), listIdentities(parents), markAllTags(key, parents))
+		tagMarks := markAllTags(key, parents)
+		for _, accepted := range parents { // an acceptance has no origin from which the default would follow
+			tagMarks = append(tagMarks, merge.MarkParentTags(key, accepted.insertedTags)...)
+		}
+		draft.AcceptParents(key, []byte(reference.encoded), listIdentities(parents), tagMarks)
 		return true
 	})
 }

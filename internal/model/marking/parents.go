@@ -24,13 +24,15 @@ type parent struct {
 	identity uint32
 	// row is nil if the commit inserts the row, or if it has no tags.
 	row *merge.Row
+	// insertedTags holds the tag with which the commit inserts the row, unless that is zero or unknown.
+	insertedTags merge.Tags
 }
 
 func newParent(row *merge.Row) parent {
 	if !row.HasTags() {
 		return parent{identity: row.GetIdentity(row.BirthKey)}
 	}
-	return parent{row.GetIdentity(row.BirthKey), row}
+	return parent{identity: row.GetIdentity(row.BirthKey), row: row}
 }
 
 func listIdentities(parents []parent) (identities []uint32) {
@@ -111,7 +113,9 @@ func (m *marker) recordParentChange(key *schema.ForeignKey, row *rowChange) {
 	if lost != gained && gained != "" {
 		change, added := m.getParentChange(referencedValue{key, gained}), newParent(row.after)
 		if row.valuesBefore == nil && isTransactionKind(m.kind) {
-			added.row = nil
+			if added.row = nil; row.after.HasTags() && m.Epoch != 0 {
+				added.insertedTags = merge.Tags{merge.GetEpochTag(m.Epoch)}
+			}
 		}
 		change.added = append(change.added, added)
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
@@ -12,48 +13,78 @@ import (
 // An acceptance is an affirmation with marks. It makes a row a child of other parents than the authors of its
 // references saw, without competing with a concurrent edit of those references. See ReferenceMarks.
 //
-// It also records the parents that it covers: those that it accepts, and those that the references meant which its author saw.
-// An equal reference that means any other parent disagrees with it.
+// It also records the references that it covers: those that its author saw, by origin, which every rewrite keeps. The identity
+// that they mean is not enough, because concurrent inserts of one key share it. Any other equal reference that does not mean an accepted
+// parent disagrees with the acceptance.
 
-// unmarkedIdentity stands for the parent that a reference without a mark means.
-const unmarkedIdentity = math.MaxUint32
+const (
+	// unmarkedIdentity stands for the parent that a reference without a mark means.
+	unmarkedIdentity = math.MaxUint32
+	// maxCoveredOriginCount is the number of equal references above which an acceptance covers their parents for any origin.
+	maxCoveredOriginCount = 64
+	// maxCoveredMarkCount bounds the marks that successive acceptances of a row accumulate.
+	maxCoveredMarkCount = 768
+)
 
-// markCovered returns the mark by which an acceptance covers the references with subject that mean the parent with identity.
-func markCovered(subject, identity uint32) commit.Mark {
-	return commit.Mark{Subject: coveredSubject, Identity: hashNonzero(binary.BigEndian.AppendUint64(nil, uint64(subject)<<32|uint64(identity)))}
+// markCovered returns the mark by which an acceptance covers the reference from origin that means parent. A zero origin stands for any.
+func markCovered(parent commit.Mark, origin causal.Dot) commit.Mark {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(parent.Subject)<<32|uint64(parent.Identity))
+	return commit.Mark{Subject: coveredSubject, Identity: hashNonzero(causal.AppendDot(encoded, origin))}
 }
 
-// listWrittenParents returns the marks with subject of each version in the registers that decide its parent; see Row.listReferenceRegisters.
-func listWrittenParents(registers [][]Version, subject uint32) (written []ReferenceMarks) {
-	unmarked := ReferenceMarks{{Subject: subject, Identity: unmarkedIdentity}}
+// markReferenceRegister returns the mark by which an acceptance names a register that holds the reference with subject.
+func markReferenceRegister(subject uint32, id commit.ColumnID) commit.Mark {
+	return commit.Mark{Subject: referenceRegisterSubject, Identity: hashNonzero(binary.BigEndian.AppendUint64(nil, uint64(subject)<<32|uint64(id)))}
+}
+
+func isCoverageMark(mark commit.Mark) bool {
+	return mark.Subject == coveredSubject || mark.Subject == referenceRegisterSubject
+}
+
+// omitCoverage returns a copy of m, the marks of an acceptance, with only its parents and their tags.
+func (m ReferenceMarks) omitCoverage() ReferenceMarks {
+	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return isCoverageMark(mark) || mark.Identity == unmarkedIdentity })
+}
+
+// listMeantParents returns the marks of v with subject, or else one with unmarkedIdentity.
+func (v *Version) listMeantParents(subject uint32) ReferenceMarks {
+	return ReferenceMarks{{Subject: subject, Identity: unmarkedIdentity}}.OverrideMarks(v.getMarks().SelectSubject(subject))
+}
+
+// coversReference reports whether the acceptance with the marks m covers version, which holds the reference with subject.
+func (m ReferenceMarks) coversReference(subject uint32, version *Version) bool {
+	return slices.ContainsFunc(version.listMeantParents(subject), func(parent commit.Mark) bool {
+		return slices.Contains(m, markCovered(parent, version.getFirstWriter())) || slices.Contains(m, markCovered(parent, causal.Dot{}))
+	})
+}
+
+// acceptsParentOf reports whether version, as in coversReference, means a parent that m accepts.
+func (m ReferenceMarks) acceptsParentOf(subject uint32, version *Version) bool {
+	return slices.ContainsFunc(version.listMeantParents(subject), func(parent commit.Mark) bool { return slices.Contains(m, parent) })
+}
+
+// selectReferences returns the versions of those of registers for which holdsReference is true; see Row.listReferenceRegisters.
+func selectReferences(registers [][]Version, holdsReference func(commit.ColumnID) bool) (references []Version) {
 	for _, register := range registers {
-		if !slices.ContainsFunc(register, func(version Version) bool { return len(version.getMarks().SelectSubject(subject)) > 0 }) {
-			continue
-		}
-		for _, version := range register {
-			written = append(written, unmarked.OverrideMarks(version.getMarks().SelectSubject(subject)))
-		}
-		if column := register[0].Column; column == commit.KeyColumn || column == commit.PresenceColumn {
-			break
+		if len(register) > 0 && holdsReference(register[0].Column) && (isColumn(register[0].Column) || references == nil) {
+			references = append(references, register...)
 		}
 	}
-	if written == nil {
-		return []ReferenceMarks{unmarked}
-	}
-	return written
+	return references
 }
 
-// listEffectiveAcceptances returns the parents that the row has accepted, with noIdentity for each whose acceptance does not cover a
-// reference in registers. An acceptance of formats 2 and 3, which does not record even its own parent as covered, covers all.
+// listEffectiveAcceptances returns the parents that the row has accepted, with noIdentity for each with which a reference in registers
+// disagrees. An acceptance of formats 2 and 3 names no register, and so covers all.
 func (r *Row) listEffectiveAcceptances(registers [][]Version) ReferenceMarks {
 	recorded := r.listAcceptedParents()
-	isCovered := func(mark commit.Mark) bool {
-		return slices.Contains(recorded, markCovered(mark.Subject, mark.Identity))
-	}
-	isUncovered := func(meant ReferenceMarks) bool { return !slices.ContainsFunc(meant, isCovered) }
-	accepted := recorded.ReplaceSubject(coveredSubject)
+	accepted := recorded.omitCoverage()
 	for index, mark := range accepted {
-		if isCovered(mark) && slices.ContainsFunc(listWrittenParents(registers, mark.Subject), isUncovered) {
+		holdsReference := func(id commit.ColumnID) bool {
+			return slices.Contains(recorded, markReferenceRegister(mark.Subject, id))
+		}
+		if slices.ContainsFunc(selectReferences(registers, holdsReference), func(version Version) bool {
+			return !recorded.coversReference(mark.Subject, &version) && !recorded.acceptsParentOf(mark.Subject, &version)
+		}) {
 			accepted[index].Identity = noIdentity
 		}
 	}
@@ -69,10 +100,10 @@ func (r *Row) GetMarksOf(reference *Version) ReferenceMarks {
 	return reference.getMarks().OverrideMarks(combineKeyMarks(keys, presence)).OverrideMarks(covering)
 }
 
-// extendAcceptance returns the marks m of an acceptance with the parents of later in place of its own, and the covered parents of both.
+// extendAcceptance returns the marks m of an acceptance with the parents of later in place of its own, and the coverage of both.
 func (m ReferenceMarks) extendAcceptance(later ReferenceMarks) ReferenceMarks {
-	parents := m.OverrideMarks(later).ReplaceSubject(coveredSubject)
-	return parents.addMarks(slices.Concat(m, later).SelectSubject(coveredSubject)...)
+	coverage := ReferenceMarks(nil).addMarks(slices.DeleteFunc(slices.Concat(later, m), func(mark commit.Mark) bool { return !isCoverageMark(mark) })...)
+	return append(slices.DeleteFunc(slices.Clone(m).OverrideMarks(later), isCoverageMark), coverage[:min(len(coverage), maxCoveredMarkCount)]...)
 }
 
 func (v *Version) isAcceptance() bool {
@@ -86,7 +117,7 @@ func listAcceptedParents(versions []Version) (marks ReferenceMarks) {
 			continue
 		}
 		for _, mark := range versions[index].getMarks() {
-			if mark.Subject != coveredSubject && slices.ContainsFunc(versions, func(other Version) bool {
+			if !isCoverageMark(mark) && slices.ContainsFunc(versions, func(other Version) bool {
 				return other.isAcceptance() && !slices.Contains(other.getMarks(), mark) && len(other.getMarks().SelectSubject(mark.Subject)) > 0
 			}) {
 				mark.Identity = noIdentity
@@ -111,17 +142,53 @@ func (d *Draft) AcceptParents(key *schema.ForeignKey, reference []byte, parents 
 	if len(parents) == 0 {
 		return
 	}
-	subject, accepted := GetSubject(key, reference), MarkParents(key, reference, parents)
-	covered := slices.Concat(append(listWrittenParents(d.row.listReferenceRegisters(d.table, key.ChildIndex), subject), accepted)...)
-	// A rewrite can replace references that disagree by one with noIdentity; see combineEqualReferences.
-	covered = append(covered, d.row.GetReferenceMarks(d.table, key.ChildIndex, d.row.BirthKey).SelectSubject(subject)...)
+	subject, accepted := GetSubject(key, reference), append(MarkParents(key, reference, parents), tagMarks...)
+	holdsReference := func(id commit.ColumnID) bool { return HoldsReference(key, id) }
+	// A new version has no origin yet, so it means the accepted parents itself.
+	for _, version := range selectReferences(d.row.listReferenceRegisters(d.table, key.ChildIndex), holdsReference) {
+		if version.getFirstWriter().IsZero() {
+			d.row.Versions[d.row.findVersion(version.GetReference())].Marks = commit.NewMarks(version.getMarks().OverrideMarks(accepted))
+		}
+	}
+	for _, id := range []commit.ColumnID{commit.PresenceColumn, commit.KeyColumn} {
+		if holdsReference(id) {
+			accepted = append(accepted, markReferenceRegister(subject, id))
+		}
+	}
+	for _, column := range key.Columns {
+		accepted = append(accepted, markReferenceRegister(subject, column.ID))
+	}
 	if ReferenceMarks(nil).AcceptsParent(key, reference, parents) {
-		covered = append(covered, commit.Mark{Subject: subject, Identity: unmarkedIdentity})
+		accepted = append(accepted, commit.Mark{Subject: subject, Identity: unmarkedIdentity})
 	}
-	for _, mark := range covered {
-		accepted = accepted.addMarks(markCovered(subject, mark.Identity))
+	for _, register := range d.row.listReferenceRegisters(d.table, key.ChildIndex) {
+		if len(register) > 0 && holdsReference(register[0].Column) {
+			accepted = accepted.addCoverage(subject, register)
+		}
 	}
-	d.addAcceptance(append(accepted, tagMarks...))
+	d.addAcceptance(accepted)
+}
+
+// addCoverage adds the marks that cover register, which holds equal references with subject.
+func (m ReferenceMarks) addCoverage(subject uint32, register []Version) ReferenceMarks {
+	for _, version := range register {
+		origin := version.getFirstWriter()
+		if origin.IsZero() {
+			continue
+		} else if len(register) > maxCoveredOriginCount {
+			origin = causal.Dot{}
+		}
+		for _, parent := range version.listMeantParents(subject) {
+			m = m.addMarks(markCovered(parent, origin))
+		}
+		// A rewrite can replace references that disagree by one with noIdentity; see combineEqualReferences.
+		if slices.ContainsFunc(register, func(other Version) bool {
+			return !slices.Equal(other.listMeantParents(subject), version.listMeantParents(subject))
+		}) {
+			m = m.addMarks(markCovered(commit.Mark{Subject: subject, Identity: noIdentity}, origin))
+		}
+	}
+	return m
 }
 
 // addAcceptance extends the row's acceptance by marks.
@@ -132,7 +199,10 @@ func (d *Draft) addAcceptance(marks ReferenceMarks) {
 }
 
 func (d *Draft) setAcceptedParents(parents ReferenceMarks) {
-	if !d.row.IsShown() || slices.Equal(parents, d.listAcceptedParents()) {
+	isOutdated := func(version Version) bool {
+		return version.isAcceptance() && !slices.Equal(version.getMarks(), parents)
+	}
+	if !d.row.IsShown() || slices.Equal(parents, d.listAcceptedParents()) && !slices.ContainsFunc(d.row.GetPresence(), isOutdated) {
 		return
 	}
 	acceptance := d.newAffirmation(parents)

@@ -155,9 +155,9 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
-	register := versions
+	register, keepsParents := versions, d.stamp.Kind == commit.KindResolution || d.stamp.Kind == commit.KindRevert
 	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 && !d.row.hasSeparationMarker() &&
-		column.Policy != schema.PolicyLatest && (d.stamp.Kind != commit.KindResolution || !haveOtherParents(versions))
+		column.Policy != schema.PolicyLatest && (!keepsParents || !haveOtherParents(versions))
 	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && column.Policy != schema.PolicyMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
@@ -180,7 +180,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 		if column.Policy == schema.PolicyMax && version.isRestoredGreatest() {
 			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
 		}
-		if version.Column = column.ID; isAgreed || index == 0 && d.stamp.Kind != commit.KindResolution {
+		if version.Column = column.ID; isAgreed || index == 0 && !keepsParents {
 			version = combineEqualReferences(register, version)
 		} else if d.stamp.Kind == commit.KindRevert && version.Priority == commit.Pending && hasReferenceMarks(register) {
 			version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(restoreSubject, version.getResolutionMarks()...)) // see listEqualReferences

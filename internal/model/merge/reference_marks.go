@@ -36,9 +36,10 @@ func GetDefaultIdentity(key []byte, generation uint32) uint32 {
 	return commit.GetDefaultIdentity(key, generation)
 }
 
-// The subjects from coveredSubject on are no references. Package legacymove has the others.
+// The subjects from referenceRegisterSubject on are no references. Package legacymove has the others.
 const (
-	coveredSubject = math.MaxUint32 - 12 // see markCovered
+	referenceRegisterSubject = math.MaxUint32 - 13 // see markReferenceRegister
+	coveredSubject           = math.MaxUint32 - 12 // see markCovered
 	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.
 	seenTermsSubject = math.MaxUint32 - 11
 	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum.
@@ -51,7 +52,7 @@ const (
 	copySubject       = math.MaxUint32 - 3 // see CopyRole
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < coveredSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < referenceRegisterSubject }
 
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
@@ -224,7 +225,8 @@ func (r *Row) listKeyRegisters() (keys, presence []Version) {
 		keys = listEqualReferences(register, &register[0])
 	}
 	return keys, slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
-		return version.Priority == commit.Pending && (r.Versions[0].Priority != commit.Pending || !version.isKeyWrite()) || version.HasFlag(FlagRowless)
+		return version.Priority == commit.Pending && (r.Versions[0].Priority != commit.Pending || !version.isKeyWrite()) ||
+			version.HasFlag(FlagRowless) || r.isSeparatedInsert(&version)
 	})
 }
 
@@ -250,7 +252,7 @@ func combineKeyMarks(keys, presence []Version) ReferenceMarks {
 
 // GetPresenceMarks returns the marks of the references in the row's primary key, overridden by the parents that it has accepted.
 func (r *Row) GetPresenceMarks() ReferenceMarks {
-	return r.getKeyMarks().OverrideMarks(r.listAcceptedParents().ReplaceSubject(coveredSubject))
+	return r.getKeyMarks().OverrideMarks(r.listAcceptedParents().omitCoverage())
 }
 
 // GetReferenceMarks returns the marks of the values that the row shows in index, overridden by its presence. They include its

@@ -175,6 +175,13 @@ func (d *Draft) ClaimKey() {
 	d.promoteVersion(d.row.listKeyVersions(d.table, d.row.BirthKey)[0])
 }
 
+// YieldKey makes pending the key that a resolution has written for the selected row, which thus stays a hidden duplicate.
+func (d *Draft) YieldKey() {
+	for _, version := range d.row.removeVersions(func(version *Version) bool { return version.Column == commit.KeyColumn && version.isDrafted() }) {
+		d.rewrite(version, commit.Pending)
+	}
+}
+
 // AddOwnDeletion adds a step that deletes the selected row, which is deleted already, so that it stays so if its other deletions are undone.
 func (d *Draft) AddOwnDeletion() {
 	d.beginStep()

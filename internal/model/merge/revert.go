@@ -63,7 +63,9 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		if err := p.revertRow(row); err != nil {
 			return err
 		}
-		p.revertTerms(row)
+		if err := p.revertTerms(row); err != nil {
+			return err
+		}
 		p.alignGroupWrites()
 	}
 	p.revertSettledMoves(target)
@@ -86,7 +88,7 @@ func (p *Planner) revertRow(target *rowEffect) error {
 		}
 	}
 	live := target.Written.findLiveVersion()
-	isInsert := target.showsRow() && !live.HasFlag(FlagRepeated) && len(target.Effect.Written.ListDeletionsOf(p.generation)) == 0 &&
+	isInsert := target.showsRow() && !target.onlyRepeatsRow() && len(target.Effect.Written.ListDeletionsOf(p.generation)) == 0 &&
 		(target.wroteFirst(live) || live.hidesEarlierRows() || target.Kind == commit.KindResolution && len(target.Effect.Superseded.Versions) == 0)
 	switch {
 	case len(target.Written.GetRegister(commit.SeparationColumn)) > 0 && len(undone) == 0:
@@ -98,7 +100,12 @@ func (p *Planner) revertRow(target *rowEffect) error {
 		return nil
 	case len(made) > 0:
 		return p.returnRow(target, made, undone)
-	case len(undone) > 0:
+	case p.isHeldForParent(target):
+		if p.keepHeldRow(undone) {
+			return nil
+		}
+	}
+	if len(undone) > 0 {
 		p.deleteRow(target, undone)
 		return nil
 	}
@@ -188,7 +195,8 @@ func (p *Planner) revertPresence(target *rowEffect, isDeletedSince bool) {
 func (p *Planner) findConcurrentCommits(target *rowEffect) error {
 	for _, version := range p.before.Versions {
 		earlier, later := version.Dot, target.Dot
-		if version.Dot == target.Dot || target.IsConcurrent == nil || !isContent(version) || !target.undidDeletion && len(target.Written.GetRegister(version.Column)) == 0 {
+		isRelevant := isContent(version) || version.Kind == commit.KindRevert // see undoesSameInsert
+		if version.Dot == target.Dot || target.IsConcurrent == nil || !isRelevant || !target.undidDeletion && len(target.Written.GetRegister(version.Column)) == 0 {
 			continue
 		} else if version.Clock >= target.Clock {
 			if earlier, later = later, earlier; version.Origin.IsZero() || !version.isIndependentKind(target.Kind) {

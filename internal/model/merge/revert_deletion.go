@@ -69,7 +69,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 		p.contestMove(undone)
 		return
 	}
-	if p.row.IsShown() && (p.getConstraint().WithholdsDeletion || p.hasEdit() || p.hasOtherTerms(&target.Written)) {
+	if p.mustWithholdDeletion(target) {
 		for index := range p.row.Versions {
 			if version := &p.row.Versions[index]; undone[0].Dot.IsZero() && p.isExpected(version) {
 				p.revertedInserts = append(p.revertedInserts, version.GetReference())
@@ -88,6 +88,29 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	})
 	p.visitCells(&target.Superseded, new(Row), func(column *schema.Column) { p.writeSurvivors(column, target.Superseded.GetRegister(column.ID)) })
 	p.revertPresence(target, false)
+}
+
+func (p *Planner) mustWithholdDeletion(target *rowEffect) bool {
+	return p.before.IsShown() && p.row.IsShown() && (p.getConstraint().WithholdsDeletion || p.hasEdit() || p.hasOtherTerms(&target.Written))
+}
+
+// isHeldForParent reports whether target restored a parent of the selected row, and left that row in a delete conflict; see Draft.UndoDeletions.
+func (p *Planner) isHeldForParent(target *rowEffect) bool {
+	live := target.Written.findLiveVersion()
+	return target.Kind == commit.KindResolution && live != nil && live.Priority == commit.Pending && p.row.IsDeleted()
+}
+
+// keepHeldRow applies to a row for which isHeldForParent is true. If the parent stays, so does the conflict: it then only puts the deletions in
+// undone in effect again, and returns true.
+func (p *Planner) keepHeldRow(undone []Version) bool {
+	outcome := p.getOutcome()
+	for _, deletion := range slices.Concat(p.listOriginalDeletions(), undone) {
+		outcome.Causes = append(outcome.Causes, deletion.GetOrigin())
+	}
+	if p.getConstraint().WithholdsDeletion {
+		p.writeDeletions(undone)
+	}
+	return p.getConstraint().WithholdsDeletion
 }
 
 // writeSurvivors writes values, which a delete conflict of the selected row had held.
@@ -146,7 +169,11 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 			return !isColumn(version.Column) && version.IsDeletion() && version.Priority == commit.Pending && hasOrigin(made, version.getFirstWriter())
 		})
 	}
-	if len(undone) > 0 {
+	if len(undone) > 0 && p.mustWithholdDeletion(target) {
+		for _, deletion := range undone {
+			p.withholdDeletion(deletion)
+		}
+	} else if len(undone) > 0 {
 		p.writeDeletions(undone)
 	}
 	if p.revertPresence(target, false); p.row.IsDeleted() || p.before.IsShown() {
@@ -170,7 +197,8 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 
 // undoesSameInsert reports whether deletion and target are concurrent reverts of one insert, which are one deletion.
 func (p *Planner) undoesSameInsert(deletion *Version, target *rowEffect) bool {
-	if target.Kind != commit.KindRevert || deletion.Kind != commit.KindRevert || !deletion.Origin.IsZero() || deletion.isDrafted() {
+	if target.Kind != commit.KindRevert || deletion.Kind != commit.KindRevert || !deletion.Origin.IsZero() || deletion.isDrafted() ||
+		deletion.Clock < target.Clock && !slices.Contains(target.concurrentCommits, deletion.Dot) {
 		return false
 	}
 	removed, _ := p.getTimeline().readSuperseded(deletion.Dot)

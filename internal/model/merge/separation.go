@@ -32,6 +32,12 @@ func (r *Row) IsVacated() bool {
 	return r.hasSeparationMarker() && len(r.GetTags()) == 0 && !r.IsDeleted()
 }
 
+// isSeparatedInsert reports whether version is a concurrent copy of an insert that has left the row, beside one that remains. Like a stray, it
+// says nothing of the row's key or parents.
+func (r *Row) isSeparatedInsert(version *Version) bool {
+	return r.hasSeparationMarker() && version.isKeyWrite() && slices.Contains(r.GetSeparatedTags(), version.GetInsertTag()) && len(r.GetTags()) > 0
+}
+
 // splitStrays removes the strays from versions, which are those of one row.
 func splitStrays(versions []Version) (kept, strays []Version) {
 	row := Row{Versions: versions}

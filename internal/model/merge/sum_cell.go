@@ -19,6 +19,7 @@ import (
 const (
 	CauseMissingTerms       = "missing_differences"
 	CauseOverlappingReverts = "overlapping_reverts"
+	CauseSharedTerm         = "concurrent_inserts"
 	CauseNoNumber           = "difference_without_number"
 )
 
@@ -234,13 +235,18 @@ func (r *Row) listDoubts(table *schema.Table, column *schema.Column) []doubt {
 		return nil
 	}
 	base := r.findBase(table, column)
-	if _, isNumber := base.Value.ToAmount(); isNumber && len(register) == 1 {
+	if _, isNumber := base.Value.ToAmount(); isNumber && len(register) == 1 && !r.hasSeparationMarker() {
 		return nil
 	}
 	terms := decodeTerms(register)
 	sum := terms.computeSum()
 	if _, isExact := addTerms(column, &base, sum.amount); !isExact {
 		sum.doubts = append(sum.doubts, doubt{CauseNoNumber, slices.DeleteFunc(slices.Clone(terms), func(t *term) bool { return t.kind == termAcceptance })})
+	}
+	for _, t := range terms {
+		if t.kind == termUpdate && len(r.ListLateSharedTags(t.version)) > 0 {
+			sum.doubts = append(sum.doubts, doubt{CauseSharedTerm, termList{t}})
+		}
 	}
 	return slices.DeleteFunc(sum.doubts, func(open doubt) bool {
 		return terms.includesTerm(&term{kind: termAcceptance, id: open.getFingerprint()})

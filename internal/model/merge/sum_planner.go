@@ -36,7 +36,7 @@ func (p *Planner) removeTerms(column *schema.Column, expected termList) {
 }
 
 // revertTerms follows the rest of the revert of target in the selected row.
-func (p *Planner) revertTerms(target *rowEffect) {
+func (p *Planner) revertTerms(target *rowEffect) error {
 	for _, column := range listTermColumns(p.table) {
 		written, superseded := decodeTerms(target.Written.GetTerms(column)), target.Superseded.GetTerms(column)
 		changed, returnsTerms := slices.Clone(written), target.isReturned && (p.row.IsShown() || target.Superseded.findLiveVersion() != nil)
@@ -45,7 +45,9 @@ func (p *Planner) revertTerms(target *rowEffect) {
 			changed = decodeTerms(slices.Concat(target.Written.GetTerms(column), last.GetTerms(column)))
 		}
 		changed = slices.DeleteFunc(changed, func(t *term) bool { return t.updateCount == 0 || !target.wroteFirst(t.version) })
-		if returnsTerms {
+		if slices.ContainsFunc(changed, p.mayLackRevisions) {
+			return ErrContentCollected
+		} else if returnsTerms {
 			p.returnTerms(column, slices.Concat(superseded, p.listTermsToReturn(column, target)))
 		} else if target.Written.findLiveVersion() == nil {
 			withdrawn := slices.DeleteFunc(slices.Clone(written), func(t *term) bool {
@@ -73,6 +75,14 @@ func (p *Planner) revertTerms(target *rowEffect) {
 		}))
 		p.recordResults(column, func(version *Version) bool { return version.Origin.IsZero() })
 	}
+	return nil
+}
+
+// mayLackRevisions reports whether a deletion whose record is collected can have removed a revert of changed, which would outrank a new one
+// once another node returns the row. A deletion that had not seen an update had not seen its reverts either.
+func (p *Planner) mayLackRevisions(changed *term) bool {
+	isUnseen := changed.kind == termUpdate && p.stored.findVersion(changed.version.GetReference()) >= 0
+	return p.stored.IsDeleted() && !isUnseen && !p.getTimeline().GetRowTombstone(p.table, p.generation).IsComplete
 }
 
 // listTermsToReturn returns all that the deletions of the selected row have removed, except the last values of target if that is a merge.

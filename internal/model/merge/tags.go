@@ -237,11 +237,13 @@ func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
 	if register := r.GetRegister(commit.KeyColumn); len(register) > 0 && IsInPrimaryKey(key) {
 		return listEqualReferences(register, &register[0])
 	}
-	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool { return !version.isKeyWrite() })
+	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
+		return !version.isKeyWrite() || r.isSeparatedInsert(&version)
+	})
 }
 
 // ListParentTags returns Version.ListParentTags for each author of the reference by key that the row shows. If one saw other inserts
-// than parent has, the tags with which the row has accepted parent replace them.
+// than parent has, the tags of the acceptances that cover its reference replace them.
 func (r *Row) ListParentTags(key *schema.ForeignKey, parent *Row) []Tags {
 	return r.listMeantInserts(r.ListReferenceVersions(key), key, parent)
 }
@@ -251,21 +253,42 @@ func (r *Row) ListParentTagsOf(version *Version, key *schema.ForeignKey, parent 
 	return Tags(nil).Add(slices.Concat(r.listMeantInserts([]Version{*version}, key, parent)...)...)
 }
 
-func (r *Row) listMeantInserts(references []Version, key *schema.ForeignKey, parent *Row) []Tags {
-	var seen, accepted []Tags
-	for _, version := range references {
-		seen = append(seen, version.ListParentTags(key, parent))
-	}
-	isOfParent := func(mark commit.Mark) bool { return mark.Identity == parent.GetIdentity(parent.BirthKey) }
-	for _, version := range r.GetPresence() {
-		if tags := version.getMarks().toTags(GetParentTagSubject(key)); len(tags) > 0 && version.isAcceptance() && slices.ContainsFunc(version.getMarks(), isOfParent) {
-			accepted = append(accepted, tags)
+func (r *Row) listMeantInserts(references []Version, key *schema.ForeignKey, parent *Row) (meant []Tags) {
+	for _, reference := range references {
+		seen, count := reference.ListParentTags(key, parent), len(meant)
+		for _, version := range r.GetPresence() {
+			if version.isAcceptance() && slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool {
+				return mark.Identity == parent.GetIdentity(parent.BirthKey) && version.getMarks().overridesTags(mark, &reference, slices.Equal(seen, parent.GetTags()))
+			}) {
+				meant = append(meant, version.listAcceptedInserts(key, parent))
+			}
+		}
+		if len(meant) == count {
+			meant = append(meant, seen)
 		}
 	}
-	if accepted != nil && slices.ContainsFunc(seen, func(tags Tags) bool { return !slices.Equal(tags, parent.GetTags()) }) {
-		return accepted
+	return meant
+}
+
+// listAcceptedInserts is ListParentTags for v, an acceptance, which has no origin. Without tags it means tag zero or, if parent lacks that, an
+// insert whose commit had no epoch yet. That can be any, so the result makes the child uncertain after a collision or a separation.
+func (v *Version) listAcceptedInserts(key *schema.ForeignKey, parent *Row) Tags {
+	known := parent.GetTags().Add(parent.GetSeparatedTags()...)
+	switch stored := v.getMarks().toTags(GetParentTagSubject(key)); {
+	case stored != nil:
+		return stored
+	case slices.Contains(known, 0):
+		return Tags{0}
+	case parent.HasCollision(key.Parent):
+		return nil
 	}
-	return seen
+	return known
+}
+
+// overridesTags reports whether the acceptance of parent, which has the marks m, decides which inserts reference means. It does not if the
+// author of reference meant that parent, and hasSeenAll of its inserts.
+func (m ReferenceMarks) overridesTags(parent commit.Mark, reference *Version, hasSeenAll bool) bool {
+	return m.coversReference(parent.Subject, reference) && (!hasSeenAll || !m.acceptsParentOf(parent.Subject, reference))
 }
 
 // MayHaveUncertainChildren is a test for HasUncertainChildren that needs no table, and also takes a record.

@@ -86,7 +86,7 @@ func TestLinkIntentHistories(t *testing.T) {
 func TestOpenIntentHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[uint64]intent.LossKind{
-		83023421: intent.MissingChild, 83030480: intent.MissingChild, 83035116: intent.InexactUndo, 41047858: intent.WrongParent, 83016152: intent.WrongParent,
+		41039572: intent.LostWrite, 120006773: intent.LostWrite,
 	} {
 		require.Equal(t, []string{string(kind)}, surveyHistory(t, "mixed", seed, nil).FailureKinds, "seed %d", seed)
 	}

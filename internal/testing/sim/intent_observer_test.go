@@ -42,6 +42,7 @@ type listedConflict struct {
 // listedDetail is the part of a conflict's detail that the oracle and its users read.
 type listedDetail struct {
 	Constraint, Cause string
+	ParentTable       string `json:"parent_table"`
 	Versions          []struct {
 		ID, Column  string
 		Value       json.RawMessage
@@ -221,10 +222,14 @@ func observeConflict(t testing.TB, open listedConflict) intent.Conflict {
 	detail := open.decodeDetail(t)
 	observed := intent.Conflict{
 		Kind: open.Kind, Table: open.Table, Key: parseDigits(string(open.Key)), IsDuplicateKey: open.Kind == "unique" && detail.Constraint == "PRIMARY",
+		ParentTable: detail.ParentTable,
 	}
 	observed.IsAboutKey = open.Kind == "update" &&
 		(slices.Contains(listKeyColumns(open.Table), open.Column) || !slices.Contains(slices.Concat(followedColumns, constrainedColumns), open.Column))
 	for _, version := range detail.Versions {
+		if observed.IsAboutKey {
+			observed.KeyValues = append(observed.KeyValues, parseDigits(string(version.Value)))
+		}
 		for _, column := range followedColumns {
 			if version.Column == column {
 				observed.Values = append(observed.Values, newValue(open.Table, column, parseDigits(string(version.Value))))

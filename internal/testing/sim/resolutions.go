@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/storage/store"
 )
 
@@ -74,6 +75,7 @@ func (r *replica) resolveRandomConflict() {
 	if request.Action == conflict.ActionSeparate {
 		request.Key = r.chooseOtherKey(resolved.Key)
 	}
+	states := r.readConflictStates([]conflict.Conflict{resolved})
 	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
 	r.logStep("%s %s of %s conflict of %s%s %s: %v",
 		request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
@@ -84,7 +86,7 @@ func (r *replica) resolveRandomConflict() {
 	}
 	r.paths["resolution of "+resolved.Kind+" by "+string(request.Action)]++
 	if !r.recordRace(result.Commit, held) {
-		r.requireClosed([]conflict.Conflict{resolved})
+		r.requireClosed(states, request)
 	}
 }
 
@@ -106,21 +108,27 @@ func (r *replica) resolveConflictsInBulk() {
 	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool {
 		return action == conflict.ActionChoose || action == conflict.ActionSeparate
 	})...)
+	states := r.readConflictStates(slices.DeleteFunc(open, func(other conflict.Conflict) bool { return other.Kind != sample.Kind }))
 	result, err := conflict.ResolveAll(context.Background(), r.Store, conflict.Filter{Kind: sample.Kind}, conflict.Request{Action: action})
 	r.logStep("%s of all %s conflicts: %v", action, sample.Kind, err)
 	r.checkState()
 	if !r.isRefusal(err) && !r.recordRace(result.Commit, held) {
 		r.paths["resolution in bulk"]++
-		r.requireClosed(slices.DeleteFunc(open, func(other conflict.Conflict) bool { return other.Kind != sample.Kind }))
+		r.requireClosed(states, conflict.Request{Action: action})
 	}
 }
 
-// requireClosed allows a new reason under a resolved ID: a value of a restored column may not fit its type.
-func (r *replica) requireClosed(resolved []conflict.Conflict) {
+func (r *replica) readConflictStates(conflicts []conflict.Conflict) (states []historytest.ConflictState) {
+	for _, open := range conflicts {
+		states = append(states, historytest.ReadConflictState(r.t, r.Store, open))
+	}
+	return states
+}
+
+func (r *replica) requireClosed(resolved []historytest.ConflictState, request conflict.Request) {
 	for _, remaining := range r.listConflicts() {
-		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool {
-			return other.ID == remaining.ID && r.decodeDetail(other).Reason == r.decodeDetail(remaining).Reason
-		})
+		state := historytest.ReadConflictState(r.t, r.Store, remaining)
+		isResolved := slices.ContainsFunc(resolved, func(other historytest.ConflictState) bool { return state.IsUnresolved(other, request) })
 		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s",
 			remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
 	}

@@ -47,13 +47,11 @@ func TestSumRegressions(t *testing.T) {
 	}
 }
 
-// TestOpenPolicyHistoriesStillFail replays the known failures of TestPolicyHistories, which the README lists.
-func TestOpenPolicyHistoriesStillFail(t *testing.T) {
+// TestPolicyRegressions replays histories of TestPolicyHistories after whose resolution another conflict has the resolved one's ID.
+func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{95, 326} {
-		recorder := &failureRecorder{TB: t}
-		recorder.runWithCleanups(func() { runWorkload(recorder, seed, workload.Policies) })
-		require.Contains(t, recorder.output.String(), "is open after its resolution", "seed %d", seed)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorkload(t, seed, workload.Policies) })
 	}
 }
 

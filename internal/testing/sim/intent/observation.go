@@ -35,10 +35,14 @@ type Conflict struct {
 	Kind, Table string
 	Key         int
 	Values      []Value
+	// ParentTable is set for a foreign_key conflict.
+	ParentTable string
 	// IsDuplicateKey is true for a unique conflict on the primary key, which hides all but one of the rows with Key.
 	IsDuplicateKey bool
 	// IsAboutKey is true for an update conflict between primary keys of one row.
 	IsAboutKey bool
+	// KeyValues holds the competing values of the key column, if IsAboutKey is true.
+	KeyValues []int
 	// Destinations lists the distinct keys to which the conflict says that rows moved from Key.
 	Destinations []int
 }

@@ -47,15 +47,21 @@ type referenceFact struct {
 }
 
 // recordReferences ends the references that a request changed in its author's view, and records those that it wrote.
-// Only a transaction chooses a parent by giving a referenced key to another row.
+// Only a transaction chooses a parent by giving a referenced key to another row, and not for a child that it leaves in its conflict.
 func (s Step) recordReferences(isWrite bool) {
+	choosesParent := func(reference Reference) bool {
+		return isWrite && !slices.ContainsFunc(s.Before.References, func(before Reference) bool {
+			return before.Child == reference.Child && before.ParentTable == reference.ParentTable && slices.Contains(s.After.Cells, before.Child) &&
+				s.hasParentKey(s.After, before) && s.Before.hasOpenReference(before) && s.After.hasOpenReference(before)
+		})
+	}
 	for _, before := range s.Before.References {
-		if !s.hasParentKey(s.After, before) || isWrite && !s.hasParent(s.After, before) {
+		if !s.hasParentKey(s.After, before) || !s.hasParent(s.After, before) && choosesParent(before) {
 			s.replaceReferences(before)
 		}
 	}
 	for _, after := range s.After.References {
-		if isWrite && after.ParentTag != 0 && !s.hasParent(s.Before, after) {
+		if after.ParentTag != 0 && !s.hasParent(s.Before, after) && choosesParent(after) {
 			s.references = append(s.references, &referenceFact{
 				Reference: after, author: s.Request, isWritten: !s.hasParentKey(s.Before, after), chosenBy: s.listParentChoices(after),
 			})
@@ -160,13 +166,20 @@ func (s Step) recordAcceptances(resolved []Conflict) {
 }
 
 // isAccepted reports whether a request saw the reference meant, and chose actual. Two nodes that make the same key
-// update write the same reference, and seeing either is seeing both, also if they saw different inserts of the parent.
+// update write the same reference, and seeing either is seeing both.
 func (o *Oracle) isAccepted(meant, actual Reference, knows Knowledge) bool {
 	return slices.ContainsFunc(o.references, func(equal *referenceFact) bool {
-		return equal.ParentKey == meant.ParentKey && o.getRow(equal.ParentTag) == o.getRow(meant.ParentTag) && o.isSameForeignKey(equal.Reference, meant) &&
+		return equal.ParentKey == meant.ParentKey && equal.ParentTag == meant.ParentTag && o.isSameForeignKey(equal.Reference, meant) &&
 			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool {
 				return o.isSameReference(accepted.Reference, actual) && knows(accepted.author)
 			})
+	})
+}
+
+// hasOpenReference reports whether a foreign_key conflict holds reference.
+func (o *Observation) hasOpenReference(reference Reference) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool {
+		return open.getKey() == reference.Child.getKey() && open.ParentTable == reference.ParentTable
 	})
 }
 

@@ -44,11 +44,13 @@ func (s Step) keepsParent(reference Reference) bool {
 }
 
 // RecordSeparation records the separation of the row with tag. It decides the keys of the rows that it moves, and discards no value.
-// Its author names the whole key, including the references to keyParentTables, and so decides a conflict of collision's key.
+// Its author names the whole key. That decides a reference to one of keyParentTables if a conflict held it, and the key has another.
 func (s Step) RecordSeparation(collision Conflict, tag int, keyParentTables []string) {
-	hasKeyConflict := slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool { return open.IsAboutKey && open.getKey() == collision.getKey() })
 	for _, known := range s.references {
-		if hasKeyConflict && known.Child.Tag == tag && slices.Contains(keyParentTables, known.ParentTable) && s.Knows(known.author) {
+		isHeld := slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool {
+			return open.getKey() == collision.getKey() && slices.Contains(open.KeyValues, known.ParentKey)
+		})
+		if isHeld && known.Child.Tag == tag && slices.Contains(keyParentTables, known.ParentTable) && s.Knows(known.author) && !s.hasParentKey(s.After, known.Reference) {
 			known.replacedBy = append(known.replacedBy, s.Request)
 		}
 	}

@@ -1,12 +1,14 @@
 package reference
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
@@ -78,20 +80,20 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 			meant, isMarked = slices.DeleteFunc(accepted, func(identity uint32) bool { return isMarked && !slices.Contains(meant, identity) }), true
 		}
 	}
-	registers := [][]Version{listEqualVersions(slices.DeleteFunc(presence, func(version Version) bool { return !isInsert(version) }))}
+	registers := [][]Version{listEqualVersions(slices.DeleteFunc(presence, func(version Version) bool { return !child.isRemainingInsert(version) }))}
 	if keys := listEqualVersions(child[commit.KeyColumn]); slices.ContainsFunc(keys, func(key Version) bool { return len(listIdentities(key, subject)) > 0 }) {
 		registers[0] = keys
 	}
 	for _, position := range key.ChildIndex.Positions {
 		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
-			registers = append(registers, slices.DeleteFunc(child.listCurrent(key.Child.Columns[position]), func(version Version) bool {
-				return !slices.Equal(version.Value, shown.Value) ||
-					isPending(version) && !isPending(*shown) && (version.Writer.Kind == commit.KindResolution || len(listIdentities(version, restoreSubject)) > 0)
-			}))
+			registers = append(registers, child.listEqualReferences(key.Child.Columns[position], shown))
 		}
 	}
 	if isMarked {
-		return slices.DeleteFunc(meant, func(accepted uint32) bool { return hasUncoveredReference(child, registers, subject, accepted) }), true
+		if hasUncoveredReference(key, child, subject, meant) {
+			return nil, true
+		}
+		return meant, true
 	}
 	for index, register := range registers {
 		if isMarked && index == 1 {
@@ -108,29 +110,52 @@ func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant
 	return meant, isMarked
 }
 
-// hasUncoveredReference reports whether the acceptances of child record the parents that they cover, which then include accepted,
-// and a version of registers means none of those. The first register is that of the primary key.
-func hasUncoveredReference(child Row, registers [][]Version, subject, accepted uint32) bool {
-	isCovered := func(identity uint32) bool {
-		hash := hashMark(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, subject), identity), "")
-		return slices.ContainsFunc(child.listCurrent(new(schema.Column)), func(version Version) bool {
-			return IsAcceptance(version.Write) && slices.Contains(listIdentities(version, coveredSubject), hash)
-		})
+// listEqualReferences returns the versions of column that must agree with shown.
+func (r Row) listEqualReferences(column *schema.Column, shown *Version) []Version {
+	return slices.DeleteFunc(r.listCurrent(column), func(version Version) bool {
+		return !slices.Equal(version.Value, shown.Value) ||
+			isPending(version) && !isPending(*shown) && (version.Writer.Kind == commit.KindResolution || len(listIdentities(version, restoreSubject)) > 0)
+	})
+}
+
+// listWrittenParents is listIdentities, with math.MaxUint32 for the parent of a reference without a mark.
+func listWrittenParents(reference Version, subject uint32) []uint32 {
+	if identities := listIdentities(reference, subject); identities != nil {
+		return identities
 	}
-	var references []Version
-	for index, register := range registers {
-		if slices.ContainsFunc(register, func(version Version) bool { return len(listIdentities(version, subject)) > 0 }) {
-			if references = append(references, register...); index == 0 {
-				break
-			}
+	return []uint32{math.MaxUint32}
+}
+
+func hashPair(first, second uint32, suffix []byte) uint32 {
+	return hashMark(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, first), second), string(suffix))
+}
+
+// isCovered reports whether acceptance names a parent of reference together with its origin, or with none.
+func isCovered(acceptance, reference Version, subject uint32) bool {
+	return slices.ContainsFunc(listWrittenParents(reference, subject), func(identity uint32) bool {
+		return slices.ContainsFunc([]causal.Dot{cmp.Or(reference.Origin, reference.ID.Dot), {}}, func(origin causal.Dot) bool {
+			return slices.Contains(listIdentities(acceptance, coveredSubject), hashPair(subject, identity, causal.AppendDot(nil, origin)))
+		})
+	})
+}
+
+// hasUncoveredReference reports whether a version with the shown reference of child means none of accepted, and no acceptance covers it.
+func hasUncoveredReference(key *schema.ForeignKey, child Row, subject uint32, accepted []uint32) bool {
+	acceptances := slices.DeleteFunc(child.listCurrent(new(schema.Column)), func(version Version) bool { return !IsAcceptance(version.Write) })
+	references := listEqualVersions(slices.DeleteFunc(child.listCurrent(new(schema.Column)), func(version Version) bool { return !child.isRemainingInsert(version) }))
+	if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
+		references = listEqualVersions(child[commit.KeyColumn])
+	}
+	for _, position := range key.ChildIndex.Positions {
+		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
+			references = append(references, child.listEqualReferences(key.Child.Columns[position], shown)...)
 		}
 	}
-	if references == nil {
-		references = []Version{{}}
-	}
-	return isCovered(accepted) && slices.ContainsFunc(references, func(version Version) bool {
-		identities := listIdentities(version, subject)
-		return !slices.ContainsFunc(identities, isCovered) && (len(identities) > 0 || !isCovered(math.MaxUint32))
+	return slices.ContainsFunc(references, func(reference Version) bool {
+		return slices.ContainsFunc(acceptances, func(acceptance Version) bool {
+			return slices.Contains(listIdentities(acceptance, referenceRegisterSubject), hashPair(subject, uint32(reference.Column), nil))
+		}) && !slices.ContainsFunc(listWrittenParents(reference, subject), func(identity uint32) bool { return slices.Contains(accepted, identity) }) &&
+			!slices.ContainsFunc(acceptances, func(acceptance Version) bool { return isCovered(acceptance, reference, subject) })
 	})
 }
 
@@ -192,10 +217,9 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 	}
 	var authors, acceptances []Version
 	for _, version := range child[commit.PresenceColumn] {
-		if IsAcceptance(version.Write) && len(listIdentities(version, subject)) > 0 &&
-			slices.ContainsFunc(version.Marks.GetList(), func(mark commit.Mark) bool { return mark.Identity == parent.getIdentity(parentKey) }) {
+		if IsAcceptance(version.Write) {
 			acceptances = append(acceptances, version)
-		} else if isInsert(version) {
+		} else if child.isRemainingInsert(version) {
 			authors = append(authors, version)
 		}
 	}
@@ -207,11 +231,25 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 			authors = listEqualVersions(child[column.ID])
 		}
 	}
-	if len(acceptances) > 0 && slices.ContainsFunc(authors, func(version Version) bool {
-		seen := parent.listSeenTags(version, subject)
-		return !parent.hasSeenAllInserts(seen) || slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(parent.listTags(), tag) })
-	}) {
-		authors = acceptances
-	}
-	return slices.ContainsFunc(authors, func(version Version) bool { return isUncertain(parent.listSeenTags(version, subject)) })
+	return slices.ContainsFunc(authors, func(author Version) bool {
+		seen := parent.listSeenTags(author, subject)
+		hasSeenAll := parent.hasSeenAllInserts(seen) && !slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(parent.listTags(), tag) })
+		deciders := slices.DeleteFunc(slices.Clone(acceptances), func(acceptance Version) bool {
+			return !slices.ContainsFunc(acceptance.Marks.GetList(), func(mark commit.Mark) bool {
+				meansParent := haveCommonTag(listWrittenParents(author, mark.Subject), listIdentities(acceptance, mark.Subject))
+				return mark.Identity == parent.getIdentity(parentKey) && isCovered(acceptance, author, mark.Subject) && (!hasSeenAll || !meansParent)
+			})
+		})
+		return len(deciders) == 0 && isUncertain(seen) ||
+			slices.ContainsFunc(deciders, func(acceptance Version) bool {
+				if tags := listIdentities(acceptance, subject); tags != nil {
+					return isUncertain(tags)
+				}
+				return isUncertain([]uint32{0}) || !slices.Contains(parent.listTags(), 0) && len(parent.listSeparatedTags()) > 0
+			})
+	})
+}
+
+func (r Row) isRemainingInsert(version Version) bool {
+	return isInsert(version) && (len(r.listTags()) == 0 || slices.Contains(r.listTags(), getInsertTag(version)))
 }

@@ -18,10 +18,10 @@ import (
 const (
 	flagTagged, flagDeleted, flagRowless, flagHasKey, flagDeletesCopy, flagAffirmation = 1, 4, 8, 16, 128, 256
 
-	minReservedSubject, tagSubject, contentSubject, sourceSubject = 1<<32 - 13, 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
-	restoreSubject                                                = minReservedSubject + 3
-	greatestSubject                                               = minReservedSubject + 2
-	coveredSubject                                                = minReservedSubject
+	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
+	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
+	coveredSubject, referenceRegisterSubject  = 1<<32 - 13, 1<<32 - 14
+	minReservedSubject                        = referenceRegisterSubject
 )
 
 // decodePresence returns the state of a presence value, which is its flags and the length of its range, and its spelling.
@@ -140,7 +140,7 @@ func (r Row) listKeys(table *schema.Table, birthKey string) []Version {
 	hasReference := slices.ContainsFunc(table.ForeignKeys, isInPrimaryKey)
 	for _, insert := range r[commit.PresenceColumn] {
 		isSeen := slices.ContainsFunc(r[commit.KeyColumn], func(key Version) bool { return slices.Contains(r.listSeenTags(key, tagSubject), getInsertTag(insert)) })
-		if _, spelling := decodePresence(insert.Value); isInsert(insert) && (len(r[commit.KeyColumn]) == 0 || hasReference && !isSeen && slices.Contains(r.listTags(), getInsertTag(insert))) {
+		if _, spelling := decodePresence(insert.Value); r.isRemainingInsert(insert) && (len(r[commit.KeyColumn]) == 0 || hasReference && !isSeen && slices.Contains(r.listTags(), getInsertTag(insert))) {
 			insert.Column, insert.Value = commit.KeyColumn, encodeKeyValue(birthKey, spelling)
 			keys = append(keys, insert)
 		}
@@ -254,15 +254,17 @@ func (r Row) hasLateEditIn(table *schema.Table, position int) bool {
 	isInColumn := func(version Version) bool {
 		return version.Column.GetOwner() == table.Columns[position].ID || version.Column == commit.KeyColumn && slices.Contains(table.Primary.Positions, position)
 	}
-	for _, version := range slices.Concat(r[table.Columns[position].ID], r[commit.KeyColumn]) {
-		origin := hashMark(causal.AppendDot(nil, cmp.Or(version.Origin, version.ID.Dot)), "")
-		for _, tag := range listIdentities(version, tagSubject) {
-			if isInColumn(version) && slices.Contains(r.listSeparatedTags(), tag) && !slices.ContainsFunc(r[commit.SeparationColumn], func(marker Version) bool {
-				return uint32(marker.Value.GetInteger()) == tag && slices.Contains(listIdentities(marker, sourceSubject), origin)
-			}) {
-				return true
-			}
-		}
-	}
-	return slices.ContainsFunc(r[strayColumn], isInColumn)
+	return slices.ContainsFunc(r[strayColumn], isInColumn) || slices.ContainsFunc(slices.Concat(r[table.Columns[position].ID], r[commit.KeyColumn]), func(version Version) bool {
+		return isInColumn(version) && r.isLateSharedEdit(version)
+	})
+}
+
+// isLateSharedEdit reports whether the author of version saw an insert whose separation had not seen version.
+func (r Row) isLateSharedEdit(version Version) bool {
+	origin := hashMark(causal.AppendDot(nil, cmp.Or(version.Origin, version.ID.Dot)), "")
+	return slices.ContainsFunc(listIdentities(version, tagSubject), func(tag uint32) bool {
+		return slices.Contains(r.listSeparatedTags(), tag) && !slices.ContainsFunc(r[commit.SeparationColumn], func(marker Version) bool {
+			return uint32(marker.Value.GetInteger()) == tag && slices.Contains(listIdentities(marker, sourceSubject), origin)
+		})
+	})
 }

@@ -166,6 +166,12 @@ func (r Row) addTerms(column *schema.Column, base *Version) cellTotal {
 			doubts = append(doubts, computeFingerprint("difference_without_number", filterTerms(terms, func(t term) bool { return t.kind != kindAcceptance })...))
 		}
 	}
+	for _, version := range r[column.ID.GetTermRegister()] {
+		if t := decodeTerm(version.Value); t.kind == kindUpdates && r.isLateSharedEdit(version) &&
+			!slices.ContainsFunc(terms, func(other term) bool { return other.kind == kindUpdates && other.id == t.id && other.end > t.end }) {
+			doubts = append(doubts, computeFingerprint("concurrent_inserts", t))
+		}
+	}
 	result.isInDoubt = slices.ContainsFunc(doubts, func(fingerprint uint64) bool {
 		return !slices.ContainsFunc(terms, func(t term) bool { return t.kind == kindAcceptance && t.id == fingerprint })
 	})
