@@ -105,6 +105,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [One implementation for online and offline commands](command-architecture.md)
 - [Reading and writing CSV](csv-import.md)
 - [The web console](web-console.md)
+- [Related rows and preview details](related-rows.md)
 - [Who may use a branch, and what SQL on it may change](branch-access.md)
 
 ## Verification

@@ -17,6 +17,8 @@ type CommitOptions struct {
 	DryRun  bool   `json:"dry_run"`
 	// PreviewToken, if set, refuses the request unless it is the token that a dry run would give now.
 	PreviewToken string `json:"preview_token,omitempty"`
+	// IncludesDetails adds the PreviewDetails to the result of a dry run.
+	IncludesDetails bool `json:"-"`
 }
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
@@ -48,7 +50,7 @@ func (o CommitOptions) Commit(
 	var preview *Preview
 	if o.DryRun || o.PreviewToken != "" {
 		options.Inspect = func(effect store.CommitEffect) (err error) {
-			if preview, err = buildPreview(effect); err == nil && o.PreviewToken != "" && o.PreviewToken != preview.Token {
+			if preview, err = buildPreview(effect, o.DryRun && o.IncludesDetails); err == nil && o.PreviewToken != "" && o.PreviewToken != preview.Token {
 				return errStalePreview
 			}
 			return err

@@ -27,11 +27,12 @@ const maxPreviewListLength = 100
 // Preview is what a revert, a merge or a resolution would do.
 type Preview struct {
 	// Token changes with the rest of the preview, the values that would be written or only held in a conflict, and the versions that a resolution would discard.
-	Token               string           `json:"token"`
-	Tables              []*TablePreview  `json:"tables"`
-	SchemaChanges       []string         `json:"schema_changes"`
-	ClosedConflictCount int              `json:"closed_conflict_count"`
-	ClosedConflicts     []ClosedConflict `json:"closed_conflicts"`
+	Token               string          `json:"token"`
+	Tables              []*TablePreview `json:"tables"`
+	SchemaChanges       []string        `json:"schema_changes"`
+	ClosedConflictCount int             `json:"closed_conflict_count"`
+	ClosedConflicts     []ConflictName  `json:"closed_conflicts"`
+	PreviewDetails
 }
 
 // TablePreview is the part of a Preview for one table. Dropping the table deletes its rows, and undoing the drop
@@ -48,8 +49,8 @@ type TablePreview struct {
 	RestoredRows  []json.RawMessage `json:"restored_rows"`
 }
 
-// ClosedConflict names a conflict that is open before a commit and not after it.
-type ClosedConflict struct {
+// ConflictName names a conflict that a commit opens or closes.
+type ConflictName struct {
 	ID   string `json:"id"`
 	Kind string `json:"kind"`
 	RowName
@@ -61,12 +62,18 @@ type previewBuilder struct {
 	effect store.CommitEffect
 	digest hash.Hash
 	buffer []byte
+	// details is nil unless CommitOptions.IncludesDetails is set.
+	details    *PreviewDetails
+	valueBytes int
 }
 
-func buildPreview(effect store.CommitEffect) (*Preview, error) {
+func buildPreview(effect store.CommitEffect, includesDetails bool) (*Preview, error) {
 	b := previewBuilder{
-		Preview: Preview{Tables: []*TablePreview{}, SchemaChanges: []string{}, ClosedConflicts: []ClosedConflict{}},
+		Preview: Preview{Tables: []*TablePreview{}, SchemaChanges: []string{}, ClosedConflicts: []ConflictName{}},
 		effect:  effect, digest: sha256.New(),
+	}
+	if includesDetails {
+		b.details = new(PreviewDetails)
 	}
 	commits := []commit.Commit{*effect.Commit}
 	changes, err := changeset.ListSchemaChanges(commits)
@@ -91,7 +98,11 @@ func buildPreview(effect store.CommitEffect) (*Preview, error) {
 	b.digest.Write(EncodeJSON(b.Preview))
 	b.Token = hex.EncodeToString(b.digest.Sum(nil)[:16])
 	preview := b.Preview
-	return &preview, nil
+	if includesDetails {
+		preview.PreviewDetails = *b.details
+		preview.OpenedConflicts, err = listOpenedConflicts(effect)
+	}
+	return &preview, err
 }
 
 func (b *previewBuilder) addTable(table *schema.Table, chunks []changeset.Chunk) error {
@@ -206,6 +217,7 @@ func (b *tablePreviewBuilder) countUpdate(key []byte, before, after *merge.Row) 
 	afterValues, afterErr := b.projections[1].GetValues(b.table, key, after)
 	if !slices.EqualFunc(beforeValues, afterValues, func(left, right value.Value) bool { return bytes.Equal(left, right) }) {
 		b.counts.UpdatedCount++
+		return cmp.Or(beforeErr, afterErr, b.listUpdate(key, before, beforeValues, afterValues))
 	}
 	return cmp.Or(beforeErr, afterErr)
 }
@@ -220,22 +232,13 @@ func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, key []byte, row *
 }
 
 func (b *previewBuilder) addClosedConflicts() error {
-	catalog := b.effect.Before.GetCatalog()
-	for _, open := range catalog.Conflicts {
-		if !slices.ContainsFunc(b.effect.Catalog.Conflicts, func(other schema.Conflict) bool { return other.ID == open.ID }) {
-			table := cmp.Or(catalog.Tables[open.Table], new(schema.Table))
-			b.addClosedConflict(ClosedConflict{
-				ID: open.ID.String(), Kind: merge.ConflictSchema.String(), RowName: RowName{table.DatabaseName, table.Name, json.RawMessage("[]")},
-			})
-		}
+	for _, closed := range subtractSchemaConflicts(b.effect.Before.GetCatalog(), b.effect.Catalog) {
+		b.addClosedConflict(closed)
 	}
 	rows := b.effect.Before.NewRowReaders()
 	defer rows.Close()
 	return b.effect.ScanClosedConflicts(func(open store.Conflict) (err error) {
-		closed := ClosedConflict{ID: open.ID.String(), Kind: open.Kind.String()}
-		if open.Kind == merge.ConflictUpdate {
-			closed.Column = merge.FindColumn(open.Table, commit.ColumnID(open.Subject)).Name
-		}
+		closed := nameConflict(open)
 		if len(b.ClosedConflicts) < maxPreviewListLength {
 			closed.RowName, err = readRowName(rows, open.Table, open.GetRowID())
 		}
@@ -244,7 +247,7 @@ func (b *previewBuilder) addClosedConflicts() error {
 	})
 }
 
-func (b *previewBuilder) addClosedConflict(closed ClosedConflict) {
+func (b *previewBuilder) addClosedConflict(closed ConflictName) {
 	b.digest.Write([]byte(closed.ID))
 	if b.ClosedConflictCount++; b.ClosedConflictCount <= maxPreviewListLength {
 		b.ClosedConflicts = append(b.ClosedConflicts, closed)

@@ -40,7 +40,7 @@ func TestPreviewTokenRefusesChangedEffect(t *testing.T) {
 	require.ErrorIs(t, revertWithToken(stale), history.ErrRefused)
 	current, _ := previewRevert(t, clinic, deletion)
 	open := ht.ListConflicts(t, clinic)[0]
-	require.Equal(t, []history.ClosedConflict{{ID: open.ID, Kind: "foreign_key", RowName: open.RowName}}, current.ClosedConflicts)
+	require.Equal(t, []history.ConflictName{{ID: open.ID, Kind: "foreign_key", RowName: open.RowName}}, current.ClosedConflicts)
 	ht.Update(clinic, "patients", 2, "phone", "unrelated")
 	require.NoError(t, revertWithToken(current))
 	require.Len(t, clinic.ListRows("patients"), 2)

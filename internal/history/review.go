@@ -39,6 +39,8 @@ type DependentRow struct {
 	// Parent.Key is nil if no row holds the referenced value.
 	Parent RowName    `json:"parent"`
 	Commit causal.Dot `json:"commit"` // wrote the reference
+	// WrittenBy describes Commit. Only DescribeAuthors sets it.
+	WrittenBy *Commit `json:"written_by,omitempty"`
 }
 
 // Review is the review list of an applied revert.
@@ -68,6 +70,22 @@ func GetReview(ctx context.Context, view *store.View, id string, page Page) (Rev
 	}
 	list, err := buildReviewList(ctx, view, revert, page)
 	return Review{revert.Dot, list}, err
+}
+
+// DescribeAuthors sets the WrittenBy of each row.
+func (l ReviewList) DescribeAuthors(ctx context.Context, view *store.View) error {
+	var dots []causal.Dot
+	for _, row := range l.DependentRows {
+		dots = append(dots, row.Commit)
+	}
+	slices.SortFunc(dots, causal.Dot.Compare)
+	described, err := DescribeCommits(ctx, view, slices.Compact(dots))
+	for index, row := range l.DependentRows {
+		if found, isFound := described[row.Commit]; isFound {
+			l.DependentRows[index].WrittenBy = &found
+		}
+	}
+	return err
 }
 
 // buildReviewList derives the list of revert from the current rows. A revert that is only planned has no Dot.
@@ -106,7 +124,7 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 		if err := errors.Join(childErr, parentErr); err != nil {
 			return list, err
 		}
-		list.DependentRows = append(list.DependentRows, DependentRow{child, dependent.ForeignKey.Name, parent, dependent.Author})
+		list.DependentRows = append(list.DependentRows, DependentRow{child, dependent.ForeignKey.Name, parent, dependent.Author, nil})
 	}
 	return list, nil
 }

@@ -67,6 +67,6 @@ func (s *Server) mergeBranch(c *call, options history.CommitOptions) (history.Co
 	if err := c.privileges.CheckBranchMerge(c.request.PathValue("name")); err != nil {
 		return history.CommitResult{}, err
 	}
-	options.Author = c.getAuthor()
+	options.Author, options.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil
 	return s.node.Branches.Merge(c.getContext(), c.request.PathValue("name"), options)
 }

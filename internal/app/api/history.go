@@ -86,9 +86,13 @@ func (s *Server) showCommit(c *call) (history.CommitDetail, error) {
 
 func (s *Server) getReview(c *call) (history.Review, error) {
 	query := c.readParameters()
-	page := query.getPage()
+	page, includesAuthors := query.getPage(), query.getBoolean("authors")
 	return readView(s, query, func(view *store.View) (history.Review, error) {
-		return history.GetReview(c.getContext(), view, c.request.PathValue("id"), page)
+		review, err := history.GetReview(c.getContext(), view, c.request.PathValue("id"), page)
+		if err == nil && includesAuthors {
+			err = review.DescribeAuthors(c.getContext(), view)
+		}
+		return review, err
 	})
 }
 
@@ -117,6 +121,14 @@ func (s *Server) writeRowHistory(c *call) error {
 	return err
 }
 
+func (s *Server) listRelatedRows(c *call) (history.RelatedRows, error) {
+	query := c.readParameters()
+	includesFormer := query.getBoolean("former")
+	return readView(s, query, func(view *store.View) (history.RelatedRows, error) {
+		return history.ListRelatedRows(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), includesFormer)
+	})
+}
+
 func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertResult, error) {
 	if request.Commit != "" {
 		request.Commits = append(request.Commits, request.Commit)
@@ -124,6 +136,6 @@ func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertRe
 	if len(request.Commits) == 0 {
 		return history.RevertResult{}, classInvalidInput.newError(`the request needs "commit" or "commits"`)
 	}
-	request.Author = c.getAuthor()
+	request.Author, request.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil
 	return history.Revert(c.getContext(), s.node.Store, request.Commits, request.CommitOptions)
 }

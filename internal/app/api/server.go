@@ -83,6 +83,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/commit-summaries", s.allowReader, s.requireReady(respond(s.summarizeCommits))},
 		{"GET", "/commits/{id}/review", s.allowReader, s.requireReady(respond(s.getReview))},
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
+		{"GET", "/related-rows", s.allowReader, s.requireReady(respond(s.listRelatedRows))},
 		{"GET", "/history", s.allowReader, s.requireReady(s.writeRowHistory)},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
 		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respond(s.getConflict))},

@@ -82,12 +82,14 @@ interface CommitResult { commit: string | null; conflict_count: number; preview?
 interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[]; key?: Scalar[]; shared_edits?: SharedEdit[] }
 interface SharedEdit extends RowName { column_name: string; value: Scalar }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
-interface DependentRow extends RowName { parent: RowName; commit: string }
+interface DependentRow extends RowName { parent: RowName; commit: string; written_by?: Commit }
 
 interface Preview {
   token: string;
   tables: TablePreview[];
   schema_changes: string[];
+  updated_rows?: (RowName & RowEffect)[];
+  opened_conflicts?: Preview['closed_conflicts'];
   closed_conflict_count: number;
   closed_conflicts: (RowName & { id: string; kind: string; column_name?: string })[];
 }

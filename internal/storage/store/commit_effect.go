@@ -40,3 +40,11 @@ func (e CommitEffect) ScanClosedConflicts(visit func(Conflict) error) error {
 	}
 	return nil
 }
+
+// ScanOpenedConflicts visits the conflicts of rows that are open after the commit and not before it, with readers of the rows after it.
+func (e CommitEffect) ScanOpenedConflicts(visit func(Conflict, *RowReaders) error) error {
+	inverse := CommitEffect{Before: &View{Store: e.Before.Store, state: e.After, summary: e.Before.summary}, After: e.Before.state}
+	rows := inverse.Before.NewRowReaders()
+	defer rows.Close()
+	return inverse.ScanClosedConflicts(func(open Conflict) error { return visit(open, rows) })
+}

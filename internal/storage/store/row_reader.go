@@ -212,6 +212,11 @@ func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row 
 	return v.scanRowsExcept(table, merge.IsShownEncoding, visit)
 }
 
+// ScanEditedRows is ScanDeletedRows plus the records that have history.
+func (v *View) ScanEditedRows(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
+	return v.scanRowsExcept(table, func(stored []byte) bool { return merge.IsShownEncoding(stored) && !merge.HasHistoryEncoding(stored) }, visit)
+}
+
 // ScanKeysWithRemovals is ScanDeletedRows plus the shown rows that have taken the key of another. It can visit further shown rows.
 func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Record) error) error {
 	return v.scanRowsExcept(table, func(stored []byte) bool { return merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored) }, visit)

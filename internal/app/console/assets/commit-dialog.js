@@ -6,7 +6,7 @@ import { confirmAction, renderMessageField } from './dialog.js';
 import { createElement } from './dom.js';
 import { conflictKindLabels, formatCount, formatRowName, formatTableName } from './format.js';
 import { buildURL, navigateTo } from './navigation.js';
-import { renderLabelledRowLink } from './records.js';
+import { renderColumnChanges, renderLabelledRowLink } from './records.js';
 import { rewordRefusal } from './refusals.js';
 import { createRowLoader } from './row-loader.js';
 
@@ -21,7 +21,7 @@ const listBatchSize = 5;
  */
 export function renderEffectList(variant, heading, items, totalCount, renderItem) {
   return totalCount > 0 && renderNotice(`effect ${variant}`,
-    createElement('p', '', createElement('strong', '', heading), totalCount > items.length && ` (the first ${items.length.toLocaleString()} can be listed)`),
+    createElement('p', '', createElement('strong', '', heading), items.length > 0 && totalCount > items.length && ` (the first ${items.length.toLocaleString()} can be listed)`),
     renderInBatches(items, listBatchSize, (item) => createElement('p', '', renderItem(item))));
 }
 
@@ -34,8 +34,13 @@ function renderConflictSubject(conflict, loadRow) {
   return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink({ ...conflict, conflict: conflict.id }, loadRow);
 }
 
+/** @param {Preview['closed_conflicts'][number]} conflict @param {RowLoader} loadRow */
+function renderConflictName(conflict, loadRow) {
+  return [renderConflictSubject(conflict, loadRow), `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`];
+}
+
 /** @param {Preview} preview @param {RowLoader} loadRow */
-function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
+function renderPreview({ tables, updated_rows: updatedRows = [], schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
   /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
   const formatEffect = (table, verb, rowCount) => `${verb} ${formatCount(rowCount, 'row')} of ${formatTableName(table.database, table.table_name)}`;
   // A key alone does not name a hidden row.
@@ -51,12 +56,11 @@ function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts
     tables.map((table) => renderRows(table, 'success', 'Restores', table.restored_rows, table.restored_count)),
     tables.map((table) => [
       table.inserted_count > 0 && createElement('p', '', formatEffect(table, 'Adds', table.inserted_count)),
-      table.updated_count > 0 && createElement('p', '', formatEffect(table, 'Updates', table.updated_count)),
+      renderEffectList('updates', formatEffect(table, 'Updates', table.updated_count),
+        updatedRows.filter((row) => row.database === table.database && row.table_name === table.table_name), table.updated_count,
+        (row) => [renderRow(row), renderColumnChanges(row)]),
     ]),
-    renderEffectList('info', `Closes ${formatCount(closedCount, 'conflict')}`, closedConflicts, closedCount, (conflict) => [
-      renderConflictSubject(conflict, loadRow),
-      `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`,
-    ]),
+    renderEffectList('info', `Closes ${formatCount(closedCount, 'conflict')}`, closedConflicts, closedCount, (conflict) => renderConflictName(conflict, loadRow)),
   ];
 }
 
@@ -96,7 +100,8 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
         introduction,
         createElement('div', 'stack compact', renderPreview(preview, loadRow),
           openedCount > 0 && renderNotice('warning', createElement('strong', '', `Opens ${formatCount(openedCount, 'conflict')}. `),
-            conflictNote ?? 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.'),
+            conflictNote ?? 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.',
+            renderInBatches(preview.opened_conflicts ?? [], listBatchSize, (conflict) => createElement('p', '', renderConflictName(conflict, loadRow)))),
           renderWarning?.(dryRun, loadRow)),
         createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.'),
       ];

@@ -47,11 +47,11 @@ export function renderRowLink(row, branch) {
   return renderLink(buildURL('row', { ...getRowParameters(row), branch }), createElement('bdi', '', row.title ?? formatRowName(row)));
 }
 
-/** Returns a link that gains the row's label once that has loaded. @param {RowName} row @param {import('./row-loader.js').RowLoader} loadRow */
-export function renderLabelledRowLink(row, loadRow) {
-  const container = createElement('span', '', renderRowLink(row));
+/** Returns a link that gains the row's label once that has loaded. @param {RowName} row @param {import('./row-loader.js').RowLoader} loadRow @param {string} [branch] */
+export function renderLabelledRowLink(row, loadRow, branch) {
+  const container = createElement('span', '', renderRowLink(row, branch));
   // The loaded row can have another spelling of the key than a preview will give it.
-  loadRow(row).then(({ label }) => label && setContent(container, renderRowLink({ ...row, title: `${formatRowName(row)} (${label})` })));
+  loadRow(row).then(({ label }) => label && setContent(container, renderRowLink({ ...row, title: `${formatRowName(row)} (${label})` }, branch)));
   return container;
 }
 

@@ -30,6 +30,11 @@ function collectLastValues({ versions }) {
   return new Map(deletion?.columns.filter((cell) => !cell.name_reused).map(({ column, before }) => [column, before ?? null]));
 }
 
+/** @param {TableColumn[]} columns */
+export function listNameColumns(columns) {
+  return columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && /name|label|title/i.test(name));
+}
+
 /**
  * The label is taken from the text columns that are called a name, or else from the first text column. If those are empty or
  * not retained, no other column stands in for them.
@@ -40,7 +45,7 @@ export function describeRow(row, tables) {
   const { columns = [], primary_key: keyColumns = [] } = findTable(tables, row) ?? {};
   const cells = row.values ? new Map(Object.entries(row.values)) : collectLastValues(row);
   const textColumns = columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && !keyColumns.includes(name));
-  const nameColumns = textColumns.filter(({ name }) => /name|label|title/i.test(name));
+  const nameColumns = listNameColumns(textColumns);
   const text = (nameColumns.length > 0 ? nameColumns : textColumns.slice(0, 1))
     .map(({ name }) => cells.get(name)).filter(Boolean).slice(0, maxLabelColumnCount).join(' ');
   const label = text.length > maxLabelLength ? `${text.slice(0, maxLabelLength)}…` : text;
@@ -58,14 +63,14 @@ export function describeKey(row) {
 
 /**
  * Returns a function that reads each row once. A row that cannot be read has only its key.
- * @param {Table[]} tables @param {AbortSignal} [signal]
+ * @param {Table[]} tables @param {AbortSignal} [signal] @param {string} [branch]
  * @returns {RowLoader}
  */
-export function createRowLoader(tables, signal) {
+export function createRowLoader(tables, signal, branch) {
   /** @type {Map<string, Promise<DescribedRow>>} */
   const rows = new Map();
   return (row) => {
-    const query = getRowParameters(row);
+    const query = { ...getRowParameters(row), branch };
     const described = rows.get(JSON.stringify(query)) ?? callAPI('GET', '/history', { query, signal })
       .then((loaded) => ({ ...describeRow(loaded, tables), conflict: row.conflict }), () => describeKey(row));
     rows.set(JSON.stringify(query), described);

@@ -99,3 +99,18 @@ export function buildSearchCondition(columns, search) {
   }
   return (search.match(/[^\s,]+/g) ?? [search]).map(buildWordCondition).join(' AND ');
 }
+
+/** @param {Table} table @param {string[]} columnNames @param {Scalar[]} values Parallel to `columnNames`. */
+export function buildEqualityCondition(table, columnNames, values) {
+  return `(${columnNames.flatMap((columnName, index) => table.columns.filter(({ name }) => name === columnName)
+    .map((column) => `${quoteIdentifier(columnName)} = ${quoteStoredValue(column, values[index])}`)).join(' AND ')})`;
+}
+
+/** Returns the condition that the whole text of one of `columns` is `search`. An integer column can use its index. @param {TableColumn[]} columns @param {string} search */
+export function buildExactCondition(columns, search) {
+  return `(${columns.flatMap((column) => {
+    const equality = `${quoteIdentifier(column.name)} = ${quoteValue(column, search)}`;
+    if (/^(tiny|small|medium|big)?int\b/i.test(column.type)) return /^-?\d+$/.test(search) ? equality : [];
+    return /^\w*(char|text)\b/i.test(column.type) ? equality : listSearchedTexts(column).slice(-1).map((text) => `${text} = ${quoteText(search)}`);
+  }).join(' OR ') || 'FALSE'})`;
+}

@@ -13,6 +13,7 @@ import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
 import { renderAttribution, renderChanges, renderLabelledRowLink, renderProperties } from '../records.js';
 import { createRowLoader } from '../row-loader.js';
+import { renderMoveButton } from './review-move.js';
 
 const pageSize = 50;
 const listBatchSize = 10;
@@ -26,10 +27,11 @@ function renderReviewNotice({ dependent_row_count: rowCount }, rows) {
     rows);
 }
 
-/** @param {DependentRow} row @param {import('../row-loader.js').RowLoader} loadRow */
-function renderDependentRow(row, loadRow) {
+/** @param {DependentRow} row @param {import('../row-loader.js').RowLoader} loadRow @param {Content} [action] */
+function renderDependentRow(row, loadRow, action) {
   return createElement('p', '', renderLabelledRowLink(row, loadRow), ' refers to ',
-    row.parent.row_key ? renderLabelledRowLink(row.parent, loadRow) : `a missing row of ${row.parent.table_name}`);
+    row.parent.row_key ? renderLabelledRowLink(row.parent, loadRow) : `a missing row of ${row.parent.table_name}`,
+    row.written_by && [' · ', renderAttribution(row.written_by)], action && [' ', action]);
 }
 
 /**
@@ -37,14 +39,14 @@ function renderDependentRow(row, loadRow) {
  * @param {string} revertID @param {import('../navigation.js').ViewContext} context
  */
 async function loadReviewList(revertID, { parameters, signal }) {
-  const query = { offset: parseOffset(parameters, 'review_offset'), limit: reviewPageSize };
+  const query = { offset: parseOffset(parameters, 'review_offset'), limit: reviewPageSize, authors: true };
   /** @type {[ReviewList, Table[]]} */
   const [list, tables] = await Promise.all([
     loadAndWatch(() => callAPI('GET', `/commits/${revertID}/review`, { query, signal }), signal), listTables('', signal),
   ]);
   const loadRow = createRowLoader(tables, signal);
   return renderReviewNotice(list, [
-    list.dependent_rows?.map((row) => renderDependentRow(row, loadRow)),
+    list.dependent_rows?.map((row) => renderDependentRow(row, loadRow, renderMoveButton(row, tables, loadRow))),
     (query.offset > 0 || list.dependent_row_count > reviewPageSize) && renderOffsetPagination(query.offset, reviewPageSize, list.dependent_row_count, 'review_offset'),
   ]);
 }

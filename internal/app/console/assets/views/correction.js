@@ -13,7 +13,7 @@ import { quoteIdentifier, quoteStoredValue, quoteText, quoteValue } from '../sql
  * Refuses text that SQL would round or shorten, or read as another date or as the ordinal of a member.
  * @param {TableColumn} column @param {string} text
  */
-function checkTypedValue({ name, type }, text) {
+export function checkTypedValue({ name, type }, text) {
   const [, baseType, precision = '0', scale] = /^(\w+)(?:\((\d+)(?:, ?(\d+))?\))?/.exec(type.toLowerCase()) ?? [];
   /** @param {string} digitCount */
   const buildFraction = (digitCount) => `(\\.\\d{0,${digitCount}}0*)?`;

@@ -11,9 +11,10 @@ import { markStaleAfterCommit } from '../freshness.js';
 import { buildURL, modifyURL } from '../navigation.js';
 import { renderAttribution, renderCommitLink } from '../records.js';
 import { renderGraph } from './commit-graph.js';
+import { loadRowMatches } from './row-search.js';
 
 const pageSize = 50;
-const searchParameters = ['message', 'author', 'user', 'node', 'kind', 'table', 'row_key', 'since', 'until'];
+const searchParameters = ['search', 'message', 'author', 'user', 'node', 'kind', 'table', 'row_key', 'since', 'until'];
 
 /** @param {Record<string, string>} parameters @param {Table[]} tables @param {boolean} isSearch */
 function renderSearchForm(parameters, tables, isSearch) {
@@ -21,6 +22,7 @@ function renderSearchForm(parameters, tables, isSearch) {
   const renderInput = (label, name, type = 'text') => renderField(label, createElement('input', { name, type, value: parameters[name] }));
   const tableOptions = tables.map(({ database, name }) => Array(2).fill(formatTableName(database, name)));
   return createElement('div', 'card history-search', renderFilterForm(
+    renderInput('Row name or #key', 'search'),
     renderInput('Message contains', 'message'),
     renderInput('Author', 'author'),
     renderInput('Application user', 'user'),
@@ -66,7 +68,8 @@ export async function renderHistoryView({ parameters, signal }) {
   markStaleAfterCommit({ parameters, signal });
   const isSearch = searchParameters.some((name) => parameters[name]);
   // An invalid search keeps its form, so that it can be corrected.
-  const [tables, page] = await Promise.all([listTables(parameters.branch, signal), loadPage(parameters, isSearch, signal).catch(renderError)]);
+  const tables = await listTables(parameters.branch, signal);
+  const page = await (parameters.search ? loadRowMatches(tables, { parameters, signal }) : loadPage(parameters, isSearch, signal)).catch(renderError);
   return [
     renderHeader(parameters.branch ? `History of branch ${parameters.branch}` : 'History',
       'Each saved change is a commit. Lines split where nodes worked apart, and join where they synced.'),

@@ -9,6 +9,7 @@ import { buildURL } from '../navigation.js';
 import { renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderRowLink, renderValues } from '../records.js';
 import { describeRow } from '../row-loader.js';
 import { loadConflictCards } from './conflict-card.js';
+import { renderRelatedRows } from './related-rows.js';
 
 const versionBatchSize = 50;
 
@@ -53,5 +54,6 @@ export async function renderRowView({ parameters, signal }) {
       createElement('section', 'card padded', createElement('h2', '', 'Current values'), row.values
         ? renderValues(values)
         : createElement('p', 'muted', renderAbsence(row, conflicts, branch)))),
+    renderRelatedRows({ ...row, conflict: parameters.conflict }, tables, { parameters, signal }),
   ];
 }

@@ -12,7 +12,7 @@ import { markStaleAfterCommit } from '../freshness.js';
 import { buildURL } from '../navigation.js';
 import { getRowParameters, renderResultSet } from '../records.js';
 import { findTable } from '../row-loader.js';
-import { buildSearchCondition, quoteIdentifier } from '../sql.js';
+import { buildExactCondition, buildSearchCondition, quoteIdentifier } from '../sql.js';
 import { renderLocalButton } from './local-table.js';
 import { renderPolicies } from './policies.js';
 import { buildPageClauses, buildPageURL, buildPositionCondition, listPageLinks, pageSize } from './table-pages.js';
@@ -20,8 +20,9 @@ import { buildPageClauses, buildPageURL, buildPositionCondition, listPageLinks, 
 const maxSearchLength = 200;
 
 /** @param {Table} table @param {Record<string, string>} parameters @param {string} [keyCondition] */
-function buildSourceClauses(table, { search, column }, keyCondition) {
-  const conditions = [search && buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search), keyCondition].filter(Boolean);
+function buildSourceClauses(table, { search, column, match }, keyCondition) {
+  const buildCondition = match === 'exact' ? buildExactCondition : buildSearchCondition;
+  const conditions = [search && buildCondition(table.columns.filter(({ name }) => !column || name === column), search), keyCondition].filter(Boolean);
   return `FROM ${quoteIdentifier(table.name)}${conditions.length > 0 ? ` WHERE ${conditions.join(' AND ')}` : ''}`;
 }
 
@@ -93,6 +94,7 @@ export async function renderTableView({ parameters, signal }) {
     renderFilterForm(
       renderField('Rows that contain', createElement('input', { name: 'search', type: 'search', value: search, maxlength: maxSearchLength })),
       renderField('In column', renderSelect('column', [['', 'Any column'], ...table.columns.map((option) => [option.name, option.name])], column)),
+      renderField('Match', renderSelect('match', [['', 'Part of a value'], ['exact', 'The exact value']], parameters.match)),
       renderSubmitButton('Search', '')),
     rows.length === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
       renderRows(table, { ...result, columns: result.columns?.slice(0, columnCount), rows: rows.map((row) => row.slice(0, columnCount)) }, branch),

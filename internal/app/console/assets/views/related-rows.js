@@ -1,0 +1,59 @@
+// The parents and descendants of a row, and one timeline for the row and its descendants.
+
+import { callAPI } from '../api.js';
+import { loadInto, renderBadge, renderButton, renderError, renderInBatches, renderLoadingState, renderNotice } from '../components.js';
+import { createElement, setContent } from '../dom.js';
+import { formatCount } from '../format.js';
+import {
+  getRowParameters, renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderLabelledRowLink, renderRowLink,
+} from '../records.js';
+import { createRowLoader, describeRow } from '../row-loader.js';
+
+/** @typedef {{rows: (RowName & {relation: string})[], truncated: boolean}} RelatedRows */
+
+const rowBatchSize = 20;
+const versionBatchSize = 50;
+
+/** @type {Record<string, [string, string]>} */
+const relationBadges = { parent: ['Parent', 'info'], descendant: ['Current', 'success'], deleted: ['Deleted', 'danger'], moved: ['Moved away', 'warning'] };
+
+/** @param {RowName[]} rows @param {Table[]} tables @param {import('../navigation.js').ViewContext} context */
+async function loadCombinedTimeline(rows, tables, { parameters: { branch }, signal }) {
+  /** @type {PromiseSettledResult<RowHistory>[]} */
+  const results = await Promise.allSettled(rows.map((row) => callAPI('GET', '/history', { query: { ...getRowParameters(row), branch }, signal })));
+  const failures = results.filter((result) => result.status === 'rejected');
+  const entries = results.filter((result) => result.status === 'fulfilled').flatMap(({ value }) => {
+    const row = describeRow(value, tables);
+    return value.versions.map((version) => ({ row, version, unixMillis: Date.parse(version.commit.time ?? '') || 0 }));
+  }).sort((left, right) => right.unixMillis - left.unixMillis);
+  return [
+    failures.length > 0 && renderNotice('warning', `This timeline lacks ${formatCount(failures.length, 'row')}: ${failures[0].reason.message}`),
+    renderInBatches(entries, versionBatchSize, ({ row, version }) => createElement('article', 'timeline-entry stack compact',
+      createElement('header', '', renderActionBadge(version), ' ', createElement('strong', '', renderRowLink(row, branch)), ' · ', renderCommitLink(version.commit, branch)),
+      renderAttribution(version.commit), renderColumnChanges(version))),
+  ];
+}
+
+/** The present rows appear first, because the former ones need a scan. @param {RowName} row @param {Table[]} tables @param {import('../navigation.js').ViewContext} context */
+export function renderRelatedRows(row, tables, context) {
+  const { parameters: { branch }, signal } = context;
+  const [list, timeline] = [createElement('div', 'stack compact'), createElement('div', 'combined-timeline')];
+  const loadRow = createRowLoader(tables, signal, branch);
+  /** @param {boolean} former */
+  async function showRows(former) {
+    /** @type {RelatedRows} */
+    const { rows, truncated } = await callAPI('GET', '/related-rows', { query: { ...getRowParameters(row), branch, former }, signal });
+    setContent(list, truncated && renderNotice('warning', `Only the first ${formatCount(rows.length, 'related row')} are listed, and in the timeline.`),
+      renderInBatches(rows, rowBatchSize, (related) =>
+        createElement('p', '', renderLabelledRowLink(related, loadRow, branch), ' ', renderBadge(...relationBadges[related.relation]))));
+    return rows.filter(({ relation }) => relation !== 'parent');
+  }
+  loadInto(timeline, async () => {
+    await showRows(false);
+    setContent(timeline, renderLoadingState('Searching for deleted and moved rows…'));
+    return showRows(true).then((descendants) => (descendants.length === 0
+      ? createElement('p', 'muted', 'No row refers to this one, now or in the retained history.')
+      : renderButton('Show one timeline for all', () => loadInto(timeline, () => loadCombinedTimeline([row, ...descendants], tables, context)))), renderError);
+  });
+  return createElement('section', 'card padded stack related-rows', createElement('h2', '', 'Related rows'), list, timeline);
+}

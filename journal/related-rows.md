@@ -1,0 +1,14 @@
+# Related rows and preview details
+
+Staff could not reach a patient's deleted visit, or a prescription that had been moved away, from her page. A foreign key's index has only shown rows.
+
+| Option | Outcome |
+|---|---|
+| An index of former references | Not built: every merge of an update or deletion would write it, and collection would have to trim it. |
+| Searching the log | Not built: a deletion's operation names versions, so each needs a read of its row as well. |
+| Scanning the child table, and decoding only records whose flags say deleted or edited | Chosen. It costs writes nothing, but is linear in the table, so the page shows the indexed rows first. |
+
+Former children are matched by the parent's present key. One that left before that key changed is missed, and one of an earlier row with the same key is listed.
+
+A preview's values are only for accounts that may read every table, because calling `mesh_revert` does not imply `SELECT`. They are added after
+the token is computed, so the token is the same through SQL and HTTP.
