@@ -11,4 +11,5 @@ Staff could not reach a patient's deleted visit, or a prescription that had been
 Former children are matched by the parent's present key. One that left before that key changed is missed, and one of an earlier row with the same key is listed.
 
 A preview's values are only for accounts that may read every table, because calling `mesh_revert` does not imply `SELECT`. They are added after
-the token is computed, so the token is the same through SQL and HTTP.
+the token is computed, so the token is the same through SQL and HTTP. The first version checked only the branch's grants for a merge, and so showed main's
+values to an analyst who could read only the branch. It now checks both.

@@ -25,3 +25,17 @@ the list once the target is pruned.
 
 The store passes the validated effect to a callback before it installs the commit. So the dry run and the guarded request run
 the same code, for reverts, merges and resolutions alike.
+
+## Marking a row as reviewed
+
+A row whose parent was right stayed listed for good, so two clerks could not share a list.
+
+| Option | Result |
+|---|---|
+| Remember it in the browser, or on the node | Another clerk, or another clinic, checks the row again. |
+| Write the reference again, with the same value | The list's own rule would drop the row. But a reference in a primary key or a column group is traced to its first author, and the write would compete with an offline move. |
+| A replicated setting for each entry | Chosen. It writes no row, so no merge rule changes. Each mark stays stored, as a revert's does. |
+
+The key holds a digest of the row and of the commit that wrote the reference, so a later write lists the row again. So does a repair that gives that commit
+or the revert a new ID: both errors ask for a second look, and neither hides a row. A mark counts while its commit is not reverted, which needed no change to
+reverts or to the merge of a branch that reverts it. Scoped nodes receive no such setting, and refuse to mark.

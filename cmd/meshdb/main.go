@@ -53,7 +53,7 @@ Run "meshdb demo" for a tour.`,
 		newSyncCommand(), newMembersCommand(), newScopeCommand(), newBundleCommand(), newPasswordCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
-		newReviewCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
+		newReviewCommand(), newMarkReviewedCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
 	addGroup(root, "Maintenance", newBackupCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
 		newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())
 	addGroup(root, "Local clusters", newDemoCommand(), newClusterCommand())

@@ -51,25 +51,37 @@ type Review struct {
 
 // GetReview returns the current review list of a revert. id names the revert, or a commit that it reverted.
 func GetReview(ctx context.Context, view *store.View, id string, page Page) (Review, error) {
-	dot, err := ParseCommitID(id)
-	if err = errors.Join(err, page.Validate()); err != nil {
+	if err := page.Validate(); err != nil {
 		return Review{}, err
+	}
+	revert, err := findReviewedRevert(view, id)
+	if err != nil {
+		return Review{}, err
+	}
+	list, err := buildReviewList(ctx, view, revert, page)
+	return Review{revert.Dot, list}, err
+}
+
+// findReviewedRevert returns the commit id if it is a revert, and otherwise its revert.
+func findReviewedRevert(view *store.View, id string) (*commit.Commit, error) {
+	dot, err := ParseCommitID(id)
+	if err != nil {
+		return nil, err
 	}
 	revertedBy, err := findRevert(view, dot)
 	if err != nil {
-		return Review{}, err
+		return nil, err
 	}
 	revert, err := view.GetCommit(dot)
 	if !revertedBy.IsZero() && (err != nil || revert.Kind != commit.KindRevert) {
 		revert, err = view.GetCommit(revertedBy)
 	}
 	if err != nil {
-		return Review{}, classifyLogError(err, ErrRefused)
+		return nil, classifyLogError(err, ErrRefused)
 	} else if !slices.ContainsFunc(revert.Settings, isRevertSetting) {
-		return Review{}, NewError(ErrNotFound, "commit %s has no review list: it is neither a revert nor reverted", dot)
+		return nil, NewError(ErrNotFound, "commit %s has no review list: it is neither a revert nor reverted", dot)
 	}
-	list, err := buildReviewList(ctx, view, revert, page)
-	return Review{revert.Dot, list}, err
+	return revert, nil
 }
 
 // DescribeAuthors sets the WrittenBy of each row.
@@ -88,11 +100,11 @@ func (l ReviewList) DescribeAuthors(ctx context.Context, view *store.View) error
 	return err
 }
 
-// buildReviewList derives the list of revert from the current rows. A revert that is only planned has no Dot.
-func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commit, page Page) (ReviewList, error) {
+// listDependents derives the review list of revert from the current rows. A revert that is only planned has no Dot.
+func listDependents(ctx context.Context, view *store.View, revert *commit.Commit) ([]changeset.Dependent, error) {
 	scope, err := loadReviewScope(ctx, view, revert)
 	if err != nil {
-		return ReviewList{}, err
+		return nil, err
 	}
 	dependents, err := scope.findDependents(ctx)
 	if err == nil {
@@ -109,6 +121,14 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 	if err == nil && len(dependents) > 0 {
 		dependents, err = scope.selectByAuthor(ctx, dependents)
 	}
+	if err != nil || revert.Dot.IsZero() {
+		return dependents, err
+	}
+	return removeReviewed(view, revert.Dot, dependents)
+}
+
+func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commit, page Page) (ReviewList, error) {
+	dependents, err := listDependents(ctx, view, revert)
 	if err != nil {
 		return ReviewList{}, err
 	}

@@ -146,3 +146,40 @@ func TestReviewListKeepsARowWhoseKeyChanges(t *testing.T) {
 	require.Equal(t, []string{"referrals [4] of patients [1]"}, describeReviewList(list))
 	require.Equal(t, author, list.DependentRows[0].Commit)
 }
+
+func TestMarkReviewedRemovesOnlyTheListedReference(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	mistake := mergePatients(clinic)
+	insertion := clinic.Write(func(w *storetest.Writer) {
+		w.Insert("visits", 30, 1, "checked")
+		w.Insert("visits", 31, 1, "unchecked")
+	})
+	laptop.Pull(clinic)
+	ht.Revert(t, clinic, mistake)
+	requireListed := func(node *storetest.Node, expected ...string) {
+		t.Helper()
+		require.Equal(t, expected, describeReviewList(getReview(t, node, mistake, history.Page{}).ReviewList))
+	}
+	mark := history.ReviewMark{Table: "visits", RowKey: "30", Commit: insertion.String()}
+	for _, unlisted := range []history.ReviewMark{
+		{Table: "visits", RowKey: "10", Commit: mark.Commit}, {Table: "visits", RowKey: "30", Commit: mistake.String()},
+		{Table: "patients", RowKey: "30", Commit: mark.Commit}, {Table: "visits", RowKey: "30", Commit: mark.Commit, ForeignKey: "other"},
+	} {
+		_, err := history.MarkReviewed(ctx, clinic.Store, mistake.String(), unlisted, history.CommitOptions{})
+		require.ErrorIs(t, err, history.ErrNotFound, "%+v", unlisted)
+	}
+	result, err := history.MarkReviewed(ctx, clinic.Store, mistake.String(), mark, history.CommitOptions{})
+	require.NoError(t, err)
+	ht.Update(clinic, "visits", 30, "note", "edited")
+	requireListed(clinic, "visits [31] of patients [1]")
+	undo := ht.Revert(t, clinic, result.Commit)
+	requireListed(clinic, "visits [30] of patients [1]", "visits [31] of patients [1]")
+	ht.Revert(t, clinic, undo.Commit)
+	requireListed(clinic, "visits [31] of patients [1]")
+
+	ht.Insert(laptop, "patients", 3, "Cy", "333", "C")
+	ht.Update(laptop, "visits", 30, "patient", 3)
+	ht.Update(laptop, "visits", 30, "patient", 1)
+	ht.Sync(t, clinic, laptop)
+	requireListed(laptop, "visits [30] of patients [1]", "visits [31] of patients [1]")
+}

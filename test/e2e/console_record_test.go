@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 const recordSchema = `CREATE TABLE patients (id INT PRIMARY KEY, name TEXT, phone TEXT);
 	CREATE TABLE visits (id INT PRIMARY KEY, patient_id INT, reason TEXT, FOREIGN KEY (patient_id) REFERENCES patients (id));
@@ -60,20 +64,57 @@ func TestConsoleSearchesKeysAndNames(t *testing.T) {
 	b.requireCount(".commit-row", 1)
 }
 
-func TestConsoleMovesARowOfAReviewList(t *testing.T) {
+func TestConsoleWorksThroughAReviewList(t *testing.T) {
 	clinic := newCluster(t).initNode("clinic").start()
 	clinic.runSQL(recordSchema + "; SET mesh_message = 'Combine'; UPDATE visits SET patient_id = 420")
-	clinic.runSQL("INSERT INTO visits VALUES (6, 420, 'sprain')")
+	clinic.runSQL("INSERT INTO visits VALUES (6, 420, 'sprain'), (7, 420, 'wheeze')")
 	b := clinic.openConsoleAsRoot()
 	b.openSection("History")
 	b.clickElement(".commit-row a", "Combine")
 	b.clickElement("button", "Revert")
-	b.confirmDialog("1 newer row to review")
+	b.confirmDialog("2 newer rows to review")
 	b.requireText(".review", "visits #6 (sprain) refers to patients #420 (Ann)", "root on clinic")
 	b.clickElement(".review button", "Move")
+	b.typeText("value0", "5\n")
+	b.requireText("dialog", "Nothing was saved: patients has no row with this key")
 	b.typeText("value0", "396420")
 	b.confirmDialog("To patients #396420 (Bea)")
+	b.requireText(".review", "1 newer row to review", "visits #7 (wheeze)")
+	b.saveScreenshot("review")
+	b.clickElement(".review button", "Mark as reviewed")
+	b.confirmDialog("visits #7 (wheeze) stays with patients #420 (Ann)")
 	b.requireCount(".review", 0)
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Mark visits #7 as reviewed")
+	b.clickElement("button", "Revert")
+	b.confirmDialog()
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Combine")
+	b.requireText(".review", "1 newer row to review", "visits #7 (wheeze)")
 	b.openTable("visits")
 	b.requireText("tbody tr", "6 396420 sprain")
+}
+
+func TestConsoleRequestsShowNoValueOfAnUnreadableTable(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(recordSchema + `; CREATE USER analyst IDENTIFIED BY 'secret'; GRANT SELECT ON main.visits TO analyst;
+		GRANT EXECUTE ON PROCEDURE main.mesh_merge TO analyst; GRANT EXECUTE ON PROCEDURE main.mesh_revert TO analyst`)
+	clinic.runSQL("CALL mesh_branch('draft'); UPDATE `main@draft`.patients SET phone = 'drafted'; GRANT SELECT ON `main@draft`.* TO analyst")
+	edit := clinic.commitSQL("UPDATE patients SET name = 'Cleo' WHERE id = 420")
+	b := clinic.openConsole()
+	b.logIn("analyst", "secret")
+	b.requireText("h1", "Tables")
+	sendRequest := func(method, path string, body any) string {
+		return pollPage[string](b, `async (method, path, body) => (await import('/console/assets/api.js'))
+			.callAPI(method, path, {body: body ?? undefined}).then(JSON.stringify, (error) => 'status ' + error.status)`, method, path, body)
+	}
+	require.Equal(t, "status 403", sendRequest("GET", "/related-rows?table=visits&row_key=1", nil))
+	require.Equal(t, "status 403", sendRequest("GET", "/history?table=patients&row_key=420", nil))
+	require.Equal(t, "status 403", sendRequest("POST", "/commits/"+edit+"/review", map[string]any{}))
+	for path, body := range map[string]map[string]any{"/branches/draft/merge": {"dry_run": true}, "/revert": {"dry_run": true, "commit": edit}} {
+		preview := sendRequest("POST", path, body)
+		require.Contains(t, preview, "updated_count")
+		require.NotContains(t, preview, "updated_rows")
+	}
+	require.Equal(t, "status 400", sendRequest("POST", "/revert?branch=draft", map[string]any{"dry_run": true, "commit": edit}))
 }

@@ -22,12 +22,13 @@ func TestConsoleReportsUnsyncedCommits(t *testing.T) {
 	laptop.runSQL("SET mesh_message = 'Home visit'; UPDATE patients SET phone = '222' WHERE id = 1")
 	b.requireText("main", "1 commit saved only on this node", "Home visit", "1 commit behind")
 	b.requireText(".sidebar", "1 commit saved only here")
+	b.requireText(".closing-advice", "Sync before you take this computer offline")
 	b.saveScreenshot("sync")
 
 	b.clickElement("button", "Sync now")
 	b.typeText("peer", clinic.SyncAddress)
 	b.confirmDialog()
-	b.requireText("main", "Synced: 1 commit sent", "is also saved on another node")
+	b.requireText("main", "Synced: 1 commit sent", "is also saved on another node", "It is safe to close this computer")
 	require.Equal(t, "222", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))
 
 	laptop.stop()
@@ -48,13 +49,14 @@ func TestConsoleFollowsAReturnToItsEnd(t *testing.T) {
 	b := laptop.openConsoleAsRoot()
 	b.openSection("Sync")
 	for _, selector := range []string{".sidebar", ".sync-state"} {
-		b.requireText(selector, "Syncing: stay connected", "Sending: done", "Receiving: about", " of about ")
+		b.requireText(selector, "Syncing: stay connected", "Sending: done", "Receiving: about", " left of about ")
 	}
+	b.requireText(".closing-advice", "Keep this computer open")
 	b.requireCount(".indicator.success, .notice.success", 0)
 	b.saveScreenshot("syncing")
 
 	require.NoError(t, slowLink.Close())
-	b.requireText(".sync-state", "The last sync was interrupted", "Sending: done", "Receiving: not finished")
+	b.requireText(".sync-state", "The last sync was interrupted", "Sending: done", "Receiving: not finished", "Sync before you take")
 	laptop.stop()
 	b = laptop.start().openConsoleAsRoot()
 	b.requireText(".alerts", "The last sync was interrupted", "its tables are incomplete")
@@ -151,7 +153,7 @@ func TestConsoleFollowsAStateSync(t *testing.T) {
 	require.NoError(t, laptop.Start(laptop.ctx, cluster.ServeOptions{Peers: []string{slowLink.GetAddress()}}))
 	b := laptop.openConsoleAsRoot()
 	b.openSection("Sync")
-	b.requireText(".sync-state", "Syncing: stay connected", "commits left")
+	b.requireText(".sync-state", "Syncing: stay connected", " so far, for ", " commits")
 	b.requireCount("progress[aria-label=Receiving]", 2)
 	require.NoError(t, slowLink.Close())
 	b.requireText(".sync-state", "The last sync was interrupted", "Receiving: not finished")

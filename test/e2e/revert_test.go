@@ -50,6 +50,14 @@ func TestRevertOfAPatientMergeKeepsAWeekOfEdits(t *testing.T) {
 	group.requireConflicts("update patients [1] phone")
 	require.Regexp(t, `(?s)2 rows to review.*visits \[11\].*visits \[12\]`, district.runCommand("review", mistake))
 	require.Regexp(t, `\[11\].*\[12\]`, clinic.runSQL(fmt.Sprintf("CALL mesh_review('%s')", result.Commit)))
+
+	listed := runJSON[history.Review](district, "review", mistake).DependentRows
+	district.requireFailure("has no such row", "mark-reviewed", mistake, "visits", "11", listed[1].Commit.String())
+	district.runCommand("mark-reviewed", mistake, "visits", "11", listed[0].Commit.String())
+	laptop.runSQL(fmt.Sprintf("CALL mesh_mark_reviewed('%s', 'visits', '[12]', '%s', '%s')", mistake, listed[1].Commit, listed[1].ForeignKey))
+	group.syncAll()
+	require.Contains(t, clinic.runCommand("review", mistake), "0 rows to review")
+	require.Contains(t, clinic.joinNode("new", clinic).runCommand("review", mistake), "0 rows to review")
 }
 
 func TestRevertOfALargeUpdateKeepsLaterEdits(t *testing.T) {

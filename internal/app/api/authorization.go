@@ -23,10 +23,14 @@ func allowAdministrator(c *call) error {
 // allowReader requires SELECT on every database that has or had a table, because a commit can hold rows of any.
 // As in SQL, each database of a branch has its own grants.
 func (s *Server) allowReader(c *call) error {
+	return s.allowReaderOf(c, cmp.Or(c.request.PathValue("name"), c.readParameters().getText("branch")))
+}
+
+// allowReaderOf is allowReader for branchName, which is empty for main.
+func (s *Server) allowReaderOf(c *call, branchName string) error {
 	if c.privileges.HasPrivilege(sql.PrivilegeType_Select, "", "") {
 		return nil
 	}
-	branchName := cmp.Or(c.request.PathValue("name"), c.readParameters().getText("branch"))
 	source, release, err := s.acquireStore(branchName)
 	if err != nil {
 		return err

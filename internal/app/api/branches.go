@@ -67,6 +67,7 @@ func (s *Server) mergeBranch(c *call, options history.CommitOptions) (history.Co
 	if err := c.privileges.CheckBranchMerge(c.request.PathValue("name")); err != nil {
 		return history.CommitResult{}, err
 	}
-	options.Author, options.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil
+	// The details hold values of both the branch and main.
+	options.Author, options.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil && s.allowReaderOf(c, "") == nil
 	return s.node.Branches.Merge(c.getContext(), c.request.PathValue("name"), options)
 }

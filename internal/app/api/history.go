@@ -22,6 +22,12 @@ type RevertRequest struct {
 	history.CommitOptions
 }
 
+// ReviewMarkRequest is the body of POST /commits/ID/review.
+type ReviewMarkRequest struct {
+	history.ReviewMark
+	Message string `json:"message,omitempty"`
+}
+
 // acquireStore returns the store of a branch, or the node's if branchName is empty.
 func (s *Server) acquireStore(branchName string) (_ *store.Store, release func(), _ error) {
 	if branchName == "" {
@@ -121,6 +127,11 @@ func (s *Server) writeRowHistory(c *call) error {
 	return err
 }
 
+func (s *Server) markReviewed(c *call, request ReviewMarkRequest) (history.CommitResult, error) {
+	options := history.CommitOptions{Author: c.getAuthor(), Message: request.Message}
+	return history.MarkReviewed(c.getContext(), s.node.Store, c.request.PathValue("id"), request.ReviewMark, options)
+}
+
 func (s *Server) listRelatedRows(c *call) (history.RelatedRows, error) {
 	query := c.readParameters()
 	includesFormer := query.getBoolean("former")
@@ -136,6 +147,6 @@ func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertRe
 	if len(request.Commits) == 0 {
 		return history.RevertResult{}, classInvalidInput.newError(`the request needs "commit" or "commits"`)
 	}
-	request.Author, request.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil
+	request.Author, request.IncludesDetails = c.getAuthor(), s.allowReaderOf(c, "") == nil
 	return history.Revert(c.getContext(), s.node.Store, request.Commits, request.CommitOptions)
 }

@@ -93,6 +93,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/policies", allowCaller("mesh_set_policy"), s.requireReady(respondToBody(s.setPolicy))},
 		{"POST", "/local-tables", allowCaller("mesh_set_local"), s.requireReady(respondToBody(s.setLocalTables))},
 		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
+		{"POST", "/commits/{id}/review", allowCaller("mesh_mark_reviewed"), s.requireReady(respondToBody(s.markReviewed))},
 		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // see authorizeResolution
 		{"POST", "/conflicts/{id}/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflict))},
 		{"POST", "/branches", allowCaller("mesh_branch"), s.requireReady(respondToBody(s.createBranch))},

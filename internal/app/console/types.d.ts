@@ -82,7 +82,7 @@ interface CommitResult { commit: string | null; conflict_count: number; preview?
 interface ResolutionResult extends CommitResult { skipped_count?: number; skipped_rows?: RowName[]; key?: Scalar[]; shared_edits?: SharedEdit[] }
 interface SharedEdit extends RowName { column_name: string; value: Scalar }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
-interface DependentRow extends RowName { parent: RowName; commit: string; written_by?: Commit }
+interface DependentRow extends RowName { parent: RowName; foreign_key: string; commit: string; written_by?: Commit }
 
 interface Preview {
   token: string;

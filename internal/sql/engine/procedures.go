@@ -72,6 +72,7 @@ var procedures = map[string]procedure{
 	conflict.OwnProcedure: {
 		"[id,] action [, version [, key]]" + conflictFilterUsage + commitUsage, 1, 4, singleResolutionColumns, (*procedureCall).resolveOwn,
 	},
+	"mesh_mark_reviewed":  {"id, table, row_key, commit [, foreign_key]", 4, 5, defineCommitColumns(), (*procedureCall).markReviewed},
 	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_set_policy":     {"table, column, policy", 3, 3, defineCommitColumns(), (*procedureCall).setPolicy},
 	"mesh_set_local":      {"table [, table ...]" + commitUsage, 1, 0, defineCommitColumns(), (*procedureCall).setLocal},
@@ -236,13 +237,31 @@ func (c *procedureCall) listReviewRows() (rows []sql.Row, _ error) {
 	return rows, err
 }
 
-func (c *procedureCall) eraseDropped() ([]sql.Row, error) {
-	tableName := c.arguments[0]
-	if !strings.Contains(tableName, ".") {
-		tableName = c.databaseName + "." + tableName
+func (c *procedureCall) markReviewed() ([]sql.Row, error) {
+	mark := history.ReviewMark{Table: c.qualifyTableName(c.arguments[1]), RowKey: c.arguments[2], Commit: c.arguments[3]}
+	if len(c.arguments) > 4 {
+		mark.ForeignKey = c.arguments[4]
 	}
 	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
-		return history.EraseDropped(c.ctx, target, tableName, c.options)
+		return history.MarkReviewed(c.ctx, target, c.arguments[0], mark, c.options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result, c.branchName)
+}
+
+// qualifyTableName puts a name without a database into that of the call.
+func (c *procedureCall) qualifyTableName(tableName string) string {
+	if strings.Contains(tableName, ".") {
+		return tableName
+	}
+	return c.databaseName + "." + tableName
+}
+
+func (c *procedureCall) eraseDropped() ([]sql.Row, error) {
+	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
+		return history.EraseDropped(c.ctx, target, c.qualifyTableName(c.arguments[0]), c.options)
 	})
 	if err != nil {
 		return nil, err

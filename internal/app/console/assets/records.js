@@ -102,6 +102,16 @@ export function renderColumnChanges({ action: rowAction, outcome, columns, incom
     incomplete && createElement('p', 'muted', 'This node no longer has the values from before this change.'));
 }
 
+/** @param {RowName} row @param {RowHistory['versions'][number]} version @param {string} [branch] @param {boolean} [namesRow] */
+export function renderVersion(row, version, branch, namesRow) {
+  return createElement('article', 'timeline-entry stack compact',
+    createElement('header', '', renderActionBadge(version), ' ',
+      createElement('strong', '', namesRow && [renderRowLink(row, branch), ' · '], renderCommitLink(version.commit, branch))),
+    renderAttribution(version.commit),
+    version.moved_to && createElement('p', '', 'New key: ', renderRowLink({ database: row.database, table_name: row.table_name, row_key: version.moved_to }, branch)),
+    renderColumnChanges(version));
+}
+
 /** @param {Changes} changes @param {string} [branch] */
 export function renderChanges(changes, branch) {
   return [

@@ -37,12 +37,14 @@ export function renderTransfers({ sync: { state, sending, receiving }, unconfirm
   /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep @param {boolean} [hasLaterCommits] */
   function renderTransfer(direction, progress, lastStep, hasLaterCommits) {
     const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
+    // Commits apply together, so only the bytes count down.
     const phase = state === 'syncing' ? formatTimeLeft(progress, lastStep) : 'not finished';
     return createElement('div', 'transfer',
       createElement('p', '', createElement('b', '', `${direction}: `), commitCount > 0 || hasLaterCommits ? phase : 'done'),
       commitCount > 0 && [
         createElement('progress', { 'aria-label': direction, value: totalBytes > 0 && doneBytes, max: totalBytes > 0 && totalBytes }),
-        createElement('p', 'muted', formatBytes(doneBytes), totalBytes > 0 && ` of about ${formatBytes(totalBytes)}`, `, ${formatCount(commitCount, 'commit')} left`),
+        createElement('p', 'muted', totalBytes > 0 ? `${formatBytes(totalBytes - doneBytes)} left of about ${formatBytes(totalBytes)}` : `${formatBytes(doneBytes)} so far`,
+          `, for ${formatCount(commitCount, 'commit')}`),
       ]);
   }
   // The progress of an interrupted sync lacks the commits that were made after its link ended.

@@ -13,7 +13,7 @@ import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
 import { renderAttribution, renderChanges, renderLabelledRowLink, renderProperties } from '../records.js';
 import { createRowLoader } from '../row-loader.js';
-import { renderMoveButton } from './review-move.js';
+import { renderMarkButton, renderMoveButton } from './review-actions.js';
 
 const pageSize = 50;
 const listBatchSize = 10;
@@ -46,7 +46,7 @@ async function loadReviewList(revertID, { parameters, signal }) {
   ]);
   const loadRow = createRowLoader(tables, signal);
   return renderReviewNotice(list, [
-    list.dependent_rows?.map((row) => renderDependentRow(row, loadRow, renderMoveButton(row, tables, loadRow))),
+    list.dependent_rows?.map((row) => renderDependentRow(row, loadRow, [renderMoveButton(row, tables, loadRow), ' ', renderMarkButton(revertID, row, loadRow)])),
     (query.offset > 0 || list.dependent_row_count > reviewPageSize) && renderOffsetPagination(query.offset, reviewPageSize, list.dependent_row_count, 'review_offset'),
   ]);
 }
@@ -93,7 +93,7 @@ export async function renderCommitView({ parameters, signal }) {
   const { commit, reverted_by: revertID } = detail;
   const hasChanges = detail.row_count > 0 || detail.schema_changes.length > 0;
   return [
-    renderHeader(await loadCommitTitle(commit, branch), [renderAttribution(commit), branch && ` · branch ${branch}`], hasChanges && !branch && [
+    renderHeader(await loadCommitTitle(commit, branch), [renderAttribution(commit), branch && ` · branch ${branch}`], (hasChanges || ['write', 'revert'].includes(commit.kind)) && !branch && [
       await loadConflictsLink(id, 'Its conflicts', signal),
       revertID && await loadConflictsLink(revertID, 'Its revert’s conflicts', signal),
       !revertID && canCall('mesh_revert') && renderButton('Revert…', () => confirmRevert(commit), 'primary'),

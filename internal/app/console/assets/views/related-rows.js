@@ -4,9 +4,8 @@ import { callAPI } from '../api.js';
 import { loadInto, renderBadge, renderButton, renderError, renderInBatches, renderLoadingState, renderNotice } from '../components.js';
 import { createElement, setContent } from '../dom.js';
 import { formatCount } from '../format.js';
-import {
-  getRowParameters, renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderLabelledRowLink, renderRowLink,
-} from '../records.js';
+import { loadAndWatch, markStaleAfterCommit } from '../freshness.js';
+import { getRowParameters, renderLabelledRowLink, renderVersion } from '../records.js';
 import { createRowLoader, describeRow } from '../row-loader.js';
 
 /** @typedef {{rows: (RowName & {relation: string})[], truncated: boolean}} RelatedRows */
@@ -18,19 +17,24 @@ const versionBatchSize = 50;
 const relationBadges = { parent: ['Parent', 'info'], descendant: ['Current', 'success'], deleted: ['Deleted', 'danger'], moved: ['Moved away', 'warning'] };
 
 /** @param {RowName[]} rows @param {Table[]} tables @param {import('../navigation.js').ViewContext} context */
-async function loadCombinedTimeline(rows, tables, { parameters: { branch }, signal }) {
+async function loadCombinedTimeline(rows, tables, { parameters, signal }) {
+  const { branch } = parameters;
+  markStaleAfterCommit({ parameters, signal });
   /** @type {PromiseSettledResult<RowHistory>[]} */
   const results = await Promise.allSettled(rows.map((row) => callAPI('GET', '/history', { query: { ...getRowParameters(row), branch }, signal })));
   const failures = results.filter((result) => result.status === 'rejected');
   const entries = results.filter((result) => result.status === 'fulfilled').flatMap(({ value }) => {
     const row = describeRow(value, tables);
-    return value.versions.map((version) => ({ row, version, unixMillis: Date.parse(version.commit.time ?? '') || 0 }));
+    // A wrong clock must not reorder the versions of one row.
+    let unixMillis = 0;
+    return [...value.versions].reverse().map((version) => {
+      unixMillis = Math.max(unixMillis, Date.parse(version.commit.time ?? '') || 0);
+      return { row, version, unixMillis };
+    }).reverse();
   }).sort((left, right) => right.unixMillis - left.unixMillis);
   return [
     failures.length > 0 && renderNotice('warning', `This timeline lacks ${formatCount(failures.length, 'row')}: ${failures[0].reason.message}`),
-    renderInBatches(entries, versionBatchSize, ({ row, version }) => createElement('article', 'timeline-entry stack compact',
-      createElement('header', '', renderActionBadge(version), ' ', createElement('strong', '', renderRowLink(row, branch)), ' · ', renderCommitLink(version.commit, branch)),
-      renderAttribution(version.commit), renderColumnChanges(version))),
+    renderInBatches(entries, versionBatchSize, ({ row, version }) => renderVersion(row, version, branch, true)),
   ];
 }
 
@@ -41,8 +45,9 @@ export function renderRelatedRows(row, tables, context) {
   const loadRow = createRowLoader(tables, signal, branch);
   /** @param {boolean} former */
   async function showRows(former) {
+    const loadRows = () => callAPI('GET', '/related-rows', { query: { ...getRowParameters(row), branch, former }, signal });
     /** @type {RelatedRows} */
-    const { rows, truncated } = await callAPI('GET', '/related-rows', { query: { ...getRowParameters(row), branch, former }, signal });
+    const { rows, truncated } = await (former ? loadRows() : loadAndWatch(loadRows, signal));
     setContent(list, truncated && renderNotice('warning', `Only the first ${formatCount(rows.length, 'related row')} are listed, and in the timeline.`),
       renderInBatches(rows, rowBatchSize, (related) =>
         createElement('p', '', renderLabelledRowLink(related, loadRow, branch), ' ', renderBadge(...relationBadges[related.relation]))));

@@ -6,21 +6,12 @@ import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
-import { renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderRowLink, renderValues } from '../records.js';
+import { renderRowLink, renderValues, renderVersion } from '../records.js';
 import { describeRow } from '../row-loader.js';
 import { loadConflictCards } from './conflict-card.js';
 import { renderRelatedRows } from './related-rows.js';
 
 const versionBatchSize = 50;
-
-/** @param {RowHistory} row @param {RowHistory['versions'][number]} version @param {string} [branch] */
-function renderVersion(row, version, branch) {
-  return createElement('article', 'timeline-entry stack compact',
-    createElement('header', '', renderActionBadge(version), ' ', createElement('strong', '', renderCommitLink(version.commit, branch))),
-    renderAttribution(version.commit),
-    version.moved_to && createElement('p', '', 'New key: ', renderRowLink({ ...row, row_key: version.moved_to }, branch)),
-    renderColumnChanges(version));
-}
 
 /** Says why the table shows no row with this key. @param {RowHistory} row @param {Conflict[]} conflicts @param {string} [branch] */
 function renderAbsence(row, conflicts, branch) {

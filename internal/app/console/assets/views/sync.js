@@ -48,6 +48,15 @@ function renderSummary(variant, title, ...content) {
   return createElement('section', `notice durability stack compact ${variant}`, createElement('h2', '', title), content);
 }
 
+/** A complete link can lag by seconds, so safety also needs every commit to be confirmed. @param {NodeStatus} status */
+function formatClosingAdvice({ sync, ready, unconfirmed_commit_count: unconfirmedCount }) {
+  if (sync.state === 'syncing' || (sync.state === 'complete' && unconfirmedCount > 0)) return 'Keep this computer open and connected.';
+  if (sync.state === 'interrupted' || sync.problem || !sync.complete_as_of || !ready || unconfirmedCount > 0) {
+    return 'Sync before you take this computer offline. Closing it loses nothing that is saved.';
+  }
+  return 'It is safe to close this computer.';
+}
+
 /** @param {NodeStatus} status @param {Member[]} members */
 function renderSyncState(status, members) {
   const { sync } = status;
@@ -55,7 +64,8 @@ function renderSyncState(status, members) {
   const incomplete = members.filter((member) => member.commits_ahead > 0 && !member.connected && !member.revoked);
   const isPartial = incomplete.length > 0 && ['success', 'info'].includes(variant);
   return renderSummary(`sync-state ${isPartial ? 'warning' : variant}`,
-    isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title, renderTransfers(status),
+    isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title,
+    !isPartial && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
     incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
       'some commits may be saved only there.'),
     incomplete.length === 0 && sync.complete_as_of

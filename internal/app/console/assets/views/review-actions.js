@@ -1,15 +1,37 @@
-// The dialog that gives a row of a review list another parent.
+// The dialogs that give a row of a review list another parent, or mark it as reviewed.
 
-import { callAPI } from '../api.js';
+import { canCall } from '../account.js';
+import { APIError, callAPI } from '../api.js';
 import { renderButton, renderField, showToast } from '../components.js';
 import { confirmAction, renderMessageField } from '../dialog.js';
 import { createElement, setContent } from '../dom.js';
 import { formatRowName } from '../format.js';
 import { reloadView } from '../navigation.js';
-import { renderLabelledRowLink } from '../records.js';
+import { getRowParameters, renderLabelledRowLink } from '../records.js';
 import { findTable } from '../row-loader.js';
 import { buildEqualityCondition, quoteIdentifier, quoteText, quoteValue } from '../sql.js';
 import { checkTypedValue } from './correction.js';
+
+const missingParentCode = 1452;
+
+/** @param {string} revertID @param {DependentRow} row @param {import('../row-loader.js').RowLoader} loadRow */
+export function renderMarkButton(revertID, row, loadRow) {
+  return canCall('mesh_mark_reviewed') && renderButton('Mark as reviewed…', () => confirmAction({
+    title: `Mark ${formatRowName(row)} as reviewed`,
+    confirmLabel: 'Mark as reviewed',
+    loadPreview: async () => createElement('p', '', renderLabelledRowLink(row, loadRow), ' stays with ',
+      row.parent.row_key ? renderLabelledRowLink(row.parent, loadRow) : 'its missing parent', ', and leaves this list on every node.'),
+    fields: renderMessageField(`Mark ${formatRowName(row)} as reviewed`),
+    async runAction({ message }) {
+      const body = { ...getRowParameters(row), commit: row.commit, foreign_key: row.foreign_key, message };
+      await callAPI('POST', `/commits/${revertID}/review`, { body }).catch((error) => {
+        throw error instanceof APIError && error.status === 404 ? new Error('Nothing was saved: somebody has reviewed or changed this row since it was listed.') : error;
+      });
+      showToast(`${formatRowName(row)} was marked as reviewed.`);
+      reloadView();
+    },
+  }), 'small');
+}
 
 /**
  * Returns no button unless the account can update the row, and exactly one of its foreign keys refers to the parent's primary key.
@@ -37,7 +59,10 @@ export function renderMoveButton(row, tables, loadRow) {
         });
         const condition = buildEqualityCondition(table, [...table.primary_key, ...references[0].columns], [...row.row_key, ...row.parent.row_key]);
         const sql = `SET mesh_message = ${quoteText(message)}; UPDATE ${quoteIdentifier(table.name)} SET ${assignments.join(', ')} WHERE ${condition}`;
-        const { results } = await callAPI('POST', '/query', { body: { database: table.database, sql } });
+        const { results } = await callAPI('POST', '/query', { body: { database: table.database, sql } }).catch((error) => {
+          const isMissing = error instanceof APIError && error.details.sql_code === missingParentCode;
+          throw isMissing ? new Error(`Nothing was saved: ${row.parent.table_name} has no row with this key.`) : error;
+        });
         if (results[1].row_count === 0) throw new Error('Nothing was saved: the parent is the same, or the row has changed since it was listed.');
         showToast(`${formatRowName(row)} was moved.`);
         reloadView();
