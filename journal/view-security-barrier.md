@@ -30,7 +30,20 @@ and an `ON` that cannot name it.
 
 `ON DUPLICATE KEY UPDATE n = f(name)` read an excluded row, and `REPLACE` deleted it, as in MySQL. Both now fail with 1062.
 
+## Writes that join two views
+
+The first test asked only whether a function saw an excluded value. `TestJoinedViewRunsForNoExcludedRow` instead renames the excluded rows, and requires equal warnings, errors and calls.
+Its first, wider form found 64 statements that differed, all on views with a subquery. That condition stays above the join, so an excluded row made the join open the second view, or look up its row by the hidden name.
+
+| Option | Result |
+|---|---|
+| Guard each view's conditions by the other's | Not built. One must run first, and either can be the observer. |
+| Compute the second view before the join | Not built. It does not help when both are merged, as in a write to a view of two views. |
+| **Refuse a second view, as a derived table already was** | Chosen. It applies only if the written view's condition cannot run in its scan: a join, a subquery, or a conjunct without a column. |
+
+Two more paths were found by reading. The planner restricted a grouped view to the keys of the written view's table, without that view's condition; it now leaves such a table out.
+The `CHECK OPTION` of a join read the other view's table unguarded, and under `LOCAL` without its condition, so it also accepted a row that joined an excluded one.
+
 ## What a view does not hide
 
-A duplicate key, a row lock, a statement's duration and the estimates of `EXPLAIN` tell that an excluded row exists. `MATCH` ranks by the words of the whole table. By reading the code,
-a write that joins a view with a subquery to another view can compute the second only if an excluded row has a given key; that was not reproduced.
+A duplicate key, a row lock, a statement's duration and the estimates of `EXPLAIN` tell that an excluded row exists. `MATCH` ranks by the words of the whole table.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -94,6 +95,9 @@ func TestViewWriteRefusesJoinsThatCannotBeGuarded(t *testing.T) {
 	} {
 		session.requireError("UPDATE "+from+" SET n = 1", 1235)
 	}
+	session.requireError("UPDATE listed v JOIN filtered o ON o.id = v.id SET v.n = 1", 1235)
+	session.execute("UPDATE filtered v JOIN listed o ON o.id = v.id SET v.n = 1; UPDATE listed SET n = n + 1 WHERE id IN (SELECT number FROM (SELECT * FROM guesses) d)")
+	session.requireRows("SELECT n FROM patients ORDER BY id", "2", "NULL", "NULL")
 }
 
 func TestLeakproofConditionUsesIndexThroughView(t *testing.T) {
@@ -106,6 +110,53 @@ func TestLeakproofConditionUsesIndexThroughView(t *testing.T) {
 		} {
 			text := "EXPLAIN PLAN " + statement + " WHERE " + condition
 			assert.Contains(t, strings.Join(session.execute(text), "\n"), "IndexedTableAccess", text)
+		}
+	}
+}
+
+// The second view calls observe or warns, so a join that reaches it through an excluded row of the first reveals that row.
+func TestJoinedViewRunsForNoExcludedRow(t *testing.T) {
+	t.Parallel()
+	session, _ := newViewSession(t)
+	session.execute("DELIMITER //\nCREATE FUNCTION is_listed(c INT) RETURNS INT RETURN c = 1//")
+	session.execute(`INSERT INTO guesses WITH RECURSIVE n (i) AS (SELECT 4 UNION ALL SELECT i + 1 FROM n WHERE i < 400) SELECT i, 0 FROM n;
+		INSERT INTO staff SELECT guess + 10 FROM guesses WHERE number = 0;
+		CREATE VIEW called AS SELECT id, name, n FROM patients WHERE is_listed(clinic);
+		CREATE VIEW gated AS SELECT id, name, n FROM patients WHERE clinic > 0 AND is_listed(@clinic);
+		CREATE VIEW observer AS SELECT * FROM guesses WHERE observe(guess);
+		CREATE VIEW warning AS SELECT guess, SUM(guess + 0) AS number FROM guesses GROUP BY guess`)
+	for _, view := range []string{"renamed", "called", "gated", "joined", "nested"} {
+		for _, other := range []string{"observer", "warning"} {
+			for _, join := range []string{"$view v JOIN $other o ON guess = name", "$view v, $other o", "$other o JOIN $view v ON guess = name"} {
+				join = strings.NewReplacer("$view", view, "$other", other).Replace(join)
+				session.execute("CREATE OR REPLACE VIEW pair AS SELECT v.*, o.* FROM " + join)
+				var outcomes [2][]string
+				for index, excludedName := range []string{"Bob", "Cyd"} {
+					session.execute("UPDATE patients SET name = '" + excludedName + "' WHERE id > 1")
+					for _, statement := range []string{
+						"UPDATE $join SET n = 1", "UPDATE $join SET n = 1, number = 1", "UPDATE $join SET number = 1", "DELETE v FROM $join", "DELETE v, o FROM $join",
+						"UPDATE pair SET n = 1", "UPDATE pair SET number = 1", "INSERT INTO staff SELECT 1000 FROM $join",
+					} {
+						text := strings.ReplaceAll(statement, "$join", join) + " WHERE id = 2 AND name = 'Bob'"
+						warnings, err := session.run("SET @seen = ''; " + text + "; SHOW WARNINGS")
+						outcomes[index] = append(outcomes[index], fmt.Sprint(text, warnings, err, session.execute("SELECT @seen")))
+					}
+				}
+				assert.Equal(t, outcomes[0], outcomes[1], join)
+			}
+		}
+	}
+}
+
+func TestCheckOptionOfAJoinSeesNoExcludedRow(t *testing.T) {
+	session, views := newViewSession(t)
+	for _, view := range views {
+		for _, option := range []string{"LOCAL", "CASCADED"} {
+			session.execute("CREATE OR REPLACE VIEW pair AS SELECT guess, number FROM guesses JOIN " + view + " ON observe(name) AND number = id WITH " + option + " CHECK OPTION")
+			session.execute("BEGIN; SET @seen = ''; INSERT INTO pair (guess, number) VALUES ('Ada', 1)")
+			session.requireError("INSERT INTO pair (guess, number) VALUES ('Cyd', 2)", 1369)
+			session.requireError("UPDATE pair SET number = 2", 1369)
+			assert.NotContains(t, session.execute("ROLLBACK; SELECT @seen")[0], "Bob", "view=%s, option=%s", view, option)
 		}
 	}
 }

@@ -2,12 +2,15 @@ package planner
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sql/syntax"
 )
 
 // restrictDerivedTables spares a query the rows of a view or derived table that cannot match. go-mysql-server computes all
@@ -91,6 +94,8 @@ func selectKeys(ctx *sql.Context, filter *plan.Filter, column *expression.GetFie
 	containsNode(filter.Child, func(node sql.Node) bool {
 		if getScannedTable(node) == nil || !node.(plan.TableIdNode).Columns().Contains(column.Id()) {
 			return false
+		} else if strings.HasPrefix(node.(sql.Nameable).Name(), syntax.MergedViewTablePrefix) { // the keys would include those of rows that the view excludes
+			return true
 		}
 		conditions := slices.DeleteFunc(expression.SplitConjunction(ctx, filter.Expression), func(condition sql.Expression) bool {
 			return findKeyedIndex(node, []sql.Expression{condition}, isConstantKey) == nil || !isLeakproof(ctx, condition, sql.ColSet{})

@@ -42,3 +42,6 @@ func GetAlias(table *sqlparser.AliasedTableExpr) string {
 	name, _ := table.Expr.(sqlparser.TableName)
 	return cmp.Or(table.As.String(), name.Name.String())
 }
+
+// MergedViewTablePrefix starts the alias of each table of a view that a write has merged into its statement.
+const MergedViewTablePrefix = "mesh_view_table_"

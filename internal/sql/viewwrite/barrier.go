@@ -2,6 +2,7 @@ package viewwrite
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -29,18 +30,56 @@ func (v *mergedView) listGuardedConditions() (guarded []sqlparser.Expr) {
 	return guarded
 }
 
+// isFilteredByJoin is false if the scan of the table of v applies all its conditions, so that no join gets an excluded row.
+func (v *mergedView) isFilteredByJoin() bool {
+	return len(v.conditions) > 0 && len(v.tables) > 1 || slices.ContainsFunc(v.conditions, hasConjunctAboveScan)
+}
+
+// hasConjunctAboveScan reports whether a conjunct of condition has a subquery or no column. The planner leaves those above a join.
+func hasConjunctAboveScan(condition sqlparser.Expr) bool {
+	switch condition := condition.(type) {
+	case *sqlparser.AndExpr:
+		return hasConjunctAboveScan(condition.Left) || hasConjunctAboveScan(condition.Right)
+	case *sqlparser.ParenExpr:
+		return hasConjunctAboveScan(condition.Expr)
+	}
+	hasColumn, hasSubquery := false, false
+	typing.RewriteSyntax(sqlparser.ValTuple{condition}, func(node any) any {
+		switch node := node.(type) {
+		case *sqlparser.Subquery:
+			hasSubquery = true
+		case *sqlparser.ColName:
+			hasColumn = hasColumn || !strings.HasPrefix(node.Name.String(), "@")
+		}
+		return node
+	})
+	return hasSubquery || !hasColumn
+}
+
+// checkJoinedViews takes the views that one FROM clause merges, and all its tables. It refuses a view for which isFilteredByJoin is true
+// beside another query, which the join could run for an excluded row. Two views cannot guard each other: one condition must run first.
+func (r *rewriter) checkJoinedViews(views []*mergedView, tables sqlparser.TableExprs) error {
+	for _, view := range views {
+		isOtherFilter := func(other *mergedView) bool { return other != view && len(other.conditions) > 0 }
+		isOtherQuery := func(table *sqlparser.AliasedTableExpr) bool { return !view.hasTable(table) && !r.isStoredTable(table) }
+		if view.isFilteredByJoin() && (slices.ContainsFunc(views, isOtherFilter) || slices.ContainsFunc(slices.Collect(syntax.ListTables(tables)), isOtherQuery)) {
+			return newUnguardedJoinError(view)
+		}
+	}
+	return nil
+}
+
+func newUnguardedJoinError(view *mergedView) error {
+	return backend.NewUnsupportedError("this join in a write to the view "+view.name.Name.String(), "name the view first and join only tables, or use a subquery in WHERE")
+}
+
 // guardJoins guards each ON of from, which has the tables of view, by the view's conditions. It refuses a part of from that
 // cannot name those tables, and could run before the conditions.
 func guardJoins(from sqlparser.TableExprs, with *sqlparser.With, view *mergedView) error {
 	if len(view.conditions) == 0 {
 		return nil
 	}
-	isFilteredByJoin := len(view.tables) > 1
-	typing.RewriteSyntax(sqlparser.ValTuple(view.conditions), func(node any) any {
-		_, isSubquery := node.(*sqlparser.Subquery)
-		isFilteredByJoin = isFilteredByJoin || isSubquery
-		return node
-	})
+	isFilteredByJoin := view.isFilteredByJoin()
 	for part := range syntax.ListJoinParts(from) {
 		isUnguarded, hasViewTable := false, slices.ContainsFunc(slices.Collect(syntax.ListTables(sqlparser.TableExprs{part})), view.hasTable)
 		switch part := part.(type) {
@@ -49,13 +88,13 @@ func guardJoins(from sqlparser.TableExprs, with *sqlparser.With, view *mergedVie
 				part.Condition.On = guardCondition(view.conditions, part.Condition.On)
 			}
 		case *sqlparser.AliasedTableExpr:
-			name, isNamed := part.Expr.(sqlparser.TableName)
-			isUnguarded = part.Lateral || isFilteredByJoin && (!isNamed || isDefinedBy(with, name))
+			name, _ := part.Expr.(sqlparser.TableName)
+			isUnguarded = part.Lateral || isFilteredByJoin && isDefinedBy(with, name)
 		default:
 			isUnguarded = true
 		}
 		if isUnguarded && !hasViewTable {
-			return backend.NewUnsupportedError("this join in a write to the view "+view.name.Name.String(), "name the view first and join only tables, or use a subquery in WHERE")
+			return newUnguardedJoinError(view)
 		}
 	}
 	return nil

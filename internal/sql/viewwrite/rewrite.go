@@ -30,7 +30,7 @@ type rewriter struct {
 	bind       BindFunc
 	aliasCount int
 	checks     []Check
-	// err is an error of resolveNames.
+	// err is an error of resolveNames or addRowConditions.
 	err error
 }
 
@@ -100,6 +100,7 @@ func (r *rewriter) addRowConditions(view *mergedView, written *sqlparser.Aliased
 		return
 	}
 	condition := joinConditions(conditions)
+	r.err = cmp.Or(r.err, view.joinErr)
 	if others := slices.DeleteFunc(slices.Clone(view.tables), func(table sqlparser.TableExpr) bool { return table == written }); len(others) > 0 {
 		condition = &sqlparser.ExistsExpr{Subquery: &sqlparser.Subquery{Select: &sqlparser.Select{
 			SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: sqlparser.BoolVal(true)}}, From: others, Where: sqlparser.NewWhere(sqlparser.WhereStr, condition),

@@ -136,8 +136,9 @@ func (r *rewriter) mergeTargets(
 	var conditions, guards []sqlparser.Expr
 	for _, view := range boundViews {
 		conditions, guards = append(conditions, view.listGuardedConditions()...), append(guards, view.conditions...)
-		err = cmp.Or(err, guardJoins(search.From, search.With, view))
+		err = cmp.Or(err, view.joinErr, guardJoins(search.From, search.With, view))
 	}
+	err = cmp.Or(err, r.checkJoinedViews(boundViews, search.From))
 	if search.Where != nil {
 		conditions = append(conditions, guardCondition(guards, resolveNames(names, search.Where.Expr)))
 	}

@@ -54,6 +54,10 @@ type mergedView struct {
 	innerConditionCounts []int
 	// checkedConditions has those of conditions that a CHECK OPTION covers.
 	checkedConditions []sqlparser.Expr
+	// innerViews has the merged views that its FROM clause names.
+	innerViews []*mergedView
+	// joinErr is the result of checkJoinedViews, here or in an inner view. It refuses each statement that joins the tables.
+	joinErr error
 }
 
 // errNotMergeable reports a view whose rows are not those of its tables.
@@ -103,7 +107,10 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 		merged.innerConditionCounts = append(merged.innerConditionCounts, len(merged.conditions))
 		merged.conditions = append(merged.conditions, joinConditions(conditions))
 	}
-	if isCascaded || view.CheckOption == sqlparser.ViewCheckOptionLocal {
+	merged.joinErr = cmp.Or(merged.joinErr, r.checkJoinedViews(merged.innerViews, merged.tables))
+	if isChecked := isCascaded || view.CheckOption == sqlparser.ViewCheckOptionLocal; isChecked && len(merged.tables) > 1 {
+		merged.checkedConditions = merged.listGuardedConditions() // the check reads other tables, and must skip their excluded rows
+	} else if isChecked {
 		merged.checkedConditions = append(merged.checkedConditions, conditions...)
 	}
 	bound, err := r.bindSource(&sqlparser.AliasedTableExpr{Expr: name})
@@ -181,13 +188,14 @@ func (r *rewriter) addTable(merged *mergedView, table *sqlparser.AliasedTableExp
 			merged.tables, merged.conditions = append(merged.tables, inner.tables...), append(merged.conditions, inner.conditions...)
 			merged.innerConditionCounts = append(merged.innerConditionCounts, inner.innerConditionCounts...)
 			merged.checkedConditions = append(merged.checkedConditions, inner.checkedConditions...)
+			merged.innerViews, merged.joinErr = append(merged.innerViews, inner), cmp.Or(merged.joinErr, inner.joinErr)
 			return source{alias, inner.columns}, nil
 		} else if !errors.Is(err, errNotMergeable) {
 			return source{}, err
 		}
 	}
 	r.aliasCount++
-	table.As = sqlparser.NewTableIdent(fmt.Sprint("mesh_view_table_", r.aliasCount))
+	table.As = sqlparser.NewTableIdent(fmt.Sprint(syntax.MergedViewTablePrefix, r.aliasCount))
 	merged.tables = append(merged.tables, table)
 	bound, err := r.bindSource(table)
 	return source{alias, bound.columns}, err
