@@ -9,6 +9,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Replication model: commits of explicit supersessions, identified by dots](replication-model.md)
 - [Holding a commit set as one position for each path](commit-sets.md)
 - [Prior values: captured on apply, inside the row](prior-values.md)
+- [AS OF and the change feed: computed on reading](earlier-states.md)
 - [Row identity: a row keeps its ID, and causes are recorded](row-identity-redesign.md)
 - [One planner for reverts and branch merges](revert-and-merge-planner.md)
 - [Forwarding: finding a row by its present key](forwarding-index.md)

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -58,7 +59,11 @@ func describeWriter(commit history.Commit) string {
 	if commit.IsPruned {
 		return "on " + commit.Node + " (pruned)"
 	}
-	return fmt.Sprintf("by %s on %s at %s", formatAuthor(commit), commit.Node, terminal.FormatTime(commit.Time))
+	text := fmt.Sprintf("by %s on %s at %s", formatAuthor(commit), commit.Node, terminal.FormatTime(commit.Time))
+	if !commit.ArrivalTime.IsZero() && commit.ArrivalTime.Sub(commit.Time).Abs() >= time.Minute {
+		text += ", arrived at " + terminal.FormatTime(commit.ArrivalTime)
+	}
+	return text
 }
 
 // formatAuthor returns a commit's account, with its application user if it has one.

@@ -41,10 +41,10 @@ the clock of the node that made it. With --arrived, or --node of another node, -
 				fmt.Fprintf(i.command.ErrOrStderr(), "Warning: the list omits %s that arrived in this period and that this node does not retain. "+
 					"The changes are in the tables. Run the same command on the other members.\n", terminal.FormatCount(list.UnlistedCommitCount, "commit"))
 			}
-			table := terminal.NewTable(i.output, "COMMIT", "TIME", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
+			table := terminal.NewTable(i.output, "COMMIT", "TIME", "ARRIVED", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
 			defer table.Flush()
 			for _, commit := range list.Commits {
-				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), commit.Node, formatAuthor(commit), commit.Kind, commit.RowCount, commit.Message)
+				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), terminal.FormatTime(commit.ArrivalTime), commit.Node, formatAuthor(commit), commit.Kind, commit.RowCount, commit.Message)
 			}
 		})
 	})

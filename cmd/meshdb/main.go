@@ -52,7 +52,7 @@ Run "meshdb demo" for a tour.`,
 	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newServiceCommand(), newStatusCommand(),
 		newSyncCommand(), newMembersCommand(), newScopeCommand(), newBundleCommand(), newPasswordCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
-	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newRevertCommand(),
+	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newChangesCommand(), newRevertCommand(),
 		newReviewCommand(), newMarkReviewedCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())
 	addGroup(root, "Maintenance", newBackupCommand(), newEncryptCommand(), newKeyCommand(), newVerifyCommand(), newRepairCommand(),
 		newAcceptLossCommand(), newGCCommand(), newMetricsTokenCommand())

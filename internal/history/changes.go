@@ -44,7 +44,9 @@ func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeF
 	if err != nil {
 		return detail, classifyLogError(err, ErrNotFound)
 	}
-	detail.Commit = describeHeader(view, &shown.Header)
+	if detail.Commit, err = describeHeader(view, view.NewArrivalReader(), &shown.Header); err != nil {
+		return detail, err
+	}
 	if detail.RevertedBy, err = findRevert(view, dot); err != nil {
 		return detail, err
 	}

@@ -11,16 +11,22 @@ import (
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
 
-func describeHeader(view *store.View, header *commit.Header) Commit {
+func describeHeader(view *store.View, arrivals *arrivallog.Reader, header *commit.Header) (Commit, error) {
 	account, user := commit.SplitAuthor(header.Author)
-	return Commit{
+	described := Commit{
 		ID: header.Dot, Node: view.GetNodeName(header.Dot), Author: account, User: user, Time: time.UnixMilli(header.UnixMillis).UTC(),
 		Kind: header.Kind.String(), Message: header.Message, Parents: append([]causal.Dot{}, header.Parents...), RowCount: header.OperationCount,
 	}
+	arrival, err := arrivals.FindCommit(header.Dot)
+	if arrival != nil {
+		described.ArrivalTime = arrival.GetTime()
+	}
+	return described, err
 }
 
 // classifyLogError gives an unknown commit the class ErrNotFound, and a pruned one the class prunedClass.
@@ -71,13 +77,14 @@ func DescribeCommits(ctx context.Context, view *store.View, dots []causal.Dot) (
 		return nil, classifyLogError(err, ErrNotFound)
 	}
 	var mutex sync.Mutex
+	arrivals := view.NewArrivalReader()
 	return described, concurrent.RunOnAllCores(ctx, len(blocks), func(index int) error {
 		headers, err := blocks[index].GetHeaders()
 		mutex.Lock()
 		defer mutex.Unlock()
 		for position := range headers {
-			if _, isRequested := described[headers[position].Dot]; isRequested {
-				described[headers[position].Dot] = describeHeader(view, &headers[position])
+			if _, isRequested := described[headers[position].Dot]; isRequested && err == nil {
+				described[headers[position].Dot], err = describeHeader(view, arrivals, &headers[position])
 			}
 		}
 		return err

@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
@@ -122,12 +123,13 @@ func ListCommits(ctx context.Context, view *store.View, filter LogFilter) ([]Com
 }
 
 type logSearch struct {
-	ctx    context.Context
-	view   *store.View
-	filter LogFilter
-	emit   func(Commit) error
-	table  *schema.Table
-	before causal.Dot
+	ctx      context.Context
+	view     *store.View
+	filter   LogFilter
+	emit     func(Commit) error
+	table    *schema.Table
+	before   causal.Dot
+	arrivals *arrivallog.Reader
 	// earlyArrivals is the commits that arrived before filter.Since, under filter.IncludesArrivals.
 	earlyArrivals *causal.CommitSet
 	// isOldestFirst reverses the order of the commits.
@@ -141,6 +143,7 @@ func (s *logSearch) run() error {
 	if s.filter.RowKey != "" {
 		return s.searchRow()
 	}
+	s.arrivals = s.view.NewArrivalReader()
 	return s.searchLog()
 }
 
@@ -281,7 +284,10 @@ func (s *logSearch) searchBlocks(blocks []*commitlog.Block) error {
 			slices.Reverse(headers)
 		}
 		for index := 0; index < len(headers) && err == nil; index++ {
-			err = s.emit(describeHeader(s.view, &headers[index]))
+			var described Commit
+			if described, err = describeHeader(s.view, s.arrivals, &headers[index]); err == nil {
+				err = s.emit(described)
+			}
 		}
 	}
 	return err

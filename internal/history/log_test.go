@@ -69,7 +69,8 @@ func TestLogFilters(t *testing.T) {
 	described, err := history.GetCommit(view, note.String())
 	require.NoError(t, err)
 	require.Equal(t, history.Commit{
-		ID: note, Node: "clinic", Author: "clinic", Time: now, Kind: "write", Parents: []causal.Dot{phone}, RowCount: 1,
+		ID: note, Node: "clinic", Author: "clinic", Time: now,
+		ArrivalTime: now, Kind: "write", Parents: []causal.Dot{phone}, RowCount: 1,
 	}, described)
 }
 

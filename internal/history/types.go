@@ -14,16 +14,18 @@ import (
 
 // Commit describes a retained commit. For a pruned one, only ID, Node and IsPruned are set.
 type Commit struct {
-	ID       causal.Dot   `json:"id"`
-	Node     string       `json:"node"`
-	Author   string       `json:"author"`
-	User     string       `json:"user,omitempty"` // the application user
-	Time     time.Time    `json:"time,omitzero"`
-	Kind     string       `json:"kind"`
-	Message  string       `json:"message"`
-	Parents  []causal.Dot `json:"parents"`
-	RowCount int          `json:"row_count"`
-	IsPruned bool         `json:"pruned,omitzero"`
+	ID     causal.Dot `json:"id"`
+	Node   string     `json:"node"`
+	Author string     `json:"author"`
+	User   string     `json:"user,omitempty"` // the application user
+	Time   time.Time  `json:"time,omitzero"`
+	// ArrivalTime is when this node applied the commit, by its own clock. It is zero if that is unknown.
+	ArrivalTime time.Time    `json:"arrival_time,omitzero"`
+	Kind        string       `json:"kind"`
+	Message     string       `json:"message"`
+	Parents     []causal.Dot `json:"parents"`
+	RowCount    int          `json:"row_count"`
+	IsPruned    bool         `json:"pruned,omitzero"`
 }
 
 // Page selects a part of a list. A Limit of zero selects everything from Offset on.

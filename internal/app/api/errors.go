@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/app/tabular"
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/history/feed"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/commitlog"
@@ -56,6 +57,7 @@ var (
 	classNotFound         = errorClass{http.StatusNotFound, "not_found"}
 	classMethodNotAllowed = errorClass{http.StatusMethodNotAllowed, "method_not_allowed"}
 	classRefused          = errorClass{http.StatusConflict, "refused"}
+	classCursorExpired    = errorClass{http.StatusGone, "cursor_expired"}
 	classTooLarge         = errorClass{http.StatusRequestEntityTooLarge, "too_large"}
 	classTooManyLogins    = errorClass{http.StatusTooManyRequests, "too_many_logins"}
 	classInternal         = errorClass{http.StatusInternalServerError, "internal"}
@@ -75,6 +77,7 @@ var sentinelClasses = []struct {
 }{
 	{classDamaged, []error{damage.ErrDamaged}},
 	{classDiskFull, []error{disk.ErrFull}},
+	{classCursorExpired, []error{feed.ErrCursorExpired}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
 	{classInvalidInput, []error{history.ErrInvalidInput, membership.ErrInvalidName, membership.ErrInvalidInvitation, bundle.ErrInvalid, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{engine.ErrAccessDenied}},

@@ -77,6 +77,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/import", allowAccount, s.requireReady(respond(s.importCSV))},
 		{"POST", "/export", allowAccount, s.requireReady(s.exportRows)},
 
+		{"GET", "/changes", allowAccount, s.requireReady(respond(s.listChanges))}, // it checks the privileges of each table
 		{"GET", "/digest", s.allowReader, s.requireStore(respond(s.computeDigest))},
 		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
 		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},

@@ -28,6 +28,11 @@ func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 	if kv.IsResourceError(err) {
 		return nil, err
 	}
+	if isCopy, _ := autoincrement.IsCopy(n.Store, identity); isCopy { // Open reports an error
+		if err := n.Store.RecordRestore(n.Store.GetLifetime()); err != nil {
+			n.options.Logger.Warn("recording that the data directory is a copy failed", "error", err)
+		}
+	}
 	isUpgraded := n.Store.GetInitialFormatVersion() < firstClaimingFormatVersion
 	return autoincrement.Open(n.Store, autoincrement.Options{
 		NodeKey: n.Identity.GetPublicKey(), IsFounder: n.Identity.IsFounder(), IsUpgraded: isUpgraded, DirectoryIdentity: identity,

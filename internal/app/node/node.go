@@ -23,6 +23,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
+	"meshdb/internal/history/feed"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/damage"
@@ -195,12 +196,13 @@ func (n *Node) startServices() (err error) {
 
 func getStoreOptions(options Options, fileSystem vfs.FS, name string) store.Options {
 	return store.Options{
-		Directory:  filepath.Join(options.Directory, storeDirectoryName),
-		FileSystem: fileSystem,
-		Node:       name,
-		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
-		Logger:     options.Logger,
-		CacheBytes: options.CacheBytes,
+		Directory:   filepath.Join(options.Directory, storeDirectoryName),
+		FileSystem:  fileSystem,
+		Node:        name,
+		Now:         func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:      options.Logger,
+		CacheBytes:  options.CacheBytes,
+		SaveChanges: feed.SaveChanges,
 	}
 }
 

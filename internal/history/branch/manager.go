@@ -282,7 +282,7 @@ func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next ma
 		return causal.Dot{}, err
 	}
 	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"}, true)
-	return result.Commit, errors.Join(err, target.Close())
+	return result.Commit, errors.Join(err, target.RestartArrivalLog(ctx), target.Close())
 }
 
 // Delete deletes a branch. Unless discardsUnmerged is set, it refuses one that has unmerged changes.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/history"
@@ -204,7 +205,9 @@ func addCommits(ctx context.Context, view *store.View, conflicts []Conflict, sou
 	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
 	for index := 0; index < len(sources) && err == nil; index++ {
 		for _, dot := range commitLists[index] {
-			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
+			described := commits[dot]
+			described.ArrivalTime = time.Time{} // a conflict is the same on every node
+			conflicts[index].Commits = append(conflicts[index].Commits, described)
 		}
 	}
 	return err

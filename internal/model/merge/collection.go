@@ -17,6 +17,8 @@ type Collector struct {
 	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
 	// version, only the first to apply recorded it.
 	missing map[commit.Reference]Version
+	// repeated has the versions that an expired record names without their value.
+	repeated []commit.Reference
 	// checksums has the marker checksum of each deletion whose record was dropped.
 	checksums map[removalID]causal.Clock
 }
@@ -51,6 +53,9 @@ func (c *Collector) measureExpired(record Supersession) {
 	c.ExpiredBytes += recordOverheadBytes
 	for index := range record.Versions {
 		byteCount := len(record.Versions[index].Value)
+		if byteCount == 0 {
+			c.repeated = append(c.repeated, record.Versions[index].GetReference())
+		}
 		if c.ExpiredBytes += byteCount; byteCount >= minLargeValueBytes {
 			c.ExpiredLargeBytes += byteCount
 		}
@@ -76,6 +81,19 @@ func (c *Collector) SaveMissingValues(records []Supersession) {
 			}
 		}
 	}
+}
+
+// ListSharedReferences returns, before the last pass, at least the versions that both an expired and a retained record name.
+func (c *Collector) ListSharedReferences() (references []commit.Reference) {
+	if c.hasUnexpired {
+		references = slices.Clone(c.repeated)
+	}
+	for reference, version := range c.missing {
+		if version.Value != nil {
+			references = append(references, reference)
+		}
+	}
+	return references
 }
 
 // FilterRecords is the last pass over the history of row. It returns the encoding of the retained records, or nil. It

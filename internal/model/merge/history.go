@@ -55,6 +55,18 @@ func DecodeHistory(records []Supersession, encoded []byte) ([]Supersession, erro
 	return records, reader.Err()
 }
 
+// VisitHistory is DecodeHistory without allocations. It decodes the versions of each record into scratch.
+func VisitHistory(encoded []byte, scratch *[]Version, visit func(by causal.Dot, versions []Version)) error {
+	reader := wire.NewReader(encoded)
+	for len(reader.Remaining()) > 0 {
+		by := readStamp(&reader)
+		if *scratch = readVersions(&reader, (*scratch)[:0], true); reader.Err() == nil {
+			visit(by.Dot, *scratch)
+		}
+	}
+	return reader.Err()
+}
+
 // HasVersionOf reports whether a commit that isSelected selects wrote a version in a record. It reads no further than that record.
 func (h *History) HasVersionOf(isSelected func(causal.Dot) bool) bool {
 	var record Record

@@ -66,7 +66,7 @@ type Replacement struct {
 
 // Install moves the damaged store to Report.KeptDirectory, and puts the replacement in its place.
 func (r *Replacement) Install() error {
-	if err := r.Store.Close(); err != nil {
+	if err := errors.Join(r.Store.RestartArrivalLog(r.Store.GetLifetime()), r.Store.Close()); err != nil {
 		return err
 	}
 	return r.damaged.Replace(r.Report.KeptDirectory)

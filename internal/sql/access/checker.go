@@ -98,7 +98,10 @@ type table struct {
 func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (table, error) {
 	found := table{databaseName: cmp.Or(name.DbQualifier.String(), s.databaseName), name: name.Name.String()}
 	found.alias = cmp.Or(alias.String(), found.name)
-	if !s.hidesTemporaryTables {
+	if found.definition = backend.FindPastDefinition(s.ctx, found.name); found.definition != nil { // package asof has checked it
+		found.isTemporary = true
+		return found, nil
+	} else if !s.hidesTemporaryTables {
 		found.definition = backend.FindTemporaryDefinition(s.ctx, backend.TableName{Database: found.databaseName, Name: found.name})
 		if found.isTemporary = found.definition != nil; found.isTemporary {
 			return found, nil

@@ -349,12 +349,12 @@ func (t assignmentTracer) listTables(root sql.Node) (tables []*table) {
 		return nil
 	}
 	if scanned, ok := root.(sql.TableNode); ok {
-		if stored, ok := scanned.UnderlyingTable().(*table); ok {
+		if stored, ok := scanned.UnderlyingTable().(*table); ok && stored.past == nil {
 			tables = append(tables, stored)
 		}
 	}
 	if lookup, ok := root.(*plan.TableCountLookup); ok {
-		if stored, ok := sql.GetUnderlyingTable(lookup.Table()).(*table); ok {
+		if stored, ok := sql.GetUnderlyingTable(lookup.Table()).(*table); ok && stored.past == nil {
 			tables = append(tables, stored)
 		}
 	}

@@ -13,10 +13,23 @@ import (
 // maxIdleCursorCount bounds the iterators that a statement keeps, since a procedure can plan any number of scans.
 const maxIdleCursorCount = 32
 
+// rowIterator is a store.Iterator or a past.Iterator.
+type rowIterator interface {
+	HideLaterWrites()
+	SetRange(store.KeyRange)
+	Get(key []byte) ([]value.Value, error)
+	Next() bool
+	GetKey() []byte
+	GetEntryKey() []byte
+	GetValues() []value.Value
+	Err() error
+	Close() error
+}
+
 // cursor is an iterator that the scans of one plan node share in turn. A join or subquery starts a scan for each outer
 // row, and opening Pebble's iterators costs more than a seek.
 type cursor struct {
-	*store.Iterator
+	rowIterator
 	transaction *Transaction
 	table       *table
 	index       *schema.Index
@@ -24,12 +37,12 @@ type cursor struct {
 	isClosed    bool
 
 	rangeRowCount int           // read from the current range
-	ahead         *readAhead    // owns Iterator unless it is nil
+	ahead         *readAhead    // owns rowIterator unless it is nil
 	tracked       *trackedRange // nil unless the range is locked or recorded
 }
 
 // acquireCursor returns a cursor that shows the transaction's current writes.
-func (t *Transaction) acquireCursor(owner *source, scanned *table, index *schema.Index) (*cursor, error) {
+func (t *Transaction) acquireCursor(ctx *sql.Context, owner *source, scanned *table, index *schema.Index) (_ *cursor, err error) {
 	var acquired *cursor
 	if position := slices.IndexFunc(t.idleCursors, func(idle *cursor) bool { return idle.table == scanned && idle.index == index }); position >= 0 {
 		acquired = t.idleCursors[position]
@@ -40,10 +53,17 @@ func (t *Transaction) acquireCursor(owner *source, scanned *table, index *schema
 			positions = slices.Concat(positions, index.Positions)
 		}
 		acquired = &cursor{transaction: t, table: scanned, index: index, positions: positions}
-		acquired.Iterator = owner.NewIterator(scanned.definition, index, positions)
+		if scanned.past == nil {
+			acquired.rowIterator = owner.NewIterator(scanned.definition, index, positions)
+		} else if acquired.rowIterator, err = scanned.past.newIterator(ctx, owner, index, positions); err != nil {
+			return nil, err
+		}
 		t.cursors[acquired] = struct{}{}
 	}
-	return acquired, owner.ShowWrites(acquired.Iterator)
+	if rows, isPresent := acquired.rowIterator.(*store.Iterator); isPresent {
+		err = owner.ShowWrites(rows)
+	}
+	return acquired, err
 }
 
 func (t *Transaction) releaseCursor(released *cursor) {
@@ -59,7 +79,7 @@ func (t *Transaction) releaseCursor(released *cursor) {
 // readRow returns the next row of the range, or nil values at its end. The cursor must hide later writes.
 func (c *cursor) readRow() (key []byte, values []value.Value, _ error) {
 	if c.rangeRowCount++; c.rangeRowCount == readAheadThreshold && !c.isClosed {
-		c.ahead = startReadAhead(c.Iterator, c.positions, len(c.table.definition.Columns))
+		c.ahead = startReadAhead(c.rowIterator, c.positions, len(c.table.definition.Columns))
 	}
 	if c.ahead != nil {
 		key, values = c.ahead.readRow()
@@ -97,5 +117,5 @@ func (c *cursor) Close(*sql.Context) error {
 	c.isClosed = true
 	delete(c.transaction.cursors, c)
 	c.transaction.idleCursors = slices.DeleteFunc(c.transaction.idleCursors, func(idle *cursor) bool { return idle == c })
-	return c.Iterator.Close()
+	return c.rowIterator.Close()
 }

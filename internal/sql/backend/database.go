@@ -62,6 +62,10 @@ func (d *database) changeSchema(ctx *sql.Context, build func(*schema.Database) (
 }
 
 func (d *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	if source := getTransaction(ctx).pastTables[name]; source != nil {
+		found, err := newPastTable(ctx, source)
+		return found, err == nil, err
+	}
 	definition, err := d.getDefinition(ctx)
 	if err != nil {
 		return nil, false, err

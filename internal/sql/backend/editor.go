@@ -52,7 +52,9 @@ func IsLoadingDump(ctx *sql.Context) bool {
 }
 
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
-	if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
+	if e.table.past != nil {
+		return rowWriter{}, errPastTableWrite
+	} else if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)

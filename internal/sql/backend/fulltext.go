@@ -49,6 +49,9 @@ var errNoFulltextIndex = mysql.NewSQLError(1191, "", "Can't find FULLTEXT index 
 
 // Build is a typing.BuildFunc. As in MySQL, the columns must be those of a FULLTEXT index.
 func (c *MatchClause) Build(ctx *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+	if len(getTransaction(ctx).pastTables) > 0 {
+		return nil, NewUnsupportedError("MATCH in a statement with AS OF", "use LIKE or REGEXP")
+	}
 	var alias string
 	var names []string
 	for _, operand := range operands[:len(operands)-1] {

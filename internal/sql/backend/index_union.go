@@ -86,7 +86,7 @@ func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (
 		rows, index := template, part.Index.(*Index)
 		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, part)
 		for {
-			key, values, err := rows.readNext()
+			key, values, err := rows.readNext(ctx)
 			if errors.Is(err, io.EOF) {
 				_ = rows.Close(ctx) // never fails
 				break

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"meshdb/internal/model/value"
-	"meshdb/internal/storage/store"
 )
 
 const (
@@ -34,7 +33,7 @@ type rowBatch struct {
 	ends []int
 }
 
-func startReadAhead(rows *store.Iterator, positions []int, columnCount int) *readAhead {
+func startReadAhead(rows rowIterator, positions []int, columnCount int) *readAhead {
 	r := &readAhead{
 		positions: positions, filled: make(chan *rowBatch, batchCount), empty: make(chan *rowBatch, batchCount), stopped: make(chan struct{}),
 		current: new(rowBatch), values: make([]value.Value, columnCount),
@@ -46,7 +45,7 @@ func startReadAhead(rows *store.Iterator, positions []int, columnCount int) *rea
 	return r
 }
 
-func (r *readAhead) fillBatches(rows *store.Iterator) {
+func (r *readAhead) fillBatches(rows rowIterator) {
 	defer close(r.filled)
 	for hasMore := true; hasMore; {
 		select {
@@ -60,7 +59,7 @@ func (r *readAhead) fillBatches(rows *store.Iterator) {
 }
 
 // readRows returns false at the end of the range.
-func (b *rowBatch) readRows(rows *store.Iterator, positions []int) bool {
+func (b *rowBatch) readRows(rows rowIterator, positions []int) bool {
 	data, ends, hasMore := b.data[:0], b.ends[:0], true
 	for rowCount := 0; rowCount < maxBatchRowCount && len(data) < maxBatchBytes; rowCount++ {
 		if hasMore = rows.Next(); !hasMore {

@@ -20,7 +20,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err := scan.transaction.checkInScope(t); err != nil {
 		return nil, err
 	}
-	if scan.transaction.Statement.LocksRows {
+	if scan.transaction.Statement.LocksRows && t.past == nil {
 		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
 	} else {
 		scan.source, err = scan.transaction.open(ctx, t.branchName)
@@ -28,7 +28,9 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	scan.recordRead()
+	if t.past == nil {
+		scan.recordRead()
+	}
 	if lookup.IsEmptyRange {
 		return scan, nil
 	} else if lookup.IsEmpty() {
@@ -46,8 +48,9 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	scan.startSkipScan(lookup.IsEmpty())
-	scan.locks = scan.chooseLocks(ctx)
+	if scan.startSkipScan(lookup.IsEmpty()); t.past == nil {
+		scan.locks = scan.chooseLocks(ctx)
+	}
 	return scan, nil
 }
 
@@ -107,7 +110,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		if s.stepCount++; s.stepCount%cancellationCheckInterval == 1 && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		key, values, err := s.readNext()
+		key, values, err := s.readNext(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -160,7 +163,7 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 }
 
 // readNext returns the next row, or nil values after a step that found none.
-func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
+func (s *Scan) readNext(ctx *sql.Context) (key []byte, values []value.Value, err error) {
 	if s.isInRange {
 		key, values, err = s.cursor.readRow()
 		if s.isInRange = values != nil; s.isInRange && s.skip.remainingCount > 0 {
@@ -174,7 +177,7 @@ func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
 	s.current, s.remaining = s.remaining[0], s.remaining[1:]
 	isRowKey := s.current.isPoint && s.index == s.table.definition.Primary
 	if s.cursor == nil {
-		if s.cursor, err = s.transaction.acquireCursor(s.source, s.table, s.index); err != nil {
+		if s.cursor, err = s.transaction.acquireCursor(ctx, s.source, s.table, s.index); err != nil {
 			return nil, nil, err
 		}
 		if !isRowKey || len(s.remaining) > 0 {

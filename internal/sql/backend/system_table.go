@@ -42,6 +42,7 @@ var systemTables = map[string]systemTableDefinition{
 			{Name: "time", Type: types.MustCreateDatetimeType(sqltypes.Datetime, 3)}, {Name: "kind", Type: nameType},
 			{Name: "message", Type: types.Text}, {Name: "parents", Type: types.JSON}, {Name: "row_count", Type: types.Int64},
 			{Name: "user", Type: nameType, Nullable: true},
+			{Name: "arrival_time", Type: types.DatetimeMaxPrecision, Nullable: true},
 		},
 		countRows: (*store.View).GetCommitCount,
 		readRows:  readCommits,
@@ -93,13 +94,17 @@ func readCommits(ctx *sql.Context, view *store.View, _ string, id *string) iter.
 }
 
 func convertCommit(commit history.Commit) (sql.Row, error) {
+	var arrivalTime any
+	if !commit.ArrivalTime.IsZero() {
+		arrivalTime = commit.ArrivalTime
+	}
 	parents := make([]any, len(commit.Parents))
 	for i, parent := range commit.Parents {
 		parents[i] = parent.String()
 	}
 	return sql.Row{
 		commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
-		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount), convertEmptyToNull(commit.User),
+		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount), convertEmptyToNull(commit.User), arrivalTime,
 	}, nil
 }
 

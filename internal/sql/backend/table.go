@@ -20,6 +20,7 @@ import (
 type table struct {
 	definition *schema.Table
 	branchName string
+	past       *PastTable           // nil for the transaction's own state
 	columns    sql.PrimaryKeySchema // parallel to definition.Columns, perhaps without the hidden key
 	indexes    []sql.Index
 	// columnTypes is parallel to definition.Columns, and converts values in the session's time zone.
@@ -310,7 +311,7 @@ func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err erro
 		return 0, false, err
 	}
 	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil &&
-		transaction.checkInScope(t) == nil
+		t.past == nil && transaction.checkInScope(t) == nil
 	return uint64(source.countRows(t.definition)), isExact, nil
 }
 

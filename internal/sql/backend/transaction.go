@@ -173,6 +173,8 @@ type Transaction struct {
 	attempt     statementAttempt
 	entryBuffer []byte
 
+	pastTables map[string]*PastTable // see AddPastTable
+
 	// temporaryTables is indexed by branchName. temporaryNameCount counts the names that they have taken, each of which can hide a table.
 	temporaryTables    map[string]*temporaryTable
 	provisionalTable   *temporaryTable

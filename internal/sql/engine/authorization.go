@@ -22,12 +22,16 @@ func (s *Session) authorizeStatement(ctx *sql.Context, tree sqlparser.Statement)
 	if privileges.hasAllPrivileges() {
 		return nil
 	}
-	return access.CheckStatement(ctx, access.Request{Account: privileges, DatabaseName: ctx.GetCurrentDatabase(), FindDefiner: func(definer string) access.Account {
+	return access.CheckStatement(ctx, s.newAccessRequest(ctx, privileges), tree)
+}
+
+func (s *Session) newAccessRequest(ctx *sql.Context, privileges Privileges) access.Request {
+	return access.Request{Account: privileges, DatabaseName: ctx.GetCurrentDatabase(), FindDefiner: func(definer string) access.Account {
 		if found, exists := s.state.findDefiner(definer); exists {
 			return found
 		}
 		return nil
-	}}, tree)
+	}}
 }
 
 // getActivePrivileges returns those of the running trigger's definer, if it has one, or else those of the session's account.
@@ -202,9 +206,9 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 	return h.AuthorizationHandler.HandleAuth(ctx, state, request)
 }
 
-// GetPrivilegeSet makes every table visible to go-mysql-server while a trigger or function runs, or a view is written.
+// GetPrivilegeSet makes every table visible to go-mysql-server while a trigger or function runs, a view is written, or a statement has AS OF.
 func (s *accountSession) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
-	if !s.isInTrigger && !s.isWritingView {
+	if !s.isInTrigger && !s.isWritingView && !s.readsPastTables {
 		return s.BaseSession.GetPrivilegeSet()
 	}
 	active := s.getActivePrivileges()

@@ -39,6 +39,8 @@ type accountSession struct {
 	isWritingView bool
 	// hasSubstituteDatabase is true while selectDatabaseForViews has selected one.
 	hasSubstituteDatabase bool
+	// readsPastTables is true while a statement has the generated table names of package asof.
+	readsPastTables bool
 }
 
 func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession {

@@ -22,7 +22,7 @@ func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (s
 		}}, true
 	}
 	switch name = strings.ToLower(name); name {
-	case lastCommitFunctionName, previewTokenFunctionName:
+	case lastCommitFunctionName, previewTokenFunctionName, changeCursorFunctionName:
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return sessionFunction{name} }), true
 	case "database", "schema":
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return expression.NewLiteral(nil, types.LongText) }),
@@ -42,10 +42,11 @@ func (extendedProvider) Function(ctx *sql.Context, databaseName, name string) (s
 
 const (
 	lastCommitFunctionName   = "mesh_last_commit"
+	changeCursorFunctionName = "mesh_change_cursor"
 	previewTokenFunctionName = "mesh_preview_token"
 )
 
-// sessionFunction returns the ID of the session's last commit or the token of its last dry run, or NULL if there is none.
+// sessionFunction returns the session's change cursor, the ID of its last commit or the token of its last dry run, or NULL if there is none.
 type sessionFunction struct{ name string }
 
 func (f sessionFunction) String() string             { return f.name + "()" }
@@ -60,6 +61,8 @@ func (f sessionFunction) WithChildren(*sql.Context, ...sql.Expression) (sql.Expr
 
 func (f sessionFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 	switch session := getSession(ctx); {
+	case f.name == changeCursorFunctionName:
+		return session.readChangeCursor(ctx)
 	case f.name == lastCommitFunctionName && !session.lastCommit.IsZero():
 		return session.lastCommit.String(), nil
 	case f.name == previewTokenFunctionName && session.transaction.PreviewToken != "":

@@ -37,7 +37,7 @@ func (s *Session) runPrepare(ctx *sql.Context, statement parsedStatement, prepar
 		defer s.transaction.Rollback() // PREPARE opens no transaction
 	}
 	statement.tree = &sqlparser.Prepare{Name: prepare.Name, Expr: prepared.text}
-	result, err := s.runQuery(ctx, statement, statement.tree)
+	result, err := s.storePrepared(ctx, statement, statement.tree)
 	if err == nil {
 		s.state.preparedSources[prepare.Name] = preparedSource{prepared.text, ctx.GetCurrentDatabase()}
 	} else {

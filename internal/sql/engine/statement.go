@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/asof"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 	"meshdb/internal/sql/plancache"
@@ -69,6 +70,12 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	if err := s.transaction.StartStatement(ctx, s.getIsolation(ctx)); err != nil {
 		return resultSet{}, s.rollbackIfLost(err)
 	}
+	statement, releasePastTables, err := s.resolveAsOf(ctx, statement, false)
+	defer releasePastTables()
+	if err != nil {
+		return resultSet{}, err
+	}
+	tree, _ = syntax.CutChain(statement.getExecutedTree(ctx))
 	changeAccounts := func() (resultSet, error) {
 		if err := s.transaction.CheckWritable(""); err != nil {
 			return resultSet{}, err
@@ -300,6 +307,13 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 	}
 	_, isUpdate := statement.tree.(*sqlparser.Update)
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, IsUpdate: isUpdate}
+	if asof.MayOccurIn(statement.text) {
+		return s.describePastResult(ctx, statement)
+	}
+	return s.bindResult(ctx, statement)
+}
+
+func (s *Session) bindResult(ctx *sql.Context, statement parsedStatement) (sql.Schema, error) {
 	if err := s.authorizeStatement(ctx, statement.tree); err != nil {
 		return nil, err
 	}

@@ -20,7 +20,8 @@ type refusedFields = map[string]error
 
 var (
 	errAccountOption    = NewUnsupportedError("this option of an account", "give the account one password, and GRANT its roles")
-	errAsOf             = NewUnsupportedError("AS OF", "use meshdb log and meshdb diff, or a branch")
+	errPeriod           = NewUnsupportedError("a period of SYSTEM_TIME", "use AS OF, or the change feed")
+	errAsOf             = NewUnsupportedError("AS OF in this position", "write it after a table or view of a query")
 	errIntoFile         = NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
 	errLoadData         = NewUnsupportedError("LOAD DATA from a file of the server", "use LOAD DATA LOCAL or meshdb import")
 	errOtherDialect     = NewUnsupportedError("syntax that MySQL lacks, such as a function in FROM,", "use MySQL's syntax")
@@ -194,11 +195,11 @@ var nodeRules = []nodeRule{
 	{node: sqlparser.Nextval{}, refusal: errOtherDialect},
 	{
 		node:    sqlparser.AliasedTableExpr{},
-		read:    "Auth Expr As Lateral",
+		read:    "Auth Expr As AsOf Lateral",
 		ignored: "Hints",
-		refused: refusedFields{"AsOf": errAsOf, "Partitions": errPartitioning},
+		refused: refusedFields{"Partitions": errPartitioning},
 	},
-	{node: sqlparser.AsOf{}, refusal: errAsOf},
+	{node: sqlparser.AsOf{}, read: "Time", ignored: "StartInclusive EndInclusive", refused: refusedFields{"Start": errPeriod, "End": errPeriod, "All": errPeriod}},
 	{node: sqlparser.With{}, read: "Ctes Recursive"},
 	{
 		node: sqlparser.Into{},

@@ -45,10 +45,14 @@ func checkDefinitionNames(owner any, with *sqlparser.With) error {
 		return nil
 	}
 	referenceCounts := map[string]int{} // of those that can see the current definition
+	hasAsOf := map[string]bool{}
 	addReferences := func(root any, increment int) {
 		typing.RewriteSyntax(root, func(node any) any {
 			if name, isName := node.(sqlparser.TableName); isName && !name.DbQualifier.IsEmpty() {
 				referenceCounts[strings.ToLower(name.Name.String())] += increment
+			} else if table, isTable := node.(*sqlparser.AliasedTableExpr); isTable && table.AsOf != nil {
+				name, _ := table.Expr.(sqlparser.TableName)
+				hasAsOf[strings.ToLower(name.Name.String())] = true
 			}
 			return node
 		})
@@ -60,6 +64,8 @@ func checkDefinitionNames(owner any, with *sqlparser.With) error {
 		}
 		if name := definition.As.String(); referenceCounts[strings.ToLower(name)] > 0 {
 			return NewUnsupportedError("a common table expression with the name of the qualified table "+name, "rename it")
+		} else if hasAsOf[strings.ToLower(name)] {
+			return NewUnsupportedError("AS OF on "+name+", which is the name of a common table expression,", "rename that, or use AS OF inside it")
 		}
 	}
 	return nil

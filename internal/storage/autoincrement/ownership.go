@@ -26,16 +26,27 @@ func (o ownership) save(node *store.Store) error {
 
 // loadOwnership returns the stored ownership if it is that of this directory, and otherwise a new one.
 func loadOwnership(node *store.Store, options Options) (loaded ownership, err error) {
-	encoded, err := node.GetLocal(ownershipKey)
-	reader := wire.NewReader(encoded)
-	switch loaded = (ownership{reader.ReadUvarint(), string(reader.Remaining())}); {
+	loaded, isStored, err := readOwnership(node)
+	switch {
 	case err != nil:
-	case encoded == nil && options.IsFirstStart:
+	case !isStored && options.IsFirstStart:
 		loaded.owner = getInitialOwner(options.NodeKey)
 	case options.DirectoryIdentity == "" || options.DirectoryIdentity != loaded.directoryIdentity:
 		loaded.owner, err = readRandomNumber(node)
 	}
 	return loaded, err
+}
+
+// IsCopy reports whether node has recorded another Options.DirectoryIdentity. It precedes Open.
+func IsCopy(node *store.Store, directoryIdentity string) (bool, error) {
+	recorded, _, err := readOwnership(node)
+	return recorded.directoryIdentity != "" && recorded.directoryIdentity != directoryIdentity, err
+}
+
+func readOwnership(node *store.Store) (_ ownership, isStored bool, _ error) {
+	encoded, err := node.GetLocal(ownershipKey)
+	reader := wire.NewReader(encoded)
+	return ownership{reader.ReadUvarint(), string(reader.Remaining())}, encoded != nil, err
 }
 
 // AbandonRanges is Generator.AbandonRanges for a store that has no open Generator.

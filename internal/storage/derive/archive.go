@@ -92,6 +92,7 @@ func (f *RowUpdater) collectRow(key []byte, row *merge.Record, expired causal.Co
 			break
 		}
 	}
+	f.base.SideEffects.addSuperseded(f.Table.ID, key, collector.ListSharedReferences())
 	hasArchive := false
 	return ScanRecords(f.base, f.Table.ID, key, row, func(archiveKey []byte, records []merge.Supersession) error {
 		retained, isChanged := collector.FilterRecords(row, records)

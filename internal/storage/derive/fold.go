@@ -136,6 +136,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 		return kv.MarkCorrupt(err)
 	}
 	forwarding, suppressed := f.row.Forwarding, f.row.ListSuppressed()
+	suppressedBefore := suppressed
 	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint()
 	if err := edit(&f.row); err != nil {
 		return err
@@ -146,7 +147,9 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	} else if f.base.IsScoped {
 		suppressed = f.row.ListVerdictGenerations(merge.VerdictSuppressed)
 	}
-	f.row.SetSuppressed(suppressed)
+	if f.row.SetSuppressed(suppressed); !slices.Equal(suppressedBefore, f.row.ListSuppressed()) {
+		f.base.SideEffects.addSuppression(f.Table.ID, key)
+	}
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
 		(&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy

@@ -124,7 +124,9 @@ func (f *RowUpdater) updateForwarding(before, after *rowFinder, changes *kv.Run,
 	if !bytes.Equal(forwarding, record.Forwarding) {
 		f.writeForwarding(key, stored, forwarding)
 	}
-	f.deriveHiddenDuplicates(key, previous, forwarding.ListHolders())
+	current := forwarding.ListHolders()
+	f.base.SideEffects.addClaims(f.Table.ID, key, previous, current)
+	f.deriveHiddenDuplicates(key, previous, current)
 	return f.deriveKeyChange(key, shownBefore, shownAfter)
 }
 

@@ -25,6 +25,8 @@ type State struct {
 	IsScoped bool
 	// Observer, if not nil, learns of each change that is computed on the state.
 	Observer Observer
+	// SideEffects, if not nil, collects those of each such change.
+	SideEffects *SideEffects
 	// ReportLazyValue, if not nil, receives the references of each record that such a change edits. It is called concurrently.
 	ReportLazyValue LazyValueVisitor
 }

@@ -24,6 +24,8 @@ const SpacePrefixLength = 9
 // The kinds of space that have an ID.
 const (
 	KindArchive       = 'a' // per table: row key, part ID -> history records moved out of the row
+	KindArrivalLog    = 'H' // see package arrivallog
+	KindRowNote       = 'h' // per table: row key, ordinal, note -> length of the row key; see package arrivallog
 	KindConflict      = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
 	KindIndex         = 'i' // per index: column components, row key -> nothing
 	KindLargeValue    = 'v' // per table: row key, column, ordinal, dot -> a merge.Record of that one version
@@ -62,6 +64,7 @@ var (
 	CollectedKey = metadataSpace.GetKey([]byte("collected"))
 	FormatKey    = metadataSpace.GetKey([]byte("format"))
 	GapsKey      = metadataSpace.GetKey([]byte("gaps"))
+	HorizonKey   = metadataSpace.GetKey([]byte("horizon"))
 	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))
 	SummaryKey   = metadataSpace.GetKey([]byte("summary"))
 	SealedKey    = metadataSpace.GetKey([]byte("sealed"))
@@ -75,6 +78,7 @@ func GetRowSpace(table commit.TableID) Space        { return Space{KindRow, uint
 func GetArchiveSpace(table commit.TableID) Space    { return Space{KindArchive, uint64(table)} }
 func GetSupersededSpace(table commit.TableID) Space { return Space{KindSuperseded, uint64(table)} }
 func GetLargeValueSpace(table commit.TableID) Space { return Space{KindLargeValue, uint64(table)} }
+func GetRowNoteSpace(table commit.TableID) Space    { return Space{KindRowNote, uint64(table)} }
 func GetConflictSpace(table commit.TableID) Space   { return Space{KindConflict, uint64(table)} }
 
 func GetLocalDeletionSpace(table commit.TableID) Space {

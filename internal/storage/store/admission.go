@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -38,7 +39,8 @@ type admission struct {
 	checkReads           func() error
 	lastLocal            causal.Dot      // zero unless the commits were written here
 	abandoned            causal.Coverage // the pending commits that the write gives up
-	isCollection         bool            // the write frees disk space, so it may use the reserve
+	arrivalKind          arrivallog.Kind
+	isCollection         bool // the write frees disk space, so it may use the reserve
 }
 
 // recordSource has the epoch records of the commit set that an admission extends.
@@ -182,6 +184,9 @@ func (a *admission) write(batch *pebble.Batch, current *View, after derive.State
 		}
 	}
 	if err := writeDerivedMetadata(batch, current.state, after); err != nil {
+		return next, err
+	}
+	if err := a.writeArrival(batch, current, &next, after); err != nil {
 		return next, err
 	}
 	return next, batch.Set(kv.SummaryKey, next.encode(), nil)

@@ -32,6 +32,7 @@ func (s *Store) SetChangeWatcher(ctx context.Context, watcher ChangeWatcher) err
 
 // observeState returns state with the observer of a new write.
 func (s *Store) observeState(state derive.State) derive.State {
+	state.SideEffects = new(derive.SideEffects)
 	if watcher := s.watcher.Load(); watcher != nil {
 		state.Observer = (*watcher).StartWrite()
 	}

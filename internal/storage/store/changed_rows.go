@@ -135,20 +135,24 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 	if extent, measureErr := v.MeasureRanges(ranges); cmp.Or(err, measureErr) != nil || rows.count+extent.Weight > maxCount {
 		return nil
 	}
-	err = v.ReadSegments(ranges, func(segment *commit.Segment) error {
+	if v.ScanOperationKeys(ctx, ranges, func(_ causal.Dot, table commit.TableID, key []byte) { rows.addRow(table, key) }) != nil {
+		return nil
+	}
+	return rows
+}
+
+// ScanOperationKeys visits the birth key of each operation of retained commits. ranges has at most one range per epoch.
+func (v *View) ScanOperationKeys(ctx context.Context, ranges []causal.Range, visit func(dot causal.Dot, table commit.TableID, key []byte)) error {
+	return v.ReadSegments(ranges, func(segment *commit.Segment) error {
 		commits, err := segment.Decode()
 		for index := range commits {
 			for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
 				table, key, _ := commit.ReadEnvelope(&reader)
-				rows.addRow(table, key)
+				visit(commits[index].Dot, table, key)
 			}
 		}
 		return cmp.Or(err, ctx.Err())
 	})
-	if err != nil {
-		return nil
-	}
-	return rows
 }
 
 // selectLightSuffixes returns the last commits of ranges, which a late peer is the likeliest to lack, within half a list.

@@ -121,6 +121,10 @@ func (s *Store) collectExpired(ctx context.Context, expired *causal.CommitSet) (
 		return result, err
 	}
 
+	if err := s.collectArrivals(ctx, expired); err != nil {
+		return result, err
+	}
+
 	// The log goes first: a retained commit must have its history, and on a full disk the log's space
 	// is the cheapest to return.
 	result.CommitsPruned, err = s.pruneCommits(ctx, unexpired)
@@ -145,7 +149,7 @@ func (s *Store) SetCleanup(cleanup func() error) { s.cleanup.Store(&cleanup) }
 
 func (s *Store) runCleanup() error {
 	if cleanup := s.cleanup.Load(); cleanup != nil {
-		return (*cleanup)()
+		return errors.Join((*cleanup)(), s.expireSavedChanges(s.lifetime))
 	}
-	return nil
+	return s.expireSavedChanges(s.lifetime)
 }

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -55,6 +56,9 @@ func (s *Store) ingestLocked(ctx context.Context, source Source) error {
 	defer ingestion.removeFiles()
 	if err := source.AddTo(ingestion); err != nil {
 		return err
+	}
+	if job.admission.RemainingGap == nil { // a backfill changes no table
+		job.admission.arrivalKind = arrivallog.KindRows
 	}
 	job.SpilledPaths = append(ingestion.rowSpill.ListPaths(), ingestion.sideSpill.ListPaths()...)
 	return job.Install()

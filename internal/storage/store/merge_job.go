@@ -255,6 +255,7 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	for _, group := range groups {
 		commits = append(commits, group.commits...)
 		j.concurrentWrites = append(j.concurrentWrites, group.delta.Writes)
+		j.Result.After.SideEffects.AddUndone(group.delta.After.SideEffects)
 		if j.validateReplay != nil {
 			if err := j.validateReplay(group); err != nil {
 				return err

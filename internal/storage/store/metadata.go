@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/epochstore"
@@ -25,10 +26,11 @@ type summary struct {
 	heads        []causal.Dot
 	lastLocal    causal.Dot // the last commit written on this disk
 	nextPosition uint64     // of the next log entry
-	// scope, paths and gaps are stored under keys of their own.
-	scope *ScopeState
-	paths *causal.Paths
-	gaps  commitlog.Gaps
+	// lastArrival, scope, paths and gaps are stored under keys of their own.
+	lastArrival arrivallog.Record
+	scope       *ScopeState
+	paths       *causal.Paths
+	gaps        commitlog.Gaps
 	// settingsGeneration and revertCount are not stored.
 	settingsGeneration, revertCount uint64
 }

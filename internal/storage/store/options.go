@@ -64,6 +64,8 @@ type Options struct {
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
+	// SaveChanges lets the change feed of a scoped store continue across downloads. It can be nil.
+	SaveChanges ChangeSaver
 	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller, and all of a join to ApplySnapshot.
 	DisableBackgroundWork bool
 }

@@ -20,6 +20,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/arrivallog"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/disk"
@@ -75,6 +76,7 @@ type Store struct {
 	confirmations  confirmations
 	age            retentionclock.Clock
 	log            *commitlog.Log
+	readerCache    sync.Map
 	cleanup        atomic.Pointer[func() error]
 
 	// localWriteCount counts the calls of SetLocalBeforeCommit, and syncedLocalWriteCount those that SyncLocal has covered.
@@ -139,7 +141,9 @@ func (s *Store) load() error {
 	counts, countsErr := loadTableCounts(source)
 	schemaRecords, schemaErr := LoadSchemaRecords(source)
 	log, logErr := commitlog.Open(s.database, s.graph, s.options.WorkerCount)
-	if err := errors.Join(summaryErr, countsErr, schemaErr, logErr, s.confirmations.load(source.State)); err != nil {
+	var arrivalErr error
+	loadedSummary.lastArrival, arrivalErr = arrivallog.LoadLast(s.database, loadedSummary.getCommitSet(), s.options.Now)
+	if err := errors.Join(summaryErr, arrivalErr, countsErr, schemaErr, logErr, s.confirmations.load(source.State)); err != nil {
 		return err
 	}
 	if err := s.age.Load(s.database, s.graph, s.options.GetUptime); err != nil {
@@ -182,10 +186,14 @@ func (s *Store) GetOptions() Options { return s.options }
 
 // ReleaseMemory empties the store's caches and memtables, for a process that has become idle.
 func (s *Store) ReleaseMemory(ctx context.Context) {
+	s.readerCache.Clear()
 	s.log.ReleaseMemory()
 	s.epochs.ReleaseMemory()
 	s.database.ReleaseMemory(ctx)
 }
+
+// GetReaderCache returns a map in which other packages cache what they derive from the store. ReleaseMemory empties it.
+func (s *Store) GetReaderCache() *sync.Map { return &s.readerCache }
 
 // GetDisk returns the guard of the store's free space.
 func (s *Store) GetDisk() *disk.Guard { return s.database.Disk }

@@ -88,11 +88,13 @@ func (v *View) GetCommitCount() uint64 {
 }
 
 // GetCommitSet returns a digest that is equal exactly when two nodes have applied the same commits.
-func (v *View) GetCommitSet() causal.Hash {
-	if base := v.summary.scope; base != nil {
-		return v.summary.commitSet.Xor(base.digestOffset)
+func (v *View) GetCommitSet() causal.Hash { return v.summary.getCommitSet() }
+
+func (s *summary) getCommitSet() causal.Hash {
+	if s.scope != nil {
+		return s.commitSet.Xor(s.scope.digestOffset)
 	}
-	return v.summary.commitSet
+	return s.commitSet
 }
 
 // GetHeads returns the sorted commits that no applied commit depends on. The caller must not modify them.

@@ -18,21 +18,22 @@ type diskImage struct {
 	disk    *vfs.MemFS
 	durable causal.Coverage
 	branch  branchModel
+	shown   []shownState
 }
 
 // takeImage returns what a power loss would leave now.
-func (n *node) takeImage() diskImage { return diskImage{n.CopyDisk(), n.durable, n.branch} }
+func (n *node) takeImage() diskImage { return diskImage{n.CopyDisk(), n.durable, n.branch, n.shown} }
 
 func (n *node) restartOn(image diskImage) {
 	n.stopProcess()
-	n.durable, n.branch = image.durable, image.branch
+	n.durable, n.branch, n.shown = image.durable, image.branch, image.shown
 	n.Restore(image.disk)
 	n.checkState()
 }
 
 func (n *node) restart() {
 	n.logStep("restart")
-	n.restartOn(diskImage{n.Disk, n.durable, n.branch})
+	n.restartOn(diskImage{n.Disk, n.durable, n.branch, n.shown})
 }
 
 func (n *node) cutPower() {

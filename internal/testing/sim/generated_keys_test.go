@@ -128,7 +128,7 @@ func (u *keyUser) runRandomStep() {
 	case choice == 2:
 		n.collectGarbage()
 	case choice == 3:
-		u.restartOn(diskImage{n.Disk, n.durable, n.branch})
+		u.restartOn(diskImage{n.Disk, n.durable, n.branch, nil})
 	case choice < 6:
 		u.paths["power loss"]++
 		u.restartOn(n.takeImage())

@@ -15,7 +15,7 @@ func TestHistories(t *testing.T) {
 		"conflict opened by a revert", "conflict opened by a branch merge", "resolution of update by choose",
 		"resolution of delete by restore", "schema conflict",
 		"state sync over a link into an empty node", "state sync that continued an interrupted one", "rows sent in place of retained commits",
-		"backfill of row history", "backfill of the log", "encrypted disk",
+		"backfill of row history", "backfill of the log", "earlier state", "change in the feed", "encrypted disk",
 	}
 	runSeeds(t, 16, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
 }

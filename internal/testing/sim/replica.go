@@ -20,6 +20,7 @@ type replica struct {
 	label string
 	// durable holds the commits that the disk has shown or acknowledged.
 	durable causal.Coverage
+	shown   []shownState
 }
 
 func (r *replica) logStep(format string, arguments ...any) {
@@ -28,6 +29,7 @@ func (r *replica) logStep(format string, arguments ...any) {
 
 // checkState records the replica's new commits, and checks the promises.
 func (r *replica) checkState() {
+	r.checkPast()
 	if r.skipsReference {
 		r.durable = getCoverage(r.Store)
 		return

@@ -1,0 +1,36 @@
+package history
+
+import (
+	"cmp"
+	"time"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
+)
+
+// FindState returns the ordinal of the state that point names: a commit ID, or a time, which is in UTC unless it has an offset.
+func FindState(view *store.View, point string) (uint64, error) {
+	log, checkReads := view.NewArrivalReader(), view.Store.GetGraph().WatchReads()
+	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02 15:04", "2006-01-02T15:04:05", "2006-01-02 15:04:05Z07:00"} {
+		if instant, err := time.Parse(layout, point); err == nil {
+			return log.FindStateAtTime(instant, view.Store.GetOptions().Now())
+		}
+	}
+	dot, err := causal.ParseDot(point)
+	if err != nil {
+		return 0, NewError(ErrInvalidInput, "expected a commit ID, or a time in UTC such as '2027-01-05 14:00:00'")
+	} else if dot.Sequence == 0 || !view.SelectCommits().Covers(dot) {
+		return 0, cmp.Or(checkReads(), checkRetainedInScope(view, dot), NewError(ErrNotFound, "this node has not applied commit %s", dot))
+	}
+	ordinal, err := log.FindStateOfCommit(dot)
+	return ordinal, cmp.Or(checkReads(), err)
+}
+
+// CanReadPast reports whether an account may read the rows that a table had under an earlier name. Privileges belong to names, so it
+// needs SELECT on that one and on the table's present or last name.
+func CanReadPast(present *schema.Catalog, id commit.TableID, databaseName, name string, canSelect func(database, table string) bool) bool {
+	table := present.Tables[id]
+	return canSelect(databaseName, name) && (table == nil || canSelect(table.DatabaseName, table.Name))
+}

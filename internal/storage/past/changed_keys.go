@@ -1,0 +1,75 @@
+package past
+
+import (
+	"cmp"
+	"context"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
+)
+
+// maxListedWeight bounds the operations that are read for a list of changed keys. Beyond it, the tables are scanned.
+const maxListedWeight = 1 << 18
+
+// scanChangedKeys visits, with repetitions, each primary key whose row the writes of a window can have changed. ranges has their commits.
+// The visits are incomplete if those have more than maxWeight operations.
+func scanChangedKeys(
+	ctx context.Context, view *store.View, ranges []causal.Range, ordinals *ordinalIndex, maxWeight int, visit func(ordinal uint64, table commit.TableID, key []byte),
+) (isComplete bool, _ error) {
+	if !canListKeys(view, ranges, maxWeight) {
+		return false, nil
+	} else if isComplete, err := view.NewArrivalReader().ScanIndirectKeys(ordinals.first+1, ordinals.last, visit); !isComplete || err != nil {
+		return false, err
+	}
+	return true, view.ScanOperationKeys(ctx, ranges, func(dot causal.Dot, table commit.TableID, key []byte) { visit(ordinals.getOrdinal(dot), table, key) })
+}
+
+// canListKeys is also false if the log lacks a commit of ranges, which a scan does not need.
+func canListKeys(view *store.View, ranges []causal.Range, maxWeight int) bool {
+	extent, err := view.MeasureRanges(ranges)
+	return err == nil && extent.Weight <= maxWeight
+}
+
+// scanKeys visits the history of each of the sorted keys, or of each key of the table if that is nil, that is within an ascending range.
+// The arguments of visit are valid during the call.
+func (r *tableReader) scanKeys(ctx context.Context, keys *kv.Run, within kv.KeyRange, visit func(key []byte, history *keyHistory) error) (err error) {
+	rows := &keyCursor{former: keys, skipsStored: true}
+	if keys == nil {
+		rows = r.newRowCursor()
+	}
+	rows.setRange(within)
+	for stepCount := 0; err == nil && rows.moveToNext(); stepCount++ {
+		history := &r.history
+		if stepCount%cancellationCheckInterval == 0 && ctx.Err() != nil {
+			err = ctx.Err()
+		} else if keys == nil {
+			err = r.loadCurrentKey(history, rows)
+		} else {
+			history, err = r.lookUpRepeatedKey(rows.getKey())
+		}
+		if err == nil {
+			err = visit(rows.getKey(), history)
+		}
+	}
+	return cmp.Or(rows.Close(), err)
+}
+
+// maxLongHistoryCount bounds tableReader.longHistories.
+const maxLongHistoryCount = 64
+
+// lookUpRepeatedKey is lookUpKey for a key that many writes of the window can have changed. It reads an archived history only once.
+func (r *tableReader) lookUpRepeatedKey(key []byte) (*keyHistory, error) {
+	if history := r.longHistories[string(key)]; history != nil {
+		return history, nil
+	}
+	err := r.lookUpKey(&r.history, key)
+	if err != nil || r.last-r.first < 2 || !r.history.records[len(r.history.records)-1].present.History.HasArchive {
+		return &r.history, err
+	} else if len(r.longHistories)%maxLongHistoryCount == 0 {
+		r.longHistories = map[string]*keyHistory{}
+	}
+	r.longHistories[string(key)], r.history = new(r.history), keyHistory{}
+	return r.longHistories[string(key)], nil
+}
