@@ -18,7 +18,7 @@ import (
 // ReadSegments calls visit with segments that hold exactly the commits in ranges, in causal order, until
 // visit returns an error. ranges has at most one range per epoch. Stored segments are passed on without
 // decoding where possible. It fails before the first call if a commit is unknown, pruned or in a gap.
-// visit must not modify a segment.
+// Commits with large values come as late as their descendants allow. visit must not modify a segment.
 func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
 	return r.StreamSegments(ranges, visit, nil)
 }
@@ -30,20 +30,9 @@ func (r *Reader) StreamSegments(ranges []causal.Range, visit func(*commit.Segmen
 	if err != nil {
 		return err
 	}
-	entries := r.source.NewCursor(kv.LogSpace)
-	defer kv.CloseCursor(entries, &err)
 	return r.CombineSegments(newRangeSet(ranges), visit, func(combiner *SegmentCombiner) error {
 		combiner.emitParts = visitParts
-		for _, position := range positions {
-			stored, err := decodeLogEntry(entries.Lookup(kv.EncodeNumbers(position)))
-			if err != nil {
-				return err
-			}
-			if err := combiner.AddEntry(&stored); err != nil {
-				return err
-			}
-		}
-		return nil
+		return combiner.addSmallCommitsFirst(positions)
 	})
 }
 
