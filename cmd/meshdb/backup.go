@@ -30,6 +30,9 @@ Writers do not wait for it. To restore, serve the copy; the node gets newer comm
 			} else {
 				i.printLine("Wrote a backup to %s. It holds the node's keys and all its data, unencrypted.", backup.Directory)
 			}
+			if backup.Missing.Count > 0 {
+				i.printLine("It lacks %s that the node does not hold.", formatValues(backup.Missing))
+			}
 		})
 	})
 }

@@ -46,9 +46,17 @@ func writeBundle(i *invocation) error {
 		return err
 	}
 	return i.printResult(report, func() {
-		i.printLine("Wrote %s for %s to %s (%s).", terminal.FormatCount(report.CommitCount, "commit"), report.Recipient,
+		i.printLine("Wrote %s for %s to %s (%s).", describeBundle(report), report.Recipient,
 			i.arguments[1], terminal.FormatBytes(report.ByteCount))
 	})
+}
+
+func describeBundle(report bundle.Report) string {
+	text := terminal.FormatCount(report.CommitCount, "commit")
+	if report.ValueCount > 0 {
+		text += " and " + terminal.FormatCount(report.ValueCount, "lazy value")
+	}
+	return text
 }
 
 func applyBundle(i *invocation) error {
@@ -59,6 +67,6 @@ func applyBundle(i *invocation) error {
 	}
 	return i.printResult(report, func() {
 		i.printLine("Applied %s from %s; %d were here already.",
-			terminal.FormatCount(report.CommitCount, "commit"), report.Writer, report.DuplicateCount)
+			describeBundle(report), report.Writer, report.DuplicateCount)
 	})
 }

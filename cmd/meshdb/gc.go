@@ -8,7 +8,6 @@ import (
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/node"
 	"meshdb/internal/base/terminal"
-	"meshdb/internal/storage/store"
 )
 
 func newGCCommand() *cobra.Command {
@@ -23,14 +22,18 @@ A commit that no other node has confirmed is kept.`,
 	var olderThan node.Duration
 	command.Flags().Var(durationFlag{&olderThan}, "older-than", "the age to collect from")
 	command.Flags().Lookup("older-than").DefValue = "the --retention of the last serve"
+	evictsValues := command.Flags().Bool("evict-values", false, "on a serving laptop, also drop the lazy values that two servers answer that they hold")
 	return newClientCommand(command, func(i *invocation) error {
-		var request api.CollectionRequest
+		request := api.CollectionRequest{EvictsValues: *evictsValues}
 		if command.Flags().Changed("older-than") {
 			request.OlderThan = &olderThan
 		}
-		return callAPI(i, "Collecting", http.MethodPost, "/gc", request, func(result store.CollectionResult) {
+		return callAPI(i, "Collecting", http.MethodPost, "/gc", request, func(result api.CollectionResult) {
 			i.printLine("Collected %s and pruned %s.",
 				terminal.FormatCount(result.TombstonesCollected, "tombstone"), terminal.FormatCount(result.CommitsPruned, "commit"))
+			if *evictsValues {
+				i.printLine("Evicted %s, and kept %s.", formatValues(result.Eviction.Evicted), formatValues(result.Eviction.Kept))
+			}
 		})
 	})
 }

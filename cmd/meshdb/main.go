@@ -50,7 +50,7 @@ Run "meshdb demo" for a tour.`,
 	root.SetFlagErrorFunc(addUsageHint)
 	cobra.EnableCommandSorting = false
 	addGroup(root, "Nodes", newInitCommand(), newInviteCommand(), newJoinCommand(), newServeCommand(), newServiceCommand(), newStatusCommand(),
-		newSyncCommand(), newMembersCommand(), newScopeCommand(), newBundleCommand(), newPasswordCommand())
+		newSyncCommand(), newPrefetchCommand(), newMembersCommand(), newScopeCommand(), newBundleCommand(), newPasswordCommand())
 	addGroup(root, "Data", newSQLCommand(), newImportCommand(), newExportCommand(), newSetLocalCommand())
 	addGroup(root, "History", newLogCommand(), newShowCommand(), newDiffCommand(), newHistoryCommand(), newChangesCommand(), newRevertCommand(),
 		newReviewCommand(), newMarkReviewedCommand(), newConflictsCommand(), newResolveCommand(), newPolicyCommand(), newBranchCommand(), newMergeCommand())

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -42,7 +43,7 @@ func listMembers(i *invocation) error {
 		defer table.Flush()
 		for _, member := range list.Members {
 			table.AddRow(member.Name, describeRole(member), describeContact(member), cmp.Or(member.LastContactWith, "-"),
-				member.CommitsBehind, member.CommitsAhead, cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
+				member.CommitsBehind, describeUnreceived(member), cmp.Or(member.Version, "-"), cmp.Or(member.Address, "-"))
 		}
 	})
 }
@@ -55,6 +56,13 @@ func listInvitations(i *invocation) error {
 			table.AddRow(pending.Name, describeRole(peer.Member{IsAdministrator: pending.IsAdministrator, Scope: pending.Scope}), terminal.FormatTime(pending.ExpiresAt))
 		}
 	})
+}
+
+func describeUnreceived(member peer.Member) string {
+	if member.MissingValueCount == 0 {
+		return fmt.Sprint(member.CommitsAhead)
+	}
+	return fmt.Sprintf("%d, and %s", member.CommitsAhead, terminal.FormatCount(member.MissingValueCount, "lazy value"))
 }
 
 func describeRole(member peer.Member) string {

@@ -54,8 +54,11 @@ every commit that is lost.`,
 func printNodeRepair(i *invocation, report node.RepairReport) {
 	if len(report.Problems) > 0 {
 		printStoreRepair(i, "the node", "Lost, unless a peer received them", report.Report)
-	} else if len(report.Branches) == 0 {
+	} else if len(report.Branches)+len(report.LostValues) == 0 {
 		i.printLine("Found no damage.")
+	}
+	for _, key := range report.LostValues {
+		i.printLine("Lost: the lazy value %s, which no server had confirmed.", key)
 	}
 	printMigration(i, "the node", report.Report)
 	for _, name := range slices.Sorted(maps.Keys(report.Branches)) {

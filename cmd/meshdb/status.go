@@ -82,6 +82,9 @@ func printStatus(i *invocation, report statusReport) {
 	if report.PendingHistoryCommitCount > 0 {
 		table.AddRow("History", describePendingHistory(report.PendingHistoryCommitCount))
 	}
+	if report.MissingValueCount > 0 {
+		table.AddRow("Not received", formatValues(report.GetMissing()))
+	}
 	table.AddRow("Open conflicts", report.OpenConflicts)
 	table.AddRow("Tombstones", report.Tombstones)
 	table.AddRow("Commit set", report.CommitSet)
@@ -132,12 +135,19 @@ func describeOnlyHere(report statusReport) string {
 	if report.UnconfirmedCommitCount > 0 {
 		parts = append(parts, terminal.FormatCount(report.UnconfirmedCommitCount, "commit")+" that no other node has confirmed")
 	}
+	if report.UnconfirmedValueCount > 0 {
+		parts = append(parts, describeUnconfirmedValues(report.Status))
+	}
 	if report.UnmergedBranchCommitCount == nil {
 		parts = append(parts, "any unmerged commits on branches, which cannot be counted now")
 	} else if *report.UnmergedBranchCommitCount > 0 {
 		parts = append(parts, terminal.FormatCount(*report.UnmergedBranchCommitCount, "unmerged commit")+" on branches")
 	}
 	return cmp.Or(strings.Join(parts, ", and "), "nothing; every commit is also saved on another node")
+}
+
+func describeUnconfirmedValues(status api.Status) string {
+	return formatValues(status.GetUnconfirmed()) + " that no other server has confirmed"
 }
 
 func describeState(status api.Status) string {

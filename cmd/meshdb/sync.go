@@ -16,7 +16,7 @@ func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "sync --data DIR {--peer HOST:PORT | HOST:PORT}",
 		Short:   "Exchange commits with one member now",
-		Long:    "Exchange commits with the member at a sync address, and return once each side durably holds all that the other had.",
+		Long:    "Exchange commits with the member at a sync address, and return once each side durably holds all that the other had.\nA server of the two then holds their lazy values too.",
 		Example: "  meshdb sync --data laptop --peer north.example:7470",
 		Args:    acceptArguments(0, 1),
 	}
@@ -31,7 +31,7 @@ func newSyncCommand() *cobra.Command {
 }
 
 func addRowsOnlyFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("rows-only", false, "return once the rows are shown, and leave their history to the serving node or the next sync")
+	return command.Flags().Bool("rows-only", false, "return once the rows are shown, and leave their history and lazy values to the serving node or the next sync")
 }
 
 func describePendingHistory(commitCount int64) string {
@@ -40,7 +40,7 @@ func describePendingHistory(commitCount int64) string {
 
 func syncWithPeer(i *invocation, address string, isRowsOnly bool) error {
 	stopProgress := terminal.ShowProgress(func() string { return describeSync(i, address) })
-	traffic, err := i.client.RequestSync(i.ctx, api.SyncRequest{Peer: address, WaitsForHistory: !isRowsOnly})
+	traffic, err := i.client.RequestSync(i.ctx, api.SyncRequest{Peer: address, WaitsForHistory: !isRowsOnly, WaitsForValues: !isRowsOnly})
 	stopProgress()
 	if err != nil {
 		return err
@@ -49,7 +49,11 @@ func syncWithPeer(i *invocation, address string, isRowsOnly bool) error {
 		i.printLine("In sync with %s: sent %s (%s), received %s (%s).", address,
 			terminal.FormatCount(traffic.CommitsSent, "commit"), terminal.FormatBytes(traffic.BytesSent),
 			terminal.FormatCount(traffic.CommitsReceived, "commit"), terminal.FormatBytes(traffic.BytesReceived))
-		if status, _ := i.client.GetStatus(i.ctx); status.PendingHistoryCommitCount > 0 {
+		status, _ := i.client.GetStatus(i.ctx)
+		if status.UnconfirmedValueCount > 0 {
+			i.printLine("Only here: %s.", describeUnconfirmedValues(status))
+		}
+		if status.PendingHistoryCommitCount > 0 {
 			i.printLine("The %s.", describePendingHistory(status.PendingHistoryCommitCount))
 		}
 	})
@@ -57,6 +61,13 @@ func syncWithPeer(i *invocation, address string, isRowsOnly bool) error {
 
 func describeSync(i *invocation, address string) string {
 	status, _ := i.client.GetStatus(i.ctx)
+	hasCommitBacklog := status.Sync.Sending.RemainingCommits+status.Sync.Receiving.RemainingCommits > 0
+	if !hasCommitBacklog && status.UnconfirmedValueCount > 0 {
+		return "Sending: " + formatValues(status.GetUnconfirmed()) + " left"
+	}
+	if !hasCommitBacklog && status.MissingValueCount > 0 {
+		return "Receiving: " + formatValues(status.GetMissing()) + " left"
+	}
 	if status.Sync.State == peer.StateSyncing {
 		return fmt.Sprintf("Sending: %s. Receiving: %s", describeProgress(status.Sync.Sending), describeProgress(status.Sync.Receiving))
 	}

@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/valuesync"
 )
 
 // Status is the response of GET /status.
@@ -28,11 +29,20 @@ type Digest = node.Digest
 // CollectionRequest is the body of POST /gc. OlderThan defaults to the node's retention period.
 type CollectionRequest struct {
 	OlderThan *node.Duration `json:"older_than"`
+	// EvictsValues makes a laptop drop the lazy values that two servers hold.
+	EvictsValues bool `json:"evict_values,omitzero"`
+}
+
+// CollectionResult is the response of POST /gc.
+type CollectionResult struct {
+	store.CollectionResult
+	Eviction valuesync.Eviction `json:"eviction,omitzero"`
 }
 
 // Backup is the body of POST /backup. Directory is an absolute path on the node's machine.
 type Backup struct {
 	Directory string `json:"directory"`
+	node.BackupValues
 }
 
 // BackupResult is the response of POST /backup.
@@ -63,18 +73,24 @@ func (s *Server) computeDigest(c *call) (Digest, error) {
 	return s.node.ComputeScopeDigest(c.getContext(), c.readParameters().getText("scope"))
 }
 
-func (s *Server) collectGarbage(c *call, request CollectionRequest) (store.CollectionResult, error) {
+func (s *Server) collectGarbage(c *call, request CollectionRequest) (result CollectionResult, _ error) {
 	olderThan, err := s.node.GetRetention()
 	if err != nil {
-		return store.CollectionResult{}, err
+		return result, err
 	}
 	if request.OlderThan != nil {
 		olderThan = *request.OlderThan
 	}
 	if olderThan < 0 {
-		return store.CollectionResult{}, classInvalidInput.newError("older_than %s is negative", olderThan)
+		return result, classInvalidInput.newError("older_than %s is negative", olderThan)
 	}
-	return s.node.Store.CollectGarbage(c.getContext(), time.Duration(olderThan))
+	if request.EvictsValues {
+		if result.Eviction, err = s.node.Network.EvictValues(c.getContext()); err != nil {
+			return result, classifyValueError(err)
+		}
+	}
+	result.CollectionResult, err = s.node.Store.CollectGarbage(c.getContext(), time.Duration(olderThan))
+	return result, err
 }
 
 func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
@@ -83,6 +99,9 @@ func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
 		return store.VerifyReport{}, err
 	} else if err != nil {
 		problems = append(problems, "checking the files: "+err.Error())
+	}
+	if _, err := s.node.Network.GetValues().Verify(c.getContext()); err != nil {
+		problems = append(problems, "checking the lazy values: "+err.Error())
 	}
 	for _, finding := range s.node.GetDiskStatus().Damage {
 		problems = append(problems, finding.File+": "+finding.Problem)
@@ -101,5 +120,9 @@ func (s *Server) writeBackup(c *call, request Backup) (BackupResult, error) {
 	if !filepath.IsAbs(request.Directory) {
 		return BackupResult{}, classInvalidInput.newError("directory %q is not an absolute path", request.Directory)
 	}
-	return BackupResult{request, s.node.GetStatus().IsEncrypted}, s.node.Backup(c.getContext(), request.Directory)
+	result, err := BackupResult{request, s.node.GetStatus().IsEncrypted}, s.node.Backup(c.getContext(), request.Directory)
+	if err == nil {
+		result.BackupValues, err = s.node.DescribeBackupValues(c.getContext(), request.Directory)
+	}
+	return result, err
 }

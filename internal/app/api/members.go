@@ -17,6 +17,8 @@ type SyncRequest struct {
 	Peer string `json:"peer"`
 	// WaitsForHistory delays the response until the history of rows that were sent first has arrived too.
 	WaitsForHistory bool `json:"wait_for_history,omitzero"`
+	// WaitsForValues delays it until each server of the two holds the lazy values too.
+	WaitsForValues bool `json:"wait_for_values,omitzero"`
 }
 
 // SyncResult is the response of POST /sync.
@@ -58,10 +60,8 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 		return SyncResult{}, classInvalidInput.newError("peer %.200q is not a sync address of the form HOST:PORT", request.Peer)
 	}
 	runSync := func() (SyncResult, error) {
-		if request.WaitsForHistory {
-			return s.node.Network.Sync(c.getContext(), request.Peer, nil)
-		}
-		return s.node.Network.SyncRows(c.getContext(), request.Peer)
+		options := peer.SyncOptions{WaitsForHistory: request.WaitsForHistory, WaitsForValues: request.WaitsForValues}
+		return s.node.Network.SyncWithOptions(c.getContext(), request.Peer, options)
 	}
 	if traffic, err = runSync(); err == nil && s.node.RevertSalvagedCopies(c.getContext()) {
 		_, err = runSync()

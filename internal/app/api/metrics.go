@@ -43,6 +43,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_stalled", gauge, flagValues[status.IsDiskStalled], "1 if a disk operation has been running for over 5 seconds."},
 		{"commits", gauge, int64(status.CommitCount), "Applied commits, pruned or not."},
 		{"unconfirmed_commits", gauge, int64(status.UnconfirmedCommitCount), "Local commits that no other node is known to hold."},
+		{"unconfirmed_values", gauge, status.UnconfirmedValueCount, "Lazy values that were written here and that no other server has confirmed."},
+		{"missing_values", gauge, status.MissingValueCount, "Lazy values that this server has yet to fetch."},
 		{"rows", gauge, status.RowCount, "Shown rows."},
 		{"open_conflicts", gauge, status.OpenConflicts, "Open conflicts."},
 		{"tombstones", gauge, status.Tombstones, "Deleted rows that still hold their last values."},

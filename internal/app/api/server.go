@@ -102,6 +102,7 @@ func (s *Server) addRoutes() {
 		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.requireReady(respondWithoutBody(s.deleteBranch))},
 		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.requireReady(respondToBody(s.mergeBranch))},
 
+		{"POST", "/prefetch", allowAccount, s.requireReady(respondToBody(s.prefetchValues))}, // a peer needs an administrator
 		{"POST", "/sync", allowAdministrator, s.requireStore(respondToBody(s.syncWithPeer))},
 		{"POST", "/accept-loss", allowAdministrator, s.requireStore(respondWithoutBody(s.acceptLoss))},
 		{"GET", "/invitations", allowAdministrator, s.requireReady(respond(s.listInvitations))},

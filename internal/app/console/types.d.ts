@@ -17,6 +17,9 @@ interface NodeStatus {
   encrypted: boolean;
   recovery_key?: string;
   unconfirmed_commit_count: number;
+  unconfirmed_value_count: number;
+  unconfirmed_value_bytes: number;
+  prefetch?: PrefetchProgress;
   pending_history_commit_count: number;
   row_count: number;
   open_conflicts: number;
@@ -63,7 +66,15 @@ interface Member {
   version?: string;
   commits_behind: number;
   commits_ahead: number;
+  missing_value_count: number;
 }
+
+interface ValueTotals {
+  count: number;
+  bytes: number;
+}
+
+type PrefetchProgress = Record<'selected' | 'fetched' | 'unavailable' | 'skipped', ValueTotals>;
 
 interface Commit {
   id: string;

@@ -55,11 +55,15 @@ func removeIncompleteBackup(destination string) (err error) {
 }
 
 func (n *Node) copyTo(ctx context.Context, destination string) error {
+	defer n.Store.GetValues().SuspendRemovals()()
 	// The node's copy comes second, so that it holds the base of every branch.
 	if err := n.Branches.Backup(ctx, filepath.Join(destination, branchesDirectoryName)); err != nil {
 		return err
 	}
 	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
+		return err
+	}
+	if err := n.copyValues(ctx, destination); err != nil {
 		return err
 	}
 	if err := errors.Join(markAsBackup(destination), n.copyKeyring(destination)); err != nil {

@@ -49,6 +49,7 @@ func (n *Node) GetDiskStatus() DiskStatus {
 	addFindings(storeDirectoryName, n.Store.GetDamage().ListFindings()...)
 	addFindings(branchesDirectoryName, n.Branches.ListDamage()...)
 	addFindings("", n.repairFindings...)
+	addFindings("", n.listValueFindings()...)
 	return status
 }
 

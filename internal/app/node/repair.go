@@ -83,10 +83,11 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 		}
 		return err
 	}
+	removeLostPins, valueErr := r.findLostValues()
 	if showErr := showReport(r.report); showErr != nil {
 		return errors.Join(err, showErr)
 	}
-	return errors.Join(err, removeRepairReport(options.Directory))
+	return errors.Join(err, valueErr, removeLostPins(), removeRepairReport(options.Directory))
 }
 
 // explainMissingCommits adds the next step to repair.ErrNeedsPeer.

@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/base/atomicfile"
 	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/valuestore"
 )
 
 // repairReportFileName holds the report of a repair from before its first replacement until the operator has seen it.
@@ -23,6 +24,8 @@ const repairReportFileName = "repair-report.json"
 type RepairReport struct {
 	repair.Report
 	Branches map[string]repair.Report `json:"branches"`
+	// LostValues has the lazy values that no server had confirmed, and whose files are damaged or absent.
+	LostValues []valuestore.Key `json:"lost_values,omitempty"`
 }
 
 func (r *RepairReport) hasProblems() bool { return len(r.Problems) > 0 || len(r.Branches) > 0 }
@@ -34,7 +37,7 @@ func (r *RepairReport) save(fileSystem vfs.FS, directory string) error {
 
 // loadRepairReport returns the replacements that an interrupted repair has made.
 func loadRepairReport(fileSystem vfs.FS, directory string) (RepairReport, error) {
-	report, path := RepairReport{repair.NewReport(), map[string]repair.Report{}}, filepath.Join(directory, repairReportFileName)
+	report, path := RepairReport{Report: repair.NewReport(), Branches: map[string]repair.Report{}}, filepath.Join(directory, repairReportFileName)
 	encoded, err := atomicfile.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return report, nil

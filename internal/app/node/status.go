@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/peer"
 	"meshdb/internal/sync/readiness"
+	"meshdb/internal/sync/valuesync"
 )
 
 // Status describes a node. Traffic counts from the start of its process.
@@ -31,6 +32,7 @@ type Status struct {
 	Sync                      peer.SyncStatus `json:"sync"`
 	// Scope is nil on a full node.
 	Scope *peer.ScopeStatus `json:"scope,omitempty"`
+	valuesync.Status
 	DiskStatus
 	EncryptionStatus
 	peer.Traffic
@@ -57,6 +59,7 @@ func (n *Node) GetStatus() Status {
 		RowCount:        counts.Rows,
 		OpenConflicts:   counts.Conflicts,
 		Tombstones:      counts.Tombstones,
+		Status:          n.Network.GetValues().GetStatus(),
 		DiskStatus:      n.GetDiskStatus(),
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),

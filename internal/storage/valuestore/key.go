@@ -41,3 +41,15 @@ func (t *Totals) Add(key Key) { t.Count, t.Bytes = t.Count+1, t.Bytes+key.Length
 
 // Subtract undoes Add.
 func (t *Totals) Subtract(key Key) { t.Count, t.Bytes = t.Count-1, t.Bytes-key.Length }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error {
+	parsed, suffix, isValid := parseFileName(string(text))
+	if *k = parsed; !isValid || suffix != "" {
+		return fmt.Errorf("%.100q is not the key of a value", text)
+	}
+	return nil
+}

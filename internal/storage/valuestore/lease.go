@@ -3,8 +3,6 @@ package valuestore
 import (
 	"fmt"
 	"sync"
-
-	"meshdb/internal/base/atomicfile"
 )
 
 // Lease protects values from removal until Release. A writer of references calls Put or Add for each, Pin before its
@@ -64,7 +62,7 @@ func (l *Lease) Pin(keys ...Key) error {
 			l.isPinned[key] = true
 		}
 	}
-	return atomicfile.SyncDirectory(l.store.fileSystem, l.store.getPinDirectory())
+	return l.store.syncPins()
 }
 
 // Release empties the lease. Its pins stay, and can be confirmed from now on.

@@ -83,8 +83,8 @@ func (p *Partial) Close() error {
 	return p.file.Close()
 }
 
-// Finish stores the value durably. If the bytes do not match the key, it discards them and returns ErrHashMismatch.
-func (p *Partial) Finish() error {
+// Finish durably stores the value and its suppliers. If the bytes do not match the key, it discards them and returns ErrHashMismatch.
+func (p *Partial) Finish(suppliers ...string) error {
 	defer p.unregister()
 	path := p.store.getPath(p.key, partialSuffix)
 	if (Key{[sha256.Size]byte(p.hash.Sum(nil)), p.offset}) != p.key {
@@ -93,6 +93,9 @@ func (p *Partial) Finish() error {
 	if err := errors.Join(p.file.Sync(), p.file.Close()); err != nil {
 		// After a failed fsync, the file can read as intact although it is not on the disk.
 		return errors.Join(err, p.store.fileSystem.Remove(path))
+	}
+	if err := p.store.AddSuppliers(p.key, suppliers); err != nil {
+		return err
 	}
 	return p.store.installFile(path, p.key)
 }

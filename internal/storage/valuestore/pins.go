@@ -140,18 +140,3 @@ func (s *Store) GetUnconfirmed() Totals {
 	defer s.mutex.Unlock()
 	return s.unconfirmed
 }
-
-// RemoveLostPins removes the unconfirmed pins whose values are missing, and returns their keys.
-func (s *Store) RemoveLostPins() (lost []Key, _ error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for key, pin := range s.pins {
-		if !pin.IsConfirmed && !s.hasFile(key) {
-			if err := s.removeValueLocked(key); err != nil {
-				return lost, err
-			}
-			lost = append(lost, key)
-		}
-	}
-	return lost, nil
-}

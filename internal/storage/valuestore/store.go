@@ -68,6 +68,7 @@ type Store struct {
 	// unsyncedCounts has the values whose final name may not be durable yet.
 	unsyncedCounts map[Key]int
 	openPartials   map[Key]bool
+	lost           map[Key]bool // see ListLost
 	sweeps         map[*Sweep]bool
 	cache          cache
 }
@@ -77,7 +78,7 @@ func Open(options Options) *Store {
 	s := &Store{
 		fileSystem: options.FileSystem, directory: options.Directory, checkSpace: options.CheckSpace,
 		pins: map[Key]Pin{}, pinsChanged: make(chan struct{}), leaseCounts: map[Key]int{}, writerCounts: map[Key]int{},
-		unsyncedCounts: map[Key]int{}, openPartials: map[Key]bool{}, sweeps: map[*Sweep]bool{},
+		unsyncedCounts: map[Key]int{}, openPartials: map[Key]bool{}, sweeps: map[*Sweep]bool{}, lost: map[Key]bool{},
 	}
 	s.pinsErr = s.loadPins()
 	return s
@@ -130,6 +131,7 @@ func (s *Store) Read(key Key) ([]byte, error) {
 	content, err := s.readFile(s.getPath(key, ""))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		s.recordMissing(key)
 		return nil, ErrMissing
 	case isTransient(err):
 		return nil, err
@@ -139,10 +141,8 @@ func (s *Store) Read(key Key) ([]byte, error) {
 		s.cache.recordUse(key)
 		return content, nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cache.remove(key)
 	renameErr := s.fileSystem.Rename(s.getPath(key, ""), s.getPath(key, damagedSuffix))
+	s.recordMissing(key)
 	return nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, ErrHashMismatch), err, ignoreMissing(renameErr))
 }
 

@@ -53,9 +53,8 @@ func TestDamagedValueCountsAsMissing(t *testing.T) {
 	require.ErrorIs(t, err, ErrHashMismatch)
 	require.False(t, store.Has(key))
 	require.ErrorIs(t, store.NewLease().Pin(key), ErrMissing)
-	lost, err := store.RemoveLostPins()
-	require.NoError(t, err)
-	require.Equal(t, []Key{key}, lost)
+	require.Equal(t, []Key{key}, store.ListLost())
+	require.NoError(t, store.RemoveLostPins())
 	require.Zero(t, store.GetUnconfirmed())
 }
 

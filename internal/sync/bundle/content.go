@@ -26,8 +26,9 @@ type Report struct {
 	Writer         string `json:"writer"`
 	Recipient      string `json:"recipient"`
 	IsSnapshot     bool   `json:"snapshot"`
-	CommitCount    int64  `json:"commit_count"`    // written, or newly applied
-	DuplicateCount int64  `json:"duplicate_count"` // already held
+	CommitCount    int64  `json:"commit_count"`         // written, or newly applied
+	DuplicateCount int64  `json:"duplicate_count"`      // already held
+	ValueCount     int64  `json:"value_count,omitzero"` // lazy values that were written, or newly stored
 	ByteCount      int64  `json:"byte_count"`
 }
 

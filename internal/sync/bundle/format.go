@@ -62,6 +62,8 @@ type Header struct {
 	DownloadDigest []byte `json:"download_digest,omitempty"`
 	// ScopeSource is the member from which a scoped writer has downloaded the base whose heads are Base.
 	ScopeSource string `json:"scope_source,omitempty"`
+	// HasValues means that the items of lazy values, and another empty record, follow the others.
+	HasValues bool `json:"values,omitempty"`
 }
 
 // recordChain is the hash of the records so far.
@@ -75,10 +77,11 @@ func (c *recordChain) extend(payloadDigest [sha256.Size]byte) []byte {
 
 // Writer writes the items of a bundle.
 type Writer struct {
-	key       ed25519.PrivateKey
-	encryptor io.WriteCloser
-	buffer    *bufio.Writer
-	records   recordChain
+	key         ed25519.PrivateKey
+	encryptor   io.WriteCloser
+	buffer      *bufio.Writer
+	records     recordChain
+	writeValues func(writeItem func([]byte) error) error
 }
 
 // ConvertPublicKeys returns the age recipients of node keys.
@@ -139,6 +142,11 @@ func (w *Writer) writeRecordParts(parts commitlog.BodyParts) error {
 
 // Finish ends the bundle.
 func (w *Writer) Finish() error {
+	if w.writeValues != nil {
+		if err := errors.Join(w.writeRecord(nil), w.writeValues(w.writeRecord)); err != nil {
+			return err
+		}
+	}
 	return errors.Join(w.writeRecord(nil), w.buffer.Flush(), w.encryptor.Close())
 }
 
@@ -148,6 +156,8 @@ type Reader struct {
 	Writer  *membership.Chain
 	buffer  *bufio.Reader
 	records recordChain
+	// sectionCount counts the empty records that have been read.
+	sectionCount int
 }
 
 // NewReader reads the header of a bundle.
@@ -202,6 +212,7 @@ func (r *Reader) ReadItems(visit func(item []byte) error) error {
 			return fmt.Errorf("%w: the file is truncated or damaged: %w", ErrInvalid, err)
 		}
 		if len(item) == 0 {
+			r.sectionCount++
 			return nil
 		}
 		if err := visit(item); err != nil {

@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
 	"meshdb/internal/sync/snapshot"
+	"meshdb/internal/sync/valuesync"
 )
 
 // byteCounter is a writer that only counts.
@@ -41,19 +42,28 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if err != nil {
 		return bundle.Report{}, err
 	}
+	report := bundle.Report{Writer: n.identity.GetName(), Recipient: recipient}
+	writeValues, err := n.prepareBundleValues(ctx, valuesync.Member{Name: recipient, IsScoped: readers.isScoped}, &report)
+	if err != nil {
+		return bundle.Report{}, err
+	}
 	n.publishInheritedAccounts()
 	n.step(func(time.Duration) { n.applyReadinessEventLocked(readiness.BundleWritten{At: n.getWallTime()}) })
 	graph := n.store.GetGraph()
 	checkReads := graph.WatchReads()
 	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros}
 	n.step(func(time.Duration) { header.HasLostCommits = n.hasLostCommitsLocked() })
-	report := bundle.Report{Writer: n.identity.GetName(), Recipient: recipient}
 	startBundle := func(header bundle.Header) (*bundle.Writer, error) {
 		recipients, err := bundle.ConvertPublicKeys(readers.keys)
 		if err != nil {
 			return nil, err
 		}
-		return bundle.NewWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, recipients, header)
+		header.HasValues = writeValues != nil
+		writer, err := bundle.NewWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, recipients, header)
+		if err == nil {
+			writer.SetValueWriter(writeValues)
+		}
+		return writer, err
 	}
 	if readers.isScoped && n.identity.IsScoped() {
 		return bundle.Report{}, fmt.Errorf("%w: %s and this node are both scoped; write a bundle for a full node, such as %s", membership.ErrInvalidName, recipient, n.GetFullNodeName())
@@ -140,15 +150,22 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	if _, err := n.members.Authorize(reader.Writer); err != nil {
 		return bundle.Report{}, fmt.Errorf("%w: %w", membership.ErrRefused, err)
 	}
+	if err = n.applyBundleCommits(ctx, reader, &report); err == nil {
+		err = n.applyBundleValues(ctx, reader, &report)
+	}
+	return report, err
+}
+
+func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader, report *bundle.Report) (err error) {
 	header, graph := reader.Header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.Writer.GetLeaf().Name, header.Recipient, header.IsSnapshot
 	loss, checkReads := n.GetLoss(), graph.WatchReads()
 	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
 	case header.IsScoped || n.identity.IsScoped() || reader.Writer.GetLeaf().IsScoped:
-		err = n.scopeReplica.ApplyBundle(ctx, reader, &report)
+		err = n.scopeReplica.ApplyBundle(ctx, reader, report)
 		if n.step(func(time.Duration) { n.machine.NotifyCommit() }); n.identity.IsScoped() && err != nil {
-			return report, err
+			return err
 		} else if n.identity.IsScoped() {
 			header.Vector = n.scopeReplica.GetBaseVector()
 		}
@@ -156,14 +173,14 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
 			bundle.ErrOutOfOrder, header.Recipient, report.Writer)
 	case !header.IsSnapshot:
-		err = reader.ApplySegments(ctx, n.replica, &report)
+		err = reader.ApplySegments(ctx, n.replica, report)
 	case n.holdsAll(header.Vector):
 		report.DuplicateCount = graph.Expand(header.Vector).CountMissing(graph.Expand(header.Base))
 	default:
-		err = reader.ApplySnapshot(ctx, n.replica, &report)
+		err = reader.ApplySnapshot(ctx, n.replica, report)
 	}
 	if readErr := checkReads(); readErr != nil {
-		return report, readErr
+		return readErr
 	}
 	if err == nil && header.Version == 1 && reader.Writer.GetLeaf().IsAdministrator {
 		// The bundle's signature vouches for the unsigned accounts in it.
@@ -172,7 +189,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	if report.Writer == n.identity.GetName() {
 		// This node's own bundle says nothing of what another node holds.
 		n.withdrawConfirmations()
-		return report, err
+		return err
 	}
 	isLatest, isSuperseded, timeErr := n.recordBundle(report.Writer, header, err == nil)
 	// A bundle with new commits can be from a restored writer whose clock is behind.
@@ -213,11 +230,11 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 		n.withdrawConfirmations()
 	}
 	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent || header.IsScoped {
-		return report, err
+		return err
 	}
 	confirmed := graph.Expand(header.Vector)
 	confirmed.Truncate(header.PendingHistory)
-	return report, n.store.Confirm(confirmed)
+	return n.store.Confirm(confirmed)
 }
 
 // listOwnTips returns the entries of the version vector that this member wrote.

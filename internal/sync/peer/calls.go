@@ -107,28 +107,38 @@ func (n *Network) listFullPeersLocked() (connections []*connection) {
 	return connections
 }
 
-// QueryHeld asks the full node at address which commits of epochs it holds.
-func (n *Network) QueryHeld(ctx context.Context, address string, epochs []causal.Epoch) (held scopelink.HeldCommits, _ error) {
+// dialForCalls returns a compared connection to the full node at address. The caller disconnects it.
+func (n *Network) dialForCalls(ctx context.Context, address string) (*connection, error) {
 	opened, err := transport.DialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
 	if err != nil {
-		return held, err
+		return nil, err
 	} else if leaf := opened.Peer.GetLeaf(); leaf.IsScoped {
 		opened.Close()
-		return held, fmt.Errorf("%s is a scoped node; name a server", leaf.Name)
+		return nil, fmt.Errorf("%s is a scoped node; name a server", leaf.Name)
 	}
 	c, err := n.startConnection(&connection{Channel: opened, address: address, isOutbound: true, isForCalls: true})
 	if err != nil {
-		return held, err
+		return nil, err
 	}
-	defer n.disconnect(c, errLinkReplaced)
 	var linkErr error
 	err = n.waitUntil(ctx, func() bool {
 		linkErr = c.link.GetError()
 		return linkErr != nil || c.link.IsCompared()
 	})
 	if err != nil || linkErr != nil {
-		return held, cmp.Or(err, linkErr)
+		n.disconnect(c, errLinkReplaced)
+		return nil, cmp.Or(err, linkErr)
 	}
+	return c, nil
+}
+
+// QueryHeld asks the full node at address which commits of epochs it holds.
+func (n *Network) QueryHeld(ctx context.Context, address string, epochs []causal.Epoch) (held scopelink.HeldCommits, _ error) {
+	c, err := n.dialForCalls(ctx, address)
+	if err != nil {
+		return held, err
+	}
+	defer n.disconnect(c, errLinkReplaced)
 	argument, _ := json.Marshal(epochs) // cannot fail
 	result, err := n.callPeer(ctx, c, procedureFindHeld, argument)
 	if err == nil {

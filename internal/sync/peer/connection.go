@@ -17,6 +17,7 @@ import (
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/transport"
+	"meshdb/internal/sync/valuesync"
 )
 
 // connection carries one link of the machine.
@@ -40,6 +41,7 @@ type connection struct {
 
 	// These fields are guarded by Network.mutex.
 	link            *replication.Link
+	values          *valuesync.Link // nil until link is compared; only the reader sets it
 	isOneShot       bool
 	isPeerTemporary bool
 	// hasPeerLostCommits is the HasLostCommits of the peer's greeting.
@@ -126,6 +128,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
+	sent.ValueGeneration = n.values.GetGeneration()
 	n.mutex.Lock()
 	sent.HasLostCommits = n.hasLostCommitsLocked()
 	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
@@ -150,6 +153,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
 	}
 	options.Member, options.IsOutbound, options.IsOneShot = c.member, c.isOutbound, c.isOneShot
+	options.AwaitsValues = c.isOneShot
 	options.Confirmed = append(options.Confirmed, n.getContactLocked(c.member).lost...)
 	options.IsSiteFallback = n.isFallback(c) && n.enforced.Addresses[c.member] != ""
 	options.IsPeerScoped, options.PeerBaseCommitCount = c.isPeerScoped(), uint64(n.contacts[c.member].confirmedCount)
@@ -168,6 +172,9 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 			}
 		})
 		n.disconnect(c, n.readMessages(c))
+		if c.values != nil {
+			c.values.Close()
+		}
 		c.Drain()
 		halves.Wait()
 		if c.Close(); c.member == n.identity.GetName() && !n.isTemporary {
@@ -223,12 +230,15 @@ func (n *Network) readMessages(c *connection) error {
 		}
 		// The start or end of a Loss is durable before the sync goes on. saveStateInBackground reports a failure.
 		_ = n.saveLoss()
-		hasFoundLoss := false
+		hasFoundLoss, isOpen := false, false
 		n.step(func(now time.Duration) {
 			c.lastReceivedAt = now
 			wasCompared, hadLoss := c.link.IsCompared(), len(c.link.ListLostByPeer()) > 0
 			n.machine.Receive(now, c.link, message)
 			hasFoundLoss = !hadLoss && len(c.link.ListLostByPeer()) > 0
+			if isOpen = c.link.GetError() == nil; c.values == nil && c.link.IsCompared() {
+				n.connectValuesLocked(c, received)
+			}
 			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() && c.link.GetError() == nil {
 				n.receiveNoticeLocked(c, notice)
 			} else if !wasCompared && c.link.IsCompared() && c.site.Site != "" {
@@ -238,6 +248,11 @@ func (n *Network) readMessages(c *connection) error {
 		// The peer's next messages can confirm the commits again.
 		if hasFoundLoss {
 			n.withdrawConfirmations()
+		}
+		if valueMessage, isValueMessage := message.(replication.ValueMessage); isValueMessage && isOpen {
+			if err := c.values.Receive(valueMessage); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -17,6 +17,8 @@ type greeting struct {
 	WaitsForHistory bool `json:"waits_for_history,omitempty"`
 	// HasLostCommits is set while the sender waits for commits that it once had.
 	HasLostCommits bool `json:"lost_commits,omitempty"`
+	// ValueGeneration is valuesync.Exchange.GetGeneration.
+	ValueGeneration uint64 `json:"value_generation,omitempty"`
 	// IsTemporary is that of Options.
 	IsTemporary bool `json:"temporary,omitempty"`
 	// RelayFault is the Fault of the link's first replication.RelayStatus, so that the dialler keeps its substitute.

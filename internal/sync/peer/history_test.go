@@ -63,7 +63,7 @@ func TestSyncThatWaitsForHistoryReceivesNoSnapshot(t *testing.T) {
 			}))
 		})
 		exportCount.Store(0)
-		traffic, err := laptop.network.syncWithRetries(laptop.getContext(), server.address, waitsForHistory, nil)
+		traffic, err := laptop.network.SyncWithOptions(laptop.getContext(), server.address, SyncOptions{WaitsForHistory: waitsForHistory})
 		require.NoError(t, err)
 		require.EqualValues(t, pendingCommitCount, traffic.CommitsReceived)
 		require.Equal(t, expectedExportCount, exportCount.Load())

@@ -47,6 +47,8 @@ const (
 	maxRedialDelay   = 15 * time.Second
 	// startupConnectTimeout is how long a starting node waits for a TCP connection with a peer.
 	startupConnectTimeout = 2 * time.Second
+	// valueGracePeriod is how long a sync that does not wait for lazy values still tries to end with its link.
+	valueGracePeriod = 250 * time.Millisecond
 	// referralLifetime is how long a laptop syncs through another before it asks a server again.
 	referralLifetime = 5 * time.Minute
 	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer

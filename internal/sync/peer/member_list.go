@@ -24,8 +24,10 @@ type Member struct {
 	// contact was with this node.
 	CommitsBehind int64 `json:"commits_behind"`
 	// CommitsAhead counts the commits that the member held at that contact and this node still lacks, as after a cut upload.
-	CommitsAhead int64  `json:"commits_ahead"`
-	Version      string `json:"version,omitempty"`
+	CommitsAhead int64 `json:"commits_ahead"`
+	// MissingValueCount counts the lazy values that the member wrote and this node, a server, still lacks.
+	MissingValueCount int64  `json:"missing_value_count"`
+	Version           string `json:"version,omitempty"`
 }
 
 // ListMembers returns the members, ordered by name.
@@ -45,6 +47,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
 	commitCount := int64(graph.GetPaths().CountCommits())
+	missingValueCounts := n.values.CountMissingByWriter()
 	listed, byName := make([]Member, len(members.Newest)), map[string]*Member{}
 	for index, name := range members.ListNames() {
 		member := &listed[index]
@@ -58,7 +61,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		if member.IsSelf {
 			continue
 		}
-		byName[name] = member
+		byName[name], member.MissingValueCount = member, missingValueCounts[name]
 		member.LastContact, member.Version, member.CommitsBehind = contacts[name].contactedAt, contacts[name].version, commitCount
 		member.CommitsAhead = countUnreceived(graph, contacts[name].unreceived)
 		if !member.LastContact.IsZero() {

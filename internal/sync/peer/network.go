@@ -37,6 +37,7 @@ import (
 	"meshdb/internal/sync/snapshot"
 	"meshdb/internal/sync/statesync"
 	"meshdb/internal/sync/transport"
+	"meshdb/internal/sync/valuesync"
 )
 
 // Options configures a Network. The wall clock and the logger are those of the store.
@@ -70,6 +71,7 @@ type Network struct {
 	members           *membership.Registry
 	accounts          *accounts.Registry
 	scopeReplica      *scopelink.Replica
+	values            *valuesync.Exchange
 	listener          net.Listener
 	advertisedAddress string
 	version           string
@@ -162,6 +164,7 @@ func Start(options Options) (*Network, error) {
 		return nil, err
 	}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
+	n.startValueExchange(members)
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
 	n.workers.Go(func() { n.watchCommits(members, options.RosterChanged) })
@@ -192,6 +195,7 @@ func (n *Network) Close() (err error) {
 	if n.listener != nil {
 		err = n.listener.Close()
 	}
+	n.values.Close()
 	n.workers.Wait()
 	n.timer.Stop()
 	n.scopeReplica.Close()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -21,20 +22,29 @@ const minResumedBytes = 64 << 10
 // at the start, with the history that the other can supply. It calls reportProgress, if not nil, a few times a second.
 // A first copy or a history that is cut reconnects by itself for as long as it advances.
 func (n *Network) Sync(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
-	return n.syncWithRetries(ctx, address, true, reportProgress)
+	return n.SyncWithOptions(ctx, address, SyncOptions{WaitsForHistory: true, WaitsForValues: true, ReportProgress: reportProgress})
 }
 
-// SyncRows is Sync without the wait for history, for which the connection stays open after the return.
+// SyncRows is Sync without the wait for history and lazy values, for which the connection stays open after the return.
 func (n *Network) SyncRows(ctx context.Context, address string) (Traffic, error) {
-	return n.syncWithRetries(ctx, address, false, nil)
+	return n.SyncWithOptions(ctx, address, SyncOptions{})
 }
 
-func (n *Network) syncWithRetries(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
+// SyncOptions selects what a sync waits for, besides the rows.
+type SyncOptions struct {
+	WaitsForHistory bool
+	// WaitsForValues waits until each server of the two holds the lazy values that the other can supply.
+	WaitsForValues bool
+	ReportProgress func(Link)
+}
+
+// SyncWithOptions is the general form of Sync and SyncRows.
+func (n *Network) SyncWithOptions(ctx context.Context, address string, options SyncOptions) (Traffic, error) {
 	var total Traffic
 	for {
-		traffic, err := n.syncOnce(ctx, address, waitsForHistory, func(progress Link) {
-			if progress.Traffic = total.add(progress.Traffic); reportProgress != nil {
-				reportProgress(progress)
+		traffic, err := n.syncOnce(ctx, address, options, func(progress Link) {
+			if progress.Traffic = total.add(progress.Traffic); options.ReportProgress != nil {
+				options.ReportProgress(progress)
 			}
 		})
 		if total = total.add(traffic); err == nil {
@@ -53,9 +63,9 @@ func isCut(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, replication.ErrTimeout) || errors.As(err, &networkErr)
 }
 
-func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
+func (n *Network) syncOnce(ctx context.Context, address string, options SyncOptions, reportProgress func(Link)) (Traffic, error) {
 	// A staged snapshot, which another link may be receiving, is continued instead of being replaced by the log.
-	c, err := n.dialOneShot(ctx, address, waitsForHistory && len(n.replica.ListStagedSnapshots()) == 0)
+	c, err := n.dialOneShot(ctx, address, options.WaitsForHistory && len(n.replica.ListStagedSnapshots()) == 0)
 	if err != nil {
 		n.recordProblem("", err)
 		return Traffic{}, err
@@ -68,19 +78,11 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 	}
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	rowsShown := make(chan struct{})
-	if !waitsForHistory {
-		waiting, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go func() {
-			if n.waitUntil(waiting, c.link.IsAwaitingOnlyHistory) == nil {
-				close(rowsShown)
-			}
-		}()
-	}
+	isSatisfied := make(chan struct{})
+	go n.finishOneShot(c, options, sync.OnceFunc(func() { close(isSatisfied) }))
 	for {
 		select {
-		case <-rowsShown:
+		case <-isSatisfied:
 			result, _ := describe()
 			return result.Traffic, n.saveLoss()
 		case <-ticker.C:
@@ -101,8 +103,38 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 	}
 }
 
+// finishOneShot lets the link of c end once each server of the two holds the lazy values. It calls returnEarly if the link
+// stays open for what options does not wait for.
+func (n *Network) finishOneShot(c *connection, options SyncOptions, returnEarly func()) {
+	waitWhileOpen := func(isSatisfied func() bool) bool {
+		var isEnded bool
+		err := n.waitUntil(n.lifetime, func() bool {
+			isEnded = c.isEnded()
+			return isEnded || isSatisfied()
+		})
+		return err == nil && !isEnded
+	}
+	if !waitWhileOpen(func() bool {
+		return c.link.HasExchangedRows() && (!options.WaitsForHistory || !c.link.IsNeededForHistory())
+	}) {
+		return
+	}
+	if c.values.HasServer() && n.usesLazyValues() {
+		if !options.WaitsForValues {
+			defer time.AfterFunc(valueGracePeriod, returnEarly).Stop()
+		}
+		if err := c.values.Complete(n.lifetime); options.WaitsForValues {
+			n.disconnect(c, err)
+		}
+	}
+	n.step(func(time.Duration) { c.link.FinishValues() })
+	if !options.WaitsForHistory && waitWhileOpen(c.link.IsAwaitingOnlyHistory) {
+		returnEarly()
+	}
+}
+
 // WaitForReplicas returns once replicaCount other members have confirmed that they hold dot durably, to this
-// node or to one of its neighbours.
+// node or to one of its neighbours, and as many servers hold its lazy values.
 func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCount int) error {
 	holders := map[string]bool{}
 	hasMinHolderCount := func() bool {
@@ -124,7 +156,7 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 		err := n.waitUntil(attempt, hasMinHolderCount)
 		cancel()
 		if err == nil {
-			return nil
+			return n.waitForValueHolders(ctx, dot, replicaCount)
 		}
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)

@@ -170,6 +170,12 @@ func (n *Network) summarizeLinksLocked(links []replication.Progress) {
 		}
 	}
 	status.Sending, status.Receiving = summarizeBacklogs(sending, n.sendingRate), summarizeBacklogs(receiving, n.receivingRate)
+	if valueState := n.getValueStateLocked(); valueState != "" {
+		if status.State == StateComplete {
+			status.State = valueState
+		}
+		return
+	}
 	// Converting once keeps a later sleep, during which the monotonic clock stops, from moving the time.
 	if completeAsOf > n.completeAsOf {
 		n.completeAsOf, status.CompleteAsOf = completeAsOf, n.wallClock.convertInstant(completeAsOf)

@@ -26,6 +26,8 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Block](), reflect.TypeFor[Referral](), reflect.TypeFor[PendingHistory](),
 	reflect.TypeFor[AbbreviationRequest](), reflect.TypeFor[RebuildRequest](), reflect.TypeFor[RelayStatus](), reflect.TypeFor[ExpiredCommits](),
 	reflect.TypeFor[ScopeBase](), reflect.TypeFor[ScopeStatus](), reflect.TypeFor[ScopeRequest](), reflect.TypeFor[Call](), reflect.TypeFor[CallResult](),
+	reflect.TypeFor[ValueQuery](), reflect.TypeFor[ValueAnswer](), reflect.TypeFor[ValueArrival](), reflect.TypeFor[ValueRequest](),
+	reflect.TypeFor[ValueResponse](), reflect.TypeFor[ValueData](), reflect.TypeFor[ValueCancel](),
 }
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }

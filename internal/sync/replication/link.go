@@ -20,6 +20,8 @@ type LinkOptions struct {
 	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
 	// the other held at the start.
 	IsOneShot bool
+	// AwaitsValues keeps a one-shot link open until Link.FinishValues.
+	AwaitsValues bool
 	// IsSiteFallback is set on a laptop's link to another clinic's server, if that server may refer laptops of the same site to
 	// this one. They can already hold its backlog, so the first request waits penaltyDelay for their links.
 	IsSiteFallback bool
@@ -168,6 +170,13 @@ func (l *Link) isExpected(message Message) bool {
 	}
 }
 
+// HasExchangedRows reports whether the first checkpoint is complete, and this node has recorded the peer's confirmations.
+func (l *Link) HasExchangedRows() bool {
+	m := l.machine
+	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
+	return l.checkpoint.hasCompleted && m.isConfirmed(l) && !isJoining
+}
+
 // finish ends a one-shot sync after its first checkpoint.
 func (l *Link) finish() {
 	m := l.machine
@@ -175,8 +184,7 @@ func (l *Link) finish() {
 		return
 	}
 	l.checkpoint.advanceCheckpoint()
-	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
-	if l.options.IsOneShot && !l.isFinishSent && l.checkpoint.hasCompleted && m.isConfirmed(l) && !isJoining && !l.peerHistory.isNeededForHistory() {
+	if l.options.IsOneShot && !l.isFinishSent && !l.options.AwaitsValues && l.HasExchangedRows() && !l.peerHistory.isNeededForHistory() {
 		l.flushAnnouncement()
 		l.send(&Finish{})
 		if l.isFinishSent = true; l.scopeExchange.isClient() {

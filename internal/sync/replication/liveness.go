@@ -34,6 +34,8 @@ func (m *Machine) ObserveTraffic(now time.Duration, link *Link) {
 
 func isKeepalive(message Message) bool {
 	switch message.(type) {
+	case *ValueQuery, *ValueRequest, *ValueData:
+		return false
 	case *Ping, *Pong, Notice:
 		return true
 	default:
@@ -46,7 +48,8 @@ func (l *liveness) observeMessage(message Message) {
 		l.link.machine.output.HasLinkChanged = true
 	}
 	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive, l.hasSlept = l.link.machine.now, false, false, false
-	if _, isData := message.(*Data); isData {
+	switch message.(type) {
+	case *Data, *ValueData:
 		l.isHeartbeatPending = true
 	}
 	if !isKeepalive(message) {

@@ -220,6 +220,8 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		link.responder.receiveCancel(message)
 	case *Data:
 		return link.receiver.receiveData(message)
+	case *ValueData:
+		return link.receiver.consumeCredit(len(message.Bytes), message.SentAtMillis, true)
 	case *ScopeBase:
 		link.scopeExchange.receiveBase(message)
 	case *ScopeStatus:

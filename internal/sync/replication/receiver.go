@@ -40,13 +40,21 @@ type partialItem struct {
 	expiresAt time.Duration
 }
 
-func (r *receiver) receiveData(data *Data) error {
-	if r.receivedBytes += uint64(len(data.Bytes)); r.receivedBytes > r.grantedLimit {
+// consumeCredit takes the arrival of byteCount bytes of a Data or ValueData.
+func (r *receiver) consumeCredit(byteCount int, sentAtMillis uint64, isWindowLimited bool) error {
+	if r.receivedBytes += uint64(byteCount); r.receivedBytes > r.grantedLimit {
 		return fmt.Errorf("%w: %d bytes of data exceed the credit of %d", ErrProtocol, r.receivedBytes, r.grantedLimit)
 	}
+	r.lastDataMillis = sentAtMillis
+	r.link.window.adjustWindow(sentAtMillis, byteCount, minQueueDelayTarget, isWindowLimited)
+	return nil
+}
+
+func (r *receiver) receiveData(data *Data) error {
+	if err := r.consumeCredit(len(data.Bytes), data.SentAtMillis, data.Length > maxSmallResponseBytes); err != nil {
+		return err
+	}
 	r.receivedBacklogBytes += int64(len(data.Bytes))
-	r.lastDataMillis = data.SentAtMillis
-	r.link.window.adjustWindow(data.SentAtMillis, len(data.Bytes), minQueueDelayTarget, data.Length > maxSmallResponseBytes)
 	if answered := r.link.requester.findUnanswered(data.ID); answered != nil {
 		item, err := r.assembleItem(&answered.assembly, data)
 		answered.remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))

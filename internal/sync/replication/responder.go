@@ -17,7 +17,8 @@ import (
 type responder struct {
 	link *Link
 
-	responses            []*response // by order
+	responses            []*response      // by order
+	values               []*OutgoingValue // by ID
 	sentBytes, sendLimit uint64
 	pacer
 	lastAbbreviationRequest *AbbreviationRequest
@@ -134,19 +135,18 @@ func (r *responder) dropResponse(index int) {
 	}
 }
 
-// respond sends as much data as the credit allows: small responses, and then the first of the others. It keeps
-// readAheadBytes of that one ready, and one item of each other.
+// respond sends as much data as the credit allows: small responses, the first of the others, awaited values, history, and
+// other values. It keeps readAheadBytes of the first response ready, and one item of each other.
 func (r *responder) respond() {
 	for index := 0; index < len(r.responses); index++ {
 		if r.responses[index].isSmall() && r.sendResponse(index) {
 			index--
 		}
 	}
-	for len(r.responses) > 0 {
-		if !r.sendResponse(0) {
-			break
-		}
-	}
+	r.sendResponsesThrough(backfillOrder - 1)
+	r.sendValues(true)
+	r.sendResponsesThrough(backfillOrder)
+	r.sendValues(false)
 	for index, queued := range r.responses {
 		if queued.isExhausted {
 			continue
@@ -158,6 +158,19 @@ func (r *responder) respond() {
 			r.readNextItem(queued)
 		}
 	}
+}
+
+func (r *responder) sendResponsesThrough(lastOrder uint64) {
+	for len(r.responses) > 0 && r.responses[0].order <= lastOrder {
+		if !r.sendResponse(0) {
+			return
+		}
+	}
+}
+
+// getMaxDataLength lets several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
+func (r *responder) getMaxDataLength() uint64 {
+	return min(max(r.peerWindowBytes/16, minDataBytes), dataBytes)
 }
 
 // sendResponse sends what the credit allows of a response, and reports whether that has ended it.
@@ -188,8 +201,7 @@ func (r *responder) sendData(current *response) {
 		}
 		current.offset, current.resume = int(resume.Offset)-sent.precedingBytes, ResumePoint{}
 	}
-	// Several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
-	maxLength := min(max(r.peerWindowBytes/16, minDataBytes), dataBytes)
+	maxLength := r.getMaxDataLength()
 	if current.isSmall() {
 		maxLength = dataBytes
 	}

@@ -133,6 +133,8 @@ func isAllowed(message Message, isSenderScoped, isReceiverScoped bool) bool {
 	switch message.(type) {
 	case *Hello, *Comparison, *Data, *Credit, *Cancel, *Ping, *Pong, *Finish, *Close, *RelayStatus, *Holders:
 		return true
+	case ValueMessage:
+		return true // the driver authorizes each value, and names to a scoped node only those that it has offered
 	case *Summary, *Ancestry, *Announcement, *ExpiredCommits, *Pruned, *HolderQuery:
 		return isSenderScoped || !isReceiverScoped
 	case *LogRequest, *AbbreviationRequest:

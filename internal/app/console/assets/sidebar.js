@@ -80,6 +80,7 @@ function renderStatus(status) {
     status?.scope && renderLink(buildURL('scopes'), `Holds only scope ${status.scope.name}`, 'indicator info'),
     status?.sync.state === 'syncing' && renderTransfers(status),
     status && status.unconfirmed_commit_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`),
+    status && status.unconfirmed_value_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_value_count, 'large value')} saved only here`),
     status && status.pending_history_commit_count > 0 && renderIndicator('warning', `History of ${formatCount(status.pending_history_commit_count, 'commit')} has not arrived`),
   ];
 }

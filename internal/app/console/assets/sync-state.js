@@ -33,7 +33,8 @@ function formatTimeLeft({ done_bytes: doneBytes, total_bytes: totalBytes, second
 }
 
 /** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
-export function renderTransfers({ sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount }) {
+export function renderTransfers(status) {
+  const { sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
   /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep @param {boolean} [hasLaterCommits] */
   function renderTransfer(direction, progress, lastStep, hasLaterCommits) {
     const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
@@ -49,6 +50,9 @@ export function renderTransfers({ sync: { state, sending, receiving }, unconfirm
   }
   // The progress of an interrupted sync lacks the commits that were made after its link ended.
   return (state === 'syncing' || state === 'interrupted') && createElement('div', 'transfers',
-    renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
+    valueCount > 0 && sending.remaining_commits === 0
+      ? createElement('div', 'transfer', createElement('p', '', createElement('b', '', 'Sending: '),
+        `${formatCount(valueCount, 'large value')} left, ${formatBytes(status.unconfirmed_value_bytes)}`))
+      : renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
     renderTransfer('Receiving', receiving, 'merging'));
 }

@@ -26,9 +26,10 @@ function renderState(member) {
 }
 
 /** @param {Member} member */
-function renderLag({ commits_behind: commitsBehind, commits_ahead: commitsAhead, connected }) {
+function renderLag({ commits_behind: commitsBehind, commits_ahead: commitsAhead, missing_value_count: missingValueCount, connected }) {
   const behind = commitsBehind > 0 && `${formatCount(commitsBehind, 'commit')} behind`;
-  if (commitsAhead > 0) return [renderBadge(`${formatCount(commitsAhead, 'commit')} not received`, 'warning'), behind && ` ${behind}`];
+  const unreceived = [commitsAhead > 0 && formatCount(commitsAhead, 'commit'), missingValueCount > 0 && formatCount(missingValueCount, 'large value')].filter(Boolean);
+  if (unreceived.length > 0) return [renderBadge(`${unreceived.join(' and ')} not received`, 'warning'), behind && ` ${behind}`];
   return behind || (connected ? 'None' : 'None at that contact');
 }
 

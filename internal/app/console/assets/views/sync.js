@@ -11,12 +11,13 @@ import { renderCommitLink, renderTime } from '../records.js';
 import { latestStatus, refreshStatus, subscribeToStatus } from '../status.js';
 import { renderTransfers, summarizeSync } from '../sync-state.js';
 import { renderFleet } from './fleet.js';
+import { renderPrefetchButton, renderPrefetchProgress } from './prefetch.js';
 
 const maxListedCommitCount = 5;
 
 /** Returns a notice that lasts until the node's sync is interrupted or fails. @param {string} peer @param {AbortSignal} signal */
 async function syncWithPeer(peer, signal) {
-  const result = await callAPI('POST', '/sync', { body: { peer } });
+  const result = await callAPI('POST', '/sync', { body: { peer, wait_for_values: true } });
   await refreshStatus();
   /** @param {NodeStatus | null} [status] */
   const hasFailure = (status) => Boolean(status?.sync.problem) || status?.sync.state === 'interrupted';
@@ -87,6 +88,8 @@ function renderDurability(status, commits, branches) {
         createElement('ul', '', commits.map((commit) => createElement('li', '', renderCommitLink(commit), commit.time && [' · ', renderTime(commit.time)])),
           commitCount > commits.length && commits.length > 0 && createElement('li', '', renderLink(buildURL('history', { node: status.node }), 'and earlier ones'))))
       : createElement('p', 'card padded', 'Every commit that was made here on main is also saved on another node.'),
+    status.unconfirmed_value_count > 0 && renderSummary('warning', `${formatCount(status.unconfirmed_value_count, 'large value')} saved only on this node`,
+      createElement('p', '', `No other server has confirmed these photos or documents (${formatBytes(status.unconfirmed_value_bytes)}). If this disk is lost, they are lost with it.`)),
     unmergedBranches.length > 0 && renderSummary('warning', 'Unmerged branches are saved only on this node',
       createElement('ul', '', unmergedBranches.map(({ name }) => createElement('li', '', renderLink(buildURL('branch', { name }), name))))),
   ];
@@ -116,7 +119,7 @@ async function loadSections(status, signal) {
     status.ready ? listBranches(signal) : [],
   ]);
   /** @type {Content[]} */
-  const sections = [renderSyncState(status, members), renderDurability(status, commits, branches), renderFleet(members), renderTotals(status)];
+  const sections = [[renderSyncState(status, members), renderPrefetchProgress(status)], renderDurability(status, commits, branches), renderFleet(members), renderTotals(status)];
   // A damaged node counts only what it can still read.
   if (status.damage.length > 0) sections.fill(null)[0] = renderSummary('warning', 'The sync state is unknown until this node is repaired');
   return { members, sections };
@@ -137,6 +140,7 @@ export async function renderSyncView({ signal }) {
   }, signal);
   return [
     renderHeader('Sync', `This is node ${initialStatus.node}. It exchanges commits with its peers whenever it can reach them.`,
+      initialStatus.ready && await renderPrefetchButton(outcome, signal),
       account.administrator && renderButton('Sync now…', () => confirmSync(members, outcome, signal))),
     outcome,
     containers,

@@ -1,0 +1,85 @@
+package valuesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"meshdb/internal/base/concurrent"
+	"meshdb/internal/storage/valuestore"
+	"meshdb/internal/sync/replication"
+)
+
+// ErrServerKeepsValues reports an eviction on a server.
+var ErrServerKeepsValues = errors.New("a server keeps every value that it references; only a laptop can evict values")
+
+// findHolders asks the responsive servers, and returns for each of keys the other servers that hold it.
+func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryKind, keys []valuestore.Key) map[valuestore.Key][]string {
+	holders := map[valuestore.Key][]string{}
+	var queries sync.WaitGroup
+	for _, link := range e.listLinks((*Link).isToServer) {
+		addHolders := func(key valuestore.Key, state replication.ValueState) {
+			if state.IsHeld {
+				state.OtherHolders = append(state.OtherHolders, link.peer.Name)
+			}
+			for _, name := range state.OtherHolders {
+				if name != e.self.Name && !slices.Contains(holders[key], name) {
+					holders[key] = append(holders[key], name)
+				}
+			}
+		}
+		queryContext, cancel := context.WithCancel(ctx)
+		queries.Go(func() {
+			defer cancel()
+			_ = link.queryKeys(queryContext, kind, keys, addHolders) // a server that fails to answer counts as no holder
+		})
+		queries.Go(func() {
+			defer cancel()
+			for queryContext.Err() == nil && link.transport.IsResponsive() {
+				_ = concurrent.Sleep(queryContext, maxHolderQueryInterval)
+			}
+		})
+	}
+	queries.Wait()
+	return holders
+}
+
+// WaitForHolders returns once serverCount other servers hold each of keys durably, according to the connected servers.
+func (e *Exchange) WaitForHolders(ctx context.Context, keys []valuestore.Key, serverCount int) error {
+	for interval := minHolderQueryInterval; len(keys) > 0; interval = min(2*interval, maxHolderQueryInterval) {
+		holders := e.findHolders(ctx, replication.QueryHolders, keys)
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool { return len(holders[key]) >= serverCount })
+		if len(keys) > 0 && concurrent.Sleep(ctx, interval) != nil {
+			return fmt.Errorf("%d of its lazy values are on fewer than %d other servers: %w", len(keys), serverCount, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// Eviction is the result of EvictValues.
+type Eviction struct {
+	Evicted valuestore.Totals `json:"evicted"`
+	Kept    valuestore.Totals `json:"kept"`
+}
+
+// EvictValues makes a laptop drop the values, pinned or fetched, that minEvictionHolderCount servers answer that they hold.
+func (e *Exchange) EvictValues(ctx context.Context) (result Eviction, _ error) {
+	if e.self.IsServer {
+		return result, ErrServerKeepsValues
+	}
+	keys, err := e.values.List()
+	if err != nil {
+		return result, err
+	}
+	holders := e.findHolders(ctx, replication.QueryHolders, keys)
+	replicated := slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool { return len(holders[key]) < minEvictionHolderCount })
+	result.Evicted, err = e.values.Evict(replicated)
+	for _, key := range keys {
+		if e.values.Has(key) {
+			result.Kept.Add(key)
+		}
+	}
+	return result, err
+}
