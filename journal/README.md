@@ -140,3 +140,5 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 ## Bugs
 
 Each file of [bugs/](bugs) describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.
+
+[Sending lazy values](value-sync.md) records why photos share the credit of a link, and how scopes authorize them.
