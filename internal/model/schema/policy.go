@@ -25,7 +25,7 @@ const (
 )
 
 // Policies lists the policies that a column can declare.
-var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest, PolicySum}
+var Policies = []Policy{PolicyConflict, PolicyMax, PolicyLatest, PolicySum, PolicyLazy}
 
 const policyOptionPrefix = "mesh:merge="
 

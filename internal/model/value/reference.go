@@ -1,6 +1,7 @@
 package value
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -58,6 +59,16 @@ func (v Value) ComputeReference() (Reference, bool) {
 
 // IsReference reports whether v, which may be nil, is an encoded Reference.
 func (v Value) IsReference() bool { return len(v) > 0 && v[0] == TagReference }
+
+// HasSameContent reports whether v is other, or the reference of other.
+func (v Value) HasSameContent(other Value) bool {
+	if v.IsReference() && int64(len(other)) > v.GetReference().Length {
+		if reference, isLarge := other.ComputeReference(); isLarge {
+			return reference == v.GetReference()
+		}
+	}
+	return bytes.Equal(v, other)
+}
 
 // GetReference decodes v, for which IsReference is true.
 func (v Value) GetReference() Reference {

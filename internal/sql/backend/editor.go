@@ -134,7 +134,7 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
 		return nil
 	}
-	newRow, err := e.table.decodeRow(after)
+	newRow, err := e.table.decodeRow(ctx, after)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (c *RowCounts) addWrite(before, after []value.Value) {
 	switch {
 	case before == nil:
 		c.Inserted++
-	case slices.EqualFunc(before, after, slices.Equal):
+	case slices.EqualFunc(before, after, value.Value.HasSameContent):
 		c.Unchanged++
 	default:
 		c.Changed++
@@ -218,6 +218,8 @@ func (t *table) encodeValue(position int, sqlValue any) (value.Value, error) {
 	column := t.definition.Columns[position]
 	if column.Generated.IsSet() {
 		return value.Null, nil
+	} else if lazy, isLazy := sqlValue.(*lazyValue); isLazy && lazy.table.definition.ID == t.definition.ID && lazy.position == position {
+		return lazy.reference, nil
 	}
 	encoded, err := t.columnTypes[position].Encode(sqlValue)
 	if err != nil {

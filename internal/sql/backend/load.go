@@ -236,7 +236,7 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 	column := l.table.definition.Columns[position]
 	var row sql.Row
 	if len(column.Default.Columns) > 0 {
-		if row, err = l.table.decodeRow(values); err != nil {
+		if row, err = l.table.decodeRow(ctx, values); err != nil {
 			return nil, err
 		}
 	}

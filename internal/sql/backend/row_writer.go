@@ -148,7 +148,7 @@ func (w rowWriter) checkReplaceable(table *schema.Table, index *schema.Index, va
 func (w rowWriter) reportDuplicate(table *schema.Table, index *schema.Index, values, existing []value.Value) (err error) {
 	var existingRow sql.Row
 	if w.path.Depth == 0 && existing != nil {
-		existingRow, err = w.target.decodeRow(existing)
+		existingRow, err = w.target.decodeRow(w.ctx, existing)
 	}
 	return cmp.Or(err, newDuplicateError(table, index, values, existingRow))
 }

@@ -147,7 +147,7 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 	}
 	row, columns := s.row, s.table.readColumns
 	if s.condition != nil {
-		if err := s.table.decodeColumns(row[len(s.prefix):], values, s.testedColumns); err != nil {
+		if err := s.decodeColumns(ctx, row[len(s.prefix):], values, s.testedColumns); err != nil {
 			return nil, err
 		}
 		if result, err := sql.EvaluateCondition(ctx, s.condition, row); err != nil || !sql.IsTrue(result) {
@@ -156,7 +156,7 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 		columns = s.untestedColumns
 	}
 	s.row = nil
-	if err := s.table.decodeColumns(row[len(s.prefix):], values, columns); err != nil {
+	if err := s.decodeColumns(ctx, row[len(s.prefix):], values, columns); err != nil {
 		return nil, err
 	}
 	return row, nil

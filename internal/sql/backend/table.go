@@ -278,16 +278,21 @@ func WithUsedColumns(original sql.Table, isUsed func(column int) bool) sql.Table
 }
 
 // decodeRow converts a stored row.
-func (t *table) decodeRow(values []value.Value) (sql.Row, error) {
+func (t *table) decodeRow(ctx *sql.Context, values []value.Value) (sql.Row, error) {
 	row := make(sql.Row, len(t.positions))
-	return row, t.decodeColumns(row, values, t.readColumns)
+	if err := t.decodeColumns(row, values, t.readColumns); err != nil || !t.definition.MayHoldReferences {
+		return row, err
+	}
+	return row, LoadLazyValues(ctx, row, getTransaction(ctx).Statement.Write.readsColumn)
 }
 
 // decodeColumns converts the values of a stored row to the given columns of row.
 func (t *table) decodeColumns(row sql.Row, values []value.Value, columns []int) (err error) {
 	for _, column := range columns {
 		position := t.positions[column]
-		if row[column], err = t.columnTypes[position].Decode(values[position]); err != nil &&
+		if values[position].IsReference() {
+			row[column] = t.newLazyValue(values, position)
+		} else if row[column], err = t.columnTypes[position].Decode(values[position]); err != nil &&
 			(!t.showsUnfitKeys || !merge.IsUnfitKey(t.definition.Columns[position], values[position])) {
 			return fmt.Errorf("reading column %s of table %s: %w", t.projected[column].Name, t.Name(), err)
 		}

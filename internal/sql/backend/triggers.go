@@ -104,7 +104,7 @@ func (e *editor) applyCheckOption(ctx *sql.Context, values []value.Value) error 
 	if checkRow == nil {
 		return nil
 	}
-	row, err := e.table.decodeRow(values)
+	row, err := e.table.decodeRow(ctx, values)
 	if err != nil {
 		return err
 	} else if err := target.ComputeGenerated(ctx, row); err != nil {

@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"bytes"
 	"reflect"
 	"slices"
 
@@ -50,7 +49,7 @@ func (t TriggerTable) IsChanged(oldRow, newRow sql.Row) (bool, error) {
 			return false, err
 		}
 		before, err := t.stored.encodeValue(position, oldRow[position])
-		if err != nil || !bytes.Equal(before, after) {
+		if err != nil || !before.HasSameContent(after) {
 			return true, err
 		}
 	}

@@ -74,6 +74,7 @@ func listPositions(target backend.TriggerTable, columnNames []string) (positions
 }
 
 func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFrom) error {
+	s.transaction.Statement.Write = backend.WritePlan{Plan: deletion}
 	for _, written := range deletion.GetDeleteTargets() {
 		if _, _, err := s.enableTriggers(ctx, written, nil); err != nil {
 			return err
@@ -83,6 +84,7 @@ func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFr
 }
 
 func (s *Session) enableInsertTriggers(ctx *sql.Context, insert *plan.InsertInto) error {
+	s.transaction.Statement.Write = backend.WritePlan{Plan: insert}
 	target, hasTriggers, err := s.enableTriggers(ctx, insert.Destination, insert.OnDupExprs)
 	if hasTriggers && err == nil {
 		s.visitRowsOf(insert.Source, target.HideAutoIncrement(func(ctx *sql.Context, row sql.Row) error {

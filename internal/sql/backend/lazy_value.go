@@ -1,0 +1,131 @@
+package backend
+
+import (
+	"bytes"
+	"context"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/model/value"
+)
+
+// Expressions get the content of a lazy value. But a write handles whole rows, so there a lazyValue stays in each column that
+// no expression reads.
+
+// lazyValue is a value.Reference in a sql.Row. It is never a string, so code that reads it by mistake cannot take it for the content.
+type lazyValue struct {
+	table     *table
+	position  int
+	rowKey    []byte
+	reference value.Value
+}
+
+var _ sql.AnyWrapper = (*lazyValue)(nil)
+
+func (t *table) newLazyValue(values []value.Value, position int) *lazyValue {
+	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position])}
+}
+
+// UnwrapAny returns the content.
+func (v *lazyValue) UnwrapAny(ctx context.Context) (any, error) {
+	sqlContext, hasSession := ctx.(*sql.Context)
+	if !hasSession {
+		return nil, value.ErrUnresolvedReference
+	}
+	source, err := getTransaction(sqlContext).open(sqlContext, v.table.branchName)
+	if err != nil {
+		return nil, err
+	}
+	definition := v.table.definition
+	loaded, err := source.GetView().LoadValue(ctx, definition, v.rowKey, definition.Columns[v.position], v.reference)
+	if err != nil {
+		return nil, err
+	}
+	return v.table.columnTypes[v.position].Decode(loaded)
+}
+
+func (v *lazyValue) IsExactLength() bool                             { return true }
+func (v *lazyValue) MaxByteLength() int64                            { return v.reference.GetReference().Length }
+func (v *lazyValue) Compare(context.Context, any) (int, bool, error) { return 0, false, nil }
+func (v *lazyValue) Hash() any                                       { return string(v.reference) }
+
+// LoadLazyValues replaces each lazyValue of row by its content, if isRead is true for the lowercase name of its column.
+func LoadLazyValues(ctx *sql.Context, row sql.Row, isRead func(columnName string) bool) error {
+	for index := range row {
+		if lazy, isLazy := row[index].(*lazyValue); isLazy && isRead(strings.ToLower(lazy.table.definition.Columns[lazy.position].Name)) {
+			content, err := lazy.UnwrapAny(ctx)
+			if err != nil {
+				return err
+			}
+			row[index] = content
+		}
+	}
+	return nil
+}
+
+// decodeColumns is table.decodeColumns for the rows that the scan returns.
+func (s *Scan) decodeColumns(ctx *sql.Context, row sql.Row, values []value.Value, columns []int) error {
+	if err := s.table.decodeColumns(row, values, columns); err != nil || !s.table.definition.MayHoldReferences {
+		return err
+	}
+	write := &s.transaction.Statement.Write
+	_, isInsert := write.Plan.(*plan.InsertInto) // its source needs no expression to return a column
+	return LoadLazyValues(ctx, row, func(columnName string) bool { return isInsert || write.readsColumn(columnName) })
+}
+
+// WritePlan tells which columns an INSERT, UPDATE or DELETE reads. Without a Plan, all count as read.
+type WritePlan struct {
+	Plan sql.Node
+	// readNames is nil until the statement meets a lazy value.
+	readNames map[string]bool
+}
+
+func (w *WritePlan) readsColumn(columnName string) bool {
+	if w.Plan != nil && w.readNames == nil {
+		w.readNames = map[string]bool{}
+		w.addNode(w.Plan, false)
+	}
+	return w.Plan == nil || w.readNames[columnName]
+}
+
+func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
+	switch node := node.(type) {
+	case *plan.SubqueryAlias:
+		isInSubquery = true
+	case sql.TableNode:
+		if stored, isStored := node.UnderlyingTable().(*table); isStored && isInSubquery {
+			for _, position := range stored.readPositions {
+				w.readNames[strings.ToLower(stored.definition.Columns[position].Name)] = true
+			}
+		}
+	}
+	if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
+		w.addExpressions(holder.Expressions())
+	}
+	for _, child := range node.Children() {
+		w.addNode(child, isInSubquery)
+	}
+}
+
+func (w *WritePlan) addExpressions(expressions []sql.Expression) {
+	for _, added := range expressions {
+		switch added := added.(type) {
+		case nil:
+		case *expression.GetField:
+			w.readNames[strings.ToLower(added.Name())] = true
+		case *plan.Subquery:
+			w.addNode(added.Query, true)
+		default:
+			children := added.Children()
+			if w.isAssignment(added) {
+				children = children[1:]
+			}
+			w.addExpressions(children)
+		}
+	}
+}
+
+func (w *WritePlan) isAssignment(e sql.Expression) bool { _, ok := e.(*expression.SetField); return ok }
