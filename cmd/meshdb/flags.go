@@ -87,6 +87,7 @@ func addUserFlag(command *cobra.Command) {
 func addCommitFlags(command *cobra.Command, options *history.CommitOptions) {
 	addUserFlag(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "report the effect and commit nothing")
+	command.Flags().BoolVar(&options.AllowsMissingValues, "allow-missing-values", false, "write lazy values even if no connected node holds their bytes")
 	command.Flags().StringVar(&options.PreviewToken, "preview-token", "", "refuse unless the effect is that of the dry run which printed `TOKEN`")
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the commit's message")
 }

@@ -19,6 +19,8 @@ type CommitOptions struct {
 	PreviewToken string `json:"preview_token,omitempty"`
 	// IncludesDetails adds the PreviewDetails to the result of a dry run.
 	IncludesDetails bool `json:"-"`
+	// AllowsMissingValues lets the commit write lazy values whose content no connected node holds.
+	AllowsMissingValues bool `json:"allow_missing_values,omitzero"`
 }
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
@@ -56,7 +58,10 @@ func (o CommitOptions) Commit(
 			return err
 		}
 	}
-	committed, err := transaction.Commit(ctx, options)
+	view := transaction.GetView().Retain()
+	defer view.Release()
+	committed, err := transaction.Commit(store.AllowMissingValues(ctx, o.AllowsMissingValues), options)
+	err = DescribeMissingValue(view, err)
 	if err == nil && o.PreviewToken != "" && preview == nil {
 		err = errStalePreview // nothing is left to commit
 	}

@@ -81,6 +81,9 @@ func OpenManager(node *store.Store, path string) (*Manager, error) {
 	m := &Manager{
 		node: node, directory: directory{node.GetOptions().FileSystem, path}, handleTimeout: defaultHandleTimeout, branches: map[string]*branch{},
 	}
+	m.node.SetBranchVisitor(func(visit func(*store.Store) error) error {
+		return m.visitBranches(func(handle *Handle) error { return visit(handle.GetStore()) })
+	})
 	m.changed.L = &m.mutex
 	if err := m.directory.create(); err != nil {
 		return nil, fmt.Errorf("opening branches: %w", err)
@@ -281,7 +284,7 @@ func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next ma
 	if err != nil {
 		return causal.Dot{}, err
 	}
-	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"}, true)
+	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh", AllowsMissingValues: true}, true)
 	return result.Commit, errors.Join(err, target.RestartArrivalLog(ctx), target.Close())
 }
 

@@ -7,8 +7,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"meshdb/internal/history"
 	"meshdb/internal/model/value"
 )
 
@@ -21,16 +23,34 @@ type lazyValue struct {
 	position  int
 	rowKey    []byte
 	reference value.Value
+	// isOnlyCompared is true in the existing row of an upsert, which go-mysql-server compares with the updated one.
+	isOnlyCompared bool
 }
 
 var _ sql.AnyWrapper = (*lazyValue)(nil)
 
 func (t *table) newLazyValue(values []value.Value, position int) *lazyValue {
-	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position])}
+	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position]), false}
 }
 
-// UnwrapAny returns the content.
+// markAsOnlyCompared takes a result of decodeRow, whose remaining lazy values no expression reads.
+func markAsOnlyCompared(row sql.Row) {
+	for _, element := range row {
+		if lazy, isLazy := element.(*lazyValue); isLazy {
+			lazy.isOnlyCompared = true
+		}
+	}
+}
+
+// UnwrapAny returns the content or, if isOnlyCompared, the text of the reference.
 func (v *lazyValue) UnwrapAny(ctx context.Context) (any, error) {
+	if v.isOnlyCompared {
+		return v.reference.String(), nil
+	}
+	return v.loadContent(ctx)
+}
+
+func (v *lazyValue) loadContent(ctx context.Context) (any, error) {
 	sqlContext, hasSession := ctx.(*sql.Context)
 	if !hasSession {
 		return nil, value.ErrUnresolvedReference
@@ -42,7 +62,7 @@ func (v *lazyValue) UnwrapAny(ctx context.Context) (any, error) {
 	definition := v.table.definition
 	loaded, err := source.GetView().LoadValue(ctx, definition, v.rowKey, definition.Columns[v.position], v.reference)
 	if err != nil {
-		return nil, err
+		return nil, history.DescribeMissingValue(source.GetView(), err)
 	}
 	return v.table.columnTypes[v.position].Decode(loaded)
 }
@@ -56,7 +76,7 @@ func (v *lazyValue) Hash() any                                       { return st
 func LoadLazyValues(ctx *sql.Context, row sql.Row, isRead func(columnName string) bool) error {
 	for index := range row {
 		if lazy, isLazy := row[index].(*lazyValue); isLazy && isRead(strings.ToLower(lazy.table.definition.Columns[lazy.position].Name)) {
-			content, err := lazy.UnwrapAny(ctx)
+			content, err := lazy.loadContent(ctx)
 			if err != nil {
 				return err
 			}
@@ -113,19 +133,15 @@ func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
 func (w *WritePlan) addExpressions(expressions []sql.Expression) {
 	for _, added := range expressions {
 		switch added := added.(type) {
-		case nil:
+		case nil, *function.Values:
 		case *expression.GetField:
 			w.readNames[strings.ToLower(added.Name())] = true
 		case *plan.Subquery:
 			w.addNode(added.Query, true)
+		case *expression.SetField:
+			w.addExpressions(added.Children()[1:])
 		default:
-			children := added.Children()
-			if w.isAssignment(added) {
-				children = children[1:]
-			}
-			w.addExpressions(children)
+			w.addExpressions(added.Children())
 		}
 	}
 }
-
-func (w *WritePlan) isAssignment(e sql.Expression) bool { _, ok := e.(*expression.SetField); return ok }

@@ -149,6 +149,7 @@ func (w rowWriter) reportDuplicate(table *schema.Table, index *schema.Index, val
 	var existingRow sql.Row
 	if w.path.Depth == 0 && existing != nil {
 		existingRow, err = w.target.decodeRow(w.ctx, existing)
+		markAsOnlyCompared(existingRow)
 	}
 	return cmp.Or(err, newDuplicateError(table, index, values, existingRow))
 }

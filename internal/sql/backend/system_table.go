@@ -54,6 +54,7 @@ var systemTables = map[string]systemTableDefinition{
 	},
 	conflictAuthorsTableName: conflictAuthorsTable,
 	"mesh_local_conflicts":   {columns: conflictColumns, countRows: func(*store.View) uint64 { return 1 }, readRows: readLocalConflicts},
+	"mesh_missing_values":    missingValuesTable,
 	"mesh_policies": {
 		columns:   sql.Schema{{Name: "id", Type: nameType}, {Name: "table_name", Type: nameType}, {Name: "column_name", Type: nameType}, {Name: "policy", Type: nameType}},
 		countRows: func(view *store.View) uint64 { return uint64(len(history.ListPolicies(view.GetCatalog()))) },

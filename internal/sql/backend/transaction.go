@@ -78,6 +78,7 @@ type Statement struct {
 	Lock         LockMode
 	LockedBranch *string
 
+	Write WritePlan
 	// InsertedTable is the table that an INSERT names.
 	InsertedTable string
 	// InsertedColumns is its list of columns, which can be empty.

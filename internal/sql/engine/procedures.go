@@ -162,6 +162,7 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	flags.BoolVar(&c.options.DryRun, "dry-run", false, "")
+	flags.BoolVar(&c.options.AllowsMissingValues, "allow-missing-values", false, "")
 	flags.StringVar(&c.options.PreviewToken, "preview-token", "", "")
 	flags.BoolVar(&c.isForced, "force", false, "")
 	flags.BoolVar(&c.skipsChanged, "skip-changed", false, "")

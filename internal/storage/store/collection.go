@@ -43,7 +43,11 @@ func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (Co
 	if err != nil {
 		return CollectionResult{}, err
 	}
-	return s.collectExpired(ctx, expired)
+	result, err := s.collectExpired(ctx, expired)
+	if err != nil {
+		return result, err
+	}
+	return result, s.sweepValues(ctx)
 }
 
 // RunCollector collects what is older than retention periodically, and logs its errors, until ctx ends. It
@@ -61,7 +65,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 		if err == nil && expired.CountMissing(collected) > 0 {
 			var result CollectionResult
 			if result, err = s.collectExpired(ctx, expired); err == nil {
-				collected = expired
+				collected, err = expired, s.sweepValues(ctx)
 				s.options.Logger.Debug("collected garbage", "tombstones", result.TombstonesCollected, "commits", result.CommitsPruned)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 
 	"meshdb/internal/model/merge"
@@ -26,8 +25,9 @@ type ValueFetcher func(ctx context.Context, missing LazyValue) error
 
 // Values holds the contents of the lazy values of a node and its branches.
 type Values struct {
-	files   *valuestore.Store
-	fetcher atomic.Pointer[ValueFetcher]
+	files         *valuestore.Store
+	fetcher       atomic.Pointer[ValueFetcher]
+	visitBranches atomic.Pointer[BranchVisitor]
 	// guard is that of the node's store.
 	guard atomic.Pointer[disk.Guard]
 }
@@ -38,14 +38,16 @@ func (v *Values) checkSpace(byteCount int) error {
 
 // MissingValueError reports a lazy value whose content the node neither holds nor could fetch.
 type MissingValueError struct {
-	Table, Key, Column string
-	Length             int64
-	Cause              error
+	Table  *schema.Table
+	RowKey []byte
+	Column string
+	Length int64
+	Cause  error
 }
 
 func (e *MissingValueError) Error() string {
-	return fmt.Sprintf("the lazy value of column %s in row (%s) of table %s, of %d bytes, is not available: %v; connect to a node that holds it",
-		e.Column, e.Key, e.Table, e.Length, e.Cause)
+	return fmt.Sprintf("the lazy value of column %s, of %d bytes, is not available: %v; connect to a node that holds it",
+		e.Column, e.Length, e.Cause)
 }
 
 // GetValues returns the files of lazy values.
@@ -66,6 +68,9 @@ func (s *Store) SetLazyValueWatcher(ctx context.Context, watch func(LazyValue)) 
 }
 
 func (s *Store) reportLazyValue(reported LazyValue) {
+	lease := s.GetValues().NewLease()
+	lease.Add(reported.GetKey()) // marks it in a running sweep
+	defer lease.Release()
 	if watch := s.lazyValueWatcher.Load(); watch != nil {
 		(*watch)(reported)
 	}
@@ -138,5 +143,5 @@ func (s *Store) fetchValue(ctx context.Context, missing LazyValue) error {
 }
 
 func newMissingValueError(table *schema.Table, rowKey []byte, missing LazyValue, cause error) error {
-	return &MissingValueError{Table: table.Name, Key: strings.TrimSpace(fmt.Sprintf("%x", rowKey)), Column: merge.FindColumn(table, missing.Column).Name, Length: missing.Length, Cause: cause}
+	return &MissingValueError{Table: table, RowKey: rowKey, Column: merge.FindColumn(table, missing.Column).Name, Length: missing.Length, Cause: cause}
 }

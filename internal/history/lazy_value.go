@@ -1,0 +1,43 @@
+package history
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/store"
+)
+
+// DescribeMissingValue turns a *store.MissingValueError into a refusal that names the row. It returns any other err as it is.
+func DescribeMissingValue(view *store.View, err error) error {
+	missing, isMissing := errors.AsType[*store.MissingValueError](err)
+	if !isMissing {
+		return err
+	}
+	key, keyErr := ReadKeyName(view, missing.Table, missing.RowKey)
+	if keyErr != nil {
+		return NewError(ErrRefused, "%v", errors.Join(err, keyErr))
+	}
+	return NewError(ErrRefused, "row %s of table %s: %v", key, missing.Table.Name, err)
+}
+
+// MissingValue is a stored version whose content the node lacks.
+type MissingValue struct {
+	store.LazyValue
+	Database, TableName, ColumnName, SHA256 string
+	KeyName                                 []byte
+}
+
+// ListMissingValues also lists the versions in conflicts and in history.
+func ListMissingValues(ctx context.Context, view *store.View) (missing []MissingValue, err error) {
+	scanErr := view.ScanLazyValues(ctx, func(stored store.LazyValue) {
+		table := view.GetCatalog().Tables[stored.Table]
+		if column := merge.FindColumn(table, stored.Column); err == nil && column != nil && !view.Store.GetValues().Has(stored.GetKey()) {
+			var key []byte
+			key, err = ReadKeyName(view, table, stored.RowKey)
+			missing = append(missing, MissingValue{stored, table.DatabaseName, table.Name, column.Name, hex.EncodeToString(stored.Hash[:]), key})
+		}
+	})
+	return missing, errors.Join(scanErr, err)
+}
