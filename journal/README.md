@@ -136,6 +136,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Real applications on two nodes](real-applications.md)
 - [Merge policies, `combine` and `sum`](merge-policies.md)
 - [Encryption at rest](encryption-at-rest.md)
+- [Lazy values in SQL](lazy-values.md)
 
 ## Bugs
 

@@ -113,6 +113,9 @@ func (w *WritePlan) readsColumn(columnName string) bool {
 
 func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
 	switch node := node.(type) {
+	case *plan.Distinct: // in a DELETE with a join it compares whole rows, which their primary keys distinguish
+		w.addNode(node.Child, isInSubquery)
+		return
 	case *plan.SubqueryAlias:
 		isInSubquery = true
 	case sql.TableNode:

@@ -59,7 +59,7 @@ var (
 )
 
 // commitUsage names the options of each procedure that commits.
-const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
+const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN'] [, '--allow-missing-values']"
 
 const conflictFilterUsage = " [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--author=ACCOUNT'] [, '--user=TEXT'] [, '--node=NAME']" +
 	" [, '--search=WORDS'] [, '--skip-changed']"
