@@ -60,6 +60,8 @@ func (s *Store) MarkAsServer() error {
 	if err := s.prepareWrite(0); err != nil {
 		return err
 	}
+	s.creationMutex.Lock()
+	defer s.creationMutex.Unlock()
 	return atomicfile.Replace(s.fileSystem, s.fileSystem.PathJoin(s.directory, serverFileName), nil)
 }
 
