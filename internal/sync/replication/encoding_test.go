@@ -7,6 +7,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/snapshot"
 )
 
@@ -49,6 +50,13 @@ var (
 		&ScopeRequest{1, ScopeQuery{[]byte("query"), 2, 3}, []causal.Dot{exampleTip.Dot}, true, true, ResumePoint{4, 5}},
 		&Call{1, "procedure", []byte("argument")},
 		&CallResult{1, []byte("result"), "error"},
+		&ValueQuery{ID: 1, Kind: QueryOffer, Keys: []valuestore.Key{{Length: 5}}, Proofs: [][]byte{{1}}},
+		&ValueAnswer{ID: 1, States: []ValueState{{true, true, []string{"west"}}}},
+		&ValueArrival{Key: valuestore.Key{Length: 5}},
+		&ValueRequest{ID: 1, Offset: 2, Key: valuestore.Key{Length: 5}, RowKey: []byte{1}},
+		&ValueResponse{ID: 1, Suppliers: []string{"laptop"}},
+		&ValueData{ID: 1, Bytes: []byte{1}},
+		&ValueCancel{ID: 1},
 	}
 )
 
