@@ -52,9 +52,10 @@ type Store struct {
 	checkSpace func(byteCount int) error
 
 	// removalMutex is locked exclusively by whatever removes intact values, and shared by SuspendRemovals.
-	removalMutex  sync.RWMutex
-	creationMutex sync.Mutex
-	isCreated     bool // guarded by creationMutex
+	removalMutex   sync.RWMutex
+	suppliersMutex sync.Mutex
+	creationMutex  sync.Mutex
+	isCreated      bool // guarded by creationMutex
 
 	mutex       sync.Mutex
 	pins        map[Key]Pin
