@@ -133,6 +133,7 @@ func (m *Manager) CreateAs(ctx context.Context, name, creator string) (Info, err
 		return Info{}, err
 	}
 	defer m.endReservation(created)
+	defer m.node.GetValues().SuspendRemovals()()
 	described, err := m.createStore(ctx, name, creator)
 	if err != nil {
 		return Info{}, err
@@ -236,6 +237,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	defer m.endReservation(refreshed)
+	defer m.node.GetValues().SuspendRemovals()()
 	if err := m.ensureOpen(refreshed); err != nil {
 		return Info{}, err
 	}

@@ -43,3 +43,9 @@ func (v *insertedValue) WithChildren(_ *sql.Context, children ...sql.Expression)
 func (v *insertedValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return v.Expression.Eval(ctx, row[len(row)/2:])
 }
+
+// IsInsertedValue reports whether operand is the VALUES(column) of an INSERT ... SELECT.
+func IsInsertedValue(operand sql.Expression) bool {
+	_, isInserted := operand.(*insertedValue)
+	return isInserted
+}

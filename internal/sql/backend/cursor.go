@@ -52,6 +52,9 @@ func (t *Transaction) acquireCursor(ctx *sql.Context, owner *source, scanned *ta
 		if len(index.PrefixLengths) > 0 { // for Scan.matchesWholeValues
 			positions = slices.Concat(positions, index.Positions)
 		}
+		if scanned.readsLazyColumn() { // a lazyValue names its row
+			positions = slices.Concat(positions, scanned.definition.Primary.Positions)
+		}
 		acquired = &cursor{transaction: t, table: scanned, index: index, positions: positions}
 		if scanned.past == nil {
 			acquired.rowIterator = owner.NewIterator(scanned.definition, index, positions)

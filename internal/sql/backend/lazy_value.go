@@ -3,14 +3,15 @@ package backend
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/history"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -31,6 +32,11 @@ var _ sql.AnyWrapper = (*lazyValue)(nil)
 
 func (t *table) newLazyValue(values []value.Value, position int) *lazyValue {
 	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position]), false}
+}
+
+func (t *table) readsLazyColumn() bool {
+	return t.definition.MayHoldReferences &&
+		slices.ContainsFunc(t.readPositions, func(position int) bool { return t.definition.Columns[position].MayHoldReferences })
 }
 
 // markAsOnlyCompared takes a result of decodeRow, whose remaining lazy values no expression reads.
@@ -101,6 +107,8 @@ type WritePlan struct {
 	Plan sql.Node
 	// readNames is nil until the statement meets a lazy value.
 	readNames map[string]bool
+	// insertedRowOffset is positive in an INSERT, whose assignments see the existing row followed by the inserted one.
+	insertedRowOffset int
 }
 
 func (w *WritePlan) readsColumn(columnName string) bool {
@@ -116,6 +124,8 @@ func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
 	case *plan.Distinct: // in a DELETE with a join it compares whole rows, which their primary keys distinguish
 		w.addNode(node.Child, isInSubquery)
 		return
+	case *plan.InsertInto:
+		w.insertedRowOffset = len(node.Destination.Schema(sql.NewEmptyContext()))
 	case *plan.SubqueryAlias:
 		isInSubquery = true
 	case sql.TableNode:
@@ -126,25 +136,29 @@ func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
 		}
 	}
 	if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
-		w.addExpressions(holder.Expressions())
+		w.addExpressions(holder.Expressions(), isInSubquery)
 	}
 	for _, child := range node.Children() {
 		w.addNode(child, isInSubquery)
 	}
 }
 
-func (w *WritePlan) addExpressions(expressions []sql.Expression) {
+func (w *WritePlan) addExpressions(expressions []sql.Expression, isInSubquery bool) {
 	for _, added := range expressions {
 		switch added := added.(type) {
-		case nil, *function.Values:
+		case nil:
 		case *expression.GetField:
-			w.readNames[strings.ToLower(added.Name())] = true
+			if isInSubquery || w.insertedRowOffset == 0 || added.Index() < w.insertedRowOffset {
+				w.readNames[strings.ToLower(added.Name())] = true
+			}
 		case *plan.Subquery:
 			w.addNode(added.Query, true)
 		case *expression.SetField:
-			w.addExpressions(added.Children()[1:])
+			w.addExpressions(added.Children()[1:], isInSubquery)
 		default:
-			w.addExpressions(added.Children())
+			if !typing.IsInsertedValue(added) {
+				w.addExpressions(added.Children(), isInSubquery)
+			}
 		}
 	}
 }

@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"bytes"
+	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/storage/valuestore"
 )
 
 // newPhotoNodes returns a writer of six lazy values, and a peer that has only their references.
@@ -32,6 +36,8 @@ func TestStatementsThatNeedNoLazyValue(t *testing.T) {
 		"REPLACE INTO photos (id) VALUES (71)", "INSERT IGNORE INTO photos (id) VALUES (71)",
 		"INSERT INTO photos (id) VALUES (71) ON DUPLICATE KEY UPDATE caption = 'new'",
 		"INSERT INTO photos (id, image) VALUES (71, 'new') ON DUPLICATE KEY UPDATE image = VALUES(image)",
+		"INSERT INTO photos (id, image) VALUES (71, 'new') AS added ON DUPLICATE KEY UPDATE image = added.image",
+		"INSERT INTO photos (id, image) SELECT 71, 'new' ON DUPLICATE KEY UPDATE image = VALUES(image)",
 	} {
 		if _, err := peer.root.run("BEGIN; " + statement); err != nil {
 			t.Errorf("%s: %v", statement, err)
@@ -93,22 +99,125 @@ func TestRevertNeedsTheLazyValuesThatItWrites(t *testing.T) {
 	writer.root.requireRows("SELECT LENGTH(image) FROM photos WHERE id = 71", "70000")
 }
 
-func TestCollectionKeepsTheLazyValuesOfBranches(t *testing.T) {
-	writer, peer := newPhotoNodes(t)
-	writer.root.execute("DELETE FROM photos WHERE id = 73; CALL mesh_branch('draft'); DELETE FROM photos WHERE id = 72")
-	writer.syncWith(peer)
-	files := writer.node.GetValues()
-	pins, _ := files.ListPins(0)
+// confirmValues does for the node's pins what a server's answers do.
+func (n *testNode) confirmValues(t *testing.T) {
+	pins, _ := n.node.GetValues().ListPins(0)
 	for _, pin := range pins {
-		require.NoError(t, files.SetConfirmed(pin, true))
+		require.NoError(t, n.node.GetValues().SetConfirmed(pin, true))
 	}
+}
+
+// collectValues runs a collection after peer has confirmed all commits, and returns the number of values that remain.
+func (n *testNode) collectValues(t *testing.T, peer *testNode) int {
+	n.syncWith(peer)
 	view := peer.node.AcquireView()
 	defer view.Release()
-	require.NoError(t, writer.node.Confirm(view.SelectCommits()))
+	require.NoError(t, n.node.Confirm(view.SelectCommits()))
+	_, err := n.node.CollectGarbage(t.Context(), 0)
+	require.NoError(t, err)
+	keys, err := n.node.GetValues().List()
+	require.NoError(t, err)
+	return len(keys)
+}
+
+func TestCollectionKeepsTheLazyValuesOfBranches(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	writer.root.execute("DELETE FROM photos WHERE id = 73")
+	require.Equal(t, 6, writer.collectValues(t, peer), "the values are unconfirmed")
+	writer.confirmValues(t)
+	require.Equal(t, 4, writer.collectValues(t, peer))
+	writer.root.execute("DELETE FROM photos WHERE id = 71; SET @deletion = mesh_last_commit(); CALL mesh_branch('draft'); DELETE FROM photos WHERE id = 72")
+	require.Equal(t, 4, writer.collectValues(t, peer), "the branch shows row 72, and has row 71 in its history")
+	writer.root.requireRows("SELECT SUM(LENGTH(image)) FROM `main@draft`.photos", "20005")
+	writer.root.execute("CALL mesh_branch_delete('draft')")
+	require.Zero(t, writer.collectValues(t, peer))
+}
+
+func TestCollectionKeepsTheLazyValuesOfOpenViews(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	writer.confirmValues(t)
+	reader := writer.openSession("root", "main")
+	reader.requireRows("BEGIN; SELECT COUNT(*) FROM photos", "4")
+	writer.root.execute("DELETE FROM photos")
+	require.Equal(t, 6, writer.collectValues(t, peer))
+	reader.requireRows("SELECT SUM(LENGTH(image)) FROM photos", "110005")
+	reader.execute("COMMIT")
+	require.Zero(t, writer.collectValues(t, peer))
+}
+
+func TestCollectionKeepsTheLazyValuesOfRetainedCommits(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	require.Equal(t, 6, writer.collectValues(t, peer))
+	writer.root.execute("UPDATE photos SET image = REPEAT('d', 20000) WHERE id = 74")
+	writer.confirmValues(t)
+	applyUnconfirmed := func(target, source *testNode) {
+		_, err := target.node.Apply(t.Context(), source.node.ReadMissing(target.node.GetCoverage()))
+		require.NoError(t, err)
+	}
+	applyUnconfirmed(peer, writer)
+	peer.root.execute("UPDATE photos SET image = NULL WHERE id = 74")
+	applyUnconfirmed(writer, peer)
+	// The peer's update expires. The writer's does not, since nothing has confirmed it.
 	_, err := writer.node.CollectGarbage(t.Context(), 0)
 	require.NoError(t, err)
-	keys, err := files.List()
-	require.NoError(t, err)
-	require.Len(t, keys, 4)
-	writer.root.requireRows("SELECT SUM(LENGTH(image)) FROM `main/draft`.photos", "90005")
+	require.True(t, writer.node.GetValues().Has(valuestore.ComputeKey(bytes.Repeat([]byte("d"), 20000))))
+	require.Equal(t, 6, writer.collectValues(t, peer))
+}
+
+// TestQueriesReadTheContentOfLazyValues compares each result with that of a table without the policy.
+func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
+	node := newTestNode(t)
+	for _, database := range []string{"plain", "lazy"} {
+		node.root.execute("CREATE DATABASE " + database + "; USE " + database + `;
+			CREATE TABLE photos (site VARCHAR(9), id INT, image LONGBLOB, notes LONGTEXT, n INT, KEY (n), PRIMARY KEY (site, id));
+			CREATE TABLE copies (id INT PRIMARY KEY, notes LONGTEXT, n INT, changed DATETIME ON UPDATE CURRENT_TIMESTAMP); CREATE VIEW v AS SELECT * FROM photos`)
+		if database == "lazy" {
+			node.root.execute("CALL mesh_set_policy('photos', 'image', 'lazy'); CALL mesh_set_policy('photos', 'notes', 'lazy'); CALL mesh_set_policy('copies', 'notes', 'lazy')")
+		}
+		node.root.execute(`INSERT INTO photos VALUES ('A', 1, REPEAT('a', 20000), REPEAT('é', 9000), 3), ('b', 2, REPEAT('b', 20001), REPEAT('E', 9000), 2),
+			('c', 3, REPEAT('a', 20000), REPEAT('o', 20000), 1), ('d', 4, 'small', NULL, 0);
+			INSERT INTO copies (id, notes, n) VALUES (1, REPEAT('é', 9000), 0), (2, REPEAT('x', 20000), 0)`)
+		node.root.execute("CREATE FUNCTION get_length() RETURNS INT READS SQL DATA RETURN (SELECT MAX(LENGTH(image)) FROM photos)")
+		node.root.execute("CREATE TRIGGER measure BEFORE UPDATE ON copies FOR EACH ROW SET @length = (SELECT SUM(LENGTH(image)) FROM photos)")
+	}
+	for _, script := range []string{
+		"SELECT image FROM photos", "SELECT notes FROM photos WHERE n = 3", "SELECT * FROM photos ORDER BY n LIMIT 1, 2", "SELECT * FROM v ORDER BY n",
+		"SELECT image AS a, LENGTH(notes) FROM photos ORDER BY a, n", "SELECT image FROM photos ORDER BY 1 DESC LIMIT 2", "SELECT DISTINCT image FROM photos ORDER BY 1",
+		"SELECT image, COUNT(*) FROM photos GROUP BY 1 ORDER BY 1", "SELECT MAX(image), COUNT(DISTINCT image) FROM photos",
+		"SELECT image AS a FROM photos HAVING a LIKE 'b%'", "SELECT image, ROW_NUMBER() OVER (ORDER BY n) FROM photos ORDER BY n",
+		"SELECT p.*, c.* FROM photos p LEFT JOIN copies c ON c.id = p.id ORDER BY p.n", "SELECT id FROM photos WHERE notes IN (SELECT notes FROM copies)",
+		"SELECT notes FROM photos JOIN copies USING (notes)", "SELECT (SELECT image FROM photos p WHERE p.id = c.id) FROM copies c",
+		"SELECT notes FROM photos UNION SELECT notes FROM copies ORDER BY 1", "SELECT LENGTH(x) FROM (SELECT image FROM photos ORDER BY n LIMIT 3) d (x)",
+		"WITH w AS (SELECT * FROM photos) SELECT a.image FROM w a JOIN w b ON a.image = b.image AND a.id < b.id",
+		"SELECT image, get_length() FROM photos ORDER BY n", "SELECT image FROM photos ORDER BY n FOR UPDATE",
+		"SELECT notes FROM photos ORDER BY n DESC LIMIT 1 INTO @notes; SELECT @notes", "SET @notes = (SELECT notes FROM photos WHERE id = 3); SELECT @notes",
+		"UPDATE copies SET n = get_length(); SELECT n, @length FROM copies",
+		"UPDATE copies c JOIN photos p USING (id) SET c.notes = p.image; SELECT notes FROM copies",
+		"UPDATE copies c JOIN (SELECT * FROM photos) p USING (id) SET c.n = LENGTH(p.image); SELECT n FROM copies",
+		"UPDATE copies c SET n = (SELECT COUNT(*) FROM photos p WHERE p.notes = c.notes); SELECT n FROM copies",
+		"UPDATE v SET n = LENGTH(image); SELECT n FROM photos", "UPDATE photos SET image = notes, notes = n; SELECT * FROM photos",
+		"DELETE FROM photos ORDER BY image, n LIMIT 1; SELECT id FROM photos", "UPDATE photos SET n = 9 WHERE id = 1 RETURNING *",
+		"DELETE FROM photos WHERE notes IN (SELECT notes FROM copies); SELECT id FROM photos",
+		"REPLACE INTO copies (id, notes) SELECT id, notes FROM photos; SELECT notes FROM copies",
+		"INSERT INTO copies (id, notes) SELECT id, notes FROM photos ON DUPLICATE KEY UPDATE n = LENGTH(copies.notes) + LENGTH(VALUES(notes)); SELECT n FROM copies",
+		"INSERT INTO copies (id, notes) VALUES (1, 'x') ON DUPLICATE KEY UPDATE notes = CONCAT(notes, VALUES(notes)); SELECT notes FROM copies",
+		"INSERT INTO copies (id, notes) VALUES (1, REPEAT('é', 9000)) ON DUPLICATE KEY UPDATE notes = VALUES(notes); SELECT ROW_COUNT(), changed FROM copies",
+		"INSERT INTO copies (id, notes) VALUES (1, REPEAT('É', 9000)) ON DUPLICATE KEY UPDATE notes = VALUES(notes); SELECT ROW_COUNT(), changed IS NULL FROM copies",
+		"UPDATE copies SET notes = REPEAT('é', 9000); SELECT ROW_COUNT(), changed IS NULL FROM copies",
+		"CREATE TEMPORARY TABLE t AS SELECT image FROM photos; SELECT * FROM t ORDER BY 1",
+		"CREATE TABLE u AS SELECT id, image FROM photos; SELECT * FROM u ORDER BY 1",
+		"ALTER TABLE photos MODIFY notes MEDIUMTEXT FIRST, RENAME COLUMN image TO picture; SELECT * FROM photos",
+	} {
+		expected, err := node.root.run("USE plain; BEGIN; " + script)
+		require.NoError(t, err, script)
+		for range 2 { // the second execution can reuse the plan
+			actual, err := node.root.run("ROLLBACK; DROP TEMPORARY TABLE IF EXISTS lazy.t; USE lazy; BEGIN; " + script)
+			if node.root.execute("ROLLBACK"); err != nil || !reflect.DeepEqual(expected, actual) {
+				t.Errorf("%s: expected %.80q, got %.80q and the error %v", script, expected, actual, err)
+			}
+			if strings.HasPrefix(script, "CREATE") || strings.HasPrefix(script, "ALTER") {
+				break
+			}
+		}
+	}
 }

@@ -117,6 +117,23 @@ func (b *Block) GetHeaders() ([]commit.Header, error) {
 // GetCommits returns the block's commits.
 func (b *Block) GetCommits() ([]commit.Commit, error) { return b.entry.LoadCommits(b.reader.source) }
 
+// ScanBodies calls visit with each of the block's commits, or with each part of a large one.
+func (b *Block) ScanBodies(visit func(part *commit.Commit) error) error {
+	segment, err := b.entry.loadSegment(b.reader.source)
+	if err != nil {
+		return err
+	} else if segment.IsLargeCommit() {
+		_, err := segment.DecodeInParts(commit.PartCoderCount, visit)
+		return err
+	}
+	commits, err := segment.Decode()
+	err = kv.MarkCorrupt(err)
+	for index := 0; index < len(commits) && err == nil; index++ {
+		err = visit(&commits[index])
+	}
+	return err
+}
+
 // GetWeight returns the cost of GetCommits, in operations.
 func (b *Block) GetWeight() int { return b.entry.Weight }
 

@@ -25,9 +25,10 @@ type ValueFetcher func(ctx context.Context, missing LazyValue) error
 
 // Values holds the contents of the lazy values of a node and its branches.
 type Values struct {
-	files         *valuestore.Store
-	fetcher       atomic.Pointer[ValueFetcher]
-	visitBranches atomic.Pointer[BranchVisitor]
+	files          *valuestore.Store
+	fetcher        atomic.Pointer[ValueFetcher]
+	visitBranches  atomic.Pointer[BranchVisitor]
+	hasLostCommits atomic.Pointer[func() bool]
 	// guard is that of the node's store.
 	guard atomic.Pointer[disk.Guard]
 }

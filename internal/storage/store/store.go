@@ -68,6 +68,10 @@ type Store struct {
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
 
+	openViewMutex  sync.Mutex
+	openViewSet    map[*View]struct{}
+	lastViewNumber uint64
+
 	hasOtherWriter atomic.Bool // see mayCollide
 	evictedInserts evictedInserts
 	localEpoch     atomic.Uint64 // zero until this process commits

@@ -22,6 +22,8 @@ type View struct {
 	referenceCount atomic.Int64
 	superseded     chan struct{}
 	conflictLog    *conflictLogEntry
+	// number is higher for a later view of the store.
+	number uint64
 	// writeCount is recentWrites.count after the view's last write.
 	writeCount uint64
 	// isDetached is true for the view of BeginDetached, which has no rows.
@@ -41,12 +43,25 @@ func (v *View) Retain() *View {
 	return v
 }
 
+// retainIfOpen is Retain for a caller that holds no reference. It returns false if the last one has been released.
+func (v *View) retainIfOpen() bool {
+	for count := v.referenceCount.Load(); count > 0; count = v.referenceCount.Load() {
+		if v.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
 // Release drops a reference to the view.
 func (v *View) Release() {
 	if v.referenceCount.Add(-1) == 0 {
 		if err := v.state.Snapshot.Close(); err != nil {
 			v.Store.options.Logger.Error("closing a snapshot failed", "error", err)
 		}
+		v.Store.openViewMutex.Lock()
+		delete(v.Store.openViewSet, v)
+		v.Store.openViewMutex.Unlock()
 		v.Store.openViews.Done()
 	}
 }
@@ -70,6 +85,13 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 	view.state.IsScoped = s.options.IsScoped || newSummary.scope != nil
 	view.state.ReportLazyValue = s.reportLazyValue
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
+	s.openViewMutex.Lock()
+	defer s.openViewMutex.Unlock()
+	if s.openViewSet == nil {
+		s.openViewSet = map[*View]struct{}{}
+	}
+	s.lastViewNumber++
+	view.number, s.openViewSet[view] = s.lastViewNumber, struct{}{}
 	return view.Retain()
 }
 

@@ -6,10 +6,18 @@ import (
 	"strings"
 )
 
-// SuspendRemovals keeps every value until resume is called. Meanwhile sweeps and evictions remove nothing.
+// SuspendRemovals keeps every value until resume is called. Meanwhile evictions remove nothing, and nor does a sweep that overlaps
+// that time: it can have missed a copy of a store.
 func (s *Store) SuspendRemovals() (resume func()) {
 	s.removalMutex.RLock()
-	return s.removalMutex.RUnlock
+	return func() {
+		defer s.removalMutex.RUnlock()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for sweep := range s.sweeps {
+			clear(sweep.unmarked)
+		}
+	}
 }
 
 // runRemoval calls remove unless removals are suspended or another is running.
@@ -55,26 +63,34 @@ func (s *Store) Evict(keys []Key) (removed Totals, _ error) {
 
 // Sweep is one pass of marking and sweeping. It is safe for concurrent use.
 type Sweep struct {
-	store  *Store
-	marked map[Key]bool // guarded by Store.mutex
+	store *Store
+	// names lists the directory at the start of the pass.
+	names    []string
+	unmarked map[Key]bool // guarded by Store.mutex
 }
 
-// BeginSweep must precede the views that are marked. Values that are leased or stored from now on count as marked.
-// The caller must call Close.
-func (s *Store) BeginSweep() *Sweep {
+// BeginSweep must precede the views that are marked. Values that are unconfirmed or leased now, or leased or stored later, count as
+// marked. It returns nil if the store has no files; otherwise the caller must call Close.
+func (s *Store) BeginSweep() (*Sweep, error) {
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return nil, ignoreMissing(err)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sweep := &Sweep{store: s, marked: map[Key]bool{}}
-	for key := range s.leaseCounts {
-		sweep.marked[key] = true
+	sweep := &Sweep{store: s, names: names, unmarked: map[Key]bool{}}
+	for _, name := range names {
+		if key, _, isValid := parseFileName(name); isValid && s.isRemovableLocked(key) {
+			sweep.unmarked[key] = true
+		}
 	}
 	s.sweeps[sweep] = true
-	return sweep
+	return sweep, nil
 }
 
 func (s *Store) markInSweepsLocked(key Key) {
 	for sweep := range s.sweeps {
-		sweep.marked[key] = true
+		delete(sweep.unmarked, key)
 	}
 }
 
@@ -82,7 +98,14 @@ func (s *Store) markInSweepsLocked(key Key) {
 func (w *Sweep) Mark(key Key) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
-	w.marked[key] = true
+	delete(w.unmarked, key)
+}
+
+// HasUnmarked reports whether RemoveUnmarked could remove a value.
+func (w *Sweep) HasUnmarked() bool {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	return len(w.unmarked) > 0
 }
 
 // Close ends the pass.
@@ -96,13 +119,12 @@ func (w *Sweep) Close() {
 // crashes. It returns the totals of the complete values among them.
 func (w *Sweep) RemoveUnmarked(ctx context.Context) (removed Totals, _ error) {
 	err := w.store.runRemoval(func() error {
-		names, err := w.store.fileSystem.List(w.store.directory)
-		for _, name := range names {
+		for _, name := range w.names {
 			if err := errors.Join(ctx.Err(), w.sweepFile(name, &removed)); err != nil {
 				return err
 			}
 		}
-		return ignoreMissing(err)
+		return nil
 	})
 	return removed, err
 }
@@ -112,7 +134,7 @@ func (w *Sweep) sweepFile(name string, removed *Totals) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key, suffix, isValid := parseFileName(name)
-	isGarbage := isValid && !w.marked[key] && s.isRemovableLocked(key)
+	isGarbage := isValid && w.unmarked[key] && s.isRemovableLocked(key)
 	switch {
 	case isGarbage && suffix == "":
 		removed.Add(key)

@@ -25,6 +25,11 @@ func (n *Network) startValueExchange(members *membership.Roster) {
 	self.IsServer = !n.isTemporary && (n.advertisedAddress != "" || n.listener == nil && members.Addresses[self.Name] != "")
 	n.values = valuesync.NewExchange(valuesync.Options{Values: n.store.GetValues(), Replica: valueReplica{n}, Logger: n.logger, Self: self})
 	n.store.SetValueFetcher(n.fetchValue)
+	n.store.SetLossDetector(func() bool {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		return n.hasLostCommitsLocked()
+	})
 	if self.IsServer {
 		addReference := func(lazy store.LazyValue) { n.values.AddReferences([]valuesync.Reference{convertLazyValue(lazy)}) }
 		_ = n.store.SetLazyValueWatcher(n.lifetime, addReference) // fails only once the context has ended
