@@ -28,7 +28,7 @@ type lazyValue struct {
 	isOnlyCompared bool
 }
 
-var _ sql.AnyWrapper = (*lazyValue)(nil)
+var _ sql.StringWrapper = (*lazyValue)(nil)
 
 func (t *table) newLazyValue(values []value.Value, position int) *lazyValue {
 	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position]), false}
@@ -39,13 +39,35 @@ func (t *table) readsLazyColumn() bool {
 		slices.ContainsFunc(t.readPositions, func(position int) bool { return t.definition.Columns[position].MayHoldReferences })
 }
 
-// markAsOnlyCompared takes a result of decodeRow, whose remaining lazy values no expression reads.
-func markAsOnlyCompared(row sql.Row) {
+// decodeExistingRow is decodeRow for the row that inserted duplicates. No expression reads the lazy values that remain, but an upsert
+// compares them with the assigned ones, to decide on ON UPDATE CURRENT_TIMESTAMP.
+func (t *table) decodeExistingRow(ctx *sql.Context, existing, inserted []value.Value) (sql.Row, error) {
+	if !t.definition.MayHoldReferences {
+		return t.decodeRow(ctx, existing)
+	}
+	existing = slices.Clone(existing)
+	for position, stored := range existing {
+		if stored.IsReference() && stored.HasSameContent(inserted[position]) {
+			existing[position] = inserted[position]
+		}
+	}
+	row, err := t.decodeRow(ctx, existing)
 	for _, element := range row {
 		if lazy, isLazy := element.(*lazyValue); isLazy {
 			lazy.isOnlyCompared = true
 		}
 	}
+	return row, err
+}
+
+// Unwrap is UnwrapAny for go-mysql-server's string types.
+func (v *lazyValue) Unwrap(ctx context.Context) (string, error) {
+	content, err := v.UnwrapAny(ctx)
+	if binary, isBinary := content.([]byte); isBinary {
+		return string(binary), err
+	}
+	text, _ := content.(string)
+	return text, err
 }
 
 // UnwrapAny returns the content or, if isOnlyCompared, the text of the reference.

@@ -148,8 +148,7 @@ func (w rowWriter) checkReplaceable(table *schema.Table, index *schema.Index, va
 func (w rowWriter) reportDuplicate(table *schema.Table, index *schema.Index, values, existing []value.Value) (err error) {
 	var existingRow sql.Row
 	if w.path.Depth == 0 && existing != nil {
-		existingRow, err = w.target.decodeRow(w.ctx, existing)
-		markAsOnlyCompared(existingRow)
+		existingRow, err = w.target.decodeExistingRow(w.ctx, existing, values)
 	}
 	return cmp.Or(err, newDuplicateError(table, index, values, existingRow))
 }

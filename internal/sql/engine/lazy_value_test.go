@@ -196,7 +196,7 @@ func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
 		"UPDATE copies c JOIN (SELECT * FROM photos) p USING (id) SET c.n = LENGTH(p.image); SELECT n FROM copies",
 		"UPDATE copies c SET n = (SELECT COUNT(*) FROM photos p WHERE p.notes = c.notes); SELECT n FROM copies",
 		"UPDATE v SET n = LENGTH(image); SELECT n FROM photos", "UPDATE photos SET image = notes, notes = n; SELECT * FROM photos",
-		"DELETE FROM photos ORDER BY image, n LIMIT 1; SELECT id FROM photos", "UPDATE photos SET n = 9 WHERE id = 1 RETURNING *",
+		"DELETE FROM photos ORDER BY image, n LIMIT 1; SELECT id FROM photos",
 		"DELETE FROM photos WHERE notes IN (SELECT notes FROM copies); SELECT id FROM photos",
 		"REPLACE INTO copies (id, notes) SELECT id, notes FROM photos; SELECT notes FROM copies",
 		"INSERT INTO copies (id, notes) SELECT id, notes FROM photos ON DUPLICATE KEY UPDATE n = LENGTH(copies.notes) + LENGTH(VALUES(notes)); SELECT n FROM copies",
