@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 )
 
 // Access is what a scope may read of one row. The zero value is nothing.
@@ -32,17 +33,35 @@ var PresenceAccess = Access{IsMember: true, isPresenceOnly: true}
 
 // AddGrant makes row a member because of version.
 func (a *Access) AddGrant(row *merge.Row, version *merge.Version) {
-	if a.IsMember && !a.isLimited {
-		return
-	}
-	if !row.MayHaveUncertainChildren() && (!row.IsDeleted() || len(row.Versions) == 1) {
+	if a.IsMember && !a.isLimited || hasOneEntity(row) {
 		*a = FullAccess
 		return
 	}
-	granted, _ := listSeenTags(row, version)
+	granted := listSeenTags(row, version)
 	if version.Column == commit.PresenceColumn && version.IsDeletion() && version.Priority != commit.Pending {
 		granted = subtractTags(granted, row.GetTags()) // it has superseded the inserts that its author saw
 	}
+	a.addInserts(row, granted)
+}
+
+// GetPinnedAccess returns what a pin whose author saw the inserts seen opens of row, of table. Inserts without a collision are one entity.
+func GetPinnedAccess(table *schema.Table, row *merge.Row, seen merge.Tags) (access Access) {
+	if row.IsShown() && !row.HasCollision(table) && seen.Intersects(row.GetTags()) {
+		if len(row.GetSeparatedTags()) == 0 {
+			return FullAccess
+		}
+		seen = row.GetTags()
+	}
+	access.addInserts(row, seen)
+	return access
+}
+
+// hasOneEntity is a fast test that all versions of row mean the same insert.
+func hasOneEntity(row *merge.Row) bool {
+	return !row.MayHaveUncertainChildren() && (!row.IsDeleted() || len(row.Versions) == 1)
+}
+
+func (a *Access) addInserts(row *merge.Row, granted merge.Tags) {
 	if granted = subtractTags(granted, row.GetSeparatedTags()); !row.IsShown() || granted.Intersects(row.GetTags()) {
 		a.IsMember, a.isLimited, a.tags = true, true, a.tags.Add(granted...)
 	}
@@ -59,16 +78,29 @@ func (a *Access) LimitToAuthor(row *merge.Row, isAuthor func(*merge.Version) boo
 	return a.foreign != nil
 }
 
-// listSeenTags returns the inserts that the author of version saw. Unless isExact is true, it saw one of them, which can be superseded.
-func listSeenTags(row *merge.Row, version *merge.Version) (tags merge.Tags, isExact bool) {
+// ListInserts returns the tags of the inserts of row, with those that its deletions have superseded and those that were separated.
+func ListInserts(row *merge.Row) merge.Tags {
+	tags := row.GetSeparatedTags().Add(row.GetTags()...)
+	for _, version := range row.GetPresence() {
+		if stored := version.ListStoredTags(); stored != nil {
+			tags = tags.Add(stored...)
+		} else if NeedsOwner(&version) {
+			tags = tags.Add(0)
+		}
+	}
+	return tags
+}
+
+// listSeenTags returns the inserts that the author of version saw. Unlike merge.Row.ListTagsOf, it also takes a deleted row.
+func listSeenTags(row *merge.Row, version *merge.Version) merge.Tags {
 	if tags := version.ListStoredTags(); tags != nil {
-		return tags, true
+		return tags
 	}
-	own := merge.GetEpochTag(version.GetOrigin().Epoch)
-	if slices.Contains(row.GetTags(), own) || slices.Contains(row.GetSeparatedTags(), own) {
-		return merge.Tags{own}, true
+	own, inserts := merge.GetEpochTag(version.GetOrigin().Epoch), ListInserts(row)
+	if slices.Contains(inserts, 0) && !slices.Contains(inserts, own) {
+		return merge.Tags{0}
 	}
-	return merge.Tags{0, own}, false
+	return merge.Tags{own}
 }
 
 func subtractTags(tags, removed merge.Tags) merge.Tags {
@@ -77,7 +109,7 @@ func subtractTags(tags, removed merge.Tags) merge.Tags {
 
 // includesSeen reports whether the scope may read what an author wrote who saw the inserts seen of row.
 func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
-	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(row.GetTags(), a.tags).Intersects(seen)
+	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(ListInserts(row), a.tags.Add(row.GetSeparatedTags()...)).Intersects(seen)
 }
 
 // ListWithheld returns the versions of row that the scope may not read if it holds the record. Of a row that is no member, it reads the presence.
@@ -101,10 +133,10 @@ func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
 		return true
 	}
-	seen, isExact := listSeenTags(row, version)
+	seen := listSeenTags(row, version)
 	// A resolution that leaves one value in a cell has decided that it is the value of all the inserts.
 	isOnlyValue := version.Kind == commit.KindResolution && len(row.GetRegister(version.Column)) == 1
-	return a.includesSeen(row, seen) || a.tags.Intersects(seen) && (!isExact || isOnlyValue)
+	return a.includesSeen(row, seen) || a.tags.Intersects(seen) && isOnlyValue
 }
 
 // GetFingerprint changes whenever Rule.IsChildOf can change for a child of p.

@@ -18,6 +18,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
@@ -103,6 +104,7 @@ type Pin struct {
 	Table      commit.TableID `json:"table"`
 	Key        []byte         `json:"key"` // the birth key
 	Generation uint32         `json:"generation,omitzero"`
+	Inserts    []merge.Tag    `json:"inserts,omitempty"` // the tags that the row had
 	Requester  string         `json:"requester,omitempty"`
 	ExpiresAt  time.Time      `json:"expires_at"`
 	IsReleased bool           `json:"released,omitzero"`

@@ -3,7 +3,6 @@ package scope
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
@@ -54,8 +53,8 @@ func NeedsOwner(version *merge.Version) bool {
 	return version.Column == commit.PresenceColumn && version.Priority != commit.Pending && version.IsDeletion() && !version.HasFlag(merge.FlagRowless)
 }
 
-// listRecordedReferences returns the reference that each deletion of row records, or nil unless all record the same.
-func (r *Rule) listRecordedReferences(row *merge.Row) (references []Reference) {
+// listDeletedReferences returns the reference that each deletion of row records. Its key is empty if that had none, or several.
+func (r *Rule) listDeletedReferences(row *merge.Row) (references []Reference) {
 	for index := range row.GetPresence() {
 		deletion := &row.Versions[index]
 		if !NeedsOwner(deletion) || deletion.Generation != row.GetGeneration() {
@@ -66,12 +65,19 @@ func (r *Rule) listRecordedReferences(row *merge.Row) (references []Reference) {
 		if r.Kind == KindRoot && len(owner.RootValues) == 1 {
 			reference.Key = owner.RootValues[0]
 		}
-		if len(reference.Key) == 0 || slices.ContainsFunc(references, func(other Reference) bool {
-			return !bytes.Equal(other.Key, reference.Key) || ReadOwner(other.Version).ParentIdentity != owner.ParentIdentity
-		}) {
+		references = append(references, reference)
+	}
+	return references
+}
+
+// listRecordedReferences returns listDeletedReferences, or nil unless all are the same.
+func (r *Rule) listRecordedReferences(row *merge.Row) []Reference {
+	references := r.listDeletedReferences(row)
+	for _, reference := range references {
+		if len(reference.Key) == 0 || !bytes.Equal(reference.Key, references[0].Key) ||
+			ReadOwner(reference.Version).ParentIdentity != ReadOwner(references[0].Version).ParentIdentity {
 			return nil
 		}
-		references = append(references, reference)
 	}
 	return references
 }

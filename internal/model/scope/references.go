@@ -60,12 +60,14 @@ func (r *Rule) listImpliedReferences(row *merge.Row, written []Reference) (impli
 // IsAmbiguous reports whether the author of reference saw several inserts of a collision to which references, those of row, give different owners.
 // It can then be meant for either entity.
 func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Reference) bool {
-	if len(references) < 2 || !row.HasCollision(r.Table) {
+	if row.IsDeleted() { // the deletions have superseded the evidence of a collision, and some references
+		references = append(r.listDeletedReferences(row), references...)
+	} else if len(references) < 2 || !row.HasCollision(r.Table) {
 		return false
 	}
-	seen, tagsByOwner := row.ListTagsOf(reference.Version), map[string]merge.Tags{}
+	seen, tagsByOwner := listSeenTags(row, reference.Version), map[string]merge.Tags{}
 	for _, other := range references {
-		if tags := row.ListTagsOf(other.Version); len(tags) < len(seen) && seen.Includes(tags) {
+		if tags := listSeenTags(row, other.Version); len(tags) < len(seen) && seen.Includes(tags) {
 			tagsByOwner[string(other.Key)] = tagsByOwner[string(other.Key)].Add(tags...)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // This file finds the records that a pass must decide. A present key serves for the birth key of its row; see Selection.linkedKeys.
 
-func (p *pass) addDirtyKeys(keys []dirtyKey, previousPins map[merge.RowID]bool) {
+func (p *pass) addDirtyKeys(keys []dirtyKey, previousPins map[merge.RowID]merge.Tags) {
 	for _, dirty := range keys {
 		if dirty.isConflictPrefix {
 			p.addConflictingRows(dirty.Table, dirty.Key)
@@ -27,7 +27,7 @@ func (p *pass) addDirtyKeys(keys []dirtyKey, previousPins map[merge.RowID]bool) 
 		}
 	}
 	// A pinned row can return from its deletion, and is in no filter until then.
-	for _, pins := range []map[merge.RowID]bool{previousPins, p.pins} {
+	for _, pins := range []map[merge.RowID]merge.Tags{previousPins, p.pins} {
 		for pin := range pins {
 			p.addKey(p.Rules.Root.Table.ID, pin.Key)
 		}

@@ -199,8 +199,8 @@ func hashDefinition(m *Membership) (uint64, error) {
 	for component := range m.values {
 		signature += xxhash.Sum64String(component)
 	}
-	for pin := range m.pins {
-		signature += xxhash.Sum64(pin.Append([]byte("pin")))
+	for pin, inserts := range m.pins {
+		signature += xxhash.Sum64(pin.Append(fmt.Append(nil, "pin", inserts)))
 	}
 	return signature + xxhash.Sum64(rules), err
 }

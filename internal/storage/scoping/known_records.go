@@ -69,7 +69,7 @@ func (p *prediction) predictRecord(record *merge.Record) (isKnown bool) {
 	hasNewVersion := slices.ContainsFunc(record.Versions, isNewVersion)
 	isKnown = !hasNewVersion && record.IsPlain()
 	for row := range record.IterateRows() {
-		if hasNewVersion && !record.IsPlain() || slices.ContainsFunc(row.GetPresence(), isNewVersion) || p.rule.Kind == scope.KindRoot && p.pins[row.GetID()] ||
+		if hasNewVersion && !record.IsPlain() || slices.ContainsFunc(row.GetPresence(), isNewVersion) || p.rule.Kind == scope.KindRoot && p.pins[row.GetID()] != nil ||
 			p.rule.Positions != nil && slices.ContainsFunc(p.rule.AppendReferences(nil, row), isNewReference) {
 			if isKnown = false; len(p.rule.Children) > 0 {
 				p.newKeys = append(p.newKeys, string(row.GetKey(row.BirthKey)))

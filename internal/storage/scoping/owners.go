@@ -83,6 +83,14 @@ func (s *Selector) isMarkerOfScope(version merge.Version) bool {
 	return s.isAuthor(&version) || slices.ContainsFunc(scope.ReadOwner(&version).RootValues, func(component []byte) bool { return s.values[string(component)] })
 }
 
+// hasMarkerOfScope reports whether an insert of the key of record on the scope's nodes must see a deletion there, whoever has the deleted row now.
+func (s *Selector) hasMarkerOfScope(rule *scope.Rule, record *merge.Record) bool {
+	return rule.Positions != nil && slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
+		return version.GetRangeEnd() > version.Generation && (s.isMarkerOfScope(version) ||
+			rule.Kind == scope.KindRoot && s.pins[merge.RowID{Key: string(record.BirthKey), Generation: version.Generation}] != nil)
+	})
+}
+
 // removeOutsideOwners removes from selection the owners that the deletions of other scopes record.
 func (s *Selector) removeOutsideOwners(selection *Selection) {
 	for index, version := range selection.Record.GetPresence() {
@@ -119,15 +127,7 @@ func (s *Selector) findFormerParent(rule *scope.Rule, row *merge.Row) *scope.Par
 	if s.isShown(rule.Table, row) && bytes.Equal(row.GetKey(row.BirthKey), row.BirthKey) {
 		return nil
 	}
-	tags := row.GetSeparatedTags()
-	for _, version := range row.GetPresence() {
-		if stored := version.ListStoredTags(); stored != nil {
-			tags = tags.Add(stored...)
-		} else if scope.NeedsOwner(&version) {
-			tags = tags.Add(0)
-		}
-	}
-	if len(tags) != 1 || !s.findOwnerAccess(rule, row).IsMember {
+	if len(scope.ListInserts(row)) != 1 || !s.findOwnerAccess(rule, row).IsMember {
 		return nil
 	}
 	return &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: scope.FullAccess}

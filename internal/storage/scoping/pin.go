@@ -54,6 +54,8 @@ func FindPin(view *store.View, definitions *scope.Definitions, scopeName, databa
 		return pin, fmt.Errorf("%w: %d rows of table %s have that value in column %s; resolve their unique conflict first", ErrInvalidPin, len(keys), table.Name, column.Name)
 	}
 	id, err := view.GetState().FindShownRow(table.ID, []byte(keys[0]))
+	loader := &Selector{state: view.GetState()}
+	inserts := loader.loadRow(table, id).GetTags()
 	expiresAt := view.Store.GetOptions().Now().Add(scope.PinDuration).UTC()
-	return scope.Pin{Scope: scopeName, Table: table.ID, Key: []byte(id.Key), Generation: id.Generation, ExpiresAt: expiresAt}, err
+	return scope.Pin{Scope: scopeName, Table: table.ID, Key: []byte(id.Key), Generation: id.Generation, Inserts: inserts, ExpiresAt: expiresAt}, cmp.Or(err, loader.err)
 }

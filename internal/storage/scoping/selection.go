@@ -83,7 +83,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 			selection.parents = append(selection.parents, parentKey{string(presentKey), newParent(row, access).GetFingerprint()})
 		}
 	}
-	isHeld := len(selection.Members) > 0 || s.isOwnedKey(rule, record)
+	isHeld := len(selection.Members) > 0 || s.isOwnedKey(rule, record) || s.hasMarkerOfScope(rule, record)
 	for _, holder := range record.Forwarding.ListHolders() {
 		if holder.Key != string(key) {
 			// The deletion of a moved row writes to the record of its present key, and must not cover the rows of that.

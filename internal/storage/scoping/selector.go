@@ -27,7 +27,7 @@ type Membership struct {
 	Rules       *scope.Rules
 	Name        string
 	values      map[string]bool
-	pins        map[merge.RowID]bool
+	pins        map[merge.RowID]merge.Tags // scope.Pin.Inserts
 	authors     *authors
 	assignments map[string]string
 }
@@ -42,10 +42,10 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 	if err := definitions.CheckScope(name); err != nil {
 		return nil, err
 	}
-	m = &Membership{View: view, Rules: rules, Name: name, assignments: definitions.Assignments, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]bool{}}
+	m = &Membership{View: view, Rules: rules, Name: name, assignments: definitions.Assignments, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]merge.Tags{}}
 	for _, pin := range definitions.Pins {
 		if pin.Scope == name && rules.Root != nil && pin.Table == rules.Root.Table.ID {
-			m.pins[merge.RowID{Key: string(pin.Key), Generation: pin.Generation}] = true
+			m.pins[merge.RowID{Key: string(pin.Key), Generation: pin.Generation}] = merge.Tags{}.Add(pin.Inserts...)
 		}
 	}
 	if previous != nil && previous.authors.settingsGeneration == view.GetSettingsGeneration() {
@@ -150,8 +150,8 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 
 // findOwnerAccess returns what the scope may read of row because its references lead to the scope, through shown or former parents.
 func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access scope.Access) {
-	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] {
-		return scope.FullAccess
+	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] != nil {
+		access = scope.GetPinnedAccess(rule.Table, row, s.pins[row.GetID()])
 	}
 	references := s.listEffectiveReferences(rule, row)
 	for _, reference := range references {

@@ -1,6 +1,8 @@
 package scopesync_test
 
 import (
+	"cmp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -127,4 +129,45 @@ func TestUpsertOfFullOnlyTableIsRefused(t *testing.T) {
 	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'new') ON DUPLICATE KEY UPDATE note = 'old'")
 	laptop.Sync(server)
 	assert.Equal(t, []string{"1"}, server.Run("SELECT total FROM counters"))
+}
+
+func TestDeletionOfCollisionDisclosesNothing(t *testing.T) {
+	for name, test := range map[string]struct{ before, concurrent string }{
+		"losing values":        {},
+		"edit of both inserts": {concurrent: "UPDATE patients SET name = 'secret edit' WHERE id = 1"},
+		"transfer of both":     {concurrent: "UPDATE patients SET clinic = 1, name = 'secret edit' WHERE id = 1"},
+		"transfer to a third":  {before: "UPDATE patients SET clinic = 3 WHERE id = 1", concurrent: "UPDATE patients SET name = 'secret edit' WHERE id = 1"},
+	} {
+		for _, deleterName := range []string{"server", "south"} {
+			t.Run(name+"/"+deleterName, func(t *testing.T) {
+				server, laptop := newClinic(t)
+				south, other := scopetest.NewLaptop(server, "second", "south"), scopetest.NewServer(t, "other")
+				south.Run("INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')")
+				south.Sync(server)
+				server.Run(cmp.Or(test.before, "SELECT 1"))
+				other.CatchUp(server.Node)
+				other.Run(cmp.Or(test.concurrent, "SELECT 1"))
+				map[string]*scopetest.Node{"server": server, "south": south}[deleterName].Run("DELETE FROM patients WHERE id = 1")
+				server.CatchUp(other.Node)
+				south.Sync(server)
+				laptop.Sync(server)
+				requireNoSecret(t, laptop)
+				assert.NotContains(t, strings.Join(south.DescribeStoredRecords(), "\n"), "Ada")
+			})
+		}
+	}
+}
+
+func TestPinOpensNoLaterInsertOfItsKey(t *testing.T) {
+	server, laptop := newClinic(t)
+	south := scopetest.NewLaptop(server, "second", "south")
+	server.Run("INSERT INTO patients VALUES (7, 3, NULL, 'Eve');\nCALL mesh_pin_row('north', 'patients', 'id', '7')")
+	south.Run("INSERT INTO patients VALUES (7, 2, NULL, 'secret twin');\nINSERT INTO visits VALUES (70, 7, 1, 'secret note')")
+	south.Sync(server)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	assert.Contains(t, laptop.Run(listNotes), "Eve")
+	server.Run("DELETE FROM patients WHERE id = 7")
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
 }

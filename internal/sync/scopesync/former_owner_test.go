@@ -105,3 +105,29 @@ func TestInsertSeesMarkersThatServerWrote(t *testing.T) {
 	assert.Empty(t, listConflicts(server))
 	assert.Equal(t, []string{"Ada", "a", "b", "latex"}, server.Run(listNotes))
 }
+
+func TestInsertSeesMarkerOfKeyThatScopeHad(t *testing.T) {
+	for name, test := range map[string]struct{ script, concurrent string }{
+		"pinned row": {script: "INSERT INTO patients VALUES (7, 2, NULL, 'Eve');\nCALL mesh_pin_row('north', 'patients', 'id', '7');\nDELETE FROM patients WHERE id = 7"},
+		"moved row":  {script: "UPDATE patients SET id = 7 WHERE id = 1;\nDELETE FROM patients WHERE id = 7"},
+		"row with a concurrent transfer": {
+			script: "INSERT INTO patients VALUES (7, 1, NULL, 'Eve')", concurrent: "UPDATE patients SET clinic = 2, name = 'secret' WHERE id = 7",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, laptop := newClinic(t)
+			if server.Run(test.script); test.concurrent != "" {
+				other := scopetest.NewServer(t, "other")
+				other.CatchUp(server.Node)
+				other.Run(test.concurrent)
+				server.Run("DELETE FROM patients WHERE id = 7")
+				server.CatchUp(other.Node)
+			}
+			laptop.Sync(server)
+			laptop.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Fay')")
+			laptop.Sync(server)
+			requireNoSecret(t, laptop)
+			assert.Equal(t, []string{"Fay"}, server.Run("SELECT name FROM patients WHERE id = 7"))
+		})
+	}
+}

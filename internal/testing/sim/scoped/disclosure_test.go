@@ -8,7 +8,7 @@ import (
 // disclosureOracle decides from the statements alone, without the rules of membership, which scopes may hold a written value.
 //
 // Each insert of a patient is an entity. An insert, transfer or pin grants an entity to a clinic. A value of the entity may reach that clinic
-// unless its author had seen a transfer that ended the grant.
+// unless its author had seen a transfer that ended the grant. A value also belongs to each entity to which a statement gives its row or an ancestor.
 type disclosureOracle struct {
 	grants []*grant
 	values map[string]writtenValue
@@ -16,6 +16,10 @@ type disclosureOracle struct {
 	mergedInto map[string]string
 	// entitiesByKey has the entities that have had each table and key.
 	entitiesByKey map[[2]string][]string
+	// newParents has, by table and key, the parents that statements have given to a row whose patient the workload cannot tell.
+	newParents map[[2]string][]shownRow
+	// movedKeys has the keys that key updates have given to the row with each table and key, or taken from it.
+	movedKeys map[[2]string][][2]string
 }
 
 type grant struct {
@@ -26,8 +30,9 @@ type grant struct {
 }
 
 type writtenValue struct {
-	entity, authorClinic string
-	seenSteps            []string
+	row          shownRow
+	authorClinic string
+	seenSteps    []string
 }
 
 // valuePattern matches the unique values that the workload writes.
@@ -77,10 +82,36 @@ func (o *disclosureOracle) addKey(table, key string, entities ...string) {
 	o.entitiesByKey[[2]string{table, key}] = append(o.entitiesByKey[[2]string{table, key}], entities...)
 }
 
+func (o *disclosureOracle) addKeyUpdate(row, moved shownRow) {
+	before, after := row.listLineage()[0], moved.listLineage()[0]
+	o.movedKeys[before], o.movedKeys[after] = append(o.movedKeys[before], after), append(o.movedKeys[after], before)
+}
+
+func (o *disclosureOracle) addNewParent(children []shownRow, parent shownRow) {
+	for _, child := range children {
+		o.newParents[child.listLineage()[0]] = append(o.newParents[child.listLineage()[0]], parent)
+	}
+}
+
+// listEntities returns the results of findEntity to which the values of row belong.
+func (o *disclosureOracle) listEntities(row shownRow) []string {
+	entities, isVisited := []string{o.findEntity(row.entity)}, map[[2]string]bool{}
+	for keys := row.listLineage(); len(keys) > 0; keys = keys[1:] {
+		if key := keys[0]; !isVisited[key] {
+			isVisited[key], keys = true, append(keys, o.movedKeys[key]...)
+			for _, parent := range o.newParents[key] {
+				entities, keys = append(entities, o.findEntity(parent.entity)), append(keys, parent.listLineage()...)
+			}
+		}
+	}
+	return entities
+}
+
 func (o *disclosureOracle) mayHold(clinic, text string) bool {
 	written := o.values[text]
+	entities := o.listEntities(written.row)
 	return written.authorClinic == clinic || slices.ContainsFunc(o.grants, func(granted *grant) bool {
-		return granted.clinic == clinic && o.findEntity(granted.entity) == o.findEntity(written.entity) &&
+		return granted.clinic == clinic && slices.Contains(entities, o.findEntity(granted.entity)) &&
 			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))
 	})
 }

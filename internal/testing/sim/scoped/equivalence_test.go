@@ -87,14 +87,12 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	}
 }
 
-// listAdoptedOrphans returns the IDs of the rows on n that refer to the key that text inserts, or nil if text inserts no parent.
-func listAdoptedOrphans(n *node, text string) (ids []string) {
+// listAdoptedOrphans returns the rows on n that refer to the key that text inserts, or nil if text inserts no parent.
+func listAdoptedOrphans(n *node, text string) []shownRow {
 	if match := insertPattern.FindStringSubmatch(text); match != nil {
-		for _, child := range map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}[match[1]] {
-			ids = append(ids, n.Run(fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", child, match[2]))...)
-		}
+		return listChildren(n, shownRow{table: match[1], id: match[2]})
 	}
-	return ids
+	return nil
 }
 
 var insertPattern = regexp.MustCompile(`^INSERT INTO (\w+) .* VALUES \((\d+),`)

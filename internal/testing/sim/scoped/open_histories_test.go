@@ -11,8 +11,8 @@ import (
 
 // The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
 func TestOpenScopedHistoriesStillFail(t *testing.T) {
-	requireFailures(t, "TestPromisesHoldUnderFaults", `of another scope|which is not applied|errno 1213`, 10, 11, 19, 23, 32, 55, 72, 80, 82, 99)
-	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 18, 31, 57, 72)
+	requireFailures(t, "TestPromisesHoldUnderFaults", `which is not applied|errno 1213`, 55, 99)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 31, 72)
 }
 
 func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {

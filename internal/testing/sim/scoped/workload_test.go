@@ -81,6 +81,7 @@ type statement struct {
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
 	w := &workload{random: rand.New(rand.NewPCG(seed, 1)), hasCollisions: hasCollisions}
 	w.values, w.mergedInto, w.entitiesByKey = map[string]writtenValue{}, map[string]string{}, map[[2]string][]string{}
+	w.newParents, w.movedKeys = map[[2]string][]shownRow{}, map[[2]string][][2]string{}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("steps:\n%s", strings.Join(w.trace, "\n"))
@@ -120,6 +121,16 @@ func listRows(n *node) (rows []shownRow) {
 	return rows
 }
 
+// listChildren returns the rows on n that refer to the key of parent. They have only a table, an ID and a parent.
+func listChildren(n *node, parent shownRow) (children []shownRow) {
+	for _, table := range map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}[parent.table] {
+		for _, id := range n.Run(fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", table, parent.id)) {
+			children = append(children, shownRow{table: table, id: id, parent: parent.id})
+		}
+	}
+	return children
+}
+
 func (w *workload) drawKey(inserted shownRow) string {
 	index := slices.IndexFunc(w.deletedRows, func(deleted shownRow) bool {
 		return deleted.table == inserted.table && deleted.clinic == inserted.clinic && (deleted.table != "allergies" || deleted.parent == inserted.parent)
@@ -140,24 +151,33 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	text, draw := "value"+step, w.random.IntN(100)
 	if len(rows) == 0 || draw < 12 {
 		row := shownRow{table: "patients", clinic: cmp.Or(n.clinic, chooseItem(w, "1", "2")), entity: text}
-		row.id, w.values[text] = w.drawKey(row), writtenValue{text, n.clinic, seenSteps}
+		row.id = w.drawKey(row)
+		row.patient = row.id
+		w.values[text] = writtenValue{row, n.clinic, seenSteps}
+		orphans := listChildren(n, row)
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
+			w.addNewParent(orphans, row)
 			w.addGrant(text, row.clinic, step, false)
 		}, row}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
-	w.values[text] = writtenValue{row.entity, n.clinic, seenSteps}
+	w.values[text] = writtenValue{row, n.clinic, seenSteps}
 	drawn := statement{row: row, recordEffect: func() {}}
 	switch {
 	case draw < 40:
-		child := shownRow{table: chooseItem(w, "visits", "visits", "allergies"), parent: row.patient, clinic: row.clinic}
+		child := shownRow{table: chooseItem(w, "visits", "visits", "allergies"), parent: row.patient, patient: row.patient, clinic: row.clinic, entity: row.entity}
 		if row.table == "visits" {
 			child.table, child.parent = "results", row.id
 		}
 		child.id = w.drawKey(child)
 		drawn.text = fmt.Sprintf("INSERT INTO %s (id, parent, note) VALUES (%s, %s, '%s')", child.table, child.id, child.parent, text)
-		drawn.recordEffect = func() { w.addKey(child.table, child.getKey(), row.entity) }
+		w.values[text] = writtenValue{child, n.clinic, seenSteps}
+		orphans := listChildren(n, child)
+		drawn.recordEffect = func() {
+			w.addKey(child.table, child.getKey(), row.entity)
+			w.addNewParent(orphans, child)
+		}
 	case draw < 64:
 		drawn.text = fmt.Sprintf("UPDATE %s SET %s = '%s' WHERE %s", row.table, chooseItem(w, "note", "note", "note", "extra"), text, row.getCondition())
 	case draw < 70:
@@ -181,12 +201,17 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	case draw < 93 && other.patient != row.patient:
 		drawn.text = fmt.Sprintf("UPDATE visits SET parent = %[1]s WHERE parent = %[2]s;\nUPDATE allergies SET parent = %[1]s WHERE parent = %[2]s;\n"+
 			"DELETE FROM patients WHERE id = %[2]s", other.patient, row.patient)
-		drawn.recordEffect = func() { w.mergeEntities(row.entity, other.entity) }
+		children := listChildren(n, shownRow{table: "patients", id: row.patient})
+		drawn.recordEffect = func() {
+			w.mergeEntities(row.entity, other.entity)
+			w.addNewParent(children, shownRow{table: "patients", id: other.patient, patient: other.patient, entity: other.entity})
+		}
 	case draw < 97:
 		moved := row
 		moved.id = fmt.Sprint(1000 + w.step)
 		drawn.text = fmt.Sprintf("UPDATE %s SET id = %s WHERE %s", row.table, moved.id, row.getCondition())
 		drawn.recordEffect = func() {
+			w.addKeyUpdate(row, moved)
 			w.addKey(row.table, moved.getKey(), append(slices.Clone(w.entitiesByKey[row.listLineage()[0]]), row.entity)...)
 		}
 	case draw < 99:
