@@ -35,7 +35,7 @@ func newEncryptingCommand(command *cobra.Command, run func(*invocation, node.Opt
 	var secret secretFlags
 	newDataCommand(command, func(i *invocation) error {
 		options := i.getNodeOptions()
-		options.CreateSecret = secret.getCreator(i, options.Credentials.KeyFile)
+		options.CreateSecret, options.ExpectedKeySource = secret.getCreator(i, options.Credentials.KeyFile), secret.getSource()
 		return run(i, options)
 	})
 	secret = addSecretFlags(command, "")

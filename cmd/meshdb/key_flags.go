@@ -67,6 +67,17 @@ func (f secretFlags) getCreator(i *invocation, keyFile string) func() (*keyring.
 	return nil
 }
 
+// getSource returns "" for a key file, which can open a directory of any source.
+func (f secretFlags) getSource() keyring.Source {
+	switch {
+	case *f.isPassphrase:
+		return keyring.SourcePassphrase
+	case *f.isKeyStore:
+		return keyring.SourceKeyStore
+	}
+	return ""
+}
+
 func (f secretFlags) askNewPassphrase(ctx context.Context) (*keyring.Secret, error) {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return nil, fmt.Errorf("--%[1]spassphrase needs a terminal; without one, name a file that holds the passphrase with --%[1]skey-file", f.prefix)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,21 @@ func TestEncryptedBackupDoesNotHoldTheTokenOfItsNode(t *testing.T) {
 		status, _ = backup.start().sendRequest(token, http.MethodGet, "/api/v1/status", "")
 		require.Equal(t, http.StatusOK, status, backup.Name)
 	}
+}
+
+func TestKeySourceFlagIsNotIgnoredOnAnExistingDirectory(t *testing.T) {
+	c := newMixedCluster(t)
+	clinic := c.initNode("clinic")
+	invitation := strings.TrimSpace(clinic.runCommand("invite", "--name", "laptop"))
+	clinic.requireFailure("not encrypted; run `meshdb encrypt`", "join", "--invite", invitation, "--peer", "127.0.0.1:0", "--key-store")
+	require.NoError(t, clinic.Encrypt(c.ctx))
+	for _, flag := range []string{"--key-store", "--passphrase"} {
+		for _, command := range [][]string{{"encrypt"}, {"join", "--invite", invitation, "--peer", "127.0.0.1:0"}} {
+			_, err := c.RunCommand(c.ctx, nil, append(command, flag, "--data", clinic.Directory)...)
+			require.ErrorContains(t, err, "run `meshdb key change`")
+		}
+	}
+	require.NoError(t, clinic.Encrypt(c.ctx), "the same key file finishes an interrupted conversion")
 }
 
 func TestRecoveryKeyOpensADirectoryDirectlyAfterItsEncryption(t *testing.T) {

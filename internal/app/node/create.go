@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -69,6 +70,9 @@ func Join(ctx context.Context, options Options, invitation, address string) (*No
 		defer removeIfEmpty()
 	}
 	return openAfter(options, func(fileSystem vfs.FS) error {
+		if options.ExpectedKeySource != "" && fileSystem == getFileSystem(nil) {
+			return fmt.Errorf("%s already holds a node that is not encrypted; run `meshdb encrypt` first", options.Directory)
+		}
 		_, err := peer.Enrol(ctx, fileSystem, options.Directory, invitation, address)
 		return err
 	})

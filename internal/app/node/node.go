@@ -54,6 +54,8 @@ type Options struct {
 	Credentials *keyring.Credentials
 	// CreateSecret, if set, makes Init and Join encrypt the directory. Encrypt and ChangeKey require it.
 	CreateSecret func() (*keyring.Secret, error)
+	// ExpectedKeySource, if set, is the source of that secret. A directory that is encrypted with another is refused.
+	ExpectedKeySource keyring.Source
 }
 
 // Node is an open data directory. Its parts are safe for concurrent use until Close.
