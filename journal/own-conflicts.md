@@ -35,7 +35,11 @@ A lookup by ID also read the log for commits that SQL does not show, and no long
 ## Unknown authors
 
 A pruned commit has no author, so "mine" could silently omit a conflict. A listing counts those that it cannot attribute. A backfill can then make a filter select more without any new commit,
-which the check for [later versions](bulk-resolution.md) cannot see. So such a listing records its count, and a bulk resolution of more is refused. A listing in SQL records no filter, and lacks this check.
+which the check for [later versions](bulk-resolution.md) cannot see. Such a listing first recorded its count, and a bulk resolution of more was refused. That missed SQL, which has no filter to record, and a resolution with a narrower filter than its listing.
+
+A listing now records the log's positions that were reserved for pending history: two numbers for each gap, where its ranges could take a megabyte. The resolution repeats its filter without the
+entries that have arrived there, and is refused if that selects fewer. Refusing after any backfill would be simpler, but would refuse every request while one runs. The first entry after a filled gap counts as
+part of it, because sealing can have combined them; that costs at most one more listing.
 
 ## The privilege
 

@@ -41,7 +41,7 @@ Its first, wider form found 64 statements that differed, all on views with a sub
 | Compute the second view before the join | Not built. It does not help when both are merged, as in a write to a view of two views. |
 | **Refuse a second view, as a derived table already was** | Chosen. It applies only if the written view's condition cannot run in its scan: a join, a subquery, or a conjunct without a column. |
 
-Two more paths were found by reading. The planner restricted a grouped view to the keys of the written view's table, without that view's condition; it now leaves such a table out.
+Two more paths were found by reading; only the second was reproduced. The planner restricted a grouped view to the keys of the written view's table, without that view's condition; it now leaves such a table out.
 The `CHECK OPTION` of a join read the other view's table unguarded, and under `LOCAL` without its condition, so it also accepted a row that joined an excluded one.
 
 ## What a view does not hide

@@ -20,6 +20,9 @@ type AuthorFilter struct {
 	Node    string `json:"node,omitempty"`
 }
 
+// NeedsLog reports whether f names an account or a user, which only the log has.
+func (f AuthorFilter) NeedsLog() bool { return f.Account != "" || f.User != "" }
+
 func matchesAuthor(author, expectedAccount, expectedUser string) bool {
 	account, user := commit.SplitAuthor(author)
 	return (expectedAccount == "" || expectedAccount == account) && (expectedUser == "" || expectedUser == user)
@@ -38,6 +41,9 @@ const (
 // AuthorMatcher applies an AuthorFilter to any number of commits. It decodes each block of the log at most once, and none whose
 // summary lacks the author. It is not safe for concurrent use.
 type AuthorMatcher struct {
+	// PendingPositions, an earlier result of Gaps.ListPositions, keeps the accounts and users of the commits that have arrived there since from matching.
+	PendingPositions []commitlog.PositionRange
+
 	view   *store.View
 	filter AuthorFilter
 	// spans holds the ranges of the loaded blocks, sorted.
@@ -51,7 +57,7 @@ type authorSpan struct {
 
 // NewAuthorMatcher returns a matcher for the commits of view.
 func NewAuthorMatcher(view *store.View, filter AuthorFilter) *AuthorMatcher {
-	return &AuthorMatcher{view, filter, map[causal.Epoch][]authorSpan{}}
+	return &AuthorMatcher{view: view, filter: filter, spans: map[causal.Epoch][]authorSpan{}}
 }
 
 // MatchesAll reports whether the filter is empty.
@@ -84,7 +90,7 @@ func (m *AuthorMatcher) matchLoaded(commitLists [][]causal.Dot) (matches []Autho
 func (m *AuthorMatcher) matchCommit(dot causal.Dot) AuthorMatch {
 	if m.filter.Node != "" && m.filter.Node != m.view.GetNodeName(dot) {
 		return AuthorDiffers
-	} else if m.filter.Account == "" && m.filter.User == "" {
+	} else if !m.filter.NeedsLog() {
 		return AuthorMatches
 	}
 	spans := m.spans[dot.Epoch]
@@ -123,8 +129,12 @@ func (m *AuthorMatcher) loadBlocks(ctx context.Context, dots []causal.Dot) error
 
 func (m *AuthorMatcher) readSpans(block *commitlog.Block) (spans []authorSpan, _ error) {
 	var headers []commit.Header
+	wasPending, err := block.MayHaveFilled(m.PendingPositions)
+	if err != nil {
+		return nil, err
+	}
 	summary, err := block.GetSummary()
-	if err == nil && summary.MayHaveAuthor(m.filter.Account, m.filter.User) {
+	if err == nil && !wasPending && summary.MayHaveAuthor(m.filter.Account, m.filter.User) {
 		headers, err = block.GetHeaders()
 	}
 	if err != nil {

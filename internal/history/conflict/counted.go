@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -36,15 +37,33 @@ func (f *Filter) includesFilter(other Filter) bool {
 		includes(f.Account, other.Account) && includes(f.User, other.User) && includes(f.Node, other.Node) && includes(f.Search, other.Search)
 }
 
-// checkAttributedCount refuses a filter that selects more conflicts than at its listing, at which some authors were unknown.
-func (r *resolution) checkAttributedCount(selectedCount int) error {
-	if r.lastCount == nil || r.request.DryRun || r.request.PreviewToken != "" {
-		return nil
-	}
-	if listed := r.lastCount.count; listed.AttributedCount != nil && listed.Filter.includesFilter(*r.request.filter) && selectedCount > *listed.AttributedCount {
-		return newChangedCountError(selectedCount, *listed.AttributedCount)
+// findLastAuthorListing returns the last record that told its viewer which conflicts pass filter, or nil.
+func (l listingRecords) findLastAuthorListing(filter Filter) *listingRecord {
+	for _, record := range slices.Backward(l) {
+		if counted := record.count; counted.HasUnknownAuthorFilter || counted.Filter != nil && counted.Filter.includesFilter(filter) {
+			return record
+		}
 	}
 	return nil
+}
+
+// checkAttributedCount refuses a filter that selects a conflict only by a commit whose history was pending at its listing.
+func (r *resolution) checkAttributedCount(selectedCount int) error {
+	listing, filter := r.lastAuthorListing, r.request.filter
+	if listing == nil || listing.count.PendingPositions == nil || r.request.DryRun || r.request.PreviewToken != "" {
+		return nil
+	}
+	earlier, attributedCount := newReader(r.view), 0
+	defer earlier.close()
+	earlier.pendingPositions = listing.count.PendingPositions
+	err := earlier.scan(r.ctx, *filter, func(*openConflict) error {
+		attributedCount++
+		return nil
+	})
+	if err != nil || attributedCount == selectedCount {
+		return err
+	}
+	return cmp.Or(r.request.getViewer().moveToAccount(r.view), newChangedCountError(selectedCount, attributedCount))
 }
 
 func newChangedCountError(selectedCount, expectedCount int) error {

@@ -151,11 +151,7 @@ func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
 	if l.filter.RowKey != "" || l.filter.DuplicatesOf != "" { // no bulk resolution has such a filter
 		return viewer.RecordShown(view, ids)
 	}
-	count := listingCount{Filter: &l.filter}
-	if l.UnattributedCount > 0 {
-		count.AttributedCount = &l.ConflictCount
-	}
-	return viewer.recordListing(view, ids, count)
+	return viewer.recordListing(view, ids, listingCount{Filter: &l.filter})
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {

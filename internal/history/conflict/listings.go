@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/base/wire"
 	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
 
@@ -33,8 +34,10 @@ type listingCount struct {
 	OpenCount int64 `json:"open_count"`
 	// Filter selects the conflicts whose number the viewer was told, and is nil if there was no such number.
 	Filter *Filter `json:"filter,omitempty"`
-	// AttributedCount is that number, if Listing.UnattributedCount was not zero. It can then grow without a new commit.
-	AttributedCount *int `json:"attributed_count,omitempty"`
+	// HasUnknownAuthorFilter is true if a SQL query read the authors, and so can have applied any filter to them.
+	HasUnknownAuthorFilter bool `json:"read_authors,omitempty"`
+	// PendingPositions locates the history that was pending, if the listing depended on authors. Its arrival can widen a filter without a new commit.
+	PendingPositions []commitlog.PositionRange `json:"pending_positions,omitempty"`
 	// AreAllShown is true if the listing showed every open conflict.
 	AreAllShown bool `json:"all_shown,omitempty"`
 	// FollowsRemoved is true if the limit has removed a count with other commits between the previous one and this.
@@ -142,6 +145,10 @@ func (l listingRecords) addCount(added *listingRecord) listingRecords {
 	previous, removed, next := counts[removedIndex-1], counts[removedIndex], counts[removedIndex+1]
 	if removed.count.FollowsRemoved || !removed.count.AreAllShown && !slices.Equal(removed.vector, previous.vector) && !slices.Equal(removed.vector, next.vector) {
 		next.count.FollowsRemoved = true
+	}
+	if removed.count.PendingPositions != nil && next.count.PendingPositions == nil && !next.count.HasUnknownAuthorFilter &&
+		(next.count.Filter == nil || !reflect.DeepEqual(next.count.Filter, removed.count.Filter)) {
+		next.count.HasUnknownAuthorFilter, next.count.PendingPositions = true, removed.count.PendingPositions
 	}
 	return l.removeRecord(removed)
 }

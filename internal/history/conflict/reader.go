@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
 
@@ -89,6 +90,8 @@ type reader struct {
 	rows, parents *store.RowReaders
 	projection    merge.Projection
 	suppressions  suppressionIndex
+	// pendingPositions is AuthorMatcher.PendingPositions for scan.
+	pendingPositions []commitlog.PositionRange
 }
 
 func newReader(view *store.View) *reader {

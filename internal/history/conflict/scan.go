@@ -49,6 +49,7 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 		ctx: ctx, view: r.view, commit: selected.commit, words: strings.Fields(strings.ToLower(filter.Search)),
 		authors: history.NewAuthorMatcher(r.view, filter.AuthorFilter), visit: visitSelected, unattributedCount: &cursor.unattributedCount,
 	}
+	content.authors.PendingPositions = r.pendingPositions
 	candidates := conflictBatcher{handleBatch: content.filterBatch}
 	visitCandidate := func(open *openConflict) error {
 		if err := ctx.Err(); err != nil || !selected.includesKey(open) {

@@ -16,6 +16,8 @@ type unseenCheck struct {
 	// The next three are set for a bulk resolution; see counted.go. ownListings is those of the client, or else of its account.
 	ownListings, counts listingRecords
 	lastCount           *listingRecord
+	// lastAuthorListing is set for a bulk resolution by account or user: that of the client, or else of its account.
+	lastAuthorListing *listingRecord
 
 	coverages map[*listingRecord]causal.Coverer
 	// inferred holds the results of inferSeen, by conflict ID.
@@ -42,6 +44,9 @@ func (s seenCommits) lacksCommit(dot causal.Dot) bool {
 // chooseListings loads the records that say what the request's author saw of selected.
 func (r *resolution) chooseListings(selected []selectedConflict) error {
 	client, account, err := r.request.getViewer().loadListings(r.view.Store)
+	if filter := r.request.filter; filter != nil && filter.NeedsLog() {
+		r.lastAuthorListing = slices.Concat(account, client).findLastAuthorListing(*filter)
+	}
 	own, oldestShownIndex := client, client.findOldestShown(selected)
 	if r.listings = slices.Concat(client, account); oldestShownIndex < 0 {
 		own, oldestShownIndex = account, account.findOldestShown(selected)

@@ -60,12 +60,20 @@ func (v Viewer) RecordShown(view *store.View, ids []string) error {
 	return v.recordListing(view, ids, listingCount{})
 }
 
+// RecordShownWithAuthors is RecordShown for a query that has read the result of ReadAuthors, or the Commits of a conflict.
+func (v Viewer) RecordShownWithAuthors(view *store.View, ids []string) error {
+	return v.recordListing(view, ids, listingCount{HasUnknownAuthorFilter: true})
+}
+
 // recordListing is RecordShown for a listing that has also counted the conflicts which pass counted.Filter, unless that is nil.
 func (v Viewer) recordListing(view *store.View, shownIDs []string, counted listingCount) error {
 	vector := view.DescribeShownCommits()
 	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
 	openCount := view.GetTotalCounts().Conflicts
 	counted.OpenCount, counted.AreAllShown = openCount, int64(len(shown.conflicts)) == openCount
+	if counted.HasUnknownAuthorFilter || counted.Filter != nil && counted.Filter.NeedsLog() {
+		counted.PendingPositions = view.GetGaps().ListPositions()
+	}
 	count := &listingRecord{vector: vector, count: counted}
 	return v.updateListings(view, func(client, account *listingRecords) error {
 		for _, records := range []*listingRecords{client, account} {
@@ -111,12 +119,14 @@ func (v Viewer) updateListings(view *store.View, update func(client, account *li
 	return errors.Join(err, saveListings(view.Store, accountListingPrefix+v.Account, account))
 }
 
-// saveListings waits for an fsync if records name a conflict, because a resolution after a crash would otherwise have no check.
+// saveListings waits for an fsync if records name a conflict or pending history, because a resolution after a crash would otherwise have no check.
 func saveListings(target *store.Store, key string, records listingRecords) error {
 	encoded := records.encode()
 	stored, err := target.GetLocal(key)
 	if err == nil && !bytes.Equal(stored, encoded) {
-		err = target.SetLocal(key, encoded, slices.ContainsFunc(records, func(record *listingRecord) bool { return len(record.conflicts) > 0 }))
+		err = target.SetLocal(key, encoded, slices.ContainsFunc(records, func(record *listingRecord) bool {
+			return len(record.conflicts) > 0 || len(record.count.PendingPositions) > 0
+		}))
 	}
 	if errors.Is(err, disk.ErrFull) {
 		return nil // a node with a full disk still answers reads

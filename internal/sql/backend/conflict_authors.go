@@ -25,6 +25,7 @@ type conflictAuthorSearch struct{ filter conflict.Filter }
 
 // readRows returns a row for each commit of each conflict in a table that the account can read.
 func (s conflictAuthorSearch) readRows(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
+	getTransaction(ctx).getPendingListing(view).hasReadAuthors = true
 	conflicts := conflict.ReadAuthors(ctx, view, s.filter)
 	if id != nil {
 		conflicts = yieldOne(conflict.Get(view, *id))

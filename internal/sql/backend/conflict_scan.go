@@ -32,6 +32,8 @@ type pendingListing struct {
 	idsByDetail map[uint64][]string
 	// firstCommits lists the commits that the detail of the first conflict names.
 	firstCommits []string
+	// hasReadAuthors is true if the statement has read mesh_conflict_authors.
+	hasReadAuthors bool
 }
 
 var commitIDPattern = regexp.MustCompile(`[0-9a-f]{16}-\d+`)
@@ -93,7 +95,11 @@ func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
 			}
 		}
 		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}
-		err = errors.Join(err, viewer.RecordShown(listing.view, shownIDs))
+		recordShown := viewer.RecordShown
+		if listing.hasReadAuthors {
+			recordShown = viewer.RecordShownWithAuthors
+		}
+		err = errors.Join(err, recordShown(listing.view, shownIDs))
 	}
 	t.pendingListings = nil
 	return err
@@ -109,13 +115,17 @@ func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup)
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(transaction.pendingListings, func(listing *pendingListing) bool { return listing.view == view })
-	if index < 0 {
-		index = len(transaction.pendingListings)
-		transaction.pendingListings = append(transaction.pendingListings, &pendingListing{view: view, isShown: map[string]bool{}, idsByDetail: map[uint64][]string{}})
-	}
 	rows, err := t.PartitionRows(ctx, &partition{lookup: lookup})
-	return &ConflictScan{RowIter: rows, listing: transaction.pendingListings[index]}, err
+	return &ConflictScan{RowIter: rows, listing: transaction.getPendingListing(view)}, err
+}
+
+func (t *Transaction) getPendingListing(view *store.View) *pendingListing {
+	index := slices.IndexFunc(t.pendingListings, func(listing *pendingListing) bool { return listing.view == view })
+	if index < 0 {
+		index = len(t.pendingListings)
+		t.pendingListings = append(t.pendingListings, &pendingListing{view: view, isShown: map[string]bool{}, idsByDetail: map[uint64][]string{}})
+	}
+	return t.pendingListings[index]
 }
 
 // AddCondition makes the scan skip the rows for which condition is not true, so that their details are not taken for those of others.

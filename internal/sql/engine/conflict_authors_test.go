@@ -5,6 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/commit"
+	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/snapshot"
 )
 
 const sharedAccountSchema = `CREATE TABLE patients (id INT PRIMARY KEY, name TEXT, phone TEXT, code INT UNIQUE);
@@ -115,5 +120,32 @@ func BenchmarkConflictQueries(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+func TestBackfillDoesNotWidenAResolutionByAuthorInSQL(t *testing.T) {
+	for _, listing := range []string{selectKeysByAuthor("author = 'app'"), "SELECT id FROM mesh_conflict_authors WHERE author LIKE 'app'"} {
+		clinic := startEngine(t, storetest.NewNode(t, founderName, func(options *store.Options) { options.MinDeferredWeight = 1 }))
+		clinic.root.execute("CREATE DATABASE IF NOT EXISTS main; USE main;" + sharedAccountSchema)
+		laptop := clinic.newPeer()
+		laptop.root.execute("UPDATE patients SET phone = 'laptop' WHERE id = 1")
+		clinic.openSession("app", "main").execute(strings.Repeat("UPDATE patients SET phone = UUID();", 36))
+		_, err := laptop.node.ApplySnapshot(t.Context(), laptop.node.StageSnapshot(clinic.node.ExportRequested(snapshot.Request{Base: laptop.node.GetCoverage(), CanBackfill: true})))
+		require.NoError(t, err)
+		laptop.root.execute("SELECT * FROM mesh_conflicts")
+		require.Empty(t, laptop.root.execute(listing))
+
+		view := clinic.node.AcquireView()
+		commits, err := view.ReadCommits(t.Context(), laptop.node.GetGaps().ListRanges())
+		view.Release()
+		require.NoError(t, err)
+		require.NoError(t, laptop.node.Backfill(t.Context(), []*commit.Segment{commit.EncodeSegment(commits)}))
+		laptop.openSession("root", "main").execute(listing) // another client's listing does not count
+
+		const resolution = "CALL mesh_resolve_all('keep', '--author=app', '--table=patients')"
+		_, err = laptop.root.run(resolution)
+		require.ErrorContains(t, err, "1 match, expected 0")
+		require.Len(t, laptop.root.execute(listing), 1)
+		laptop.root.requireRows(resolution+"; SELECT COUNT(*) FROM mesh_conflicts", "0")
 	}
 }

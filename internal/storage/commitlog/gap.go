@@ -133,6 +133,38 @@ func (gaps Gaps) RemovePruned(getPruned func(causal.Epoch) uint64) (remaining Ga
 	return remaining
 }
 
+// PositionRange is the positions of the log from First up to End.
+type PositionRange struct {
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"`
+}
+
+// ListPositions returns the positions that are reserved for the commits of the gaps.
+func (gaps Gaps) ListPositions() (reserved []PositionRange) {
+	for _, gap := range gaps {
+		reserved = append(reserved, PositionRange{gap.NextPosition, gap.EndPosition})
+	}
+	return reserved
+}
+
+// MayHaveFilled reports whether b can hold a commit for which reserved, an earlier result of ListPositions, had a position. Once a gap is
+// filled, Seal can move its last commits to the next entry.
+func (b *Block) MayHaveFilled(reserved []PositionRange) (_ bool, err error) {
+	if len(reserved) == 0 {
+		return false, nil
+	}
+	entries := kv.NewPebbleCursor(b.reader.source.Snapshot, kv.LogSpace)
+	defer kv.CloseCursor(entries, &err)
+	firstPosition := uint64(0)
+	if entries.SeekBelow(kv.EncodeNumbers(b.position)) {
+		firstPosition = binary.BigEndian.Uint64(entries.GetKey()) + 1
+	}
+	if b.reader.gaps.hasGapBetween(firstPosition, b.position) {
+		firstPosition = b.position
+	}
+	return slices.ContainsFunc(reserved, func(pending PositionRange) bool { return pending.First <= b.position && firstPosition < pending.End }), nil
+}
+
 // hasGapBetween reports whether a gap lies between two positions, each of an entry or an end of the log.
 func (gaps Gaps) hasGapBetween(left, right uint64) bool {
 	return slices.ContainsFunc(gaps, func(gap *Gap) bool {
