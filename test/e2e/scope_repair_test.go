@@ -34,6 +34,36 @@ func TestRepairRewritesScopedEditsAfterTheOnlyServerIsRestored(t *testing.T) {
 	require.Empty(t, east.runSQL("SELECT kind, row_key FROM mesh_conflicts"))
 }
 
+func TestRepairRewritesScopedValuesOfAnotherType(t *testing.T) {
+	const retype = "ALTER TABLE doses MODIFY dose DECIMAL(9,2)"
+	for name, testCase := range map[string]struct{ lostChange, laterChange, expectedConflicts string }{
+		"lost retype":       {retype, "DO 0", "schema"},
+		"concurrent retype": {"INSERT INTO doses VALUES (2, 2)", retype, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			east := c.initNode("east").startServer()
+			east.runSQL(scopeSchema)
+			east.runSQL("CREATE TABLE doses (id INT PRIMARY KEY, dose INT); CALL mesh_set_scope_table('doses', 'shared')")
+			laptop := c.joinScoped("laptop", "east", east)
+			east.stop()
+			image := c.copyNode("image", east)
+			east.startServer().runSQL(testCase.lostChange)
+			laptop.syncWith(east)
+			laptop.runSQL("INSERT INTO doses VALUES (1, 7.25)")
+			east.replaceDirectory(image.Directory)
+			east.startServer().runSQL(testCase.laterChange)
+
+			expectedDose := laptop.runSQL("SELECT CAST(dose AS DECIMAL(9,2)) FROM doses WHERE id = 1")
+			laptop.runCommand("repair", "--peer", east.SyncAddress)
+			laptop.requireScopeOf(east)
+			require.Equal(t, testCase.expectedConflicts, east.runSQL("SELECT kind FROM mesh_conflicts"))
+			east.runSQL(retype)
+			require.Equal(t, expectedDose, east.runSQL("SELECT dose FROM doses WHERE id = 1"))
+		})
+	}
+}
+
 func TestRepairOfAScopedNodeKeepsItsCommitIDs(t *testing.T) {
 	c, east, west := newScopedCluster(t)
 	laptop := c.joinScoped("laptop", "east", east)

@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 )
 
 // ErrNeedsFullNode reports a request that a scoped node refuses, because it lacks rows or history that the request can need.
@@ -50,7 +51,7 @@ func (c *localCommit) checkScope() error {
 		return nil
 	} else if kind == commit.KindAccount && !slices.ContainsFunc(c.commit.Settings, commit.Setting.IsPasswordChange) {
 		return view.CheckFullNode("a change of accounts")
-	} else if len(c.changes) > 0 {
+	} else if slices.ContainsFunc(c.changes, changesDefinition) {
 		return view.CheckFullNode("a schema change")
 	} else if kind != commit.KindRevert && kind != commit.KindResolution {
 		return nil
@@ -73,6 +74,9 @@ func (c *localCommit) checkScope() error {
 	}
 	return nil
 }
+
+// changesDefinition is false for the change that a repair makes for its values of other types, which no row has to satisfy.
+func changesDefinition(change schema.Change) bool { return change.Kind != schema.KindAllowOtherTypes }
 
 // explainUnknownRow returns a format for the table's name, or "" if the node can turn the row before into after.
 func (v *View) explainUnknownRow(before, after *merge.Row) string {
