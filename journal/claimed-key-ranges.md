@@ -67,4 +67,6 @@ replaces and records the `instance` file.
   it remains. Neither can know of the other, so an exact rule must reserve a range for each pair of an invitation and a server, which 2^31 keys do not hold. Random ranges in place of all proposals would lower the
   probability to 2n / 260,000,000, but give it to every pair of concurrent enrolments: by calculation, 1,000 laptops that join through 40 disconnected servers and insert 100 rows each would have
   a collision in about 30% of such rollouts, and now have none.
+- A third attempt at that collision built nothing either. A slice of the proposal for each server is exact only if they agree on their ranks, and with 100 servers holds 655 keys, so every laptop would claim again at once:
+  10,560 more claims take another 32% of the key space. A pool for each server is exact once all have seen it, but is itself a random claim until then, which is the case of the disconnected rollout.
 - A new `BIGINT` cursor started at random, so a copied table could continue below the node's own keys. It now jumps from the node's highest cursor. Starting above the table's rows would put all nodes close together.

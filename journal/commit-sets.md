@@ -38,6 +38,17 @@ An ID takes 8 bytes and a length about 1.4, which leaves 2 of the 16 of a hash. 
 a pruned epoch, or a commit arrives again. Tips keep all of it, and so does each node that had the commits. A node that got the epoch already
 pruned misses a different history once in 65,536 times.
 
+A second attempt looked for exact detection within those 12 bytes, and built nothing:
+
+| Option | Why not |
+|---|---|
+| All 16 bytes | 25.5 bytes for each epoch, or 52 MB more in a first copy at five years. |
+| One hash or Merkle root for each run | The clone has only a prefix of the run, so it cannot supply the rest of a proof. To refuse a wrong hash of any epoch with an error of 2^-k, a node needs k bits for each. |
+| Fetch the whole hash when an extension arrives | Every node that had it can be gone, and the clone's commits would then never sync. While one remains, it refuses the extension itself, which the test of that clone now asserts. |
+| Derive half of the next epoch's ID from the hash | 48 bits, for new epochs only. Two restores of one backup would then share an ID once in 2^32, and restores are far more common than clones of a running process. |
+
+No script can show the miss: it needs a cloned process, and about 65,536 tries. `TestPrunedEpochOfAClonedDiskContinuesOnlyWithItsOwnHistory` forges the hash instead.
+
 The commit set digest was the XOR of all those hashes. I tried to keep its value by sending one XOR for each run. That fails when two nodes
 got different forks of one path as runs: neither can compute the XOR of their common part. The digest now covers the tips' whole hashes and the
 other epochs' first two bytes, so its value changes with the upgrade.

@@ -98,7 +98,7 @@ A revert now follows a separated insert: the planner hands that part of its targ
 | A bundle's deletion hides a row that was inserted after its node's repair | An open range beside its own closed copy hides only the rows that its copies name (`salvaged_deletion.go`). Applying that to rewritten deletions too was not tried; `keep` closes the range instead. |
 | `REPLACE` under a `unique` conflict deletes the other patient | Refused |
 | Two nodes store an equal, too low `COUNT(*)` | Computed if the session has written the counted table. Marking every total would give a conflict for each row of a migration that two nodes run. A recount on another connection is missed. |
-| A keyless `CREATE TABLE ... AS SELECT` on two nodes doubles the rows | Documented. Hidden keys that hash the values would merge them, but a key outlives `gc` and reaches scoped nodes, which could then guess erased or withheld values. |
+| A keyless `CREATE TABLE ... AS SELECT` on two nodes doubles the rows | Now [two tables and a conflict](bugs/keyless-copy-doubles-rows.md) |
 | A child of a branch's inserted and deleted parent stays NULL; the revert of a merge misses its restored edit | Right under format 4 (`merged_restores`) |
 | A scan omitted a row with a pending deletion | Not reproduced. `TestRandomHistories` now compares each table's scan with its records after every merge and refresh. |
 | Listing one key's conflicts scanned them all | The `delete` conflict of a moved row is stored under its last key. Only conflicts of dropped objects, and scoped nodes, still scan. |

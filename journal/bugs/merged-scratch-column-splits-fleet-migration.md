@@ -31,4 +31,13 @@ They differ in how the branch removed the column. A `DROP` is a step that other 
 that one order has become worse. A map of IDs would fix this part. It was designed, and not built: the IDs of indexes, constraints and changes hash the column's, so the merge must plan them again, and the subject of each reference mark hashes the IDs of
 its foreign key together with the value. A mark that the map missed would give a child another parent without a conflict, where today both values are in one.
 
+Turning the second `ADD` into a restore of the reverted column was then run as SQL statements, beside an offline `ADD x INT`:
+
+| The reverted `ADD` | Result |
+|---|---|
+| `x INT`, without values | One column with both values, and no conflict |
+| `x TINYINT DEFAULT 5`, restored and modified to `INT` | One column and a `schema` conflict, but an unwritten row shows 5, which neither final definition has |
+
+So it is right only for an equal definition, and a migration is usually reverted to change it. Its indexes and constraints would still get second IDs. It was not built.
+
 **Test.** The last two scenarios of `branch_scratch_objects`; `branch_repeats_reverted_migration.py`, expected to fail.

@@ -100,6 +100,9 @@ type Change struct {
 	// column becomes a signed BIGINT. Formats 1 and 2 lack it, and their rows can have keys that fit only the first type.
 	PrefersSignedKey bool `json:",omitzero"`
 
+	// Salt, unless zero, gives the table of CreateTable an ID that no equal statement gets. It is not stored.
+	Salt uint64 `json:"-"`
+
 	// isInverse is set by Invert, and isReduced by reduceIndex. Neither is stored.
 	isInverse, isReduced bool
 }

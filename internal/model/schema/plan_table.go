@@ -34,6 +34,9 @@ func (p *planner) completeCreateTable() error {
 	if definition.IsLocal {
 		identity = append(identity, "local")
 	}
+	if p.change.Salt != 0 {
+		identity = append(identity, "salt", p.change.Salt)
+	}
 	name := tableName{p.change.Database, definition.Name}
 	toTableID := func(id ID) commit.TableID { return commit.TableID(id &^ indexStorageBit) }
 	p.change.Table = toTableID(findUnusedID(func(id ID) bool { return p.tables[toTableID(id)] != nil },

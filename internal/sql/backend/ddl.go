@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -19,9 +20,9 @@ func ExecuteDDL(ctx *sql.Context, node sql.Node) (sql.RowIter, error) {
 	var err error
 	switch node := node.(type) {
 	case *plan.CreateTable:
-		err = createTable(ctx, node)
+		err = createTable(ctx, node, nil)
 	case *plan.TableCopier: // the caller inserts the rows
-		return ExecuteDDL(ctx, node.Destination)
+		err = createTable(ctx, node.Destination.(*plan.CreateTable), node.Source.Schema(ctx))
 	case *plan.DropTable:
 		err = dropTables(ctx, node)
 	default:
@@ -113,7 +114,8 @@ func findTableDefinition(ctx *sql.Context, databaseName, tableName string) (_ *s
 	return definition, branchName, nil
 }
 
-func createTable(ctx *sql.Context, node *plan.CreateTable) error {
+// createTable takes the columns of the query that will fill the table, or nil.
+func createTable(ctx *sql.Context, node *plan.CreateTable, copiedColumns sql.Schema) error {
 	database, branchName, err := findDatabaseDefinition(ctx, node.Db.Name())
 	if err != nil {
 		return err
@@ -143,7 +145,10 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	if node.Temporary() {
 		return getTransaction(ctx).createTemporaryTable(node.Db.Name(), definition, nextKey)
 	}
-	if err := changeSchema(ctx, branchName, schema.CreateTable(database.ID, definition)); err != nil || !hasNextKey {
+	creation := schema.CreateTable(database.ID, definition)
+	if creation.Salt, err = getTransaction(ctx).chooseTableSalt(&definition, copiedColumns); err != nil {
+		return err
+	} else if err := changeSchema(ctx, branchName, creation); err != nil || !hasNextKey {
 		return err
 	}
 	created, _, err := findTableDefinition(ctx, node.Db.Name(), node.Name())
@@ -151,6 +156,19 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 		return err
 	}
 	return setNextKey(ctx, created, branchName, nextKey)
+}
+
+// chooseTableSalt returns zero unless the rows of CREATE TABLE ... AS SELECT get generated keys. The same statement on another node would
+// then add each row again, so it must create another table.
+func (t *Transaction) chooseTableSalt(definition *schema.TableDefinition, copiedColumns sql.Schema) (uint64, error) {
+	isGenerated := func(name string) bool { return copiedColumns.IndexOfColName(name) < 0 }
+	if copiedColumns == nil || t.Statement.CopiesNoRow || len(definition.PrimaryKey) > 0 && !slices.ContainsFunc(definition.PrimaryKey, isGenerated) {
+		return 0, nil
+	}
+	var random [8]byte
+	err := t.provider.store.ReadRandom(random[:])
+	t.Statement.HasTableSalt = true
+	return binary.BigEndian.Uint64(random[:]) | 1, err
 }
 
 // TableName names a table of a database.

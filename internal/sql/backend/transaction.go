@@ -103,6 +103,8 @@ type Statement struct {
 	TemplateTable TableName
 	// DefinesColumns is true while a query is planned only for the columns of a new table.
 	DefinesColumns bool
+	// HasTableSalt is true once CREATE TABLE ... AS SELECT has made a table that no other node can repeat. CopiesNoRow prevents that.
+	HasTableSalt, CopiesNoRow bool
 	// DefinesStoredObject is true if the statement creates a view, trigger or routine, and IsNested if it is a part of another.
 	DefinesStoredObject, IsNested bool
 	// HasHandlers is true for a statement of a trigger if a handler of any enclosing routine can catch its error.
@@ -315,6 +317,12 @@ func (t *Transaction) findWritten() *source {
 
 // HasChanges reports whether the transaction has written or locked anything.
 func (t *Transaction) HasChanges() bool { return t.findWritten() != nil }
+
+// HasRowChanges is HasChanges without the changes of the schema.
+func (t *Transaction) HasRowChanges() bool {
+	written := t.findWritten()
+	return written != nil && written.HasRowChanges()
+}
 
 // HasSnapshot reports whether the transaction has used a table, so that it must keep its snapshots.
 func (t *Transaction) HasSnapshot() bool { return t.hasUsedTable }

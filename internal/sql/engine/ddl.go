@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -32,6 +33,9 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	} else if err := s.commitImplicitly(ctx); err != nil {
 		return resultSet{}, err
 	}
+	if definition != nil && definition.OptSelect != nil {
+		return s.createTableFromQuery(ctx, statement, definition, properties)
+	}
 	properties.DefinesStoredObject = definition != nil && (definition.ViewSpec != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
 	return s.runAndCommit(ctx, properties, func() (resultSet, error) {
 		// go-mysql-server would apply the foreign keys of a hidden table.
@@ -41,9 +45,6 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		}
 		if definition != nil && definition.Action == sqlparser.RenameStr {
 			return newOkResult(), s.renameTables(ctx, definition)
-		}
-		if definition != nil && definition.OptSelect != nil {
-			return s.createTableFromQuery(ctx, statement, definition)
 		}
 		if syntax.IsFunction(definition) {
 			return newOkResult(), s.changeFunction(ctx, statement.text, definition)
@@ -139,14 +140,29 @@ func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
 
 // createTableFromQuery creates the table and then fills it by an INSERT. go-mysql-server's own copy
 // applies no defaults, and also fills a table that already existed.
-func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
-	s.transaction.Statement.DefinesColumns = true
-	_, err := s.collectResult(ctx, statement)
-	if s.transaction.Statement.DefinesColumns = false; err != nil || !s.transaction.HasChanges() {
-		return newOkResult(), err
+func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL, properties backend.Statement) (resultSet, error) {
+	createAndFill := func() (resultSet, error) {
+		s.transaction.Statement.DefinesColumns = true
+		_, err := s.collectResult(ctx, statement)
+		if s.transaction.Statement.DefinesColumns = false; err != nil || !s.transaction.HasChanges() || properties.CopiesNoRow {
+			return newOkResult(), err
+		}
+		hasSalt := s.transaction.Statement.HasTableSalt
+		result, err := s.insertQueryResult(ctx, statement, definition)
+		if err == nil && hasSalt && !s.transaction.HasRowChanges() {
+			err = errNoRowCopied
+		}
+		return result, err
 	}
-	return s.insertQueryResult(ctx, statement, definition)
+	result, err := s.runAndCommit(ctx, properties, createAndFill)
+	if properties.CopiesNoRow = errors.Is(err, errNoRowCopied); properties.CopiesNoRow {
+		return s.runAndCommit(ctx, properties, createAndFill)
+	}
+	return result, err
 }
+
+// errNoRowCopied rolls back a table with a salt, because an empty one can count once like any other creation.
+var errNoRowCopied = errors.New("the query of the new table has no row")
 
 // insertQueryResult fills the new table of CREATE TABLE ... AS SELECT.
 func (s *Session) insertQueryResult(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {

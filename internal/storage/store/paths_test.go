@@ -47,6 +47,16 @@ func TestPrunedEpochOfAClonedDiskContinuesOnlyWithItsOwnHistory(t *testing.T) {
 	_, err = byLog.Apply(t.Context(), []commit.Batch{{Commits: different}})
 	require.ErrorIs(t, err, commit.ErrHashMismatch)
 
+	// A known issue: only a node that has had the epoch's commits sees a difference after causal.HashPrefixBytes.
+	different = slices.Clone(late.Commits)
+	different[0].Seal(different[0].PreviousHash.Xor(causal.Hash{causal.HashPrefixBytes: 1}), commit.HashBody(different[0].Body))
+	_, err = server.Apply(t.Context(), []commit.Batch{{Commits: different}})
+	require.ErrorIs(t, err, commit.ErrHashMismatch)
+	misled := storetest.NewNode(t, "third")
+	misled.PullSnapshot(server)
+	_, err = misled.Apply(t.Context(), []commit.Batch{{Commits: different}})
+	require.NoError(t, err, "if this is now refused, remove the README's line")
+
 	byLog.Pull(original)
 	bySnapshot.PullSnapshot(original)
 	original.Pull(clone)

@@ -163,7 +163,10 @@ func (t *Transaction) GetView() *View { return t.view }
 func (t *Transaction) GetCatalog() *schema.Catalog { return t.pending.catalog }
 
 // HasChanges reports whether the transaction has written or locked a row or changed the schema.
-func (t *Transaction) HasChanges() bool { return t.pending.byteCount > 0 || len(t.pending.changes) > 0 }
+func (t *Transaction) HasChanges() bool { return t.HasRowChanges() || len(t.pending.changes) > 0 }
+
+// HasRowChanges reports whether the transaction has written a row.
+func (t *Transaction) HasRowChanges() bool { return t.pending.byteCount > 0 }
 
 // HasWritten reports whether the transaction has put or deleted the row at key.
 func (t *Transaction) HasWritten(table *schema.Table, key []byte) bool {
