@@ -49,12 +49,14 @@ func (f *contentFilter) filterBatch(batch []*openConflict) error {
 
 // listCandidateCommits returns the commits of open, of which there can be none, or nil if it lacks the filter's commit or a word.
 func (f *contentFilter) listCandidateCommits(conflicts *reader, open *openConflict) ([]causal.Dot, error) {
-	if err := conflicts.loadDetail(open); err != nil {
-		return nil, err
+	if len(f.words) > 0 {
+		if err := conflicts.loadDetail(open); err != nil {
+			return nil, err
+		}
 	}
-	dots := open.detail.listCommits()
-	if !f.commit.IsZero() && !slices.Contains(dots, f.commit) {
-		return nil, nil
+	dots, err := conflicts.listCommits(open)
+	if err != nil || !f.commit.IsZero() && !slices.Contains(dots, f.commit) {
+		return nil, err
 	}
 	if len(f.words) > 0 {
 		text, err := conflicts.buildSearchText(open)

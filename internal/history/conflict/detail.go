@@ -135,6 +135,8 @@ type detailBuilder struct {
 	row   *merge.Row
 
 	suppressions suppressionIndex
+	// omitsValues leaves in each versionDetail only what listCommits reads.
+	omitsValues bool
 	// values is nil unless the row is live.
 	values []value.Value
 	err    error
@@ -323,8 +325,13 @@ func (b *detailBuilder) addColumns(positions []int) {
 
 func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Version) {
 	position := b.table.GetPosition(column.ID)
+	b.Versions = slices.Grow(b.Versions, len(register))
 	for index := range register {
 		version := b.hidePrivateOrigin(register[index])
+		if b.omitsValues {
+			b.Versions = append(b.Versions, versionDetail{Commit: version.GetOrigin(), RewrittenBy: getRewriter(version)})
+			continue
+		}
 		total := b.row.GetTotal(column, version)
 		b.Versions = append(b.Versions, versionDetail{
 			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, total),
@@ -347,7 +354,7 @@ func (b *detailBuilder) hidePrivateOrigin(version merge.Version) *merge.Version 
 
 // addGroupValues completes Versions, which holds the register of column.
 func (b *detailBuilder) addGroupValues(column *schema.Column) {
-	if column.Group == "" {
+	if column.Group == "" || b.omitsValues {
 		return
 	}
 	writes := map[commit.VersionID]map[string]any{}

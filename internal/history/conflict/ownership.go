@@ -45,10 +45,10 @@ func (r *resolution) checkOwnership(conflicts []*openConflict) error {
 	commitLists := make([][]causal.Dot, len(conflicts))
 	for index, open := range conflicts {
 		described := *open // a bulk selection would hold all details at once
-		if err := r.loadDetail(&described); err != nil {
+		var err error
+		if commitLists[index], err = r.listCommits(&described); err != nil {
 			return err
 		}
-		commitLists[index] = described.detail.listCommits()
 	}
 	matches, err := history.NewAuthorMatcher(r.view, r.request.getOwner()).MatchCommits(r.ctx, commitLists)
 	if err != nil {

@@ -230,14 +230,37 @@ func (r *reader) loadDetail(open *openConflict) error {
 	if open.name, err = history.NameRow(open.Table, open.RowKey, row); err != nil {
 		return err
 	}
-	builder := detailBuilder{suppressions: r.suppressions, rows: r.parents, view: r.view, table: open.Table, row: row}
+	open.detail, err = r.buildDetail(open, row, false)
+	return err
+}
+
+func (r *reader) buildDetail(open *openConflict, row *merge.Row, omitsValues bool) (_ *detail, err error) {
+	builder := detailBuilder{suppressions: r.suppressions, rows: r.parents, view: r.view, table: open.Table, row: row, omitsValues: omitsValues}
 	if open.Table.Drop == nil {
 		if builder.values, err = r.projection.GetValues(open.Table, open.RowKey, row); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	open.detail = &builder.detail
-	return builder.describeConflict(&open.Conflict)
+	return &builder.detail, builder.describeConflict(&open.Conflict)
+}
+
+// listCommits returns the commits that the detail of open names. For an update conflict, the usual kind, it formats no key or value.
+func (r *reader) listCommits(open *openConflict) ([]causal.Dot, error) {
+	if open.detail != nil || open.Kind != merge.ConflictUpdate {
+		if err := r.loadDetail(open); err != nil {
+			return nil, err
+		}
+		return open.detail.listCommits(), nil
+	}
+	row, err := readRow(r.rows, open.Table, open.GetRowID())
+	if err != nil {
+		return nil, err
+	}
+	built, err := r.buildDetail(open, row, true)
+	if err != nil {
+		return nil, err
+	}
+	return built.listCommits(), nil
 }
 
 func (r *reader) describe(open *openConflict) (Conflict, error) {
