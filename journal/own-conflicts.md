@@ -52,3 +52,15 @@ Holding a reload only under a hovering pointer would not help on a phone, so a p
 of the API; a pair that a page boundary divides is on both pages.
 
 Failed logins were counted by address. Counting only by account would let one address try a password on every account, so an address keeps a limit of ten times an account's.
+
+## A cheaper detail
+
+The filter still builds each conflict's detail, so that one definition says which commits it holds, but for an update conflict it now formats no key or value.
+`BenchmarkAuthorFilter/User/1000000`, alternating, on 8 cores under a load average above 100:
+
+| Version | CPU seconds in the readers | Wall seconds | Allocations |
+|---|---|---|---|
+| Whole detail | 8.2, 7.5, 7.6 | 4.0, 4.4, 4.5 | 23.1 million |
+| Commits only | 5.0, 5.0, 4.8 | 3.6, 3.5, 3.1 | 9.1 million |
+
+It is still linear. Starting from the author's commits in the log would not be, but could not count the conflicts whose authors are pruned.

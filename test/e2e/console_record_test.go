@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -117,4 +119,76 @@ func TestConsoleRequestsShowNoValueOfAnUnreadableTable(t *testing.T) {
 		require.NotContains(t, preview, "updated_rows")
 	}
 	require.Equal(t, "status 400", sendRequest("POST", "/revert?branch=draft", map[string]any{"dry_run": true, "commit": edit}))
+}
+
+// showRecordAsOf submits the date picker of a row's page.
+func (b browser) showRecordAsOf(pastTime time.Time) {
+	b.t.Helper()
+	pollPage[bool](b, `(unixMillis) => {
+		document.querySelector('main:not([aria-busy=true]) [name=as_of]').valueAsNumber = unixMillis - new Date(unixMillis).getTimezoneOffset() * 60000;
+		return true;
+	}`, pastTime.UnixMilli())
+	b.clickElement(".past-record button", "Show")
+}
+
+func TestConsoleShowsAPastRecord(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(recordSchema + "; ALTER TABLE visits ADD photo LONGBLOB; CALL mesh_set_policy('visits', 'photo', 'lazy')")
+	b := clinic.openConsoleAsRoot()
+	pastTime := time.Now()
+	b.openTable("patients")
+	clinic.runSQL(`DELETE FROM visits WHERE id = 2; UPDATE visits SET patient_id = 396420 WHERE id = 3; UPDATE patients SET name = 'Cleo' WHERE id = 420;
+		ALTER TABLE visits ADD room INT; CREATE TABLE labs (id INT PRIMARY KEY, patient_id INT, FOREIGN KEY (patient_id) REFERENCES patients (id))`)
+	b.openTable("patients")
+	b.clickElement("td a", "Timeline")
+	b.requireText("h1", "Cleo")
+	b.requireText(".related-rows", "(fever) Deleted")
+	b.showRecordAsOf(pastTime)
+	b.requireText(".past-record", "420 Ann", "2 420 fever", "3 420 rash", "aspirin", "Not loaded here: photo", "No table was named labs then")
+	b.requireCount(".past-record tbody tr", 7)
+	b.saveScreenshot("past")
+	b.showRecordAsOf(pastTime.Add(48 * time.Hour))
+	b.requireText(".past-record", "The rows of patients cannot be shown for that time: the state of this node at that time is unknown")
+	b.saveScreenshot("future")
+	b.clickElement(".past-record a", "Hide")
+	b.requireCount(".past-record .card", 0)
+}
+
+func TestConsoleShowsWhenACommitArrived(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, recordSchema)
+	laptop.runSQL("SET mesh_message = 'Home visit'; UPDATE patients SET phone = '222' WHERE id = 420")
+	clinic.restartWith("--clock-offset", "72h")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.requireText(".commit-row", "Home visit", "root on laptop · written ", " · arrived here ")
+	b.openTable("patients")
+	b.clickElement("td a", "Timeline")
+	b.requireText(".timeline-entry", "Home visit", " · arrived here ")
+	b.saveScreenshot("arrival")
+	b.showRecordAsOf(time.Now().Add(24 * time.Hour))
+	b.requireText(".past-record tbody tr", "420 Ann 1")
+}
+
+func TestConsoleShowsARecordOnAScopedNode(t *testing.T) {
+	c, east, _ := newScopedCluster(t)
+	laptop := c.joinScoped("laptop", "east", east).start()
+	mistake := east.commitSQL("UPDATE patients SET note = 'wrong' WHERE id = 1")
+	insertion := east.commitSQL("INSERT INTO visits VALUES (11, 1, 'v')")
+	east.runCommand("revert", mistake)
+	east.runSQL(fmt.Sprintf("CALL mesh_mark_reviewed('%s', 'visits', '11', '%s')", mistake, insertion))
+	laptop.syncWith(east)
+	laptop.requireScopeOf(east)
+	laptop.requireFailure("needs a full node", "mark-reviewed", mistake, "visits", "11", insertion)
+	b := laptop.openConsoleAsRoot()
+	pastTime := time.Now()
+	b.openTable("visits")
+	laptop.runSQL("DELETE FROM visits WHERE id = 10")
+	b.openTable("patients")
+	b.clickElement("td a", "Timeline")
+	b.requireText(".related-rows", "visits #10 Deleted", "visits #11 Current")
+	b.clickElement("button", "Show one timeline")
+	b.requireText(".combined-timeline .timeline-entry", "Deleted visits #10")
+	b.showRecordAsOf(pastTime)
+	b.requireCount(".past-record tbody tr", 3)
 }

@@ -96,6 +96,7 @@ func TestConsoleShowsAnotherClinicsLaptop(t *testing.T) {
 	b.openSection("Sync")
 	b.requireText("tr", "laptop Not connected here just now, with north", north.getStatus().Version)
 	b.requireText(".sync-state.success", "Sync complete as of")
+	b.requireCount(".closing-advice", 0)
 	b.saveScreenshot("fleet")
 
 	pollPage[bool](b, "(now) => Boolean(Date.now = () => now)", time.Now().Add(14*24*time.Hour).UnixMilli())

@@ -35,7 +35,7 @@ func TestConsoleShowsTheDemo(t *testing.T) {
 	b.requireText(".sidebar", "Conflicts 2")
 	b.requireText(".side.shown", "555-0177", "Record a new phone number", "root on laptop-field")
 	b.requireText(".side:not(.shown)", "555-0121", "root on clinic-south")
-	b.runActions(chromedp.EmulateViewport(viewportWidth, 800))
+	b.runActions(chromedp.EmulateViewport(viewportWidth, 940))
 	b.saveScreenshot("conflicts") // docs/images/console.png
 
 	b.clickElement(".conflict h2 a", "patients #21")

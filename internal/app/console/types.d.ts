@@ -82,6 +82,7 @@ interface Commit {
   author: string;
   user?: string;
   time?: string;
+  arrival_time?: string;
   kind: string;
   message: string;
   parents: string[];

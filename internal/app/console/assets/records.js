@@ -68,10 +68,12 @@ export function renderTime(time) {
   return createElement('time', { datetime: time, title: formatAge(time) }, formatTime(time));
 }
 
-/** @param {{author?: string, user?: string, node: string, time?: string}} commit */
-export function renderAttribution({ author, user, node, time }) {
+/** @param {{author?: string, user?: string, node: string, time?: string, arrival_time?: string}} commit */
+export function renderAttribution({ author, user, node, time, arrival_time: arrivalTime }) {
+  const arrival = time && arrivalTime && formatTime(arrivalTime) !== formatTime(time) && renderTime(arrivalTime);
   return createElement('span', 'attribution',
-    author && [createElement('bdi', '', author), user && [' (', createElement('bdi', '', user), ')'], ' on '], createElement('bdi', '', node), time && [' · ', renderTime(time)]);
+    author && [createElement('bdi', '', author), user && [' (', createElement('bdi', '', user), ')'], ' on '], createElement('bdi', '', node),
+    time && [arrival ? ' · written ' : ' · ', renderTime(time)], arrival && [' · arrived here ', arrival]);
 }
 
 /** @param {RowEffect} effect */

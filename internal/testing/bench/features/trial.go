@@ -92,6 +92,10 @@ func (s *suite) measureCascadeRevert() error {
 	if err != nil {
 		return err
 	}
-	return s.measureRevert("revert_cascade", mistake, s.bulkRowCount, s.checkPairs(created.formatQuery(), created.notes),
+	err = s.measureRevert("revert_cascade", mistake, s.bulkRowCount, s.checkPairs(created.formatQuery(), created.notes),
 		s.checkConflictCount("table_name IN ('"+created.subjects+"', '"+created.samples+"')", editedCount))
+	if err != nil {
+		return err
+	}
+	return s.measureRelatedRows(created)
 }

@@ -9,6 +9,7 @@ import { buildURL } from '../navigation.js';
 import { renderRowLink, renderValues, renderVersion } from '../records.js';
 import { describeRow } from '../row-loader.js';
 import { loadConflictCards } from './conflict-card.js';
+import { renderPastRecord } from './past-record.js';
 import { renderRelatedRows } from './related-rows.js';
 
 const versionBatchSize = 50;
@@ -25,10 +26,11 @@ function renderAbsence(row, conflicts, branch) {
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderRowView({ parameters, signal }) {
   const { branch } = parameters;
+  const query = { ...parameters, as_of: undefined };
   /** @type {[[RowHistory, ConflictListing], Table[]]} */
   const [[row, { conflicts }], tables] = await Promise.all([
     loadAndWatch((poll) => Promise.all([
-      callAPI('GET', '/history', { query: parameters, signal }), callAPI('GET', '/conflicts', { query: { ...parameters, conflict: undefined, poll }, signal }),
+      callAPI('GET', '/history', { query, signal }), callAPI('GET', '/conflicts', { query: { ...query, conflict: undefined, poll }, signal }),
     ]), signal),
     listTables(branch, signal),
   ]);
@@ -39,6 +41,7 @@ export async function renderRowView({ parameters, signal }) {
     conflicts.length > 0 && renderNotice('warning', createElement('strong', '', `This row has ${formatCount(conflicts.length, 'open conflict')}. `),
       branch && ['On a branch, list them in ', createElement('code', '', 'mesh_conflicts'), ' on the Query page.']),
     !branch && await loadConflictCards(conflicts, tables, signal),
+    renderPastRecord(row, tables, { parameters, signal }),
     createElement('div', 'row-layout',
       createElement('section', 'card padded', createElement('h2', '', 'Timeline'),
         renderInBatches(row.versions, versionBatchSize, (version) => renderVersion(row, version, branch))),

@@ -63,10 +63,12 @@ function renderSyncState(status, members) {
   const { sync } = status;
   const [variant, title] = summarizeSync(sync);
   const incomplete = members.filter((member) => member.commits_ahead > 0 && !member.connected && !member.revoked);
+  // A node that advertises an address is a server, which nobody closes.
+  const isServer = members.some((member) => member.self && member.address);
   const isPartial = incomplete.length > 0 && ['success', 'info'].includes(variant);
   return renderSummary(`sync-state ${isPartial ? 'warning' : variant}`,
     isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title,
-    !isPartial && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
+    !isPartial && !isServer && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
     incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
       'some commits may be saved only there.'),
     incomplete.length === 0 && sync.complete_as_of
