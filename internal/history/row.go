@@ -39,18 +39,21 @@ type RowEvent struct {
 }
 
 // WriteRowHistory writes as JSON the RowHistory of a row; see readRowIndex. It holds one page of
-// events at a time.
-func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey, conflictID string) error {
+// events at a time. A scoped node refuses a row without a commit since the last sync, unless the row is shown and allowsNoEvents is set.
+func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey, conflictID string, allowsNoEvents bool) error {
 	return readRowIndex(ctx, view, tableName, rowKey, conflictID, func(index *rowIndex) (err error) {
-		if view.GetScope() != nil && !slices.ContainsFunc(index.entries, func(entry indexEntry) bool { return view.IsInTail(entry.dot) }) {
-			return view.CheckFullNode("the history of a row before the last sync")
-		}
 		result := RowHistory{Events: []RowEvent{}}
 		if result.RowName, err = NameRow(index.table, index.key, index.namedRow); err != nil {
 			return err
 		}
 		if result.Values, err = getShownValues(view, index.table, index.namedRow); err != nil {
 			return err
+		}
+		if view.GetScope() != nil && !slices.ContainsFunc(index.entries, func(entry indexEntry) bool { return view.IsInTail(entry.dot) }) {
+			if allowsNoEvents && result.Values != nil {
+				return json.NewEncoder(output).Encode(result)
+			}
+			return view.CheckFullNode("the history of a row before the last sync")
 		}
 		const suffix = "]}" // Events is the last field
 		encoded, err := json.Marshal(result)

@@ -171,14 +171,20 @@ func TestConsoleShowsWhenACommitArrived(t *testing.T) {
 }
 
 func TestConsoleShowsARecordOnAScopedNode(t *testing.T) {
-	c, east, _ := newScopedCluster(t)
+	c, east, west := newScopedCluster(t)
 	laptop := c.joinScoped("laptop", "east", east).start()
 	mistake := east.commitSQL("UPDATE patients SET note = 'wrong' WHERE id = 1")
 	insertion := east.commitSQL("INSERT INTO visits VALUES (11, 1, 'v')")
 	east.runCommand("revert", mistake)
 	east.runSQL(fmt.Sprintf("CALL mesh_mark_reviewed('%s', 'visits', '11', '%s')", mistake, insertion))
+	east.runSQL("ALTER TABLE patients ADD name TEXT; UPDATE patients SET name = 'Ann' WHERE id = 1; INSERT INTO visits VALUES (12, 1, 'v')")
+	laptop.syncWith(east)
+	east.runSQL("UPDATE visits SET patient_id = 3 WHERE id = 12")
 	laptop.syncWith(east)
 	laptop.requireScopeOf(east)
+	// A further download would replace the history of the deletion below.
+	east.stop()
+	west.stop()
 	laptop.requireFailure("needs a full node", "mark-reviewed", mistake, "visits", "11", insertion)
 	b := laptop.openConsoleAsRoot()
 	pastTime := time.Now()
@@ -186,9 +192,15 @@ func TestConsoleShowsARecordOnAScopedNode(t *testing.T) {
 	laptop.runSQL("DELETE FROM visits WHERE id = 10")
 	b.openTable("patients")
 	b.clickElement("td a", "Timeline")
+	b.requireText("main", "patients #1 (Ann)", "only the history since its last sync")
 	b.requireText(".related-rows", "visits #10 Deleted", "visits #11 Current")
+	b.requireCount(".related-rows .badge", 2)
 	b.clickElement("button", "Show one timeline")
 	b.requireText(".combined-timeline .timeline-entry", "Deleted visits #10")
 	b.showRecordAsOf(pastTime)
 	b.requireCount(".past-record tbody tr", 3)
+	b.saveScreenshot("scoped")
+	b.openSection("History")
+	b.typeText("search", "#1\n")
+	b.requireText(".row-matches", "patients #1 (Ann)")
 }

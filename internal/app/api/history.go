@@ -120,9 +120,11 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 
 func (s *Server) writeRowHistory(c *call) error {
 	query := c.readParameters()
+	allowsNoEvents := query.getBoolean("partial")
 	_, err := readView(s, query, func(view *store.View) (struct{}, error) {
 		c.Header().Set("Content-Type", "application/json")
-		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view, query.getText("table"), query.getText("row_key"), query.getText("conflict"))
+		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view,
+			query.getText("table"), query.getText("row_key"), query.getText("conflict"), allowsNoEvents)
 	})
 	return err
 }

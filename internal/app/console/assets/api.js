@@ -75,6 +75,15 @@ export async function listTables(branch, signal) {
 }
 
 /**
+ * On a scoped node, a row without a commit since the last sync has its values and no versions.
+ * @param {import('./navigation.js').Parameters} query @param {AbortSignal} [signal]
+ * @returns {Promise<RowHistory>}
+ */
+export function loadRowHistory(query, signal) {
+  return callAPI('GET', '/history', { query: { ...query, partial: true }, signal });
+}
+
+/**
  * @param {AbortSignal} [signal]
  * @returns {Promise<Branch[]>}
  */

@@ -1,6 +1,6 @@
 // Loads the values that identify a row to a person, which its key does not.
 
-import { callAPI } from './api.js';
+import { loadRowHistory } from './api.js';
 import { formatRowName } from './format.js';
 import { getRowParameters } from './records.js';
 
@@ -71,7 +71,7 @@ export function createRowLoader(tables, signal, branch) {
   const rows = new Map();
   return (row) => {
     const query = { ...getRowParameters(row), branch };
-    const described = rows.get(JSON.stringify(query)) ?? callAPI('GET', '/history', { query, signal })
+    const described = rows.get(JSON.stringify(query)) ?? loadRowHistory(query, signal)
       .then((loaded) => ({ ...describeRow(loaded, tables), conflict: row.conflict }), () => describeKey(row));
     rows.set(JSON.stringify(query), described);
     return described;

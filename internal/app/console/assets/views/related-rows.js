@@ -1,6 +1,6 @@
 // The parents and descendants of a row, and one timeline for the row and its descendants.
 
-import { callAPI } from '../api.js';
+import { callAPI, loadRowHistory } from '../api.js';
 import { loadInto, renderBadge, renderButton, renderError, renderInBatches, renderLoadingState, renderNotice } from '../components.js';
 import { createElement, setContent } from '../dom.js';
 import { formatCount } from '../format.js';
@@ -20,8 +20,7 @@ const relationBadges = { parent: ['Parent', 'info'], descendant: ['Current', 'su
 async function loadCombinedTimeline(rows, tables, { parameters, signal }) {
   const { branch } = parameters;
   markStaleAfterCommit({ parameters, signal });
-  /** @type {PromiseSettledResult<RowHistory>[]} */
-  const results = await Promise.allSettled(rows.map((row) => callAPI('GET', '/history', { query: { ...getRowParameters(row), branch }, signal })));
+  const results = await Promise.allSettled(rows.map((row) => loadRowHistory({ ...getRowParameters(row), branch }, signal)));
   const failures = results.filter((result) => result.status === 'rejected');
   const entries = results.filter((result) => result.status === 'fulfilled').flatMap(({ value }) => {
     const row = describeRow(value, tables);
@@ -34,6 +33,7 @@ async function loadCombinedTimeline(rows, tables, { parameters, signal }) {
   }).sort((left, right) => right.unixMillis - left.unixMillis);
   return [
     failures.length > 0 && renderNotice('warning', `This timeline lacks ${formatCount(failures.length, 'row')}: ${failures[0].reason.message}`),
+    entries.length === 0 && createElement('p', 'muted', 'This node has no version of these rows.'),
     renderInBatches(entries, versionBatchSize, ({ row, version }) => renderVersion(row, version, branch, true)),
   ];
 }

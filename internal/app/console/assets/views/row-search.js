@@ -1,6 +1,6 @@
 // Finds rows by a name, or by a key as the console prints it, and links to their history.
 
-import { callAPI, recoverFromStatus } from '../api.js';
+import { callAPI, loadRowHistory, recoverFromStatus } from '../api.js';
 import { renderLink } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatTableName } from '../format.js';
@@ -18,8 +18,8 @@ async function findKeys(table, { parameters: { search, branch }, signal }) {
   if (keyText) {
     const key = table.primary_key.length > 1 ? keyText.split(', ') : [keyText];
     if ((searchedTable && searchedTable !== tableName) || key.length !== table.primary_key.length) return [];
-    return callAPI('GET', '/history', { query: { table: tableName, row_key: JSON.stringify(key), branch }, signal })
-      .then((row) => [row.row_key]).catch(recoverFromStatus(404, [])).catch(recoverFromStatus(400, []));
+    return loadRowHistory({ table: tableName, row_key: JSON.stringify(key), branch }, signal)
+      .then((row) => [row.row_key]).catch(recoverFromStatus(404, [])).catch(recoverFromStatus(400, [])).catch(recoverFromStatus(409, []));
   }
   const columns = listNameColumns(table.columns);
   if (columns.length === 0 || table.primary_key.length === 0) return [];

@@ -1,6 +1,6 @@
 // One row: its current values and its timeline.
 
-import { callAPI, listTables } from '../api.js';
+import { callAPI, listTables, loadRowHistory } from '../api.js';
 import { renderHeader, renderInBatches, renderLink, renderNotice } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
@@ -8,6 +8,7 @@ import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
 import { renderRowLink, renderValues, renderVersion } from '../records.js';
 import { describeRow } from '../row-loader.js';
+import { latestStatus } from '../status.js';
 import { loadConflictCards } from './conflict-card.js';
 import { renderPastRecord } from './past-record.js';
 import { renderRelatedRows } from './related-rows.js';
@@ -30,7 +31,7 @@ export async function renderRowView({ parameters, signal }) {
   /** @type {[[RowHistory, ConflictListing], Table[]]} */
   const [[row, { conflicts }], tables] = await Promise.all([
     loadAndWatch((poll) => Promise.all([
-      callAPI('GET', '/history', { query, signal }), callAPI('GET', '/conflicts', { query: { ...query, conflict: undefined, poll }, signal }),
+      loadRowHistory(query, signal), callAPI('GET', '/conflicts', { query: { ...query, conflict: undefined, poll }, signal }),
     ]), signal),
     listTables(branch, signal),
   ]);
@@ -38,6 +39,7 @@ export async function renderRowView({ parameters, signal }) {
   return [
     renderHeader(title, [formatCount(row.versions.length, 'retained version'), branch && ` on branch ${branch}`, ', newest first.'],
       renderLink(buildURL('table', { database: row.database, name: row.table_name, branch }), 'Open the table', 'button')),
+    latestStatus?.scope && renderNotice('info', 'This node has only the history since its last sync. Open this row on a server for earlier changes, and for related rows that were deleted or moved before.'),
     conflicts.length > 0 && renderNotice('warning', createElement('strong', '', `This row has ${formatCount(conflicts.length, 'open conflict')}. `),
       branch && ['On a branch, list them in ', createElement('code', '', 'mesh_conflicts'), ' on the Query page.']),
     !branch && await loadConflictCards(conflicts, tables, signal),
