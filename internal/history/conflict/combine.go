@@ -13,14 +13,16 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 )
 
-// hasDivisibleValue reports whether a version has several lines, or can be a JSON object. Edits of other values always overlap.
+// hasDivisibleValue reports whether a version can have several lines, or be a JSON object. Edits of other values always overlap.
 func (d *detail) hasDivisibleValue() bool {
 	return slices.ContainsFunc(d.Versions, func(version versionDetail) bool {
 		text, _ := version.Value.(string)
-		return strings.HasPrefix(text, "{") || strings.Contains(text, "\n")
+		return version.isLazy || strings.HasPrefix(text, "{") || strings.Contains(text, "\n")
 	})
 }
 
@@ -30,7 +32,7 @@ func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 	if err != nil {
 		return err
 	}
-	err = row.selectDraft().Combine(open.getColumn(), new(merge.NewTimeline(row.record, records)), commitSource{r})
+	err = row.selectDraft().Combine(open.getColumn(), new(merge.NewTimeline(row.record, records)), commitSource{r, row, open.getColumn()})
 	for _, refusal := range []error{threeway.ErrOverlap, merge.ErrContentCollected, merge.ErrNoCommonBase, merge.ErrUnfitCombined} {
 		if errors.Is(err, refusal) {
 			return row.refuse("has values of " + open.getColumn().Name + " that cannot be combined: " + err.Error() + "; use choose, or UPDATE and keep")
@@ -40,7 +42,16 @@ func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 }
 
 // commitSource is a merge.CommitSource that reads the settings of reverts and merges, which are never pruned.
-type commitSource struct{ *resolution }
+type commitSource struct {
+	*resolution
+	row    *draftRow
+	column *schema.Column
+}
+
+func (s commitSource) LoadValue(stored value.Value) (value.Value, error) {
+	loaded, err := s.transaction.LoadValue(s.ctx, s.row.table, s.row.record.BirthKey, s.column, stored)
+	return loaded, history.DescribeMissingValue(s.view, err)
+}
 
 func (s commitSource) IsRetained(dot causal.Dot) bool {
 	made, err := history.GetCommit(s.view, dot.String())

@@ -94,6 +94,8 @@ type versionDetail struct {
 	Inserts []causal.Dot `json:"inserts,omitempty"`
 	// GroupValues holds what the same write put in each column of the group.
 	GroupValues map[string]any `json:"group_values,omitempty"`
+	// isLazy is true if Value describes a reference.
+	isLazy bool
 }
 
 // listCommits returns the distinct commits that the detail names, in its order.
@@ -334,7 +336,7 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 		}
 		total := b.row.GetTotal(column, version)
 		b.Versions = append(b.Versions, versionDetail{
-			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, total),
+			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, total), isLazy: total.IsReference(),
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
 			IsShown: b.values != nil && position >= 0 && (merge.HaveSameValue(column, total, b.values[position]) || b.row.FindTotalOutOfRange(b.table, column) != nil) &&
 				!b.row.IsLosing(b.table, column, version),

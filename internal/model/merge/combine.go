@@ -29,6 +29,8 @@ type CommitSource interface {
 	IsRetained(causal.Dot) bool
 	// SelectAssumed returns those of earlier, which are versions of one cell, that a revert or a merge would have replaced but for a later edit.
 	SelectAssumed(writer Stamp, earlier []Version) ([]Version, error)
+	// LoadValue returns stored or, if that is a reference, the string that it stands for.
+	LoadValue(stored value.Value) (value.Value, error)
 }
 
 // CanCombine reports whether Draft.Combine applies to column.
@@ -203,7 +205,9 @@ func (c *cellHistory) mergeValues(base, left, right value.Value) (value.Value, e
 	}
 	var texts [3][]byte
 	for index, stored := range []value.Value{base, left, right} {
-		if coerced, fits := c.column.Type.Coerce(stored); !fits {
+		if stored, err := c.commits.LoadValue(stored); err != nil {
+			return nil, err
+		} else if coerced, fits := c.column.Type.Coerce(stored); !fits {
 			return nil, ErrUnfitCombined
 		} else if !coerced.IsNull() {
 			texts[index] = []byte(coerced.String())

@@ -40,6 +40,14 @@ func (t *table) PartitionRows(ctx *sql.Context, scanned sql.Partition) (sql.RowI
 // OpenScan returns the rows of a node that reads a stored table, or nil for any other node. outerRow holds the keys
 // of an index lookup.
 func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
+	rows, err := openNodeScan(ctx, node, outerRow)
+	if scan, isScan := rows.(*Scan); isScan && scan.node == nil {
+		scan.node = node
+	}
+	return rows, err
+}
+
+func openNodeScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
 	switch node := node.(type) {
 	case *plan.TableAlias:
 		return OpenScan(ctx, node.Child, outerRow)

@@ -121,7 +121,9 @@ func (s *Scan) decodeColumns(ctx *sql.Context, row sql.Row, values []value.Value
 	}
 	write := &s.transaction.Statement.Write
 	_, isInsert := write.Plan.(*plan.InsertInto) // its source needs no expression to return a column
-	return LoadLazyValues(ctx, row, func(columnName string) bool { return isInsert || write.readsColumn(columnName) })
+	return LoadLazyValues(ctx, row, func(columnName string) bool {
+		return (isInsert || write.readsColumn(columnName)) && !s.transaction.Statement.deferral.includes(deferredColumn{s.node, columnName})
+	})
 }
 
 // WritePlan tells which columns an INSERT, UPDATE or DELETE reads. Without a Plan, all count as read.

@@ -65,6 +65,7 @@ type Scan struct {
 	source      *source
 	reads       *tableReads // nil unless the session must remember the returned rows
 	locks       *scanLocks  // nil unless the scan locks rows
+	node        sql.Node    // nil unless OpenScan has opened the scan
 	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
 
 	// condition is nil if every row is returned. It needs only the columns in testedColumns.

@@ -79,6 +79,8 @@ type Statement struct {
 	LockedBranch *string
 
 	Write WritePlan
+	// deferral is the innermost one that is being built or read, or nil.
+	deferral *lazyDeferral
 	// InsertedTable is the table that an INSERT names.
 	InsertedTable string
 	// InsertedColumns is its list of columns, which can be empty.

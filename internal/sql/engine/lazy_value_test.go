@@ -2,12 +2,14 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/storage/valuestore"
 )
@@ -189,6 +191,12 @@ func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
 		"SELECT notes FROM photos JOIN copies USING (notes)", "SELECT (SELECT image FROM photos p WHERE p.id = c.id) FROM copies c",
 		"SELECT notes FROM photos UNION SELECT notes FROM copies ORDER BY 1", "SELECT LENGTH(x) FROM (SELECT image FROM photos ORDER BY n LIMIT 3) d (x)",
 		"WITH w AS (SELECT * FROM photos) SELECT a.image FROM w a JOIN w b ON a.image = b.image AND a.id < b.id",
+		"SELECT image AS a FROM photos ORDER BY CONCAT(a, n) LIMIT 2", "SELECT image AS notes, notes AS image FROM photos ORDER BY notes, n LIMIT 2",
+		"SELECT c.id, (SELECT image FROM photos p WHERE p.id >= c.id ORDER BY n LIMIT 1) FROM copies c ORDER BY 2, 1",
+		"WITH w AS (SELECT image, n FROM photos ORDER BY n LIMIT 3) SELECT LENGTH(a.image), LENGTH(b.image) FROM w a JOIN w b ON a.n < b.n ORDER BY a.n, b.n",
+		"SELECT p.image, l.* FROM photos p, LATERAL (SELECT LENGTH(p.image) AS size) l ORDER BY n LIMIT 3",
+		"SELECT a.image, b.notes FROM photos a JOIN photos b ON a.n = b.id WHERE LENGTH(b.image) > a.n ORDER BY a.n LIMIT 2",
+		"SELECT p.image FROM photos p JOIN copies c WHERE EXISTS (SELECT 1 FROM copies d WHERE d.notes = p.notes) ORDER BY p.n LIMIT 2",
 		"SELECT image, get_length() FROM photos ORDER BY n", "SELECT image FROM photos ORDER BY n FOR UPDATE",
 		"SELECT notes FROM photos ORDER BY n DESC LIMIT 1 INTO @notes; SELECT @notes", "SET @notes = (SELECT notes FROM photos WHERE id = 3); SELECT @notes",
 		"UPDATE copies SET n = get_length(); SELECT n, @length FROM copies",
@@ -220,4 +228,99 @@ func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
 			}
 		}
 	}
+}
+
+// recordFetches makes peer fetch from writer, and returns the first bytes of the fetched values.
+func recordFetches(writer, peer *testNode, beforeFetch func()) *[]byte {
+	var firstBytes []byte
+	peer.node.SetValueFetcher(func(_ context.Context, missing store.LazyValue) error {
+		beforeFetch()
+		content, err := writer.node.GetValues().Read(missing.GetKey())
+		if err == nil {
+			lease := peer.node.GetValues().NewLease()
+			defer lease.Release()
+			firstBytes = append(firstBytes, content[0])
+			_, err = lease.Put(content)
+		}
+		return err
+	})
+	return &firstBytes
+}
+
+func TestQueriesFetchOnlyTheLazyValuesThatTheyReturn(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	fetched := recordFetches(writer, peer, func() {})
+	for query, expected := range map[string]string{
+		"SELECT image FROM photos ORDER BY caption DESC LIMIT 1":                                                          "c",
+		"SELECT * FROM photos ORDER BY caption LIMIT 2, 1":                                                                "bn",
+		"SELECT image FROM photos LIMIT 1 OFFSET 2":                                                                       "c",
+		"SELECT p.image AS p_image, id AS p_id FROM photos p ORDER BY CONCAT(caption, p_id) DESC LIMIT 1":                 "c",
+		"SELECT LENGTH(image) FROM photos ORDER BY caption DESC LIMIT 1":                                                  "c",
+		"SELECT image FROM photos p JOIN visits v ON p.visit_id + v.id = 4":                                               "c",
+		"SELECT LENGTH(image) FROM photos p LEFT JOIN visits v ON v.id = visit_id WHERE COALESCE(v.id, 0) + p.id = 73":    "b",
+		"SELECT p.* FROM photos p JOIN visits v ON v.id = visit_id ORDER BY v.id DESC, caption DESC LIMIT 1":              "co",
+		"SELECT image FROM photos p WHERE EXISTS (SELECT 1 FROM visits WHERE id = visit_id + 0 AND id = 2)":               "c",
+		"SELECT (SELECT image FROM photos WHERE visit_id = v.id ORDER BY caption DESC LIMIT 1) FROM visits v ORDER BY id": "bc",
+		"SELECT * FROM (SELECT image FROM photos ORDER BY caption DESC LIMIT 1) d":                                        "c",
+	} {
+		*fetched = nil
+		expectedRows, err := writer.root.run(query)
+		require.NoError(t, err)
+		peer.root.requireRows(query, expectedRows...)
+		if string(*fetched) != expected {
+			t.Errorf("%s: expected fetches of %q, got %q", query, expected, *fetched)
+		}
+		require.NoError(t, peer.node.GetValues().TrimCache(0))
+	}
+}
+
+func TestRevertFetchesLazyValuesWithoutTheMergeLock(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	fetched := recordFetches(writer, peer, func() {
+		writer.root.execute("INSERT INTO visits SELECT MAX(id) + 1 FROM visits")
+		peer.node.Pull(writer.node)
+	})
+	peer.root.execute("DELETE FROM photos WHERE id = 72; SET @deletion = mesh_last_commit(); CALL mesh_revert(@deletion)")
+	require.Equal(t, "bn", string(*fetched))
+	require.EqualValues(t, 2, peer.node.GetValues().GetUnconfirmed().Count)
+}
+
+func TestResolutionsOfLazyValues(t *testing.T) {
+	const body = "REPEAT('a line of the letter\n', 1000)"
+	for action, expected := range map[string]string{
+		"'keep'":    "CONCAT(" + body + ", 'last')",
+		"'combine'": "CONCAT('first\n', " + body + ", 'last')",
+		"'choose', (SELECT detail->>'$.versions[1].id' FROM mesh_conflicts)": "CONCAT('first\n', " + body + ")",
+	} {
+		writer, peer := newPhotoNodes(t)
+		writer.root.execute("UPDATE photos SET notes = " + body + " WHERE id = 74")
+		writer.syncWith(peer)
+		writer.root.execute("UPDATE photos SET notes = CONCAT('first\n', notes) WHERE id = 74")
+		peer.root.execute("UPDATE photos SET notes = CONCAT(" + body + ", 'last') WHERE id = 74")
+		writer.syncWith(peer)
+		resolve := "CALL mesh_resolve((SELECT id FROM mesh_conflicts), " + action + ")"
+		if action != "'keep'" {
+			_, err := peer.root.run(resolve)
+			require.ErrorContains(t, err, "row [74] of table photos: the lazy value", action)
+		}
+		recordFetches(writer, peer, func() {})
+		peer.root.execute(resolve)
+		peer.root.requireRows("SELECT notes = BINARY "+expected+", (SELECT COUNT(*) FROM mesh_conflicts) FROM photos WHERE id = 74", "1 0")
+	}
+}
+
+func TestEarlierStatesHaveLazyValues(t *testing.T) {
+	writer, peer := newPhotoNodes(t)
+	commits, err := writer.root.run("SELECT mesh_last_commit()")
+	require.NoError(t, err)
+	writer.root.execute("UPDATE photos SET image = NULL, id = 81 WHERE id = 71; DELETE FROM photos WHERE id = 73; ALTER TABLE photos DROP notes")
+	writer.syncWith(peer)
+	earlier := " FROM photos AS OF '" + commits[0] + "'"
+	peer.root.requireRows("SELECT COUNT(caption)"+earlier, "4")
+	_, err = peer.root.run("SELECT image" + earlier)
+	require.ErrorContains(t, err, "row [71] of table photos: the lazy value")
+	fetched := recordFetches(writer, peer, func() {})
+	peer.root.requireRows("SELECT LENGTH(image)"+earlier+" ORDER BY caption DESC LIMIT 1", "20000")
+	require.Equal(t, "c", string(*fetched))
+	peer.root.requireRows("SELECT SUM(LENGTH(image)), SUM(CHAR_LENGTH(notes))"+earlier, "110005 49000")
 }

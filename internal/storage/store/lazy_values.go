@@ -20,7 +20,7 @@ import (
 type LazyValue = derive.LazyValue
 
 // ValueFetcher gets the content of missing from a peer. It returns nil once the value store has it, and an error within a bounded time if
-// no peer sends it. The caller has leased the value, and can hold the merge lock.
+// no peer sends it. The caller has leased the value.
 type ValueFetcher func(ctx context.Context, missing LazyValue) error
 
 // Values holds the contents of the lazy values of a node and its branches.
@@ -104,6 +104,15 @@ func (v *View) ScanLazyValues(ctx context.Context, visit derive.LazyValueVisitor
 // LoadValue returns stored or, if that is a reference, the string that it stands for. stored is a version of column in the row that
 // has rowKey as its present or birth key. A missing content is fetched, or gives a *MissingValueError.
 func (v *View) LoadValue(ctx context.Context, table *schema.Table, rowKey []byte, column *schema.Column, stored value.Value) (value.Value, error) {
+	return v.loadValue(ctx, v.Store.fetchValue, table, rowKey, column, stored)
+}
+
+// LoadValue is View.LoadValue. It can also fail with ErrValuesNotFetched.
+func (t *Transaction) LoadValue(ctx context.Context, table *schema.Table, rowKey []byte, column *schema.Column, stored value.Value) (value.Value, error) {
+	return t.view.loadValue(ctx, t.fetchValue, table, rowKey, column, stored)
+}
+
+func (v *View) loadValue(ctx context.Context, fetch ValueFetcher, table *schema.Table, rowKey []byte, column *schema.Column, stored value.Value) (value.Value, error) {
 	if !stored.IsReference() {
 		return stored, nil
 	}
@@ -114,7 +123,9 @@ func (v *View) LoadValue(ctx context.Context, table *schema.Table, rowKey []byte
 	content, err := files.Read(located.GetKey())
 	if errors.Is(err, valuestore.ErrMissing) {
 		located.RowKey = v.findReferencingKey(table, rowKey, stored)
-		if err := v.Store.fetchValue(ctx, located); err != nil {
+		if err := fetch(ctx, located); errors.Is(err, ErrValuesNotFetched) {
+			return nil, err
+		} else if err != nil {
 			return nil, newMissingValueError(table, rowKey, located, err)
 		}
 		content, err = files.Read(located.GetKey())

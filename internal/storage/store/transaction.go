@@ -48,6 +48,8 @@ type Transaction struct {
 	generatedKeys     map[commit.TableID]generatedKeys
 	// lease is nil until the transaction writes a lazy value.
 	lease *valuestore.Lease
+	// fetches is nil unless SetValueFetches was called.
+	fetches *ValueFetches
 }
 
 type lockMode int

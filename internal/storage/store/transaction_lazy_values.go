@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -65,6 +67,7 @@ func (t *Transaction) pinLazyValues(ctx context.Context, local *localCommit) err
 		return nil
 	}
 	var keys []valuestore.Key
+	var notFetchedErr error
 	err := local.scanBody(func(part *commit.Commit) error {
 		return scanWrittenReferences(part.Body, func(written LazyValue) error {
 			table := t.GetCatalog().Tables[written.Table]
@@ -76,7 +79,9 @@ func (t *Transaction) pinLazyValues(ctx context.Context, local *localCommit) err
 			if t.getLease().Add(written.GetKey()); !t.store.GetValues().Has(written.GetKey()) {
 				if !isDerived || ctx.Value(allowsMissingValuesKey{}) == true {
 					return nil
-				} else if err := t.store.fetchValue(ctx, written); err != nil {
+				} else if err := t.fetchValue(ctx, written); errors.Is(err, ErrValuesNotFetched) {
+					notFetchedErr = err
+				} else if err != nil {
 					return newMissingValueError(table, written.RowKey, written, err)
 				}
 			}
@@ -84,7 +89,7 @@ func (t *Transaction) pinLazyValues(ctx context.Context, local *localCommit) err
 			return nil
 		})
 	})
-	if err != nil || len(keys) == 0 {
+	if err = cmp.Or(err, notFetchedErr); err != nil || len(keys) == 0 {
 		return err
 	}
 	return t.lease.Pin(keys...)

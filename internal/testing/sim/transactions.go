@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/testing/sim/reference"
@@ -31,10 +32,25 @@ func writeRows(target *store.Transaction, writes reference.WriteSet) (err error)
 		if table := target.GetCatalog().Tables[id.Table]; values == nil {
 			err = errors.Join(err, target.Delete(table, []byte(id.Key)))
 		} else {
-			err = errors.Join(err, target.Put(table, values))
+			err = errors.Join(err, target.Put(table, insertLazyContents(target, table, id, values)))
 		}
 	}
 	return err
+}
+
+// insertLazyContents replaces each reference that values writes to a lazy column of the row id by its content, which a client would send.
+func insertLazyContents(target *store.Transaction, table *schema.Table, id reference.RowID, values []value.Value) []value.Value {
+	if !table.MayHoldReferences {
+		return values
+	}
+	previous, _ := target.Get(table, []byte(id.Key)) // Put reports a read error
+	values = slices.Clone(values)
+	for position, written := range values {
+		if written.IsReference() && table.Columns[position].Policy == schema.PolicyLazy && (previous == nil || !slices.Equal(previous[position], written)) {
+			values[position] = workload.LazyContents[slices.IndexFunc(workload.LazyReferences, func(candidate value.Value) bool { return slices.Equal(candidate, written) })]
+		}
+	}
+	return values
 }
 
 func (r *replica) beginTransaction(editCount int) *transaction {

@@ -94,7 +94,9 @@ func (g *generator) chooseValue(table *schema.Table, position int) value.Value {
 	if isNullable(table, position) && g.random.IntN(4) == 0 {
 		return value.Null
 	}
-	if column.Type.IsString() {
+	if column.Policy == schema.PolicyLazy && g.random.IntN(4) > 0 {
+		return LazyReferences[g.random.IntN(len(LazyReferences))]
+	} else if column.Type.IsString() {
 		candidates = textCandidates
 	}
 	candidate := candidates[g.random.IntN(len(candidates))]
