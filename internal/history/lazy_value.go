@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 
 	"meshdb/internal/model/merge"
@@ -19,7 +20,12 @@ func DescribeMissingValue(view *store.View, err error) error {
 	if keyErr != nil {
 		return NewError(ErrRefused, "%v", errors.Join(err, keyErr))
 	}
-	return NewError(ErrRefused, "row %s of table %s: %v", key, missing.Table.Name, err)
+	return NewMissingValueError(key, missing)
+}
+
+// NewMissingValueError returns the refusal for the row whose RowName.Key is keyName.
+func NewMissingValueError(keyName json.RawMessage, missing *store.MissingValueError) error {
+	return NewError(ErrRefused, "row %s of table %s: %v", keyName, missing.Table.Name, missing)
 }
 
 // MissingValue is a stored version whose content the node lacks.

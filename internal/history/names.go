@@ -94,11 +94,16 @@ func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
 	if err != nil {
 		return RowName{}, fmt.Errorf("table %s: %w", table.Name, err)
 	}
+	return RowName{table.DatabaseName, table.Name, EncodeKeyName(table, values)}, nil
+}
+
+// EncodeKeyName returns the RowName.Key of the row with values.
+func EncodeKeyName(table *schema.Table, values []value.Value) json.RawMessage {
 	keyValues := make([]any, len(table.Primary.Positions))
 	for index, position := range table.Primary.Positions {
 		keyValues[index] = ConvertValue(table.Columns[position], values[position])
 	}
-	return RowName{table.DatabaseName, table.Name, EncodeJSON(keyValues)}, nil
+	return EncodeJSON(keyValues)
 }
 
 // readRowName returns the name of a row that has been written.

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/store"
 )
 
 // Expressions get the content of a lazy value. But a write handles whole rows, so there a lazyValue stays in each column that
@@ -20,9 +22,10 @@ import (
 
 // lazyValue is a value.Reference in a sql.Row. It is never a string, so code that reads it by mistake cannot take it for the content.
 type lazyValue struct {
-	table     *table
-	position  int
-	rowKey    []byte
+	table    *table
+	position int
+	// row has the values of the primary key at their positions.
+	row       []value.Value
 	reference value.Value
 	// isOnlyCompared is true in the existing row of an upsert, which go-mysql-server compares with the updated one.
 	isOnlyCompared bool
@@ -31,7 +34,11 @@ type lazyValue struct {
 var _ sql.StringWrapper = (*lazyValue)(nil)
 
 func (t *table) newLazyValue(values []value.Value, position int) *lazyValue {
-	return &lazyValue{t, position, t.definition.AppendKey(nil, t.definition.Primary, values), bytes.Clone(values[position]), false}
+	row := make([]value.Value, len(values))
+	for _, keyPosition := range t.definition.Primary.Positions {
+		row[keyPosition] = bytes.Clone(values[keyPosition])
+	}
+	return &lazyValue{t, position, row, bytes.Clone(values[position]), false}
 }
 
 func (t *table) readsLazyColumn() bool {
@@ -88,9 +95,11 @@ func (v *lazyValue) loadContent(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	definition := v.table.definition
-	loaded, err := source.GetView().LoadValue(ctx, definition, v.rowKey, definition.Columns[v.position], v.reference)
-	if err != nil {
-		return nil, history.DescribeMissingValue(source.GetView(), err)
+	loaded, err := source.GetView().LoadValue(ctx, definition, definition.AppendKey(nil, definition.Primary, v.row), definition.Columns[v.position], v.reference)
+	if missing, isMissing := errors.AsType[*store.MissingValueError](err); isMissing {
+		return nil, history.NewMissingValueError(history.EncodeKeyName(definition, v.row), missing)
+	} else if err != nil {
+		return nil, err
 	}
 	return v.table.columnTypes[v.position].Decode(loaded)
 }

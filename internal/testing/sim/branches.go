@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/history/branch"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store/storetest"
@@ -147,6 +148,11 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 	for key := range base.Rows {
 		id := base.Holders[key][0]
 		isListed := after.Conflicts[reference.Conflict{Kind: reference.KindDelete, Row: id}]
+		if after.Catalog.Tables[id.Table].Drop != nil { // a dropped table keeps the deletion, and lists it once the drop is reverted
+			isListed = isListed || slices.ContainsFunc(after.Versions[id][commit.PresenceColumn], func(version reference.Version) bool {
+				return reference.IsDeletion(version.Write) && version.Priority == commit.Pending
+			})
+		}
 		require.True(n.t, work.Versions[id].IsShown() || !after.Versions[id].IsShown() || isListed, "%s: the branch's deletion of %s is lost",
 			promiseDurability, base.DescribeRow(id))
 	}

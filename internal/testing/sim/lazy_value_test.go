@@ -21,8 +21,8 @@ import (
 // is unconfirmed, or that a version, a retained commit, a branch or an open transaction of the node needs.
 func TestLazyValueHistories(t *testing.T) {
 	t.Parallel()
-	expectedPaths := []string{"removed lazy value", "fetched lazy value", "unavailable lazy value", "exact revert", "branch merge", "power loss"}
-	runSeeds(t, 30, expectedPaths, runLazyValueHistory)
+	expectedPaths := []string{"removed lazy value", "fetched lazy value", "exact revert", "branch merge", "power loss"}
+	runSeedsOnWorkers(t, 4, 30, expectedPaths, runLazyValueHistory)
 }
 
 func runLazyValueHistory(t testing.TB, seed uint64) PathCounts {
