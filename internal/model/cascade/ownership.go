@@ -12,7 +12,8 @@ import (
 
 // CommittedRows is the snapshot of a transaction. store.Transaction implements it.
 type CommittedRows interface {
-	HasConflicts(table commit.TableID) bool
+	// MayHaveLostParents is false if no reference in table means a row that has lost the referenced value.
+	MayHaveLostParents(table commit.TableID) bool
 	// ListParents returns the identities of the shown rows that hold reference.
 	ListParents(key *schema.ForeignKey, reference []byte) ([]uint32, error)
 	// VisitCommittedRow calls visit with the row that now has values, unless the transaction inserted it.
@@ -21,7 +22,7 @@ type CommittedRows interface {
 
 // HasLostParent reports whether the value that child refers to by key has passed to another row than its parent.
 func HasLostParent(committed CommittedRows, key *schema.ForeignKey, child []value.Value) (bool, error) {
-	if !key.RefersToUniqueKey() || !committed.HasConflicts(key.Child.ID) {
+	if !key.RefersToUniqueKey() || !committed.MayHaveLostParents(key.Child.ID) {
 		return false, nil
 	}
 	marks, reference, err := findCommittedReference(committed, key, child)

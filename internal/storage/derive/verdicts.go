@@ -2,6 +2,8 @@ package derive
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -52,14 +54,13 @@ func (p *parentSet) findVerdict(
 }
 
 // checkScopedChild reports the conflict of a verdict. It returns false if the node's own rows decide instead. An absent parent counts as present,
-// unless it is a tombstone, which only the tail can have made.
+// unless the node holds its deletion, which only the tail can have made.
 func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks, report func(*schema.Table) *conflictChanges) bool {
 	conflict, isAccepted := GetForeignKeyConflict(key), marks.AcceptsParent(key, p.reference, p.identities)
 	verdict, isPartial := p.findVerdict(key.Child, childKey, marks, conflict, p.reference)
 	switch {
 	case verdict == nil || isAccepted && !isPartial && !p.hasVerdicts:
-		isParentKnown := isAccepted || p.reader == nil ||
-			p.reader.isWholeKey && len(p.identities) == 0 && merge.IsTombstoneEncoding(p.reader.Cursor.Lookup(p.reference))
+		isParentKnown := isAccepted || p.reader == nil || p.reader.isWholeKey && p.hasDeletedParent(key, marks)
 		return isPartial || !isParentKnown
 	case verdict.Kind == merge.VerdictUncertainParent:
 		report(key.Child).require(conflict, p.reference, childKey, suffixUncertainParent)
@@ -67,6 +68,20 @@ func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, ma
 		report(key.Child).require(conflict, p.reference, childKey)
 	}
 	return true
+}
+
+// hasDeletedParent reports whether the record at the referenced primary key is a tombstone, or has deleted the row that marks mean.
+func (p *parentSet) hasDeletedParent(key *schema.ForeignKey, marks merge.ReferenceMarks) bool {
+	encoded := p.reader.Cursor.Lookup(p.reference)
+	if len(p.identities) == 0 {
+		return merge.IsTombstoneEncoding(encoded)
+	}
+	var record merge.Record
+	p.err = cmp.Or(p.err, DecodeRow(&record, &p.source, key.Parent.ID, p.reference, encoded, SelectNoValues))
+	return slices.ContainsFunc(record.ListGenerations(), func(generation uint32) bool {
+		row := record.SelectRow(generation)
+		return row.IsDeleted() && marks.AcceptsParent(key, p.reference, []uint32{row.GetIdentity(p.reference)})
+	})
 }
 
 // reportTombstoneChange makes the constraint checks visit the children of key, if the edit has added or removed a tombstone there.

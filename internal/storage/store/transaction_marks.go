@@ -192,6 +192,11 @@ func (t *Transaction) HasConflicts(table commit.TableID) bool {
 	return t.view.GetTableCounts(table).Conflicts > 0
 }
 
+// MayHaveLostParents implements cascade.CommittedRows. A scoped node lists no conflict for a child whose parent can be outside its scope.
+func (t *Transaction) MayHaveLostParents(table commit.TableID) bool {
+	return t.view.state.IsScoped || t.HasConflicts(table)
+}
+
 // ListParents is View.ListParents in the snapshot.
 func (t *Transaction) ListParents(key *schema.ForeignKey, reference []byte) ([]uint32, error) {
 	return t.view.ListParents(key, reference)
