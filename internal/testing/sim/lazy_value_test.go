@@ -150,17 +150,26 @@ func (n *node) checkRemovedValues(held []valuestore.Key, pins []valuestore.Pin) 
 	}
 	view := n.AcquireView()
 	defer view.Release()
-	for _, retained := range n.selectCommits(n.durable) {
-		if _, err := view.GetCommit(retained.Dot); err != nil {
-			continue
-		}
-		before, after := n.getStatesAround(retained.Dot)
+	// A version whose first superseding commit was pruned is gone, although a later arrival can name it.
+	needed, collected := map[cellVersion]valuestore.Key{}, map[cellVersion]valuestore.Key{}
+	for _, applied := range n.selectCommits(n.durable) {
+		before, after := n.getStatesAround(applied.Dot)
 		superseded := listStoredValues(before)
 		for id := range listStoredValues(after) {
 			delete(superseded, id)
 		}
-		for _, key := range slices.AppendSeq(n.listWrittenValues(retained), maps.Values(superseded)) {
-			requireKept(key, "the retained commit "+retained.Dot.String())
+		if _, err := view.GetCommit(applied.Dot); err != nil {
+			maps.Copy(collected, superseded)
+			continue
+		}
+		maps.Copy(needed, superseded)
+		for _, key := range n.listWrittenValues(applied) {
+			requireKept(key, "the retained commit "+applied.Dot.String())
+		}
+	}
+	for id, key := range needed {
+		if _, isCollected := collected[id]; !isCollected {
+			requireKept(key, "a version that a retained commit superseded")
 		}
 	}
 }
