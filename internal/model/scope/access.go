@@ -56,9 +56,9 @@ func GetPinnedAccess(table *schema.Table, row *merge.Row, seen merge.Tags) (acce
 	return access
 }
 
-// hasOneEntity is a fast test that all versions of row mean the same insert.
+// hasOneEntity reports whether all versions of row mean the same insert.
 func hasOneEntity(row *merge.Row) bool {
-	return !row.MayHaveUncertainChildren() && (!row.IsDeleted() || len(row.Versions) == 1)
+	return (!row.MayHaveUncertainChildren() || len(ListInserts(row)) == 1 && len(row.GetSeparatedTags()) == 0) && (!row.IsDeleted() || len(row.Versions) == 1)
 }
 
 func (a *Access) addInserts(row *merge.Row, granted merge.Tags) {
@@ -130,7 +130,8 @@ func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 		return false
 	} else if !a.isLimited {
 		return version.Column == commit.PresenceColumn || a.IsMember && !a.isPresenceOnly
-	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() {
+	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() ||
+		version.HasFlag(merge.FlagAffirmation) { // it has no tags
 		return true
 	}
 	seen := listSeenTags(row, version)

@@ -3,6 +3,7 @@ package scope
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
@@ -17,15 +18,21 @@ type Owner struct {
 	ParentIdentity uint32
 	// RootValues has the key components in the scope column of the row's root ancestors, as the deletion's author saw them.
 	RootValues [][]byte
+	// FormerRootValues has the other RootValues of the deletions that this one replaces. Their scopes keep the marker, but get no values.
+	FormerRootValues [][]byte
 }
 
 // Encode returns nil for the zero value.
 func (o Owner) Encode() []byte {
-	if len(o.ParentKey)+len(o.RootValues) == 0 {
+	if len(o.ParentKey)+len(o.RootValues)+len(o.FormerRootValues) == 0 {
 		return nil
 	}
-	encoded := binary.AppendUvarint(nil, uint64(len(o.RootValues)))
-	for _, component := range o.RootValues {
+	components := o.RootValues
+	if len(o.FormerRootValues) > 0 {
+		components = slices.Concat(components, [][]byte{nil}, o.FormerRootValues)
+	}
+	encoded := binary.AppendUvarint(nil, uint64(len(components)))
+	for _, component := range components {
 		encoded = wire.AppendBytes(encoded, component)
 	}
 	return append(binary.AppendUvarint(encoded, uint64(o.ParentIdentity)), o.ParentKey...)
@@ -41,11 +48,19 @@ func ReadOwner(version *merge.Version) (owner Owner) {
 	for range reader.ReadCount() {
 		owner.RootValues = append(owner.RootValues, reader.ReadBytes())
 	}
+	if index := slices.IndexFunc(owner.RootValues, func(component []byte) bool { return len(component) == 0 }); index >= 0 {
+		owner.RootValues, owner.FormerRootValues = owner.RootValues[:index], owner.RootValues[index+1:]
+	}
 	owner.ParentIdentity = uint32(reader.ReadUvarint())
 	if owner.ParentKey = reader.Remaining(); reader.Err() != nil {
 		return Owner{}
 	}
 	return owner
+}
+
+// ListAllRootValues returns the values of the scopes that hold the marker.
+func (o Owner) ListAllRootValues() [][]byte {
+	return append(slices.Clip(o.RootValues), o.FormerRootValues...)
 }
 
 // NeedsOwner reports whether version is a deletion that records an Owner.

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"bytes"
 	"errors"
 
 	"meshdb/internal/model/schema"
@@ -42,4 +43,33 @@ func (d *Delta) refersToRemovedParent(key *schema.ForeignKey, snapshot, before S
 		}
 	}
 	return false, nil
+}
+
+// CountRevealedOrphans counts the foreign_key conflicts that the change opens for children which had no parent in before either. A scoped store
+// takes an absent parent for present until it has a tombstone of that; see checkScopedChild.
+func (d *Delta) CountRevealedOrphans(before State) (count int, err error) {
+	for _, table := range d.After.Catalog.Tables {
+		for _, key := range table.ForeignKeys {
+			if err != nil || key.Parent == nil || key.ChildIndex == nil || key.ParentIndex == nil {
+				continue
+			}
+			space := kv.GetConflictSpace(table.ID)
+			parents, children := NewIndexReader(before, key.Parent, key.ParentIndex, key.ColumnCount), NewIndexReader(before, table, key.ChildIndex, key.ColumnCount)
+			err = d.After.ScanPrefix(space, EncodeConflictKey(GetForeignKeyConflict(key), nil, nil), func(conflictKey, stored []byte) error {
+				open := DecodeConflict(table, conflictKey, stored)
+				previous, err := before.Get(space, conflictKey)
+				if previous != nil || open.HasUncertainParent || len(parents.AppendIdentities(nil, open.ConstraintValue)) > 0 {
+					return err
+				}
+				for childKey := range children.FindRows(open.ConstraintValue) {
+					if bytes.Equal(childKey, open.RowKey) {
+						count++
+					}
+				}
+				return err
+			})
+			err = errors.Join(err, parents.Cursor.Close(), children.Cursor.Close())
+		}
+	}
+	return count, err
 }

@@ -58,6 +58,13 @@ func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
 	}
 	slices.SortFunc(owner.RootValues, bytes.Compare)
 	owner.RootValues = slices.CompactFunc(owner.RootValues, bytes.Equal)
+	for index := range row.GetPresence() {
+		for _, component := range scope.ReadOwner(&row.Versions[index]).ListAllRootValues() {
+			if !slices.ContainsFunc(owner.ListAllRootValues(), func(listed []byte) bool { return bytes.Equal(listed, component) }) {
+				owner.FormerRootValues = append(owner.FormerRootValues, component)
+			}
+		}
+	}
 	return owner
 }
 
@@ -80,7 +87,11 @@ func (f ownerFinder) findRootValues(rule *scope.Rule, presentKey string) [][]byt
 
 // isMarkerOfScope reports whether the scope wrote version, of the presence, or had the row that it deleted.
 func (s *Selector) isMarkerOfScope(version merge.Version) bool {
-	return s.isAuthor(&version) || slices.ContainsFunc(scope.ReadOwner(&version).RootValues, func(component []byte) bool { return s.values[string(component)] })
+	return s.isAuthor(&version) || s.hasAnyValue(scope.ReadOwner(&version).ListAllRootValues())
+}
+
+func (m *Membership) hasAnyValue(components [][]byte) bool {
+	return slices.ContainsFunc(components, func(component []byte) bool { return m.values[string(component)] })
 }
 
 // hasMarkerOfScope reports whether an insert of the key of record on the scope's nodes must see a deletion there, whoever has the deleted row now.
@@ -94,7 +105,7 @@ func (s *Selector) hasMarkerOfScope(rule *scope.Rule, record *merge.Record) bool
 // removeOutsideOwners removes from selection the owners that the deletions of other scopes record.
 func (s *Selector) removeOutsideOwners(selection *Selection) {
 	for index, version := range selection.Record.GetPresence() {
-		if version.GetOwner() == nil || s.isMarkerOfScope(version) {
+		if version.GetOwner() == nil || s.isAuthor(&version) || s.hasAnyValue(scope.ReadOwner(&version).RootValues) {
 			continue
 		} else if !selection.isAbridged {
 			selection.isAbridged, selection.Record.Versions = true, slices.Clone(selection.Record.Versions)

@@ -153,6 +153,12 @@ func (c *localCommit) validateConstraints(before *View, applied *derive.Delta) e
 		return err
 	}
 	opened := &applied.Opened
+	if before.state.IsScoped && opened[merge.ConflictForeignKey].Count > 0 && c.isRefused(merge.ConflictForeignKey) {
+		revealedCount, err := applied.CountRevealedOrphans(before.state)
+		if keptCounts[merge.ConflictForeignKey] += revealedCount; err != nil {
+			return err
+		}
+	}
 	for _, kind := range AllConstraintConflicts {
 		// A drop always applies, and takes over the open conflicts of what it drops.
 		if opened[kind].Count > keptCounts[kind]+opened[kind].ExemptCount && c.isRefused(kind) &&

@@ -17,7 +17,9 @@ type snapshotImport struct {
 	link      *Link
 	requestID uint64 // zero until the request is sent
 	assembly
-	chunks    [][]byte
+	chunks [][]byte
+	// staged has the snapshots of earlier imports. They can omit commits that a power loss or a restore has taken from this node since.
+	staged    []snapshot.Progress
 	isBusy    bool // a task is running
 	isStopped bool // no further chunk is accepted
 	// changedAt is when the current chunk began to arrive, or else when the previous one ended or the import started.
@@ -78,7 +80,7 @@ func (m *Machine) startImport(link *Link) {
 	m.startTask(func(context.Context) {
 		staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts(sender)
 	}, func() {
-		started.isBusy = false
+		started.isBusy, started.staged = false, staged
 		if index := slices.IndexFunc(staged, func(progress snapshot.Progress) bool { return progress.IsComplete }); index >= 0 {
 			m.joinSnapshot(staged[index].ID)
 		} else if !started.isStopped {
@@ -122,12 +124,13 @@ func (m *Machine) joinSnapshot(id snapshot.ID) {
 	current := m.snapshotImport
 	current.stopReceiving()
 	current.isBusy = true
+	isResumed := slices.ContainsFunc(current.staged, func(earlier snapshot.Progress) bool { return earlier.ID.GetTransferID() == id.GetTransferID() })
 	var result snapshot.JoinResult
 	var err error
 	m.startTask(func(ctx context.Context) {
 		if result, err = m.replica.ApplySnapshot(ctx, id); errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
-			if errors.Is(err, snapshot.ErrKeyMismatch) {
-				err = nil // the link requests the rows again, with their keys
+			if errors.Is(err, snapshot.ErrKeyMismatch) || isResumed && errors.Is(err, snapshot.ErrInvalid) {
+				err = nil // the link requests the rows again, with their keys or for the present commits
 			}
 			err = errors.Join(err, m.replica.DiscardSnapshot(id))
 		}

@@ -1,6 +1,7 @@
 package scopesync_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -107,9 +108,12 @@ func TestInsertSeesMarkersThatServerWrote(t *testing.T) {
 }
 
 func TestInsertSeesMarkerOfKeyThatScopeHad(t *testing.T) {
-	for name, test := range map[string]struct{ script, concurrent string }{
+	for name, test := range map[string]struct{ script, concurrent, action string }{
 		"pinned row": {script: "INSERT INTO patients VALUES (7, 2, NULL, 'Eve');\nCALL mesh_pin_row('north', 'patients', 'id', '7');\nDELETE FROM patients WHERE id = 7"},
 		"moved row":  {script: "UPDATE patients SET id = 7 WHERE id = 1;\nDELETE FROM patients WHERE id = 7"},
+		"kept deletion": {
+			script: "INSERT INTO patients VALUES (7, 1, NULL, 'Eve')", concurrent: "UPDATE patients SET clinic = 2 WHERE id = 7", action: "keep",
+		},
 		"row with a concurrent transfer": {
 			script: "INSERT INTO patients VALUES (7, 1, NULL, 'Eve')", concurrent: "UPDATE patients SET clinic = 2, name = 'secret' WHERE id = 7",
 		},
@@ -123,6 +127,9 @@ func TestInsertSeesMarkerOfKeyThatScopeHad(t *testing.T) {
 				server.Run("DELETE FROM patients WHERE id = 7")
 				server.CatchUp(other.Node)
 			}
+			if test.action != "" {
+				server.Run(fmt.Sprintf("CALL mesh_resolve('%s', '%s')", server.Run("SELECT id FROM mesh_conflicts")[0], test.action))
+			}
 			laptop.Sync(server)
 			laptop.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Fay')")
 			laptop.Sync(server)
@@ -130,4 +137,16 @@ func TestInsertSeesMarkerOfKeyThatScopeHad(t *testing.T) {
 			assert.Equal(t, []string{"Fay"}, server.Run("SELECT name FROM patients WHERE id = 7"))
 		})
 	}
+}
+
+func TestDeletionSupersedesAffirmation(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'late')")
+	server.Run("DELETE FROM patients WHERE id = 1")
+	laptop.Sync(server)
+	server.Run("CALL mesh_resolve('" + server.Run("SELECT id FROM mesh_conflicts")[0] + "', 'restore')")
+	laptop.Sync(server)
+	laptop.Run("DELETE FROM visits WHERE id = 11")
+	laptop.Sync(server)
+	assert.Empty(t, listConflicts(server))
 }

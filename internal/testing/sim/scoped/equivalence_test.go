@@ -21,7 +21,7 @@ type fleetPair struct {
 // The workload avoids what the manual lists as different: keys of outside rows, and refused statements. The servers sync before a laptop
 // changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
+	runSeeds(t, nil, func(t *testing.T, seed uint64) {
 		p := &fleetPair{workload: newWorkload(t, seed, false)}
 		p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
 		serverIndexes := []int{0, 1, 1} // by laptop
@@ -52,21 +52,37 @@ func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
 func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	scoped, full := p.scoped.listNodes()[nodeIndex], p.full.listNodes()[nodeIndex]
 	drawn := p.drawStatement(scoped, nil)
-	listRows(full) // as drawStatement does on scoped: a session's reads decide whether its writes are computed
+	listRows(full)               // as drawStatement does on scoped: a session's reads decide whether its writes are computed
+	full.Run(listConflictsQuery) // as drawResolution does: the action delete discards only the conflicts that the session has listed
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution
 	}
 	if !slices.Equal(listAdoptedOrphans(scoped, drawn.text), listAdoptedOrphans(full, drawn.text)) {
 		return // only the full laptop would adopt the orphans outside the scope
 	}
+	if scoped.clinic != "" && drawn.formerClinic != "" && drawn.formerClinic != scoped.clinic {
+		return // only the full laptop has the marker of another clinic's row
+	}
+	if slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) {
+		return // only the full laptop has seen the outside insert of a collision
+	}
 	fullText := drawn.text
 	if id, isResolution := strings.CutPrefix(fullText, "CALL mesh_resolve('"); isResolution { // the fleets' conflicts have different IDs
 		const query = "SELECT id FROM mesh_conflicts WHERE row_key IS NOT NULL AND %s = '%s'"
 		const description = "CONCAT_WS('/', kind, table_name, row_key, column_name)"
 		id, _, _ = strings.Cut(id, "'")
-		matches := full.Run(fmt.Sprintf(query, description, scoped.Run("SELECT " + description + " FROM mesh_conflicts WHERE id = '" + id + "'")[0]))
-		if require.NotEmpty(p.full.t, matches, "only the scoped %s has conflict %s", scoped, id); len(matches) > 1 {
+		described := scoped.Run("SELECT " + description + " FROM mesh_conflicts WHERE id = '" + id + "'")[0]
+		matches := full.Run(fmt.Sprintf(query, description, described))
+		if len(matches) == 0 {
+			p.requireWithheldKey(scoped, full, id, described)
+		}
+		if len(matches) != 1 {
 			return
+		}
+		if match := orphanPattern.FindStringSubmatch(described); match != nil && strings.HasSuffix(fullText, "'delete')") {
+			if orphan := (shownRow{table: match[1], id: match[2]}); !slices.Equal(listChildren(scoped, orphan), listChildren(full, orphan)) {
+				return // only the full laptop would delete the children that others have edited
+			}
 		}
 		fullText = strings.Replace(fullText, id, matches[0], 1)
 	}
@@ -87,6 +103,20 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	}
 }
 
+// requireWithheldKey requires that the conflict id of scoped is that of a hidden row which an outside key update has moved on full.
+func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description string) {
+	const query = "SELECT COUNT(*) > 0 FROM mesh_conflicts WHERE kind = 'delete' AND '%s' LIKE CONCAT('delete/', table_name, '/%%')"
+	require.Equal(p.full.t, []string{"1"}, full.Run(fmt.Sprintf(query, description)), "only the scoped %s has conflict %s", scoped, description)
+	_, err := scoped.TryRun(fmt.Sprintf("CALL mesh_resolve('%s', 'keep')", id))
+	require.ErrorContains(p.full.t, err, "outside the scope", "only the scoped %s has conflict %s", scoped, description)
+}
+
+// countInserts returns the number of inserts that n has of the collision at a table and key, or 1 if it has none.
+func countInserts(n *node, key [2]string) string {
+	const query = "SELECT COALESCE(MAX(JSON_LENGTH(detail, '$.insertions')), 1) FROM mesh_conflicts WHERE kind = 'update' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'"
+	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
+}
+
 // listAdoptedOrphans returns the rows on n that refer to the key that text inserts, or nil if text inserts no parent.
 func listAdoptedOrphans(n *node, text string) []shownRow {
 	if match := insertPattern.FindStringSubmatch(text); match != nil {
@@ -95,7 +125,10 @@ func listAdoptedOrphans(n *node, text string) []shownRow {
 	return nil
 }
 
-var insertPattern = regexp.MustCompile(`^INSERT INTO (\w+) .* VALUES \((\d+),`)
+var (
+	insertPattern = regexp.MustCompile(`^INSERT INTO (\w+) .* VALUES \((\d+),`)
+	orphanPattern = regexp.MustCompile(`^foreign_key/(\w+)/\[(\d+)]`)
+)
 
 func (p *fleetPair) requireEqualServers(index int) {
 	describeServer := func(server *node) []string {

@@ -20,12 +20,20 @@ import (
 const stepCount = 250
 
 var (
-	firstSeed    = flag.Uint64("seed", 1, "the first seed")
+	firstSeed    = flag.Uint64("seed", 0, "the first seed")
 	historyCount = flag.Uint64("histories", 8, "the number of histories of each test")
 )
 
-func runSeeds(t *testing.T, runHistory func(t *testing.T, seed uint64)) {
-	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
+// runSeeds runs the seeds of the flags and, unless -seed is given, regressionSeeds, which journal/scope-simulator.md explains.
+func runSeeds(t *testing.T, regressionSeeds []uint64, runHistory func(t *testing.T, seed uint64)) {
+	var seeds []uint64
+	for seed := range *historyCount {
+		seeds = append(seeds, max(*firstSeed, 1)+seed)
+	}
+	if *firstSeed == 0 {
+		seeds = append(seeds, regressionSeeds...)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runHistory(t, seed)
@@ -49,7 +57,7 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{55, 99}, func(t *testing.T, seed uint64) {
 		h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
 		h.fleet = newFleet(t, seed, true, h.workload.getTime)
 		for h.step = 1; h.step <= stepCount; h.step++ {

@@ -11,8 +11,8 @@ import (
 
 // The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
 func TestOpenScopedHistoriesStillFail(t *testing.T) {
-	requireFailures(t, "TestPromisesHoldUnderFaults", `which is not applied|errno 1213`, 55, 99)
-	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 31, 72)
+	requireFailures(t, "TestPromisesHoldUnderFaults", `of another scope`, 191, 264)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 206, 242)
 }
 
 func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {

@@ -76,6 +76,8 @@ type statement struct {
 	text         string
 	recordEffect func()
 	row          shownRow
+	// formerClinic is that of the deleted row whose key the statement inserts, or empty.
+	formerClinic string
 }
 
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
@@ -131,18 +133,18 @@ func listChildren(n *node, parent shownRow) (children []shownRow) {
 	return children
 }
 
-func (w *workload) drawKey(inserted shownRow) string {
+func (w *workload) drawKey(inserted shownRow) (key, formerClinic string) {
 	index := slices.IndexFunc(w.deletedRows, func(deleted shownRow) bool {
 		return deleted.table == inserted.table && deleted.clinic == inserted.clinic && (deleted.table != "allergies" || deleted.parent == inserted.parent)
 	})
 	if index >= 0 && w.random.IntN(2) == 0 {
-		key := w.deletedRows[index].id
+		key = w.deletedRows[index].id
 		w.deletedRows = slices.DeleteFunc(w.deletedRows, func(deleted shownRow) bool { return deleted.table == inserted.table && deleted.id == key })
-		return key
+		return key, inserted.clinic
 	} else if w.hasCollisions && w.random.IntN(3) == 0 {
-		return fmt.Sprint(w.random.IntN(4))
+		return fmt.Sprint(w.random.IntN(4)), ""
 	}
-	return fmt.Sprint(1000 + w.step)
+	return fmt.Sprint(1000 + w.step), ""
 }
 
 // drawStatement returns the statement of the present step for n, which has seen seenSteps.
@@ -151,15 +153,15 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	text, draw := "value"+step, w.random.IntN(100)
 	if len(rows) == 0 || draw < 12 {
 		row := shownRow{table: "patients", clinic: cmp.Or(n.clinic, chooseItem(w, "1", "2")), entity: text}
-		row.id = w.drawKey(row)
-		row.patient = row.id
+		key, formerClinic := w.drawKey(row)
+		row.id, row.patient = key, key
 		w.values[text] = writtenValue{row, n.clinic, seenSteps}
 		orphans := listChildren(n, row)
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
 			w.addNewParent(orphans, row)
 			w.addGrant(text, row.clinic, step, false)
-		}, row}
+		}, row, formerClinic}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	w.values[text] = writtenValue{row, n.clinic, seenSteps}
@@ -170,7 +172,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		if row.table == "visits" {
 			child.table, child.parent = "results", row.id
 		}
-		child.id = w.drawKey(child)
+		child.id, drawn.formerClinic = w.drawKey(child)
 		drawn.text = fmt.Sprintf("INSERT INTO %s (id, parent, note) VALUES (%s, %s, '%s')", child.table, child.id, child.parent, text)
 		w.values[text] = writtenValue{child, n.clinic, seenSteps}
 		orphans := listChildren(n, child)
@@ -227,9 +229,12 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	return drawn
 }
 
+const listConflictsQuery = `SELECT table_name, REPLACE(row_key, ' ', ''), kind, column_name, id, detail->>'$.versions[0].id'
+FROM mesh_conflicts WHERE row_key IS NOT NULL`
+
 // drawResolution returns false if n has no conflict of a row.
 func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
-	conflicts := n.Run("SELECT table_name, REPLACE(row_key, ' ', ''), kind, column_name, id, detail->>'$.versions[0].id' FROM mesh_conflicts WHERE row_key IS NOT NULL")
+	conflicts := n.Run(listConflictsQuery)
 	if len(conflicts) == 0 {
 		return statement{}, false
 	}
