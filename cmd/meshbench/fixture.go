@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type fixtureCommand struct {
 	fixtureDirectory string
 	agingProgram     string
 	runCount         int
+	profileDirectory string
 }
 
 func newFixtureCommand(global *globalOptions) *fixtureCommand {
@@ -70,6 +72,7 @@ func (c *fixtureCommand) addReturnFlags(command *cobra.Command) {
 	flags.BoolVar(&clinic.UsesLargestScope, "largest-clinic", false, "put the laptops in the largest clinic instead of an average one")
 	flags.BoolVar(&c.specification.HasScopedLaptops, "scoped", c.specification.HasScopedLaptops, "the laptops hold only their clinic's patients; needs --clinics")
 	flags.IntVar(&c.runCount, "runs", 1, "timed runs")
+	flags.StringVar(&c.profileDirectory, "cpu-profiles", "", "write each node's CPU profile of the sync into this directory")
 	flags.IntVar(&c.options.LaptopCoreCount, "laptop-cores", c.options.LaptopCoreCount, "cores of each laptop, or 0 for --cores")
 	flags.IntVar(&c.options.LaptopCorePoolSize, "laptop-core-pool", c.options.LaptopCorePoolSize, "cores that the laptops share, or 0 if each has its own")
 	flags.DurationVar(&c.options.Tail, "tail", 5*time.Second, "how long the edits continue after the sync")
@@ -110,4 +113,13 @@ func (c *fixtureCommand) openFixture(command *cobra.Command) (*reconcile.Fixture
 		return nil, fmt.Errorf("fixture %s holds %+v, but the flags describe %+v", c.fixtureDirectory, fixture.Specification, c.specification)
 	}
 	return fixture, nil
+}
+
+// setProfilePrefix creates the directory of --cpu-profiles, and names the profiles of the run with runIndex.
+func (c *fixtureCommand) setProfilePrefix(runIndex int) error {
+	if c.profileDirectory == "" {
+		return nil
+	}
+	c.options.ProfilePrefix = filepath.Join(c.profileDirectory, fmt.Sprintf("run%d-", runIndex+1))
+	return os.MkdirAll(c.profileDirectory, 0o755)
 }

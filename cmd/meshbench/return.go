@@ -2,9 +2,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +11,6 @@ import (
 
 type returnCommand struct {
 	*fixtureCommand
-	profileDirectory                             string
 	linkMegabits, uplinkMegabits, sharedMegabits float64
 }
 
@@ -47,7 +43,6 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.options.ServerWritesPhotos, "photos-on-server", false, "write the photos and the prescription on the server instead of the laptop")
 	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache before each run")
 	flags.BoolVar(&c.options.IsEncrypted, "encrypted", false, "encrypt the nodes' directories before each run")
-	flags.StringVar(&c.profileDirectory, "cpu-profiles", "", "write each node's CPU profile of the sync into this directory")
 	for _, name := range generatorFlagNames {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
@@ -72,11 +67,8 @@ func (c *returnCommand) runBenchmark(command *cobra.Command, fixture *reconcile.
 		c.options.FaultDelay = cmp.Or(c.options.FaultDelay, undisturbed.GetHalfDuration())
 	}
 	for runIndex := range c.runCount {
-		if c.profileDirectory != "" {
-			if err := os.MkdirAll(c.profileDirectory, 0o755); err != nil {
-				return err
-			}
-			c.options.ProfilePrefix = filepath.Join(c.profileDirectory, fmt.Sprintf("run%d-", runIndex+1))
+		if err := c.setProfilePrefix(runIndex); err != nil {
+			return err
 		}
 		result, err := fixture.Run(command.Context(), c.options)
 		if err != nil {

@@ -31,7 +31,10 @@ func newTargetCommand(global *globalOptions) *cobra.Command {
 			return fmt.Errorf("--cases: %w", err)
 		}
 		return c.runWithFixture(command, func(command *cobra.Command, fixture *reconcile.Fixture) (err error) {
-			for range c.runCount {
+			for runIndex := range c.runCount {
+				if err := c.setProfilePrefix(runIndex); err != nil {
+					return err
+				}
 				err = errors.Join(err, target.RunCases(command.Context(), fixture, c.options, cases, *timeout, func(result target.Result) error {
 					return c.printResult(command, result)
 				}))

@@ -34,7 +34,8 @@ func TestTargetBenchmarkChecksItsAnswers(t *testing.T) {
 	for _, fault := range []reconcile.Fault{reconcile.FaultKill, reconcile.FaultDestroy} {
 		t.Run(string(fault), func(t *testing.T) {
 			// Each laptop's download has over 60 kB, so it cannot end before the fault.
-			runReturn(t, fixture, reconcile.Options{Fault: fault, FaultDelay: time.Second, Link: link.Conditions{BitsPerSecond: 160e3}})
+			result := runReturn(t, fixture, reconcile.Options{Fault: fault, FaultDelay: time.Second, Link: link.Conditions{BitsPerSecond: 160e3}})
+			assert.Greater(t, result.WaitSeconds, result.FaultSeconds)
 		})
 	}
 	t.Run("slow fsync", func(t *testing.T) {

@@ -38,8 +38,8 @@ type Result struct {
 	UplinkUtilization float64 `json:"uplink_utilization,omitempty"`
 	// Scope is nil unless the patients are divided among clinics.
 	Scope *workload.Scope `json:"scope,omitempty"`
-	// FirstExchangeSeconds is the time until every scoped laptop has uploaded its commits and installed a download.
-	FirstExchangeSeconds float64 `json:"first_exchange_seconds,omitempty"`
+	// WaitSeconds is the time until every scoped laptop and the server durably show what the other held at link-up.
+	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 	// PrescriptionSeconds is the time until the prescription that follows the photos is shown.
 	PrescriptionSeconds float64 `json:"prescription_seconds,omitempty"`
 	Fault               Fault   `json:"fault,omitempty"`
@@ -51,6 +51,7 @@ type Result struct {
 	// Acknowledgement covers the sync and the tail.
 	Acknowledgement           measure.Latency `json:"acknowledgement"`
 	AcknowledgementDuringSync measure.Latency `json:"acknowledgement_during_sync"`
+	AcknowledgementDuringWait measure.Latency `json:"acknowledgement_during_wait,omitzero"`
 	Nodes                     []NodeResult    `json:"nodes"`
 
 	CheckedRows      int            `json:"checked_rows"`
@@ -80,7 +81,7 @@ func (r *Result) CompareWithUndisturbed(undisturbed Result) {
 
 // GetHalfDuration returns the default Options.FaultDelay for a run that differs from this one by its fault.
 func (r Result) GetHalfDuration() time.Duration {
-	return time.Duration(r.Seconds * float64(time.Second) / 2)
+	return time.Duration(cmp.Or(r.WaitSeconds, r.Seconds) * float64(time.Second) / 2)
 }
 
 func (r Result) String() string {
@@ -90,8 +91,8 @@ func (r Result) String() string {
 	if r.Scope != nil {
 		fmt.Fprintf(&text, "  scope            %d rows, %d of the operations down\n", r.Scope.RowCount, r.Scope.MissedOperationCount)
 	}
-	if r.FirstExchangeSeconds > 0 {
-		fmt.Fprintf(&text, "  first exchange   finished after %.2f s\n", r.FirstExchangeSeconds)
+	if r.WaitSeconds > 0 {
+		fmt.Fprintf(&text, "  wait             %.2f s\n", r.WaitSeconds)
 	}
 	if r.LinkUtilization > 0 {
 		fmt.Fprintf(&text, "  link             %.1f%% busy\n", 100*r.LinkUtilization)
@@ -109,6 +110,9 @@ func (r Result) String() string {
 		fmt.Fprintf(&text, "  cuts             %d, %.1f%% more bytes than without\n", r.CutCount, 100*r.RepeatedByteShare)
 	}
 	fmt.Fprintf(&text, "  acknowledgement  %v\n    during sync    %v\n", r.Acknowledgement, r.AcknowledgementDuringSync)
+	if r.WaitSeconds > 0 {
+		fmt.Fprintf(&text, "    during wait    %v\n", r.AcknowledgementDuringWait)
+	}
 	for _, node := range r.Nodes {
 		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB, read %.0f MB, wrote %.0f MB\n",
 			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes, node.ReadMegabytes, node.WrittenMegabytes)

@@ -42,6 +42,8 @@ type run struct {
 	spareTargets []*editTarget
 	// prescription is nil in a run without photos.
 	prescription *editTarget
+	// lastCommitIDs is the result of readLastCommitIDs.
+	lastCommitIDs []string
 
 	outage              outage
 	finishedLaptopCount atomic.Int64
@@ -70,7 +72,7 @@ func (f *Fixture) Run(ctx context.Context, options Options) (Result, error) {
 	return r.result, err
 }
 
-func (r *run) measureAndCheck(ctx context.Context, nodes []*cluster.Node) error {
+func (r *run) measureAndCheck(ctx context.Context, nodes []*cluster.Node) (err error) {
 	r.nodes, r.server, r.laptops = nodes, nodes[0], nodes[1:1+len(r.fixture.LaptopNames)]
 	if r.fixture.Specification.HasLinkedServer {
 		r.linkedServer = nodes[len(nodes)-1]
@@ -90,6 +92,9 @@ func (r *run) measureAndCheck(ctx context.Context, nodes []*cluster.Node) error 
 	}
 	if r.Fault == FaultDestroy {
 		r.spareTargets = r.edits.reserveSpareTargets()
+	}
+	if r.lastCommitIDs, err = r.readLastCommitIDs(ctx); err != nil {
+		return err
 	}
 	if r.IsCold {
 		if err := cluster.ForEach(ctx, nodes, func(_ context.Context, node *cluster.Node) error { return measure.EvictFiles(node.Directory) }); err != nil {
@@ -186,6 +191,9 @@ func (r *run) measureUnderLoad(ctx context.Context) error {
 		return err
 	}
 	r.result.AcknowledgementDuringSync = r.edits.SummarizeLatency(start, end)
+	if r.result.WaitSeconds > 0 {
+		r.result.AcknowledgementDuringWait = r.edits.SummarizeLatency(start, start.Add(time.Duration(r.result.WaitSeconds*float64(time.Second))))
+	}
 	r.result.Acknowledgement = r.edits.SummarizeLatency(start, time.Now())
 	usages, err := r.readUsages()
 	for index, usage := range usages {
@@ -216,6 +224,9 @@ func (r *run) readUsages() ([]measure.Usage, error) {
 func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error) {
 	if r.ProfilePrefix != "" {
 		for _, node := range r.nodes {
+			if node.GetProcessID() == 0 { // a daily sync starts its laptop
+				continue
+			}
 			stopProfile, startErr := measure.StartProfile(node, r.ProfilePrefix+node.Name+".pprof")
 			if startErr != nil {
 				return start, end, startErr
@@ -236,8 +247,8 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	if r.Fault != "" {
 		group.Go(func() error { return r.injectFault(syncContext) })
 	}
-	if r.fixture.Specification.HasScopedLaptops && r.Fault != FaultDestroy {
-		group.Go(func() error { return r.measureFirstExchange(syncContext, start) })
+	if r.lastCommitIDs != nil {
+		group.Go(func() error { return r.measureWait(syncContext, start) })
 	}
 	if r.prescription != nil {
 		group.Go(func() error { return r.measurePrescription(syncContext, start) })

@@ -65,21 +65,39 @@ func (r *run) isEditableOnLaptop(target *editTarget) bool {
 	return target.row.IsWrittenByLaptop && (target.row.IsInScope || !r.fixture.Specification.HasScopedLaptops)
 }
 
-// measureFirstExchange polls until the server has confirmed each scoped laptop's commits, and each has installed a download since start.
-// The sync continues with a second download, which has the edits of the other laptops.
-func (r *run) measureFirstExchange(ctx context.Context, start time.Time) error {
-	for _, laptop := range r.laptops {
+// readLastCommitIDs returns the last commit that each laptop has written, or nil unless the run is a return of scoped laptops.
+func (r *run) readLastCommitIDs(ctx context.Context) (ids []string, _ error) {
+	if !r.fixture.Specification.HasScopedLaptops || r.isLaterSync() {
+		return nil, nil
+	}
+	ids = make([]string, len(r.laptops))
+	for index, laptop := range r.laptops {
+		err := r.databases[laptop].QueryRowContext(ctx, "SELECT id FROM mesh_commits WHERE node = ? LIMIT 1", laptop.Name).Scan(&ids[index])
+		if err != nil {
+			return nil, fmt.Errorf("read the last commit of %s: %w", laptop.Name, err)
+		}
+	}
+	return ids, nil
+}
+
+// measureWait polls until each scoped laptop and the surviving server durably show what the other held at start: the laptop has installed a download
+// since then, its commits are confirmed, and the server lists the last of them. A sync continues with a download that includes those commits.
+func (r *run) measureWait(ctx context.Context, start time.Time) error {
+	server := r.databases[r.listSurvivingServers()[0]]
+	for index, laptop := range r.laptops {
 		err := cluster.WaitUntil(ctx, func() error {
 			status, err := laptop.GetClient().GetStatus(ctx)
-			if err == nil && (status.UnconfirmedCommitCount > 0 || status.Scope.LastDownload.Before(start)) {
+			if err != nil {
+				return err
+			} else if status.UnconfirmedCommitCount > 0 || status.Scope.LastDownload.Before(start) {
 				return fmt.Errorf("%s has not finished its upload and its first download", laptop.Name)
 			}
-			return err
+			return server.QueryRowContext(ctx, "SELECT id FROM mesh_commits WHERE id = ?", r.lastCommitIDs[index]).Scan(new(string))
 		})
 		if err != nil {
 			return err
 		}
 	}
-	r.result.FirstExchangeSeconds = time.Since(start).Seconds()
+	r.result.WaitSeconds = time.Since(start).Seconds()
 	return nil
 }

@@ -123,6 +123,9 @@ func (c Case) runReturn(ctx context.Context, fixture *reconcile.Fixture, options
 	if c.setOptions != nil {
 		c.setOptions(&options)
 	}
+	if options.ProfilePrefix != "" {
+		options.ProfilePrefix += c.name + "-"
+	}
 	if c.isWholeClinic {
 		options.SharedBitsPerSecond = clinicBitsPerSecond
 	} else if fixture, err = fixture.SelectFirstLaptop(); err != nil {
