@@ -79,11 +79,14 @@ func runServe(ctx context.Context, command *cobra.Command, options *serveFlags, 
 	options.Node.Directory, options.Node.Credentials = *options.directory, getCredentials(ctx, command.Flags())
 	options.Node.ClockOffset = time.Duration(options.clockOffset)
 	options.Node.CacheBytes = int64(options.cacheMiB) << 20
-	if options.cacheMiB == 0 && options.Node.AdvertisedAddress != "" {
-		var err error
-		if options.Node.CacheBytes, err = memory.ConfigureServer(); err != nil {
-			return err
+	if options.Node.AdvertisedAddress != "" {
+		if options.cacheMiB == 0 {
+			var err error
+			if options.Node.CacheBytes, err = memory.GetServerCacheBytes(); err != nil {
+				return err
+			}
 		}
+		memory.ConfigureServer(options.Node.CacheBytes)
 	}
 	options.Node.Logger = newLogger(log, options.logLevel, options.logsJSON)
 	ctx, cancel := context.WithCancel(ctx)

@@ -56,6 +56,9 @@ func Serve(ctx context.Context, options Options) error {
 		httpServer.abort()
 		return err
 	}
+	if served.Identity.IsScoped() {
+		memory.ConfigureScopedLaptop()
+	}
 	announcement := newAnnouncement(options.Node.Directory)
 	if err = errors.Join(served.StartCollector(options.Retention), served.StartSalvageMonitor()); err == nil {
 		err = announcement.publish(listeners.describe())

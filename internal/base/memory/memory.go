@@ -4,6 +4,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -14,20 +15,25 @@ import (
 )
 
 const (
-	// The heap grows by headroomBytes between collections, or by minGrowthPercent if that is more. Go's
+	// The heap grows by defaultHeadroomBytes between collections, or by minGrowthPercent if that is more. Go's
 	// default of 100% collects a small heap hundreds of times a second under SQL load, and doubles the peak
 	// of a merge, whose pointer-free buffers cost the collector almost nothing.
-	headroomBytes    = 64 << 20
-	minGrowthPercent = 20
-	maxGrowthPercent = 400
+	defaultHeadroomBytes = 64 << 20
+	minGrowthPercent     = 20
+	maxGrowthPercent     = 400
+	// A scoped laptop has half the memory of a full one.
+	scopedHeadroomBytes = 24 << 20
 
 	// A process is idle if it allocates less than idleAllocationBytes in idlePeriod.
 	idlePeriod          = 10 * time.Second
 	idleAllocationBytes = 4 << 20
 )
 
-// serverHeadroomBytes is zero unless ConfigureServer was called.
-var serverHeadroomBytes atomic.Uint64
+// configuredHeadroomBytes replaces defaultHeadroomBytes, unless it is zero.
+var configuredHeadroomBytes atomic.Uint64
+
+// ConfigureScopedLaptop makes the heap grow less between collections.
+func ConfigureScopedLaptop() { configuredHeadroomBytes.Store(scopedHeadroomBytes) }
 
 func readMetric(name string) uint64 {
 	samples := []metrics.Sample{{Name: name}}
@@ -36,7 +42,7 @@ func readMetric(name string) uint64 {
 }
 
 func getGrowthPercent(liveBytes uint64) int {
-	return int(min(max(100*max(headroomBytes, serverHeadroomBytes.Load())/max(liveBytes, 1), minGrowthPercent), maxGrowthPercent))
+	return int(min(max(100*cmp.Or(configuredHeadroomBytes.Load(), defaultHeadroomBytes)/max(liveBytes, 1), minGrowthPercent), maxGrowthPercent))
 }
 
 // TuneCollector sets the heap's growth after every collection, for the life of the process. It leaves an
