@@ -266,7 +266,7 @@ func (p *parentLookups) checkAddedChildren(groups []extsort.Keyed[childGroup]) c
 		defer parents.close(&err)
 		if first := p.keys[0]; first.Parent != nil {
 			if parents.reader = NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount); parents.reader.isWholeKey {
-				parents.reader.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
+				parents.reader.Cursor = after.NewPartialLookupCursor(kv.GetRowSpace(first.Parent.ID), len(groups), len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
 		}
 		getValue := func(sorted *extsort.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }

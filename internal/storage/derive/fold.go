@@ -18,6 +18,8 @@ type FoldTask struct {
 	Run   func(*RowUpdater) error
 	// tableOperationCount, unless 0, is the number of operations in all tasks of the table.
 	tableOperationCount int
+	// chargedCount is the argument of kv.State.NewPartialLookupCursor. It is zero in steps, whose ingestion drops the resident tables.
+	chargedCount int
 }
 
 // foldOutput is what one task wrote.
@@ -82,7 +84,7 @@ var rowUpdaterPool = sync.Pool{New: func() any { return new(RowUpdater) }}
 func runFoldTask(base State, task FoldTask, rows *stepTables) (output foldOutput, err error) {
 	updater := rowUpdaterPool.Get().(*RowUpdater)
 	table := task.Table
-	updater.Table, updater.rows = table, base.NewLookupCursor(kv.GetRowSpace(table.ID), task.tableOperationCount, base.Counts[table.ID].Rows)
+	updater.Table, updater.rows = table, base.NewPartialLookupCursor(kv.GetRowSpace(table.ID), task.chargedCount, task.tableOperationCount, base.Counts[table.ID].Rows)
 	defer kv.CloseCursor(updater.rows, &err)
 	updater.output = foldOutput{table: table, conflicts: new(conflictChanges)}
 	updater.base, updater.hasConflicts = base, base.Counts[table.ID].Conflicts > 0

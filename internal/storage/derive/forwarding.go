@@ -63,7 +63,7 @@ func planForwarding(original State, outputs []foldOutput) (tasks []FoldTask) {
 	for _, table := range tables {
 		changes := kv.CombineRuns(claims[table]...)
 		for groups := range slices.Chunk(groupByPresentKey(changes), FoldTaskOperationCount) {
-			tasks = append(tasks, FoldTask{Table: table, tableOperationCount: len(changes.Entries), Run: func(updater *RowUpdater) (err error) {
+			tasks = append(tasks, FoldTask{Table: table, tableOperationCount: len(changes.Entries), chargedCount: len(groups), Run: func(updater *RowUpdater) (err error) {
 				before, after := newRowFinder(original, table, len(changes.Entries)), newRowFinder(updater.base, table, len(changes.Entries))
 				defer kv.CloseCursor(before.Cursor, &err)
 				defer kv.CloseCursor(after.Cursor, &err)

@@ -33,6 +33,8 @@ type OperationSpill struct {
 
 	mutex     sync.Mutex // guards the fields below
 	byteCount int64
+	// operationCounts is by table.
+	operationCounts map[commit.TableID]int
 	// rowBytes sums the records of each row over the runs in which they are longer than a sample interval.
 	rowBytes        map[RowID]int
 	HasOversizedRow atomic.Bool // set once one of those sums reaches maxRowOperationBytes
@@ -89,7 +91,7 @@ func (b *stepBuffers) reserveRecords(byteCount int) []byte {
 var stepBuffersPool = sync.Pool{New: func() any { return new(stepBuffers) }}
 
 func NewOperationSpill(directory extsort.Directory, size StepSize) *OperationSpill {
-	return &OperationSpill{file: (&extsort.File{Directory: directory}).Retain(), size: size, rowBytes: map[RowID]int{}}
+	return &OperationSpill{file: (&extsort.File{Directory: directory}).Retain(), size: size, rowBytes: map[RowID]int{}, operationCounts: map[commit.TableID]int{}}
 }
 
 // Remove deletes the file.
@@ -142,6 +144,9 @@ func (p *OperationSpill) WriteRun(pool concurrent.Pool, commits []*commit.Commit
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.byteCount += int64(len(records))
+	for _, sorted := range tables {
+		p.operationCounts[sorted.table] += len(sorted.locations)
+	}
 	return OperationRun{samples, start + int64(len(records))}, err
 }
 

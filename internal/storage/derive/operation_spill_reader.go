@@ -80,7 +80,9 @@ func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, fold Op
 				operations = append(operations, records.getOperation(location.Item))
 			}
 			buffers.operations = operations
-			if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return fold(updater, operations) }}); err != nil {
+			task := FoldTask{Table: table, tableOperationCount: p.operationCounts[sorted.table]}
+			task.Run = func(updater *RowUpdater) error { return fold(updater, operations) }
+			if err := run(task); err != nil {
 				return err
 			}
 		}

@@ -77,7 +77,7 @@ func PlanOperations(pool concurrent.Pool, catalog *schema.Catalog, commits []*co
 			return nil, err
 		}
 		for _, part := range splitOperations(sorted.locations, sorter.getKey) {
-			tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) error { return sorter.fold(updater, part) }, len(sorted.locations)})
+			tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) error { return sorter.fold(updater, part) }, len(sorted.locations), len(part)})
 		}
 	}
 	return tasks, nil

@@ -21,6 +21,9 @@ const (
 	// The base level holds at least two compactions of flushed memtables, which compress to half their size.
 	baseLevelMemTableCount = 8
 	minBaseLevelBytes      = 256 << 20
+	// A lookup decompresses a whole block, and a scope's rows in a server's tables are each in another (journal/table-layout.md).
+	laptopBlockBytes = 16 << 10
+	serverBlockBytes = 4 << 10
 	// filterBitsPerKey gives 1% of false positives.
 	filterBitsPerKey = 10
 	// The tables that a database keeps open take at most 1/openFileDivisor of the process's file descriptors.
@@ -37,6 +40,14 @@ type Options struct {
 	CacheBytes int64
 	// CacheOwner, unless it is nil, is the open database whose block cache this one uses.
 	CacheOwner *DB
+}
+
+// getBlockBytes returns the size of the data blocks of new tables.
+func (o Options) getBlockBytes() int {
+	if o.CacheBytes >= minResidentCacheBytes {
+		return serverBlockBytes
+	}
+	return laptopBlockBytes
 }
 
 // newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
@@ -74,7 +85,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 	result.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	result.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	for level := range result.Levels {
-		result.Levels[level].BlockSize = 16 << 10
+		result.Levels[level].BlockSize = options.getBlockBytes()
 		result.Levels[level].IndexBlockSize = 32 << 10
 		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)

@@ -22,7 +22,7 @@ const (
 	// estimatedResidentRowBytes is assumed until a table has been loaded once.
 	estimatedResidentRowBytes = 200
 	// The time of a lookup in Pebble, in rows that a load reads meanwhile.
-	sparseLookupCost = 24
+	sparseLookupCost = 12
 	denseLookupCost  = 3
 )
 

@@ -83,21 +83,32 @@ func GetPrefixEnd(prefix []byte) []byte {
 	return nil
 }
 
-// minSparseKeyDistance is the mean distance between looked-up keys from which a filter costs less than it saves.
-const minSparseKeyDistance = 32
+// A filter costs less than it saves if the mean distance between looked-up keys is one for every sparseDistanceDivisor bytes of a block, or more.
+const sparseDistanceDivisor = 512
 
 // maxCachedLookupCount keeps the lookups of a merge, which reads each row once, out of the row cache.
 const maxCachedLookupCount = 512
 
 // NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
 func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
-	isSparse := lookupCount > 0 && int64(lookupCount)*minSparseKeyDistance <= keyCount
-	if checked, isChecked := s.Snapshot.(*checkedSnapshot); isChecked && target.Kind == KindRow {
+	return s.NewPartialLookupCursor(target, lookupCount, lookupCount, keyCount)
+}
+
+// NewPartialLookupCursor is NewLookupCursor for one of several cursors that share lookupCount. Only chargedCount, its own lookups, count towards
+// making the table resident.
+func (s State) NewPartialLookupCursor(target Space, chargedCount, lookupCount int, keyCount int64) Cursor {
+	checked, isChecked := s.Snapshot.(*checkedSnapshot)
+	blockBytes := laptopBlockBytes
+	if isChecked {
+		blockBytes = checked.database.Options.getBlockBytes()
+	}
+	isSparse := lookupCount > 0 && int64(lookupCount)*int64(blockBytes/sparseDistanceDivisor) <= keyCount
+	if isChecked && target.Kind == KindRow {
 		cost := denseLookupCost
 		if isSparse {
 			cost = sparseLookupCost
 		}
-		checked.database.resident.addLookupCost(target.ID, int64(lookupCount*cost), keyCount)
+		checked.database.resident.addLookupCost(target.ID, int64(chargedCount*cost), keyCount)
 	}
 	if isSparse {
 		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true, UsesRowCache: lookupCount <= maxCachedLookupCount})

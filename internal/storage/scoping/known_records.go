@@ -27,7 +27,7 @@ func (m *Membership) PredictKnownRecords(ctx context.Context, held []Change, kno
 		newKeys := make([][]string, (end-start+keysPerTask-1)/keysPerTask)
 		err := concurrent.Pool{Context: ctx, Size: m.View.Store.GetOptions().WorkerCount}.Run(len(newKeys), func(task int) (err error) {
 			p := prediction{m.NewSelector(), rule, m.View.Store.GetGraph().Expand(known), newParents, nil}
-			rows := p.state.NewLookupCursor(kv.GetRowSpace(rule.Table.ID), end-start, p.state.Counts[rule.Table.ID].Rows)
+			rows := p.state.NewPartialLookupCursor(kv.GetRowSpace(rule.Table.ID), min(end-start, keysPerTask), end-start, p.state.Counts[rule.Table.ID].Rows)
 			defer kv.CloseCursor(rows, &err)
 			for index := start + task*keysPerTask; index < min(end, start+(task+1)*keysPerTask); index++ {
 				key := []byte(held[index].Key)

@@ -184,7 +184,7 @@ func (p *pass) mayHaveEntryConflict(table commit.TableID, presentKey []byte) boo
 func (p *pass) decideRange(rule *scope.Rule, keys []string, decisions []decision, tableKeyCount int) (err error) {
 	selector, table := p.NewSelector(), rule.Table.ID
 	selector.findKnownParent, selector.mayHaveEntryConflict = p.findIndexedParent, p.mayHaveEntryConflict
-	rows := selector.state.NewLookupCursor(kv.GetRowSpace(table), tableKeyCount, selector.state.Counts[table].Rows)
+	rows := selector.state.NewPartialLookupCursor(kv.GetRowSpace(table), len(keys), tableKeyCount, selector.state.Counts[table].Rows)
 	defer kv.CloseCursor(rows, &err)
 	entries := p.View.Store.ReadScopeIndex().NewLookupCursor(p.index.entrySpace, 0, 0)
 	defer kv.CloseCursor(entries, &err)

@@ -41,7 +41,7 @@ func (f *Fixture) prepareNodes(ctx context.Context, programs Programs, source *w
 	writer := backlogWriter{source: source, authorCount: f.Specification.AuthorCount}
 	for _, step := range []func() error{
 		func() error { return server.Init(ctx) },
-		func() error { return server.Start(ctx, cluster.ServeOptions{}) },
+		func() error { return server.Start(ctx, cluster.ServeOptions{Flags: f.listCacheFlags()}) },
 		func() error { return joinNodes(ctx, server, fullMembers[copyCount:]) },
 		func() error { return source.ImportBase(ctx, server) },
 		func() error { return writer.createAuthors(ctx, server) },

@@ -42,7 +42,15 @@ func (f *Fixture) listServerFlags(unusedAddress string) []string {
 	if !f.Specification.HasScopedLaptops {
 		return nil
 	}
-	return []string{"--advertise", unusedAddress, "--cache-mib", serverCacheMiB}
+	return append(f.listCacheFlags(), "--advertise", unusedAddress)
+}
+
+// listCacheFlags gives a server of scoped laptops its cache, which also selects the block size of its tables.
+func (f *Fixture) listCacheFlags() []string {
+	if !f.Specification.HasScopedLaptops {
+		return nil
+	}
+	return []string{"--cache-mib", serverCacheMiB}
 }
 
 // getScopeName returns "" for a full node.
