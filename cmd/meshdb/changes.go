@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -36,7 +37,7 @@ follows each page; pass the last one to continue. Without --cursor, the changes 
 		for encoder.SetEscapeHTML(false); ; {
 			var page feed.Page
 			err := i.client.Call(i.ctx, http.MethodGet, "/changes?"+query.Encode(), nil, &page)
-			if *follows && i.ctx.Err() != nil {
+			if *follows && errors.Is(err, context.Canceled) { // an interrupt is the normal end
 				return nil
 			}
 			for index := 0; index < len(page.Changes) && err == nil; index++ {

@@ -43,6 +43,8 @@ func TestAsOfShowsEarlierRowsAndSchema(t *testing.T) {
 	for query, expected := range map[string]string{
 		"SELECT * FROM p AS OF '2999-01-01'": "its clock reads", "SELECT * FROM p AS OF '2001-01-01'": "no longer has", "SELECT * FROM p AS OF 'x'": "expected a commit ID",
 		"SELECT * FROM visits" + asOf: "no stored table", "UPDATE p" + asOf + "SET name = 'x'": "cannot be changed", "CREATE VIEW w AS SELECT * FROM p" + asOf: "definition of a view",
+		"CREATE TRIGGER t BEFORE INSERT ON v FOR EACH ROW SET NEW.id = (SELECT MAX(id) FROM p" + asOf + ")": "trigger or routine",
+		"CREATE PROCEDURE r() SELECT * FROM p" + asOf:                                                       "trigger or routine",
 	} {
 		_, err := database.ExecContext(t.Context(), query)
 		assert.ErrorContains(t, err, expected, query)
@@ -53,6 +55,7 @@ func TestAsOfShowsEarlierRowsAndSchema(t *testing.T) {
 	assert.Equal(t, "b", clinic.runSQL("UPDATE p JOIN p"+asOf+"old ON old.id = 2 SET p.label = old.name; SELECT label FROM p"))
 	assert.Equal(t, "4", clinic.runSQL("CREATE TABLE copy AS SELECT * FROM v"+asOf+"; SELECT COUNT(*) FROM copy"))
 	assert.Equal(t, "2", clinic.runSQL("SET @c = '"+id+"'; PREPARE s FROM 'SELECT COUNT(*) FROM p AS OF ?'; EXECUTE s USING @c"))
+	assert.Equal(t, "4|-05:00", clinic.runSQL("SET time_zone = '-05:00'; SELECT COUNT(*), @@time_zone FROM copy AS /* present */ OF NOW(6)"))
 	laptop.syncWith(clinic)
 	clinic.collectAll()
 	clinic.requireFailure("gc has removed", "sql", "SELECT * FROM p"+asOf)
@@ -94,6 +97,9 @@ func TestChangeFeedFollowsSyncAcrossARestart(t *testing.T) {
 	clinic.requireResponse(410, "GET", "/changes?cursor="+start, "")
 	changes, next := clinic.readChanges(end)
 	require.Empty(t, changes)
+	require.Equal(t, end, next)
+	clinic.runSQL("CREATE USER bob IDENTIFIED BY 'secret'")
+	_, next = clinic.readChanges(end)
 	require.Equal(t, end, next)
 }
 

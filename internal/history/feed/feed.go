@@ -71,8 +71,6 @@ var errPageIsFull = errors.New("the page is full")
 func ReadPage(ctx context.Context, view *store.View, request Request) (Page, error) {
 	if request.Limit < 0 || request.Limit > MaxLimit {
 		return Page{}, history.NewError(history.ErrInvalidInput, "limit %d is not between 1 and %d", request.Limit, MaxLimit)
-	} else if request.IsSelected == nil {
-		request.IsSelected = func(TableName) bool { return true }
 	}
 	end := position{Position: past.Position{Ordinal: view.GetOrdinal()}}
 	builder := pageBuilder{Request: request, page: Page{Changes: []Change{}}, start: end, next: end}
@@ -87,6 +85,9 @@ func ReadPage(ctx context.Context, view *store.View, request Request) (Page, err
 		return Page{}, fmt.Errorf("%w: %w", ErrCursorExpired, err)
 	} else if err != nil && !builder.page.HasMore {
 		return Page{}, err
+	}
+	if builder.canRepeatCursor(view) {
+		builder.next = builder.start
 	}
 	builder.page.Cursor, err = issueCursor(view, builder.next)
 	return builder.page, err
@@ -105,15 +106,35 @@ type pageBuilder struct {
 	// lastOrdinal is that of the position of the page's last change.
 	lastOrdinal uint64
 	byteCount   int
+	// hasOmittedTable is true if a table that is not selected can have changed.
+	hasOmittedTable bool
+}
+
+// maxRepeatedCursorAge bounds how long a cursor stays before writes that change no row, so that collection does not pass an idle reader.
+const maxRepeatedCursorAge = time.Minute
+
+// canRepeatCursor reports whether only recent writes without a changed row, such as those of accounts or members, follow the start.
+func (b *pageBuilder) canRepeatCursor(view *store.View) bool {
+	if len(b.page.Changes) > 0 || b.hasOmittedTable || b.start.Key != nil || b.start.Ordinal == view.GetOrdinal() {
+		return false
+	}
+	next, err := view.NewArrivalReader().GetRecord(b.start.Ordinal + 1)
+	return err == nil && view.Store.GetOptions().Now().Sub(next.GetTime()).Abs() < maxRepeatedCursorAge
+}
+
+func (b *pageBuilder) selectTable(name TableName) bool {
+	isSelected := b.IsSelected == nil || b.IsSelected(name)
+	b.hasOmittedTable = b.hasOmittedTable || !isSelected
+	return isSelected
 }
 
 func (b *pageBuilder) addChanges(ctx context.Context, view *store.View) error {
-	start, err := scanSavedChanges(view, b.start, b.IsSelected, b.addChange)
+	start, err := scanSavedChanges(view, b.start, b.selectTable, b.addChange)
 	if err != nil {
 		return err
 	}
 	isSelected := func(table *schema.Table) bool {
-		return b.IsSelected(TableName{table.ID, table.DatabaseName, table.Name})
+		return b.selectTable(TableName{table.ID, table.DatabaseName, table.Name})
 	}
 	return past.ScanChanges(ctx, view, start, isSelected, func(change *past.Change) error { return convertChange(change, b.addChange) })
 }

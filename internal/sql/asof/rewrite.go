@@ -23,8 +23,10 @@ import (
 // MayOccurIn is false if text does not have the words AS OF. It is fast enough for every statement.
 func MayOccurIn(text string) bool {
 	for index := len("as "); index+1 < len(text); index++ {
-		if text[index]|0x20 == 'o' && text[index+1]|0x20 == 'f' && text[index-1] <= ' ' {
-			if before := strings.TrimRight(text[:index], " \t\r\n"); strings.EqualFold(before[max(0, len(before)-2):], "as") {
+		if text[index]|0x20 == 'o' && text[index+1]|0x20 == 'f' && (text[index-1] <= ' ' || text[index-1] == '/') {
+			before := strings.TrimRight(text[:index], " \t\r\n")
+			mayFollowComment := strings.HasSuffix(before, "*/") || strings.Contains(text[len(before):index], "\n")
+			if mayFollowComment || strings.EqualFold(before[max(0, len(before)-2):], "as") {
 				return true
 			}
 		}
@@ -40,6 +42,14 @@ func OccursIn(tree sqlparser.Statement) (occurs bool) {
 		return nil
 	})
 	return occurs
+}
+
+// CheckAbsent refuses AS OF in tree, which is stored and runs later.
+func CheckAbsent(tree sqlparser.Statement) error {
+	if OccursIn(tree) {
+		return syntax.NewUnsupportedError("AS OF in the definition of a view, trigger or routine", "use it in a query; a view can be read with AS OF")
+	}
+	return nil
 }
 
 // Rewriter rewrites one statement. It must be closed once that is planned.

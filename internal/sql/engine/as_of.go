@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -31,7 +32,7 @@ func (s *Session) resolveAsOf(ctx *sql.Context, statement parsedStatement, isDes
 	if err != nil || !asof.OccursIn(resolved.tree) {
 		return statement, func() {}, err
 	} else if definition, isDefinition := resolved.tree.(*sqlparser.DDL); isDefinition && definition.OptSelect == nil {
-		return statement, func() {}, syntax.NewUnsupportedError("AS OF in the definition of a view", "read the view with AS OF")
+		return statement, func() {}, asof.CheckAbsent(definition)
 	} else if isExecute {
 		resolved.bindings, err = bindVariables(ctx, execute.VarList)
 	}
@@ -113,7 +114,13 @@ func selectBindings(tree sqlparser.Statement, bindings map[string]sqlparser.Expr
 	return selected
 }
 
-func (s *Session) evaluatePoint(ctx *sql.Context, point sqlparser.Expr, bindings map[string]sqlparser.Expr) (any, error) {
+// evaluatePoint computes the expression after AS OF in UTC, so that NOW() and a TIMESTAMP name the same instant in every session.
+func (s *Session) evaluatePoint(ctx *sql.Context, point sqlparser.Expr, bindings map[string]sqlparser.Expr) (_ any, err error) {
+	zone, err := ctx.GetSessionVariable(ctx, "time_zone")
+	if err = cmp.Or(err, ctx.SetSessionVariable(ctx, "time_zone", "+00:00")); err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(err, ctx.SetSessionVariable(ctx, "time_zone", zone)) }()
 	defer func(outer backend.Statement) { s.transaction.Statement = outer }(s.transaction.Statement)
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
 	query := &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: point, As: sqlparser.NewColIdent("point")}}}

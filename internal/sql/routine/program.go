@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/asof"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/syntax"
 )
@@ -79,7 +80,7 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 	}
 	definition, _ := tree.(*sqlparser.DDL)
 	program := &Program{Definition: definition, collation: backend.GetDatabaseCollation(ctx, databaseName)}
-	if err := syntax.CheckSupport(tree); err != nil {
+	if err := cmp.Or(syntax.CheckSupport(tree), asof.CheckAbsent(tree)); err != nil {
 		return program, err
 	}
 	root := newScope(program)

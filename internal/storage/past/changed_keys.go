@@ -10,8 +10,39 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// maxListedWeight bounds the operations that are read for a list of changed keys. Beyond it, the tables are scanned.
-const maxListedWeight = 1 << 18
+// The bounds of the operations that are read for a list of changed keys. Beyond them, the tables are scanned.
+const minListedWeight, maxListedWeight = 1 << 10, 1 << 18
+
+// getMaxListedWeight returns the number of operations, or of lookups, that take about as long as a scan of the table.
+func getMaxListedWeight(view *store.View, table commit.TableID) int {
+	counts := view.GetTableCounts(table)
+	return min(minListedWeight+int(counts.Rows+counts.Tombstones)/4, maxListedWeight)
+}
+
+// listChangedKeys returns the sorted keys of a table that the writes after state first and through last can have changed, or nil if those
+// have more than maxWeight operations.
+func listChangedKeys(ctx context.Context, view *store.View, table commit.TableID, first, last uint64, maxWeight int) (*kv.Run, error) {
+	var keys kv.Run
+	if first >= last {
+		return &keys, nil
+	}
+	log, checkReads := view.NewArrivalReader(), view.Store.GetGraph().WatchReads()
+	earlier, earlierErr := log.SelectCommits(first)
+	later, err := log.SelectCommits(last)
+	if err = cmp.Or(earlierErr, err); err != nil || later.CountMissing(earlier) > int64(maxWeight) {
+		return nil, err
+	}
+	ordinals := &ordinalIndex{window: &window{first: first, last: last, commits: earlier}, present: view.SelectCommits()}
+	isComplete, err := scanChangedKeys(ctx, view, later.ListMissing(earlier), ordinals, maxWeight, func(_ uint64, changed commit.TableID, key []byte) {
+		if changed == table {
+			keys.Add(key, kv.EmptyValue)
+		}
+	})
+	if err = cmp.Or(err, checkReads()); !isComplete || err != nil {
+		return nil, err
+	}
+	return kv.CombineRuns(&keys), nil
+}
 
 // scanChangedKeys visits, with repetitions, each primary key whose row the writes of a window can have changed. ranges has their commits.
 // The visits are incomplete if those have more than maxWeight operations.

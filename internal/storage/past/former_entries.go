@@ -7,14 +7,13 @@ import (
 	"errors"
 	"fmt"
 
-	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
 )
 
 // An index of an earlier state is its present entries plus the former ones, each checked against its row. Writes keep no former entries.
-// The first lookup derives them from the rows that have changed since, and later ones add those of newer writes.
+// The first lookup derives them from the rows whose entry has changed, and later ones add those of newer writes.
 
 type formerEntriesKey struct{ ordinal, indexStorageID uint64 }
 
@@ -33,7 +32,7 @@ func (s *State) getFormerEntries(ctx context.Context, table *schema.Table, index
 	if known.viewOrdinal == viewOrdinal {
 		return known.entries, nil
 	}
-	changedKeys, err := s.listKeysChangedAfter(ctx, known.viewOrdinal, table.ID)
+	changedKeys, err := s.selectKeysToRewind(ctx, table, index, known.viewOrdinal)
 	if err != nil {
 		return nil, err
 	}
@@ -47,27 +46,24 @@ func (s *State) getFormerEntries(ctx context.Context, table *schema.Table, index
 	return known.entries, nil
 }
 
-// listKeysChangedAfter returns the sorted keys of a table that the writes after ordinal can have changed, or nil if a scan finds them faster.
-func (s *State) listKeysChangedAfter(ctx context.Context, ordinal uint64, table commit.TableID) (*kv.Run, error) {
-	const minListedWeight = 1024
-	checkReads := s.view.Store.GetGraph().WatchReads()
-	earlier, err := s.view.NewArrivalReader().SelectCommits(ordinal)
-	counts, present := s.view.GetTableCounts(table), s.view.SelectCommits()
-	maxWeight := min(minListedWeight+int(counts.Rows+counts.Tombstones)/2, maxListedWeight)
-	if err != nil || present.CountMissing(earlier) > int64(maxWeight) {
-		return nil, err
+// selectKeysToRewind returns at least the keys whose index entry differs between the state at ordinal and the view, or nil if a scan is faster.
+func (s *State) selectKeysToRewind(ctx context.Context, table *schema.Table, index *schema.Index, ordinal uint64) (*kv.Run, error) {
+	if ordinal > s.window.first { // only the writes since an earlier lookup are new
+		if changed, err := listChangedKeys(ctx, s.view, table.ID, ordinal, s.view.GetOrdinal(), minListedWeight); changed != nil || err != nil {
+			return changed, err
+		}
 	}
-	var keys kv.Run
-	isComplete, err := scanChangedKeys(ctx, s.view, present.ListMissing(earlier), &ordinalIndex{window: &window{first: ordinal, last: s.view.GetOrdinal(), commits: earlier}, present: present}, maxWeight,
-		func(_ uint64, changed commit.TableID, key []byte) {
-			if changed == table {
-				keys.Add(key, kv.EmptyValue)
-			}
-		})
-	if err = cmp.Or(err, checkReads()); !isComplete || err != nil {
-		return nil, err
+	presentTable, presentIndex := findPresentIndex(s.view, table, index)
+	keys, err := getVolatileKeys(ctx, s.view, presentTable, presentIndex, ordinal)
+	if err != nil || keys != nil && len(keys.Entries) <= minListedWeight {
+		return keys, err
 	}
-	return kv.CombineRuns(&keys), nil
+	maxWeight := getMaxListedWeight(s.view, table.ID)
+	if keys != nil {
+		maxWeight = len(keys.Entries)
+	}
+	changed, err := listChangedKeys(ctx, s.view, table.ID, ordinal, s.view.GetOrdinal(), maxWeight)
+	return cmp.Or(changed, keys), err
 }
 
 // findFormerEntries returns the entries of the state that the view lacks, among the rows at keys or, if that is nil, all rows.

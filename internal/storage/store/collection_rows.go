@@ -105,6 +105,7 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	}
 	job.admission.isCollection = true
 	base := job.Base.state
+	base.SideEffects = job.Result.After.SideEffects
 	if base.Counts[tableID].Tombstones > 0 || len(base.Catalog.Tables[tableID].ForeignKeys) > 0 {
 		if err := c.pins.update(job.Base); err != nil {
 			return nil, err

@@ -97,4 +97,5 @@ func (n *node) collectGarbage() {
 	n.paths["pruned commit"] += int(result.CommitsPruned)
 	n.paths["collected tombstone"] += int(result.TombstonesCollected)
 	n.checkState()
+	n.checkRetainedStates()
 }

@@ -71,6 +71,15 @@ func (r *replica) checkPast() {
 	require.Equal(r.t, present.rows, replayed, "change feed from state %d", earlier.ordinal)
 }
 
+// checkRetainedStates follows checkPast, and compares AS OF with every record.
+func (r *replica) checkRetainedStates() {
+	view := r.AcquireView()
+	defer view.Release()
+	for _, earlier := range r.shown {
+		r.checkPastState(view, earlier)
+	}
+}
+
 func (r *replica) checkPastState(view *store.View, expected shownState) {
 	state, err := past.NewState(view, expected.ordinal)
 	require.NoError(r.t, err)
