@@ -194,7 +194,7 @@ func (m *marker) listChanges(table *schema.Table, operation *commit.Operation) (
 			return nil, err
 		}
 	}
-	stamp := merge.Stamp{Clock: causal.MaxClock, Kind: m.kind}
+	stamp := merge.Stamp{Dot: causal.Dot{Epoch: m.Epoch}, Clock: causal.MaxClock, Kind: m.kind} // the default tags of a version follow from its epoch
 	applied := &merge.Record{BirthKey: operation.Key, Versions: slices.Clone(stored.Versions)}
 	applied.Apply(operation, stamp)
 	project := func(row *merge.Row) []value.Value {

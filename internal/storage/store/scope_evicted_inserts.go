@@ -14,8 +14,8 @@ import (
 // maxEvictedInsertCount bounds the memory of evictedInserts. From there on, any commit opens a new epoch.
 const maxEvictedInsertCount = 4096
 
-// evictedInserts has the keys that one epoch of a scoped node has inserted, and that a download has evicted. An insert's merge.Tag is that of
-// its epoch, so a second insert of such a key needs a new epoch to stay another entity.
+// evictedInserts has the keys that a download has evicted during one epoch of a scoped node, if their insert is of that epoch or has tag zero.
+// The epoch's edits and children of such a row store no merge.Tag, so they would mean a later insert of the key, unless that has a new epoch.
 type evictedInserts struct {
 	mutex sync.Mutex
 	epoch causal.Epoch
@@ -25,8 +25,8 @@ type evictedInserts struct {
 // RecordEviction precedes the removal of record, at id. It is safe for concurrent use.
 func (r BaseReplacement) RecordEviction(id derive.RowID, record *merge.Record) {
 	e, epoch := &r.view.Store.evictedInserts, r.view.Store.GetLocalEpoch()
-	if !slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
-		return version.GetOrigin().Epoch == epoch && version.HasFlag(merge.FlagTagged) && !version.HasFlag(merge.FlagGeneratedKey)
+	if epoch == 0 || !slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
+		return (version.GetOrigin().Epoch == epoch || !version.HasFlag(merge.FlagTagged)) && !version.HasFlag(merge.FlagGeneratedKey)
 	}) {
 		return
 	}

@@ -2,6 +2,7 @@ package scopesync_test
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -170,4 +171,33 @@ func TestPinOpensNoLaterInsertOfItsKey(t *testing.T) {
 	server.Run("DELETE FROM patients WHERE id = 7")
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
+}
+
+func TestInsertOfEvictedKeyInheritsNoEarlierEdit(t *testing.T) {
+	server, laptop := newClinic(t)
+	south := scopetest.NewLaptop(server, "second", "south")
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'fever');\nUPDATE patients SET clinic = 2 WHERE id = 1")
+	laptop.Sync(server)
+	laptop.Run("INSERT INTO patients VALUES (1, 1, NULL, 'Fay')")
+	laptop.Sync(server)
+	south.Sync(server)
+	assert.Equal(t, []string{"Fay"}, laptop.Run(listNotes))
+	assert.Subset(t, south.Run(listNotes), []string{"Ada", "cough", "fever"})
+	assert.NotContains(t, south.Run(listNotes), "Fay")
+}
+
+func TestKeyUpdateCascadesAfterSeparationOfUntaggedInsert(t *testing.T) {
+	founder, other := scopetest.NewServer(t, "founder"), scopetest.NewServer(t, "other")
+	founder.Run(clinicSchema)
+	other.CatchUp(founder.Node)
+	founder.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Eve')")
+	separated := founder.Run("SELECT id FROM mesh_commits ORDER BY time DESC LIMIT 1")[0]
+	other.Run("INSERT INTO patients VALUES (7, 1, NULL, 'Fay')")
+	other.CatchUp(founder.Node)
+	other.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[8]')", other.Run("SELECT id FROM mesh_conflicts")[0], separated))
+	other.Run("INSERT INTO allergies VALUES (7, 'nuts');\nBEGIN;\nUPDATE patients SET id = 9, name = 'Fae' WHERE id = 7")
+	const query = "SELECT id, patients.name FROM patients JOIN allergies ON patient = id WHERE allergies.name = 'nuts'"
+	assert.Equal(t, []string{"9|Fae"}, other.Run(query))
+	assert.Equal(t, []string{"9|Fae"}, other.Run("COMMIT;\n"+query))
+	assert.Empty(t, listConflicts(other))
 }

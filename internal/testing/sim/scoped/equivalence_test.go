@@ -57,10 +57,13 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution
 	}
-	if !slices.Equal(listAdoptedOrphans(scoped, drawn.text), listAdoptedOrphans(full, drawn.text)) {
+	if held, all := listAdoptedOrphans(scoped, drawn.text), listAdoptedOrphans(full, drawn.text); !slices.Equal(held, all) {
+		require.Subset(p.full.t, all, held, "only the scoped %s has an orphan that this adopts: %s", scoped, drawn.text)
 		return // only the full laptop would adopt the orphans outside the scope
 	}
-	if scoped.clinic != "" && drawn.formerClinic != "" && drawn.formerClinic != scoped.clinic {
+	if scoped.clinic != "" && slices.ContainsFunc(p.allDeletedRows, func(deleted shownRow) bool {
+		return deleted.listLineage()[0] == drawn.insertedKey && deleted.clinic != scoped.clinic
+	}) {
 		return // only the full laptop has the marker of another clinic's row
 	}
 	if slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) {

@@ -2,12 +2,15 @@ package scoped
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // A node inserts a step's number into steps after the step's commit, so the table tells what it has seen.
@@ -67,8 +70,8 @@ type workload struct {
 	trace  []string
 	// hasCollisions lets an insert take a key that another scope can have.
 	hasCollisions bool
-	// deletedRows can each be inserted again.
-	deletedRows []shownRow
+	// deletedRows can each be inserted again. allDeletedRows keeps them after that.
+	deletedRows, allDeletedRows []shownRow
 }
 
 // statement has a text, and the effect on the oracle if that succeeds.
@@ -76,8 +79,8 @@ type statement struct {
 	text         string
 	recordEffect func()
 	row          shownRow
-	// formerClinic is that of the deleted row whose key the statement inserts, or empty.
-	formerClinic string
+	// insertedKey is the table and key of an insert.
+	insertedKey [2]string
 }
 
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
@@ -110,17 +113,33 @@ func listConflictKeys(n *node, kind string) (keys [][2]string) {
 	return keys
 }
 
-// listRows omits the rows in or under a foreign_key conflict, whose patient can be another than the one with their reference's key.
-func listRows(n *node) (rows []shownRow) {
-	orphans := listConflictKeys(n, "foreign_key")
-	for _, line := range slices.Sorted(slices.Values(n.Run(listRowsQuery))) {
-		fields := strings.Split(line, "|")
-		row := shownRow{fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]}
-		if !slices.ContainsFunc(row.listLineage(), func(key [2]string) bool { return slices.Contains(orphans, key) }) {
-			rows = append(rows, row)
+// listConflictValues returns the values that n lists in the update conflict of a patient's column.
+func listConflictValues(n *node, patient, column string) (values []string) {
+	const query = "SELECT detail FROM mesh_conflicts WHERE kind = 'update' AND table_name = 'patients' AND row_key->>'$[0]' = '%s' AND column_name = '%s'"
+	for _, line := range n.Run(fmt.Sprintf(query, patient, column)) {
+		var detail struct{ Versions []struct{ Value any } }
+		require.NoError(n.fleet.t, json.Unmarshal([]byte(line), &detail))
+		for _, version := range detail.Versions {
+			values = append(values, fmt.Sprint(version.Value))
 		}
 	}
+	return values
+}
+
+func listJoinedRows(n *node) (rows []shownRow) {
+	for _, line := range slices.Sorted(slices.Values(n.Run(listRowsQuery))) {
+		fields := strings.Split(line, "|")
+		rows = append(rows, shownRow{fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]})
+	}
 	return rows
+}
+
+// listRows omits the rows in or under a foreign_key conflict, whose patient can be another than the one with their reference's key.
+func listRows(n *node) []shownRow {
+	orphans := listConflictKeys(n, "foreign_key")
+	return slices.DeleteFunc(listJoinedRows(n), func(row shownRow) bool {
+		return slices.ContainsFunc(row.listLineage(), func(key [2]string) bool { return slices.Contains(orphans, key) })
+	})
 }
 
 // listChildren returns the rows on n that refer to the key of parent. They have only a table, an ID and a parent.
@@ -133,18 +152,18 @@ func listChildren(n *node, parent shownRow) (children []shownRow) {
 	return children
 }
 
-func (w *workload) drawKey(inserted shownRow) (key, formerClinic string) {
+func (w *workload) drawKey(inserted shownRow) string {
 	index := slices.IndexFunc(w.deletedRows, func(deleted shownRow) bool {
 		return deleted.table == inserted.table && deleted.clinic == inserted.clinic && (deleted.table != "allergies" || deleted.parent == inserted.parent)
 	})
 	if index >= 0 && w.random.IntN(2) == 0 {
-		key = w.deletedRows[index].id
+		key := w.deletedRows[index].id
 		w.deletedRows = slices.DeleteFunc(w.deletedRows, func(deleted shownRow) bool { return deleted.table == inserted.table && deleted.id == key })
-		return key, inserted.clinic
+		return key
 	} else if w.hasCollisions && w.random.IntN(3) == 0 {
-		return fmt.Sprint(w.random.IntN(4)), ""
+		return fmt.Sprint(w.random.IntN(4))
 	}
-	return fmt.Sprint(1000 + w.step), ""
+	return fmt.Sprint(1000 + w.step)
 }
 
 // drawStatement returns the statement of the present step for n, which has seen seenSteps.
@@ -153,15 +172,15 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	text, draw := "value"+step, w.random.IntN(100)
 	if len(rows) == 0 || draw < 12 {
 		row := shownRow{table: "patients", clinic: cmp.Or(n.clinic, chooseItem(w, "1", "2")), entity: text}
-		key, formerClinic := w.drawKey(row)
-		row.id, row.patient = key, key
+		row.id = w.drawKey(row)
+		row.patient = row.id
 		w.values[text] = writtenValue{row, n.clinic, seenSteps}
 		orphans := listChildren(n, row)
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
 			w.addNewParent(orphans, row)
 			w.addGrant(text, row.clinic, step, false)
-		}, row, formerClinic}
+		}, row, row.listLineage()[0]}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	w.values[text] = writtenValue{row, n.clinic, seenSteps}
@@ -172,7 +191,8 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		if row.table == "visits" {
 			child.table, child.parent = "results", row.id
 		}
-		child.id, drawn.formerClinic = w.drawKey(child)
+		child.id = w.drawKey(child)
+		drawn.insertedKey = child.listLineage()[0]
 		drawn.text = fmt.Sprintf("INSERT INTO %s (id, parent, note) VALUES (%s, %s, '%s')", child.table, child.id, child.parent, text)
 		w.values[text] = writtenValue{child, n.clinic, seenSteps}
 		orphans := listChildren(n, child)
@@ -187,7 +207,8 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	case draw < 80:
 		drawn.text = fmt.Sprintf("DELETE FROM %s WHERE %s", row.table, row.getCondition())
 		drawn.recordEffect = func() {
-			w.deletedRows = append(w.deletedRows, slices.DeleteFunc(rows, func(shown shownRow) bool { return !slices.Contains(shown.listLineage(), row.listLineage()[0]) })...)
+			deleted := slices.DeleteFunc(rows, func(shown shownRow) bool { return !slices.Contains(shown.listLineage(), row.listLineage()[0]) })
+			w.deletedRows, w.allDeletedRows = append(w.deletedRows, deleted...), append(w.allDeletedRows, deleted...)
 		}
 	case draw < 91:
 		clinic := chooseItem(w, slices.DeleteFunc([]string{"1", "2", "1", "2", "3"}, func(clinic string) bool { return clinic == row.clinic })...)
@@ -197,8 +218,12 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 			if entities := w.entitiesByKey[row.listLineage()[1]]; isCombined && len(entities) > 1 {
 				w.mergeEntities(entities...)
 			}
-			w.endGrants(row.entity, row.clinic, step, seenSteps)
-			w.addGrant(row.entity, clinic, step, false)
+			if !slices.Contains(listConflictValues(n, row.patient, "clinic"), row.clinic) {
+				w.endGrants(row.entity, row.clinic, step, seenSteps)
+			}
+			for _, entity := range append(listConflictValues(n, row.patient, "entity"), row.entity) {
+				w.addGrant(entity, clinic, step, false)
+			}
 		}
 	case draw < 93 && other.patient != row.patient:
 		drawn.text = fmt.Sprintf("UPDATE visits SET parent = %[1]s WHERE parent = %[2]s;\nUPDATE allergies SET parent = %[1]s WHERE parent = %[2]s;\n"+
@@ -248,6 +273,13 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 			w.addKey(fields[0], fmt.Sprintf("[%d]", 1000+w.step), entities...)
 		} else {
 			w.mergeEntities(entities...)
+		}
+		if fields[2] == "foreign_key" && action == "'keep'" { // the row has accepted the parent with its key
+			for _, row := range listJoinedRows(n) {
+				if row.listLineage()[0] == [2]string(fields) {
+					w.addNewParent([]shownRow{row}, row)
+				}
+			}
 		}
 	}}, true
 }
