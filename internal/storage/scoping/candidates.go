@@ -68,11 +68,18 @@ func (p *pass) addAllConflictingRows() {
 	}
 }
 
-// addLoggedKeys replaces marks that are lost or incomplete. It returns false if the log lacks their commits, or has too many.
+// addLoggedKeys replaces marks that are lost or incomplete. It returns false if the log lacks their commits, or has too many. It leaves the commits
+// of the scope's nodes to addWrittenKeys, which has no limit.
 func (p *pass) addLoggedKeys() bool {
-	changed := p.View.SelectChangedRows(p.ctx, p.index.indexed)
-	if len(changed) == 0 {
-		return changed != nil
+	commits := p.View.SelectCommits()
+	if commits.CountMissing(p.index.indexed) == 0 {
+		return true
+	}
+	excluded := p.index.indexed.Clone()
+	excluded.Unite(commits.SelectNodes(p.isAuthorNode))
+	changed := p.View.SelectChangedRows(p.ctx, excluded)
+	if changed == nil {
+		return false
 	}
 	for rows, runs := range changed {
 		for key := range runs.Iterate() {
@@ -211,11 +218,17 @@ func (p *pass) addWrittenKeys() bool {
 	return written.IsEmpty() || len(p.index.state.runs) > 0 && p.addKeysOfCommits(written.ListMissing(p.index.indexed), isOfScope) == nil
 }
 
-// addKeysOfCommits adds, as written, the keys of the commits in ranges that isSelected selects. Each table's go to its maps at once,
+// addKeysOfCommits adds the keys of the commits in ranges, as written if isOfScope selects the commit. Each table's go to its maps at once,
 // which avoids most cache misses.
-func (p *pass) addKeysOfCommits(ranges []causal.Range, isSelected func(*commit.Commit) bool) error {
-	keys := map[commit.TableID][]string{}
-	err := ScanWrittenKeys(p.View, ranges, isSelected, func(table commit.TableID, key []byte) { keys[table] = append(keys[table], string(key)) })
+func (p *pass) addKeysOfCommits(ranges []causal.Range, isOfScope func(*commit.Commit) bool) error {
+	keys, isWritten := map[commit.TableID][]string{}, false
+	err := ScanWrittenKeys(p.View, ranges, func(held *commit.Commit) bool { isWritten = isOfScope(held); return true }, func(table commit.TableID, key []byte) {
+		if isWritten {
+			keys[table] = append(keys[table], string(key))
+		} else {
+			p.addKey(table, string(key))
+		}
+	})
 	tables := slices.Collect(maps.Keys(keys))
 	p.runTasks(len(tables), func(index int) error {
 		work := p.tables[tables[index]]

@@ -80,6 +80,18 @@ func TestIndexBeyondItsLimits(t *testing.T) {
 	assert.True(t, absent.Sync(server).IsWhole)
 }
 
+// The marks of the upload overflow, so the index takes its keys, and those of the server's writes, from the log.
+func TestUploadBeyondTheLimitOfMarks(t *testing.T) {
+	server := scopetest.NewServer(t, "server", func(options *store.Options) { options.StepBytes = 4096 })
+	server.Run(clinicSchema)
+	writer, reader := scopetest.NewLaptop(server, "writer", "north"), scopetest.NewLaptop(server, "reader", "north")
+	writer.Run("INSERT INTO visits WITH RECURSIVE n (id) AS (SELECT 100 UNION ALL SELECT id + 1 FROM n WHERE id < 299) SELECT id, 1, 1, 'own' FROM n")
+	server.Run("UPDATE patients SET name = 'changed'")
+	require.NoError(t, writer.Upload(server))
+	result := reader.Sync(server)
+	assert.Equal(t, []any{false, 201}, []any{result.IsWhole, result.RecordCount})
+}
+
 func TestStartDeletesIdleIndex(t *testing.T) {
 	var uptime atomic.Int64
 	server := scopetest.NewServer(t, "server", func(options *store.Options) {
