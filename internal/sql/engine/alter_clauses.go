@@ -99,15 +99,19 @@ func (e clauseEffect) isApplicable(table *schema.Table) bool {
 	return !e.after.existsIn(table)
 }
 
+func (e clauseEffect) isDrop() bool { return e.before.name != "" && e.after.name == "" }
+
 // namesImplicitIndex reports whether the clause drops or renames an undeclared index, which can be that of a foreign key.
 func (e clauseEffect) namesImplicitIndex(table *schema.Table) bool {
 	return e.before.kind == memberIndex && e.before.name != "" && !e.before.existsIn(table)
 }
 
-// dependsOn reports whether the clause cannot apply to table until other has freed its name or provided one of its columns.
+// dependsOn reports whether the clause cannot apply to table until other has freed its name, provided one of its columns or dropped a dependent.
 func (e clauseEffect) dependsOn(other clauseEffect, table *schema.Table) bool {
 	if e.namesImplicitIndex(table) {
 		return other.before.kind == memberConstraint || other.after.kind == memberIndex && other.after.name != "" && other.after != e.before
+	} else if e.isDrop() && e.before.kind == memberColumn { // which would take the column's indexes and constraints along
+		return other.isDrop() && other.before.kind != memberColumn && other.before.name != sqlparser.PrimaryStr
 	}
 	return other.before != other.after && (other.before == e.after && e.before != e.after && e.after.existsIn(table) ||
 		slices.ContainsFunc(e.usedColumns, func(used sqlparser.ColIdent) bool {
