@@ -31,7 +31,10 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{74, 388, 473, 529, 534, 545, 578, 740, 794, 870, 930, 1064, 1220, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 14762, 16398, 18713, 25021}
+var regressionSeeds = []int{
+	74, 300, 388, 473, 529, 534, 545, 578, 740, 794, 870, 930, 1027, 1064, 1104, 1192, 1220, 1433, 1446, 1728, 2035, 4592, 4979, 6557, 8630, 9566,
+	10689, 13368, 13564, 14762, 16398, 18713, 25021,
+}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.

@@ -183,7 +183,16 @@ func (d *Draft) YieldKey() {
 }
 
 // AddOwnDeletion adds a step that deletes the selected row, which is deleted already, so that it stays so if its other deletions are undone.
+// It means the inserts that those have removed.
 func (d *Draft) AddOwnDeletion() {
 	d.beginStep()
-	d.rewrite(d.NewDeletion(d.row.BirthKey), commit.Direct)
+	var tags Tags
+	for _, confirmed := range d.row.AsRecord().ListDeletionsOf(d.generation) {
+		tags = tags.Add(confirmed.ListStoredTags()...)
+	}
+	deletion := d.NewDeletion(d.row.BirthKey)
+	if tags != nil {
+		deletion = deletion.WithTags(tags)
+	}
+	d.rewrite(deletion, commit.Direct)
 }

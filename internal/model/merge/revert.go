@@ -248,8 +248,9 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 			p.hasGroupOf(version, target, written[index].GetID())
 	case version.IsAffirmation():
 		return version.Kind == commit.KindRevert && version.Clock > target.Clock
-	case version.isIndependentKind(target.Kind) && !target.wroteFirst(&written[index]) && slices.Contains(target.concurrentCommits, version.Dot):
-		return false // a revert and a restore return a row independently
+	case version.isIndependentKind(target.Kind) && !target.wroteFirst(&written[index]) &&
+		(slices.Contains(target.concurrentCommits, version.Dot) || version.isKeyWrite() && version.HasFlag(FlagRepeated) && version.Clock > target.Clock):
+		return false // a revert and a restore return a row independently, also if the second finds it shown
 	case !p.hasGroupOf(version, target, written[index].GetID()):
 		return false
 	case target.showsRow() && (version.Priority == commit.Pending || !target.onlyRepeatsRow()):

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/conflict"
-	"meshdb/internal/testing/sim/intent"
 )
 
 // intentCases are histories on the initial rows of linkGenerator, in the language of runCommand. Each has a control, in
@@ -79,16 +78,6 @@ func TestLinkIntentHistories(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 30, 79, 88, 114, 289, 509} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "links", seed, nil)) })
-	}
-}
-
-// TestOpenIntentHistoriesStillFail replays a history of the survey's mixed workload for each open kind of loss, which is expected to fail.
-func TestOpenIntentHistoriesStillFail(t *testing.T) {
-	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{
-		41039572: intent.LostWrite, 120006773: intent.LostWrite,
-	} {
-		require.Equal(t, []string{string(kind)}, surveyHistory(t, "mixed", seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
 

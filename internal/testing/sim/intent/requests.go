@@ -245,6 +245,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 		for _, cell := range target.priors {
 			switch {
 			case slices.ContainsFunc(targets, func(other *Request) bool { return other != target && slices.Contains(other.values, cell.Value) }):
+			case s.isKeptBySeparation(target, cell):
 			case s.After.Columns[cell.Column]:
 				s.addFact(factValue, cell)
 			default:

@@ -61,7 +61,32 @@ func (s Step) RecordSeparation(collision Conflict, tag int, keyParentTables []st
 			}
 		}
 	}
+	for _, cell := range s.listNewCells() {
+		if s.isSeparated(cell.Tag) && s.isReplaced(cell.Value) {
+			s.addFact(factValue, cell)
+		}
+	}
 	s.replaceFacts(func(known *fact) bool { return known.kind == factLocation && s.isRelocated(known) })
 	s.recordCascades()
 	s.addWrittenReferences()
+}
+
+func (o *Oracle) isSeparated(tag int) bool {
+	_, isFound := o.separatedFrom[tag]
+	return isFound
+}
+
+// isReplaced reports whether the node holds a replacement of every fact of written. An update of a collision leaves such a value in its conflict.
+func (s Step) isReplaced(written Value) bool {
+	return !slices.ContainsFunc(s.listKnownFacts(), func(known *fact) bool {
+		return known.kind == factValue && known.Value == written && !slices.ContainsFunc(known.replacedBy, s.Knows)
+	})
+}
+
+// isKeptBySeparation reports whether target replaced prior in a collision, and a separated row shows it nevertheless. The update stayed with the
+// other row, so its revert changes nothing here, and prior is the fact of the separation.
+func (s Step) isKeptBySeparation(target *Request, prior Cell) bool {
+	return target.step.After.countHeld(prior.Value) > 0 && slices.ContainsFunc(s.Before.Cells, func(shown Cell) bool {
+		return shown.Value == prior.Value && s.isSeparated(shown.Tag)
+	})
 }
