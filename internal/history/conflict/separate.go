@@ -273,9 +273,10 @@ func (r *resolution) redirectChild(key *schema.ForeignKey, id merge.RowID, sourc
 		}
 	}
 	references := current.ListReferenceVersions(key)
-	selected := slices.DeleteFunc(slices.Clone(references), func(version merge.Version) bool {
-		return tag != nil && !slices.Equal(current.ListParentTagsOf(&version, key, source.stored), merge.Tags{*tag})
-	})
+	selected := slices.Clone(references)
+	if tag != nil {
+		selected = current.ListReferencesToTag(key, source.stored, *tag)
+	}
 	if err != nil || len(selected) == 0 {
 		return err
 	}

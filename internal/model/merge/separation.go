@@ -102,7 +102,15 @@ func (r *Row) SelectTag(tag Tag) *Row {
 
 // HasReferenceToTag reports whether an author of the reference by key that the row shows saw only the insert of parent with tag.
 func (r *Row) HasReferenceToTag(key *schema.ForeignKey, parent *Row, tag Tag) bool {
-	return slices.ContainsFunc(r.ListParentTags(key, parent), func(seen Tags) bool { return slices.Equal(seen, Tags{tag}) })
+	return len(r.ListReferencesToTag(key, parent, tag)) > 0
+}
+
+// ListReferencesToTag returns those of ListReferenceVersions that mean only the insert of parent with tag. One that concurrent
+// acceptances gave to different inserts means all of those.
+func (r *Row) ListReferencesToTag(key *schema.ForeignKey, parent *Row, tag Tag) []Version {
+	return slices.DeleteFunc(slices.Clone(r.ListReferenceVersions(key)), func(version Version) bool {
+		return !slices.Equal(r.ListParentTagsOf(&version, key, parent), Tags{tag})
+	})
 }
 
 // ListUndeletedTags returns the separated inserts that the author of a deletion of the row saw. Their rows are not deleted.
