@@ -35,6 +35,9 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 		return nil, row.refuse(vacatedRowProblem)
 	}
 	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
+	if deleted.Tombstone.HasIndistinctInserts() {
+		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey) // the children that return with it
+	}
 	values, err := new(merge.Projection).GetValues(table, row.record.BirthKey, restored)
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)

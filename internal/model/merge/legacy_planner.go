@@ -14,9 +14,18 @@ import (
 // hasMovedAway reports whether such a key update can have deleted the selected row. A record holds only its last.
 func (p *Planner) hasMovedAway() bool {
 	return p.before.IsDeleted() && slices.ContainsFunc(p.storedRecord.GetPresence(), func(version Version) bool {
-		return len(legacymove.ReadRecord(version.Value)) > 0 && !version.isDrafted() &&
-			(version.Generation > p.generation || legacymove.ReadRecord(version.Value).GetDestination(p.generation) != nil) && p.getRelation(&version) == relationEdit
+		record := legacymove.ReadRecord(version.Value)
+		return len(record) > 0 && !version.isDrafted() && p.getRelation(&version) == relationEdit &&
+			(version.Generation > p.generation || record.GetDestination(p.generation) != nil || p.deletesOriginalOf(record))
 	})
+}
+
+// deletesOriginalOf reports whether the step has written a deletion of the selected row whose author had not seen move. It then means the
+// moved row, even if a copy has had the old key since.
+func (p *Planner) deletesOriginalOf(move legacymove.Record) bool {
+	return slices.ContainsFunc(p.row.GetPresence(), func(deletion Version) bool {
+		return deletion.isDrafted() && deletion.isEffectiveDeletion() && legacymove.ReadRecord(deletion.Value) == nil
+	}) && move.IsAboutRow(p.generation)
 }
 
 // contestMove is withholdDeletion for a row that has moved away. An effective deletion would hide it under its new key, with any edit.
@@ -35,10 +44,16 @@ func (p *Planner) contestMove(deletions []Version) {
 }
 
 // repeatMoveRecord gives presence the record of the last key update of an earlier row. Without it, presence would count as a removal
-// that had not seen that update, and hide the row under its new key.
+// that had not seen that update, and hide the row under its new key. It does count as one if the step has superseded such a removal.
 func (p *Planner) repeatMoveRecord(presence Version) Version {
 	if presence.Generation == 0 || presence.GetOwnMove() != nil {
 		return presence
+	}
+	for _, removal := range p.storedRecord.ListSuppressingVersions() {
+		if removal.Generation == presence.Generation && removal.Generation == p.generation && p.row.findVersion(removal.GetReference()) < 0 {
+			presence.Value = replaceMoveRecord(presence.Value, legacymove.ReadRecord(removal.Value))
+			return presence
+		}
 	}
 	repeated := p.newPresence(decodePresence(presence.Value), presence.Generation)
 	if isMoveOfEarlierRow(legacymove.ReadRecord(repeated.Value), presence.Generation) {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -161,8 +162,11 @@ func (d *Draft) UndoDeletions(tombstone *Tombstone, causes []causal.Dot) {
 }
 
 // markDiscardedInserts follows the return of the selected row. It marks each insert that a resolution has discarded as separated, so that the
-// children and the late edits of that insert are conflicts.
+// children and the late edits of that insert are conflicts. If no tag tells the inserts apart, all earlier references become conflicts.
 func (d *Draft) markDiscardedInserts(tombstone *Tombstone) {
+	if tombstone.HasIndistinctInserts() {
+		d.renewIdentity()
+	}
 	for _, tag := range tombstone.discardedTags {
 		if !slices.Contains(d.row.GetTags().Add(d.row.GetSeparatedTags()...), tag) {
 			d.rewrite(d.row.newSeparationMarker(tag), commit.Derived)
@@ -173,6 +177,16 @@ func (d *Draft) markDiscardedInserts(tombstone *Tombstone) {
 	for _, last := range tombstone.Last.Versions {
 		if len(strays) > 0 && d.table.GetPosition(last.Column) >= 0 && len((&Row{Versions: kept}).GetRegister(last.Column)) == 0 {
 			d.rewrite(last.WithTags(d.row.GetTags()), commit.Derived)
+		}
+	}
+}
+
+// renewIdentity gives the drafted inserts of the selected row an identity that no reference has meant. Concurrent steps give the same.
+func (d *Draft) renewIdentity() {
+	identity := hashNonzero(binary.BigEndian.AppendUint32(nil, d.stored.GetIdentity(d.row.BirthKey)))
+	for index, version := range d.row.GetPresence() {
+		if version.isDrafted() && version.isKeyWrite() {
+			d.row.Versions[index].Marks = commit.NewMarks(version.getMarks().SetIdentity(identity, d.row.BirthKey, d.generation))
 		}
 	}
 }

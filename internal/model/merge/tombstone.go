@@ -76,6 +76,11 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	return tombstone
 }
 
+// HasIndistinctInserts reports whether the discarded insert of IsAmbiguous has the tag of a remaining one, as in formats 1 to 3.
+func (t *Tombstone) HasIndistinctInserts() bool {
+	return slices.ContainsFunc(t.inserts, func(insert Version) bool { return slices.Contains(t.discardedTags, insert.GetInsertTag()) })
+}
+
 func (t *Tombstone) hasInsert(origin causal.Dot) bool {
 	return slices.ContainsFunc(t.inserts, func(insert Version) bool { return insert.GetOrigin() == origin })
 }

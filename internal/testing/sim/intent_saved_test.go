@@ -125,6 +125,9 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"deleting the next row of a key leaves a moved row hidden":          5233,
 		"revert of a key swap shows the returned row":                       4839,
 		"refreshed key update competes with the node's deletion":            5713,
+		"undoing the revert of a replacement hides the moved row again":     3298,
+		"children of a discarded insert do not pass to the returned row":    3563,
+		"merged deletion of a copied row leaves its child attached":         5443,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -136,7 +139,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{3298: intent.InexactUndo, 3563: intent.WrongParent, 5263: intent.UndoneDeletion, 5443: intent.MissingChild} {
+	for seed, kind := range map[uint64]intent.LossKind{5263: intent.UndoneDeletion} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }

@@ -66,6 +66,12 @@ func (r Record) GetDestination(generation uint32) []byte {
 	return nil
 }
 
+// IsAboutRow reports whether r records a move of the row with the given generation, with or without flagCopied.
+func (r Record) IsAboutRow(generation uint32) bool {
+	header, destination := r.decode()
+	return len(destination) > 0 && uint32(header) == generation
+}
+
 // MarkCopied returns r with flagCopied, if it is about the row with the given generation.
 func (r Record) MarkCopied(generation uint32) Record {
 	if header, destination := r.decode(); r.GetDestination(generation) != nil {
