@@ -24,6 +24,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -32,7 +33,8 @@ var historyCount = flag.Int("histories", 24, "number of random histories in Test
 
 // regressionSeeds are histories that have shown a fault.
 var regressionSeeds = []int{
-	74, 300, 388, 473, 529, 534, 545, 578, 740, 769, 794, 870, 930, 1027, 1064, 1104, 1192, 1220, 1433, 1446, 1728, 2035, 4592, 4979, 6557, 8630, 9566,
+	74, 300, 388, 473, 529, 534, 545, 578, 740, 769, 794, 870, 930, 1027, 1064, 1104, 1192, 1220, 1433, 1446, 1648, 1707, 1728, 1801, 2035, 2169,
+	4592, 4979, 6557, 8630, 9566,
 	10689, 13368, 13564, 14762, 16398, 18713, 25021,
 }
 
@@ -561,19 +563,25 @@ func (s resolutionStep) hadDuplicate(opened conflict.Conflict) bool {
 // explainsViolation reports whether opened, a new unique or foreign_key conflict, is a documented result of the resolution.
 func (s resolutionStep) explainsViolation(opened conflict.Conflict, after map[string]*storedRow) bool {
 	detail := s.decodeDetail(opened)
-	hasReturned := func(table string, key json.RawMessage) bool {
+	hasRow := func(table string, key json.RawMessage, isSelected func(previous, row *storedRow) bool) bool {
 		for id, row := range after {
 			name, err := history.NameRow(row.table, []byte(row.id.Key), &row.Row)
-			if err == nil && row.table.Name == table && bytes.EqualFold(name.Key, key) && row.IsShown() && (s.rows[id] == nil || !s.rows[id].IsShown()) {
+			if err == nil && row.table.Name == table && bytes.EqualFold(name.Key, key) && row.IsShown() && isSelected(s.rows[id], row) {
 				return true
 			}
 		}
 		return false
 	}
+	hasReturned := func(table string, key json.RawMessage) bool {
+		return hasRow(table, key, func(previous, _ *storedRow) bool { return previous == nil || !previous.IsShown() })
+	}
+	hasReceivedVersions := opened.Table == s.resolved.Table && hasRow(opened.Table, opened.Key, func(previous, row *storedRow) bool {
+		return value.IsNullKey([]byte(row.id.Key)) && (previous == nil || previous.GetFingerprint() != row.GetFingerprint())
+	})
 	isResolvedRow, isResolvedParent := strings.EqualFold(opened.String(), s.resolved.String()), detail.ParentTable == s.resolved.Table
 	switch s.request.Action {
 	case conflict.ActionSeparate: // both rows show values that had lost, a child can mean both, and its own inserts can now differ
-		return isResolvedRow || isResolvedParent || hasReturned(opened.Table, opened.Key) || detail.Cause == "concurrent_inserts" ||
+		return isResolvedRow || isResolvedParent || hasReturned(opened.Table, opened.Key) || hasReceivedVersions || detail.Cause == "concurrent_inserts" ||
 			opened.Kind == "unique" && opened.Table == s.resolved.Table && detail.Constraint != "PRIMARY"
 	case conflict.ActionRestore: // a row returns with a collision, as the child of one, or to a key that has another row
 		return detail.Constraint == "PRIMARY" && (isResolvedRow || hasReturned(opened.Table, opened.Key)) || s.resolved.Kind == "unique" && (isResolvedRow || isResolvedParent) ||

@@ -171,11 +171,14 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	isWritten := map[string]bool{}
 	for index, version := range versions {
 		if len(versions) > 1 && column.Group == "" {
-			content := string(causal.AppendDot(version.appendContent(nil), d.findEditor(&version)))
-			if isWritten[content] {
+			content := causal.AppendDot(version.appendContent(nil), d.findEditor(&version))
+			if keepsParents { // a separation can have given one of two copies another parent
+				content = commit.AppendMarks(content, slices.DeleteFunc(slices.Clone(version.getMarks()), func(mark commit.Mark) bool { return !isReferenceMark(mark) }))
+			}
+			if isWritten[string(content)] {
 				continue
 			}
-			isWritten[content] = true
+			isWritten[string(content)] = true
 		}
 		if column.Policy == schema.PolicyMax && version.isRestoredGreatest() {
 			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
