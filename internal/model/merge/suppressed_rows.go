@@ -99,3 +99,13 @@ func (r *Record) MayAffectSuppression(table *schema.Table) bool {
 	}
 	return len(r.ListSuppressed()) > 0 || table.Drop != nil
 }
+
+// GetSuppressionFingerprint changes with all that the record contributes to the suppression of rows. Besides the presence, that is
+// whether moves compete, because an edit can reveal a deleted row that has such a conflict.
+func (r *Record) GetSuppressionFingerprint() uint64 {
+	fingerprint := (&Record{Versions: r.GetPresence()}).GetFingerprint()
+	if r.HasCompetingMoves() && r.hasRowWithCompetingMoves() {
+		return ^fingerprint
+	}
+	return fingerprint
+}

@@ -139,7 +139,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 	}
 	forwarding, suppressed := f.row.Forwarding, f.row.ListSuppressed()
 	suppressedBefore := suppressed
-	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint()
+	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), f.row.GetSuppressionFingerprint()
 	if err := edit(&f.row); err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Record) error) error {
 		f.base.SideEffects.addSuppression(f.Table.ID, key)
 	}
 	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
-		(&merge.Record{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
+		f.row.GetSuppressionFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy
 	}
 	if err := f.archiveLongHistory(key); err != nil {

@@ -128,6 +128,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"undoing the revert of a replacement hides the moved row again":     3298,
 		"children of a discarded insert do not pass to the returned row":    3563,
 		"merged deletion of a copied row leaves its child attached":         5443,
+		"edit that reveals competing key updates hides the moved row":       12222,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
