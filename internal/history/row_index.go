@@ -50,9 +50,24 @@ type indexEntry struct {
 	partIndex int
 }
 
-// readRowIndex passes read the index of the row whose key is rowKey; see ParseRowKey. If conflictID is that of an open
-// conflict of the table, it selects that conflict's row, which the key need not show.
-func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) (err error) {
+// readRowIndex is readNamedRow with a complete index.
+func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) error {
+	return readNamedRow(view, tableName, rowKey, conflictID, func(index *rowIndex) error {
+		err := index.rows.ScanHistory(index.key, index.row, func(archiveKey []byte, records []merge.Supersession) error {
+			index.addPart(archiveKey, records)
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+		index.sortEntries()
+		return read(index)
+	})
+}
+
+// readNamedRow passes read an index without parts and entries, of the row whose key is rowKey; see ParseRowKey. If conflictID
+// is that of an open conflict of the table, it selects that conflict's row, which the key need not show.
+func readNamedRow(view *store.View, tableName, rowKey, conflictID string, read func(*rowIndex) error) (err error) {
 	index := &rowIndex{view: view}
 	if index.table, err = FindTable(view.GetCatalog(), tableName); err != nil {
 		return err
@@ -78,14 +93,6 @@ func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey, conf
 		return err
 	}
 	index.namedRow = index.row.SelectRow(id.Generation)
-	err = index.rows.ScanHistory(index.key, index.row, func(archiveKey []byte, records []merge.Supersession) error {
-		index.addPart(archiveKey, records)
-		return ctx.Err()
-	})
-	if err != nil {
-		return err
-	}
-	index.sortEntries()
 	return read(index)
 }
 

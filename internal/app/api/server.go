@@ -86,6 +86,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
 		{"GET", "/related-rows", s.allowReader, s.requireReady(respond(s.listRelatedRows))},
 		{"GET", "/history", s.allowReader, s.requireReady(s.writeRowHistory)},
+		{"GET", "/values/{sha256}", s.allowReader, s.requireReady(s.writeLazyValue)},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
 		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respond(s.getConflict))},
 		{"GET", "/branches", allowAccount, s.requireReady(respond(s.listBranches))},

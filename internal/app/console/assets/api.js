@@ -61,6 +61,11 @@ export async function callAPI(method, path, options = {}) {
   return parseJSON(await (await sendRequest(method, path, options)).text());
 }
 
+/** @param {string} hash @param {import('./navigation.js').Parameters} row The parameters of GET /history. */
+export async function loadLazyValue(hash, row) {
+  return new Uint8Array(await (await sendRequest('GET', `/values/${hash}`, { query: row, signal: loginSignal })).arrayBuffer());
+}
+
 /** @param {object} request The body of POST /export. */
 export async function exportCSV(request) {
   return (await sendRequest('POST', '/export', { body: { ...request, spreadsheet: true }, signal: loginSignal })).blob();

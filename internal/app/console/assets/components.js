@@ -181,9 +181,7 @@ export function renderDownloadButton(fileName, request, label = 'Download CSV') 
   const button = renderButton(label, async () => {
     button.disabled = true;
     try {
-      const href = URL.createObjectURL(await exportCSV(request));
-      createElement('a', { href, download: fileName }).click();
-      URL.revokeObjectURL(href);
+      saveBlob(await exportCSV(request), fileName);
     } catch (error) {
       showToast(renderError(error));
     }
@@ -199,4 +197,11 @@ export function renderDownloadButton(fileName, request, label = 'Download CSV') 
 export async function loadInto(container, loadContent, label) {
   setContent(container, renderLoadingState(label));
   setContent(container, await loadContent().catch(renderError));
+}
+
+/** @param {Blob} blob @param {string} fileName */
+export function saveBlob(blob, fileName) {
+  const href = URL.createObjectURL(blob);
+  createElement('a', { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
 }

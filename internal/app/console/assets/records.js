@@ -5,6 +5,7 @@ import { renderBadge, renderLink, renderTable } from './components.js';
 import { createElement, setContent } from './dom.js';
 import { formatAge, formatRowName, formatTableName, formatTime } from './format.js';
 import { buildURL } from './navigation.js';
+import { getRowAttribute, renderInlineImage, renderLazyValue } from './stored-content.js';
 
 /** Longer values are collapsed. */
 const maxInlineLength = 240;
@@ -21,9 +22,10 @@ export function renderValue(value) {
   if (value === null) return createElement('span', { class: 'placeholder', title: 'NULL' }, 'no value');
   if (value === '') return createElement('span', 'placeholder', 'empty text');
   const text = String(value);
-  if (text.length <= maxInlineLength) return createElement('bdi', 'value', text);
-  return createElement('details', 'long-value',
+  if (text.length <= maxInlineLength) return renderLazyValue(text) ?? createElement('bdi', 'value', text);
+  const collapsed = createElement('details', 'long-value',
     createElement('summary', '', `${text.slice(0, maxInlineLength / 4)}…`), createElement('bdi', 'value', text));
+  return renderInlineImage(text, collapsed) ?? collapsed;
 }
 
 /** @param {[string, Content][]} entries */
@@ -106,7 +108,7 @@ export function renderColumnChanges({ action: rowAction, outcome, columns, incom
 
 /** @param {RowName} row @param {RowHistory['versions'][number]} version @param {string} [branch] @param {boolean} [namesRow] */
 export function renderVersion(row, version, branch, namesRow) {
-  return createElement('article', 'timeline-entry stack compact',
+  return createElement('article', { class: 'timeline-entry stack compact', ...getRowAttribute({ ...getRowParameters(row), branch }) },
     createElement('header', '', renderActionBadge(version), ' ',
       createElement('strong', '', namesRow && [renderRowLink(row, branch), ' · '], renderCommitLink(version.commit, branch))),
     renderAttribution(version.commit),
@@ -126,11 +128,14 @@ export function renderChanges(changes, branch) {
 /**
  * @param {StatementResult} result
  * @param {(row: (string | null)[]) => Content} [renderRowAction] Adds a first column.
+ * @param {boolean[]} [unreadColumns] Says, by index, which columns the query did not read.
  */
-export function renderResultSet({ columns = [], rows = [] }, renderRowAction) {
+export function renderResultSet({ columns = [], rows = [] }, renderRowAction, unreadColumns = []) {
+  /** @param {Scalar} value @param {number} index */
+  const renderCell = (value, index) => (unreadColumns[index] ? createElement('span', 'placeholder', 'lazy, not loaded') : renderValue(value));
   const actionHeadings = renderRowAction ? [createElement('span', 'visually-hidden', 'Actions')] : [];
   return createElement('div', 'result-set', renderTable(
     [...actionHeadings, ...columns.map(({ name }) => name)],
-    rows.map((row) => [...(renderRowAction ? [renderRowAction(row)] : []), ...row.map(renderValue)]),
+    rows.map((row) => [...(renderRowAction ? [renderRowAction(row)] : []), ...row.map(renderCell)]),
     [...actionHeadings.map(() => 'narrow'), ...columns.map(({ number }) => (number ? 'number' : ''))]));
 }

@@ -5,7 +5,8 @@ import { callAPI, recoverFromStatus } from '../api.js';
 import { renderBadge, renderButton, renderInBatches, renderNotice } from '../components.js';
 import { createElement } from '../dom.js';
 import { conflictKindLabels } from '../format.js';
-import { renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
+import { getRowParameters, renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
+import { getRowAttribute } from '../stored-content.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
 import { describeConflict, isHiddenDuplicate, isInDroppedTable } from './conflict-kinds.js';
 import { confirmCorrection } from './correction.js';
@@ -149,7 +150,9 @@ export async function loadConflictCards(conflicts, tables, signal, checkboxes = 
     if (cardIndexes[index] !== index) return void linkCheckbox(checkboxes[cardIndexes[index]], checkboxes[index]);
     const table = findTable(tables, conflict);
     const { explanation, sides, resolutions } = describeConflict(conflict);
-    return createElement('article', { class: 'card conflict', 'data-kind': conflict.kind },
+    // The sides of a unique conflict are different rows.
+    const rowAttribute = conflict.kind !== 'unique' && getRowAttribute({ ...getRowParameters(conflict), conflict: conflict.id });
+    return createElement('article', { class: 'card conflict', 'data-kind': conflict.kind, ...rowAttribute },
       createElement('header', '', checkboxes[index],
         createElement('h2', '', renderTitle(conflict, table)),
         renderBadge(conflictKindLabels[conflict.kind], 'warning')),

@@ -10,6 +10,7 @@ const policyEffects = {
   latest: 'The latest edit is shown',
   max: 'The greatest value is shown',
   sum: 'The differences add up',
+  lazy: 'Large values are fetched when read',
 };
 
 /** @param {Table} table @param {string} column @param {string} policy */
@@ -20,7 +21,9 @@ function confirmPolicy(table, column, policy) {
     defaultMessage: `Set the policy of ${table.name}.${column} to ${policy}`,
     path: '/policies',
     body: { database: table.database, table_name: table.name, column_name: column, policy },
-    introduction: `${policyEffects[policy]}, on every node, when separate edits change ${column} of one row.`,
+    introduction: policy === 'lazy'
+      ? `Later values of ${column} with 16 KiB or more will reach a laptop only when it reads or prefetches them. Different values are a conflict.`
+      : `${policyEffects[policy]}, on every node, when separate edits change ${column} of one row.`,
     conflictNote: 'Each is listed under Conflicts.',
     formatOutcome: () => 'The policy is set.',
   });

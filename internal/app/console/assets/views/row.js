@@ -9,6 +9,7 @@ import { buildURL } from '../navigation.js';
 import { renderRowLink, renderValues, renderVersion } from '../records.js';
 import { describeRow } from '../row-loader.js';
 import { latestStatus } from '../status.js';
+import { getRowAttribute } from '../stored-content.js';
 import { loadConflictCards } from './conflict-card.js';
 import { renderPastRecord } from './past-record.js';
 import { renderRelatedRows } from './related-rows.js';
@@ -47,7 +48,7 @@ export async function renderRowView({ parameters, signal }) {
     createElement('div', 'row-layout',
       createElement('section', 'card padded', createElement('h2', '', 'Timeline'),
         renderInBatches(row.versions, versionBatchSize, (version) => renderVersion(row, version, branch))),
-      createElement('section', 'card padded', createElement('h2', '', 'Current values'), row.values
+      createElement('section', { class: 'card padded', ...getRowAttribute(query) }, createElement('h2', '', 'Current values'), row.values
         ? renderValues(values)
         : createElement('p', 'muted', renderAbsence(row, conflicts, branch)))),
     renderRelatedRows({ ...row, conflict: parameters.conflict }, tables, { parameters, signal }),

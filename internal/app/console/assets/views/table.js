@@ -31,9 +31,11 @@ function buildSourceClauses(table, { search, column, match }, keyCondition) {
  * @param {ReturnType<typeof buildPageClauses>} [page] Without it, the statement selects all pages.
  */
 function buildSelectStatement(table, parameters, page) {
+  /** Reading a lazy column would fetch the values of the whole page, and fail offline. @param {TableColumn} column */
+  const selectColumn = ({ name, policy }) => `${page && policy === 'lazy' ? "'' AS " : ''}${quoteIdentifier(name)}`;
   const order = page?.order ?? table.primary_key.map(quoteIdentifier);
   return [
-    `SELECT ${[...table.columns.map(({ name }) => quoteIdentifier(name)), ...(page?.keyExpressions ?? [])].join(', ')}`,
+    `SELECT ${[...table.columns.map(selectColumn), ...(page?.keyExpressions ?? [])].join(', ')}`,
     buildSourceClauses(table, parameters, page?.condition),
     order.length > 0 && `ORDER BY ${order.join(', ')}`,
     page?.limit,
@@ -62,12 +64,13 @@ async function loadOffset(table, { parameters, signal }, rows) {
 /** @param {Table} table @param {StatementResult} result @param {string} [branch] */
 function renderRows(table, result, branch) {
   const keyIndexes = table.primary_key.map((keyName) => table.columns.findIndex(({ name }) => name === keyName));
-  if (keyIndexes.length === 0 || !account.reader) return renderResultSet(result);
+  const unreadColumns = table.columns.map(({ policy }) => policy === 'lazy');
+  if (keyIndexes.length === 0 || !account.reader) return renderResultSet(result, undefined, unreadColumns);
   return renderResultSet(result, (row) => {
     const key = keyIndexes.map((index) => (result.columns?.[index].number && /^[1-9]\d*$/.test(row[index] ?? '') ? parseJSON(row[index] ?? '') : row[index]));
     const rowName = { database: table.database, table_name: table.name, row_key: key };
     return renderLink(buildURL('row', { ...getRowParameters(rowName), branch }), 'Timeline');
-  });
+  }, unreadColumns);
 }
 
 /** @param {import('../navigation.js').ViewContext} context */

@@ -1,0 +1,31 @@
+package api
+
+import (
+	"slices"
+	"strconv"
+
+	"meshdb/internal/history"
+	"meshdb/internal/storage/store"
+)
+
+// writeLazyValue sends stored bytes, with headers that keep a browser from interpreting them.
+func (s *Server) writeLazyValue(c *call) error {
+	query := c.readParameters()
+	content, err := readView(s, query, func(view *store.View) ([]byte, error) {
+		return history.LoadRowValue(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), c.request.PathValue("sha256"))
+	})
+	if err != nil {
+		return err
+	}
+	c.Header().Set("Content-Type", "application/octet-stream")
+	c.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	c.Header().Set("Content-Disposition", "attachment")
+	c.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	const writeBytes = 256 << 10 // each write has its own timeout
+	for part := range slices.Chunk(content, writeBytes) {
+		if _, err := (deadlineWriter{c}).Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
