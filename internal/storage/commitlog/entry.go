@@ -18,6 +18,8 @@ import (
 const (
 	// An entry is small below smallEntryWeight. The sealer combines small entries.
 	smallEntryWeight = commit.SegmentOperationCount / 2
+	// minLargeValueWeight is the mean weight of the operations in an entry of large values, which is 64 KiB.
+	minLargeValueWeight = 128
 	// Bodies above maxInlineBodyBytes have a key of their own, so that reading headers does not load them.
 	maxInlineBodyBytes = 4 << 10
 	// maxBodyPartBytes bounds a value, of which Pebble holds several copies while it writes or compacts a table.
@@ -51,7 +53,16 @@ func NewEntry(batch commit.Batch) Entry {
 	return Entry{Segment: *batch.Segment, Weight: weight, Summary: EncodeSummary(batch.Commits, weight)}
 }
 
-func (e *Entry) isSmall() bool { return e.Weight < smallEntryWeight }
+func (e *Entry) isSmall() bool { return e.Weight < smallEntryWeight && !e.consistsOfLargeValues() }
+
+// consistsOfLargeValues reports whether combining e would rewrite much, and compress it no better (journal/large-values.md).
+func (e *Entry) consistsOfLargeValues() bool {
+	if e.Weight < minLargeValueWeight {
+		return false
+	}
+	size, err := e.Segment.DecodeSize()
+	return err == nil && e.Weight >= minLargeValueWeight*size.OperationCount && size.OperationCount > 0
+}
 
 // MoveBodies moves an entry's bodies to writes if they are large.
 func (l *Log) MoveBodies(moved *Entry, writes kv.Layer) {
