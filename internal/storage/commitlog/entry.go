@@ -18,7 +18,7 @@ import (
 const (
 	// An entry is small below smallEntryWeight. The sealer combines small entries.
 	smallEntryWeight = commit.SegmentOperationCount / 2
-	// minLargeValueWeight is the mean weight of the operations in an entry of large values, which is 64 KiB.
+	// minLargeValueWeight is the least mean weight of the operations in an entry of large values. It equals 64 KiB.
 	minLargeValueWeight = 128
 	// Bodies above maxInlineBodyBytes have a key of their own, so that reading headers does not load them.
 	maxInlineBodyBytes = 4 << 10
@@ -61,7 +61,7 @@ func (e *Entry) consistsOfLargeValues() bool {
 		return false
 	}
 	size, err := e.Segment.DecodeSize()
-	return err == nil && e.Weight >= minLargeValueWeight*size.OperationCount && size.OperationCount > 0
+	return err == nil && size.OperationCount > 0 && e.Weight >= minLargeValueWeight*max(size.OperationCount, size.CommitCount)
 }
 
 // MoveBodies moves an entry's bodies to writes if they are large.

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/derive"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
@@ -127,4 +129,27 @@ func TestSmallOperationsThatMoveLargeValuesCommitAsAMergeJob(t *testing.T) {
 	require.NotEqual(t, grouped.Epoch, deletion.Epoch)
 	require.Empty(t, node.ListRows("documents"))
 	storetest.RequireConverged(node)
+}
+
+func TestSealingLeavesCommitsOfLargeValuesUncombined(t *testing.T) {
+	t.Parallel()
+	server := storetest.NewNode(t, "server")
+	server.ChangeSchema(documentSchema)
+	for id := range 16 {
+		content := "short"
+		if id%4 >= 2 {
+			content = strings.Repeat("x", 1<<20)
+		}
+		server.Write(func(w *storetest.Writer) { w.Insert("documents", id, 0, content) })
+	}
+	require.NoError(t, server.SealLog(t.Context(), 0))
+	view := server.AcquireView()
+	defer view.Release()
+	var operationCounts []int
+	require.NoError(t, commitlog.ScanEntries(view.GetState().State, 0, func(_ uint64, stored *commitlog.Entry) error {
+		size, err := stored.Segment.DecodeSize()
+		operationCounts = append(operationCounts, size.OperationCount)
+		return err
+	}))
+	require.Equal(t, slices.Repeat([]int{2, 1, 1}, 4), operationCounts)
 }
