@@ -57,6 +57,9 @@ func printChanges(i *invocation, changes history.Changes) {
 	printPageEnd(i, len(changes.Rows), changes.RowCount, "changed row")
 }
 
+// htmlUnescaper undoes the escapes that encoding/json adds for HTML. Its first pair skips an escaped backslash.
+var htmlUnescaper = strings.NewReplacer(`\\`, `\\`, `\u003c`, "<", `\u003e`, ">", `\u0026`, "&")
+
 func printColumnChanges(i *invocation, columns []history.ColumnChange) {
 	table := terminal.NewTable(i.output)
 	defer table.Flush()
@@ -71,7 +74,7 @@ func printColumnChanges(i *invocation, columns []history.ColumnChange) {
 		for _, discarded := range column.Discarded {
 			change += " (discarded " + string(discarded) + ")"
 		}
-		table.AddRow("  "+column.Column, change+describePending(column.IsPending))
+		table.AddRow("  "+column.Column, htmlUnescaper.Replace(change)+describePending(column.IsPending))
 	}
 }
 

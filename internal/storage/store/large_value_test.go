@@ -10,8 +10,8 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
