@@ -22,11 +22,12 @@ func (d *DB) isPartitioned() bool {
 //
 // No new table of a large database spans two partitions. Pebble compacts L0 in parts of about 100 MB,
 // and without common boundaries, several of those rewrite the same tables of the base level.
+// Log bodies and large values have their own partitions, so that no write to a neighbouring space rewrites them.
 func (s Space) getPartitionEnd() uint16 {
 	if s.Kind == KindIndex || s.Kind == KindRow {
 		return uint16(s.Kind)<<8 + uint16(s.ID>>56|0xff>>partitionBits) + 1
 	}
-	for _, nextKind := range []byte{KindArchive, KindIndex, KindRow} {
+	for _, nextKind := range []byte{BodySpace.Kind, BodySpace.Kind + 1, KindArchive, KindIndex, KindRow, KindLargeValue, KindLargeValue + 1} {
 		if s.Kind < nextKind {
 			return uint16(nextKind) << 8
 		}

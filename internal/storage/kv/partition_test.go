@@ -14,13 +14,13 @@ import (
 
 func TestFlushesAndIngestionsSplitAtTheSamePartitions(t *testing.T) {
 	writes := Layer{}
-	for _, target := range []Space{LogSpace, metadataSpace, {KindConflict, 1}, {KindIndex, 1}, {KindIndex, 2},
-		{KindIndex, math.MaxUint64}, {KindRow, 1<<61 - 1}, {KindRow, 1 << 61}, redoSpace} {
+	for _, target := range []Space{ArrivalSpace, BodySpace, LogSpace, metadataSpace, {KindConflict, 1}, {KindIndex, 1}, {KindIndex, 2},
+		{KindIndex, math.MaxUint64}, {KindRow, 1<<61 - 1}, {KindRow, 1 << 61}, {KindSuperseded, 1}, {KindLargeValue, 1}, redoSpace} {
 		run := new(Run)
 		run.Add([]byte("key"), EmptyValue)
 		writes.AddRun(target, run)
 	}
-	const partitionCount = 7
+	const partitionCount = 11
 	database, err := Open(Options{Directory: "store", FileSystem: vfs.NewMem(), Logger: slog.Default()}, nil)
 	require.NoError(t, err)
 	database.minPartitionedBytes = 0
