@@ -8,7 +8,11 @@ Staff could not reach a patient's deleted visit, or a prescription that had been
 | Searching the log | Not built: a deletion's operation names versions, so each needs a read of its row as well. |
 | Scanning the child table, and decoding only records whose flags say deleted or edited | Chosen. It costs writes nothing, but is linear in the table, so the page shows the indexed rows first. |
 
-Former children are matched by the parent's present key. One that left before that key changed is missed, and one of an earlier row with the same key is listed.
+With 1,000,000 visits, of which 60,000 were edited or deleted, a patient's present visits took 2.1, 1.1 and 0.8 ms over HTTP, and the scan 0.93, 0.81 and 0.92 s
+(load average about 100).
+
+The first version matched former children by the parent's present key. That missed those that left before the key changed, and listed another patient's deleted visits
+under a new patient with her key. They are now matched by each key that the parent had, and by the identity in their reference marks, as a foreign key's verdict is.
 
 A preview's values are only for accounts that may read every table, because calling `mesh_revert` does not imply `SELECT`. They are added after
 the token is computed, so the token is the same through SQL and HTTP. The first version checked only the branch's grants for a merge, and so showed main's

@@ -166,16 +166,43 @@ func (s *relatedRowSearch) addChildren(ctx context.Context, key *schema.ForeignK
 	if counts := s.view.GetTableCounts(key.Child.ID); !includesFormer || counts.Histories+counts.Tombstones == 0 {
 		return nil
 	}
+	identities := map[string][]uint32{}
+	for _, parent := range parents {
+		if err := s.addIdentities(identities, key, parent); err != nil {
+			return err
+		}
+	}
 	return s.view.ScanEditedRows(key.Child.ID, func(birthKey []byte, record *merge.Record) (err error) {
 		for _, generation := range record.ListGenerations() {
-			err = cmp.Or(err, s.addFormerChild(key, tableRowID{key.Child, merge.RowID{Key: string(birthKey), Generation: generation}}, references))
+			err = cmp.Or(err, s.addFormerChild(key, tableRowID{key.Child, merge.RowID{Key: string(birthKey), Generation: generation}}, identities))
 		}
 		return cmp.Or(err, ctx.Err())
 	})
 }
 
-// addFormerChild adds child if key had one of references in any of its retained states.
-func (s *relatedRowSearch) addFormerChild(key *schema.ForeignKey, child tableRowID, references map[string]string) error {
+// addIdentities adds, by the value by which key refers to it, the identity of parent. It includes the parent's former primary keys.
+func (s *relatedRowSearch) addIdentities(identities map[string][]uint32, key *schema.ForeignKey, parent tableRowID) error {
+	row, timeline, err := s.readLastRow(parent)
+	if err != nil {
+		return err
+	}
+	for state := range changeset.IterateRowStates(row, timeline) {
+		values, err := new(merge.Projection).GetHiddenValues(parent.table, []byte(parent.Key), state)
+		if err != nil {
+			return err
+		}
+		if reference, identity := cascade.EncodeReferenced(key, values), state.GetIdentity([]byte(parent.Key)); reference != "" && !slices.Contains(identities[reference], identity) {
+			identities[reference] = append(identities[reference], identity)
+		}
+		if key.ParentIndex != key.Parent.Primary {
+			break
+		}
+	}
+	return nil
+}
+
+// addFormerChild adds child if key referred to one of identities in any of its retained states.
+func (s *relatedRowSearch) addFormerChild(key *schema.ForeignKey, child tableRowID, identities map[string][]uint32) error {
 	row, timeline, err := s.readLastRow(child)
 	if err != nil {
 		return err
@@ -188,9 +215,13 @@ func (s *relatedRowSearch) addFormerChild(key *schema.ForeignKey, child tableRow
 	}
 	var projection merge.Projection
 	for state := range changeset.IterateRowStates(row, timeline) {
-		if values, err := projection.GetHiddenValues(key.Child, []byte(child.Key), state); err != nil {
+		values, err := projection.GetHiddenValues(key.Child, []byte(child.Key), state)
+		if err != nil {
 			return err
-		} else if references[cascade.EncodeReference(key, values)] != "" {
+		}
+		reference := cascade.EncodeReference(key, values)
+		if parents := identities[reference]; len(parents) > 0 &&
+			state.GetReferenceMarks(key.Child, key.ChildIndex, []byte(child.Key)).AcceptsParent(key, []byte(reference), parents) {
 			return s.addRow(child, relation)
 		}
 	}
