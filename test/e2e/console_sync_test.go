@@ -194,3 +194,14 @@ func TestConsoleShowsACutUploadOnEveryServer(t *testing.T) {
 	north.syncWith(south)
 	require.Regexp(t, `laptop .* (north|south) +\d+ +0 `, north.runCommand("members"))
 }
+
+func TestConsoleAdvisesAgainstClosingWithAnUnconfirmedValue(t *testing.T) {
+	b := newCluster(t).initNode("clinic").start().openConsole()
+	formatAdvice := func(state string, valueCount int) string {
+		return pollPage[string](b, `async (state, valueCount) => (await import('/console/assets/views/sync.js')).formatClosingAdvice(
+			{ready: true, sync: {state, complete_as_of: '2027-01-05T14:00:00Z'}, unconfirmed_commit_count: 0, unconfirmed_value_count: valueCount})`, state, valueCount)
+	}
+	require.Contains(t, formatAdvice("offline", 0), "safe to close")
+	require.Contains(t, formatAdvice("offline", 1), "Sync before")
+	require.Contains(t, formatAdvice("complete", 1), "Keep this computer open")
+}

@@ -72,7 +72,7 @@ export function renderPastRecord(row, tables, context) {
   const record = createElement('div', 'card padded stack compact');
   if (time) {
     loadInto(record, async () => [
-      createElement('h2', '', `As this node showed it on ${formatTime(time)}`),
+      createElement('h2', '', `The row with this key, as this node showed it on ${formatTime(time)}`),
       await loadPastRows([table], [buildEqualityCondition(table, table.primary_key, row.row_key)], tables, context),
     ]);
   }

@@ -49,8 +49,9 @@ function renderSummary(variant, title, ...content) {
   return createElement('section', `notice durability stack compact ${variant}`, createElement('h2', '', title), content);
 }
 
-/** A complete link can lag by seconds, so safety also needs every commit to be confirmed. @param {NodeStatus} status */
-function formatClosingAdvice({ sync, ready, unconfirmed_commit_count: unconfirmedCount }) {
+/** A complete link can lag by seconds, so safety also needs every commit and lazy value to be confirmed. @param {NodeStatus} status */
+export function formatClosingAdvice({ sync, ready, unconfirmed_commit_count: commitCount, unconfirmed_value_count: valueCount }) {
+  const unconfirmedCount = commitCount + valueCount;
   if (sync.state === 'syncing' || (sync.state === 'complete' && unconfirmedCount > 0)) return 'Keep this computer open and connected.';
   if (sync.state === 'interrupted' || sync.problem || !sync.complete_as_of || !ready || unconfirmedCount > 0) {
     return 'Sync before you take this computer offline. Closing it loses nothing that is saved.';
