@@ -37,8 +37,8 @@ follows each page; pass the last one to continue. Without --cursor, the changes 
 		for encoder.SetEscapeHTML(false); ; {
 			var page feed.Page
 			err := i.client.Call(i.ctx, http.MethodGet, "/changes?"+query.Encode(), nil, &page)
-			if *follows && errors.Is(err, context.Canceled) { // an interrupt is the normal end
-				return nil
+			if *follows && errors.Is(err, context.Canceled) {
+				return nil //nolint:nilerr // an interrupt is the normal end
 			}
 			for index := 0; index < len(page.Changes) && err == nil; index++ {
 				err = encoder.Encode(page.Changes[index])

@@ -33,11 +33,12 @@ func (a *admission) writeArrival(batch *pebble.Batch, current *View, next *summa
 	log := current.NewArrivalReader()
 	next.lastArrival = arrivallog.NewRecord(kind, current.Store.options.Now(), next.getCommitSet())
 	record := &next.lastArrival
-	if kind == arrivallog.KindStart {
+	switch kind {
+	case arrivallog.KindStart:
 		return log.Restart(batch, record)
-	} else if kind == arrivallog.KindRows {
+	case arrivallog.KindRows:
 		return cmp.Or(log.Append(batch, record, next.paths), current.Store.saveChangesLocked(batch, current, after, record))
-	} else if kind == arrivallog.KindRestore {
+	case arrivallog.KindRestore:
 		return log.Append(batch, record, next.paths)
 	}
 	for epoch, extended := range a.Records {

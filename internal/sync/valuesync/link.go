@@ -140,7 +140,7 @@ func (l *Link) startPeerTaskLocked(run func()) error {
 	if l.peerTaskCount == maxPeerTaskCount {
 		return fmt.Errorf("%w: more than %d unanswered requests for values", replication.ErrProtocol, maxPeerTaskCount)
 	} else if l.lifetime.Err() != nil {
-		return nil
+		return nil //nolint:nilerr // a closed link answers nothing, and the request is not the peer's error
 	}
 	l.peerTaskCount++
 	l.exchange.workers.Go(func() {
