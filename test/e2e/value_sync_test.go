@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
+	"meshdb/internal/storage/encryption/encryptiontest"
 	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/valuesync"
 	"meshdb/internal/testing/bench/link"
@@ -18,8 +19,15 @@ import (
 
 const syncedPhotoBytes = 400_000
 
+func skipIfEncrypted(t *testing.T) {
+	if encryptiontest.IsEnabled() {
+		t.Skip("the test finds the files of values by their plain names")
+	}
+}
+
 // newValueCluster returns two servers whose column visits.note is lazy.
 func newValueCluster(t *testing.T) (c *testCluster, east, west testNode) {
+	skipIfEncrypted(t)
 	c, east, west = newScopedCluster(t)
 	east.runSQL("CALL mesh_set_policy('visits', 'note', 'lazy')")
 	c.requireConverged(east, west)
@@ -79,6 +87,7 @@ func TestValueSyncReachesServersAndReaders(t *testing.T) {
 }
 
 func TestValueSyncResumesAfterCrash(t *testing.T) {
+	skipIfEncrypted(t)
 	c := newCluster(t)
 	server := c.initNode("server").startServer()
 	server.runSQL(scopeSchema + "; CALL mesh_set_policy('visits', 'note', 'lazy')")

@@ -11,8 +11,8 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// A sort, join or LIMIT discards or retains rows. So the scans below it leave a lazyValue in each column that it only passes on, and
-// its own result gets the content.
+// A sort, join or LIMIT discards rows, and a projection discards the columns of a view. So the scans below such a node leave a lazyValue
+// in each column that no expression reads, and its own result gets the content.
 
 // lazyDeferral is the rows of such a node.
 type lazyDeferral struct {
@@ -31,9 +31,9 @@ type deferredColumn struct {
 // BuildWithDeferredValues returns nil unless node can pass on lazy values without their content.
 func BuildWithDeferredValues(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRow sql.Row) (_ sql.RowIter, err error) {
 	switch node := node.(type) {
-	case *plan.Limit, *plan.Offset, *plan.TopN, *plan.Sort, *plan.JoinNode:
+	case *plan.Limit, *plan.Offset, *plan.TopN, *plan.Sort, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window:
 	case *plan.Filter:
-		if _, isJoined := node.Child.(*plan.JoinNode); !isJoined {
+		if _, isJoined := node.Child.(*plan.JoinNode); !isJoined { // a scan tests the condition first
 			return nil, nil
 		}
 	default:
@@ -47,10 +47,10 @@ func BuildWithDeferredValues(ctx *sql.Context, builder sql.NodeExecBuilder, node
 	if _, isInsert := statement.Write.Plan.(*plan.InsertInto); statement.Write.Plan != nil && !isInsert {
 		return nil, nil // WritePlan decides
 	}
-	reads := largeColumnReads{isRead: map[string]bool{}, isStored: map[string]bool{}, isAlias: map[string]bool{}}
+	reads := largeColumnReads{isRead: map[string]bool{}, isStored: map[string]bool{}, isAlias: map[string]bool{}, isFullyRead: map[sql.Node]bool{}}
 	reads.addNode(ctx, node, true)
 	columns = slices.DeleteFunc(columns, func(column deferredColumn) bool {
-		return reads.mayRead(column.name) || statement.deferral.includes(column)
+		return reads.mayRead(column.name) || reads.isFullyRead[column.scanned] || statement.deferral.includes(column)
 	})
 	if len(columns) == 0 {
 		return nil, nil
@@ -89,7 +89,8 @@ func passesValuesOn(node sql.Node) bool {
 	switch node := node.(type) {
 	case *plan.JoinNode:
 		return !node.Op.IsFullOuter()
-	case *plan.Limit, *plan.Offset, *plan.TopN, *plan.Sort, *plan.Filter, *plan.Project, *plan.TableAlias, *plan.HashLookup, *plan.PrependNode:
+	case *plan.Limit, *plan.Offset, *plan.TopN, *plan.Sort, *plan.Filter, *plan.Project, *plan.TableAlias, *plan.HashLookup, *plan.PrependNode,
+		*plan.Having, *plan.GroupBy, *plan.Window, *plan.SubqueryAlias, *plan.CachedResults:
 		return true
 	}
 	return false
@@ -121,7 +122,11 @@ func appendLazyColumns(columns []deferredColumn, node sql.Node) []deferredColumn
 }
 
 // largeColumnReads has the lowercase names of the fields that a plan's expressions read, and whose type can hold a lazy value.
-type largeColumnReads struct{ isRead, isStored, isAlias map[string]bool }
+type largeColumnReads struct {
+	isRead, isStored, isAlias map[string]bool
+	// isFullyRead has the scans whose rows go to other nodes too. The references of one WITH query can share a scan.
+	isFullyRead map[sql.Node]bool
+}
 
 // mayRead takes a name that is not only a stored column's for a read of any column.
 func (r largeColumnReads) mayRead(columnName string) bool {
@@ -139,6 +144,11 @@ func (r largeColumnReads) addNode(ctx *sql.Context, node sql.Node, isPassedOn bo
 		for _, column := range scanned.definition.Columns {
 			r.isStored[strings.ToLower(column.Name)] = true
 		}
+		r.isFullyRead[node] = r.isFullyRead[node] || !isPassedOn
+	} else if derived, isDerived := node.(*plan.SubqueryAlias); isDerived {
+		for _, name := range derived.ColumnNames {
+			r.isAlias[strings.ToLower(name)] = true
+		}
 	}
 	isPassedOn = isPassedOn && passesValuesOn(node)
 	_, isProjection := node.(*plan.Project)
@@ -147,7 +157,7 @@ func (r largeColumnReads) addNode(ctx *sql.Context, node sql.Node, isPassedOn bo
 			if alias, isAlias := operand.(*expression.Alias); isAlias {
 				r.isAlias[strings.ToLower(alias.Name())], operand = true, alias.Child
 			}
-			if _, isField := operand.(*expression.GetField); !isField || !isProjection || !isPassedOn {
+			if !isField(operand) || !isProjection || !isPassedOn {
 				r.addExpression(ctx, operand)
 			}
 		}
@@ -167,8 +177,21 @@ func (r largeColumnReads) addExpression(ctx *sql.Context, operand sql.Expression
 	case *plan.Subquery:
 		r.addNode(ctx, operand.Query, false)
 	default:
+		if isNullTestOfColumn(operand) {
+			return
+		}
 		for _, child := range operand.Children() {
 			r.addExpression(ctx, child)
 		}
 	}
+}
+
+func isNullTestOfColumn(operand sql.Expression) bool {
+	test, isNullTest := operand.(*expression.IsNull)
+	return isNullTest && isField(test.Child)
+}
+
+func isField(operand sql.Expression) bool {
+	_, isGetField := operand.(*expression.GetField)
+	return isGetField
 }

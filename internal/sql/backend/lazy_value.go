@@ -157,6 +157,12 @@ func (w *WritePlan) addNode(node sql.Node, isInSubquery bool) {
 	case *plan.Distinct: // in a DELETE with a join it compares whole rows, which their primary keys distinguish
 		w.addNode(node.Child, isInSubquery)
 		return
+	case *plan.Project:
+		if !isInSubquery { // a column that it passes on keeps its name
+			w.addExpressions(slices.DeleteFunc(slices.Clone(node.Projections), isField), false)
+			w.addNode(node.Child, false)
+			return
+		}
 	case *plan.InsertInto:
 		w.insertedRowOffset = len(node.Destination.Schema(sql.NewEmptyContext()))
 	case *plan.SubqueryAlias:
@@ -189,7 +195,7 @@ func (w *WritePlan) addExpressions(expressions []sql.Expression, isInSubquery bo
 		case *expression.SetField:
 			w.addExpressions(added.Children()[1:], isInSubquery)
 		default:
-			if !typing.IsInsertedValue(added) {
+			if !typing.IsInsertedValue(added) && !isNullTestOfColumn(added) {
 				w.addExpressions(added.Children(), isInSubquery)
 			}
 		}

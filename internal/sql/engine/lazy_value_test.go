@@ -29,22 +29,35 @@ func newPhotoNodes(t *testing.T) (writer, peer *testNode) {
 func TestStatementsThatNeedNoLazyValue(t *testing.T) {
 	writer, peer := newPhotoNodes(t)
 	peer.root.execute("CREATE TRIGGER stamp BEFORE UPDATE ON photos FOR EACH ROW SET NEW.caption = UPPER(NEW.caption)")
+	peer.root.execute("CREATE VIEW captions AS SELECT * FROM photos; CREATE PROCEDURE rename_photo(n INT) UPDATE photos SET caption = 'new' WHERE id = n")
 	for _, statement := range []string{
 		"SELECT COUNT(*) FROM photos WHERE caption > ''", "SELECT image FROM photos WHERE caption = 'w'", "SELECT id FROM photos FOR UPDATE",
 		"SELECT caption FROM photos JOIN visits v ON v.id = visit_id ORDER BY 1", "SELECT id FROM visits v WHERE EXISTS (SELECT 1 FROM photos WHERE visit_id = v.id)",
 		"DELETE FROM photos", "DELETE FROM photos ORDER BY caption LIMIT 2", "DELETE FROM visits", "UPDATE visits SET id = id + 5",
 		"DELETE p FROM photos p JOIN visits v ON v.id = visit_id", "UPDATE photos JOIN visits v ON v.id = visit_id SET caption = v.id",
 		"UPDATE photos SET caption = 'new'", "UPDATE photos SET image = REPEAT('z', 20000), notes = NULL", "UPDATE photos SET id = id + 10",
+		"UPDATE photos SET caption = 'new' WHERE id = 71", "DELETE FROM photos WHERE id = 71", "UPDATE captions SET caption = 'new'", "CALL rename_photo(71)",
+		"SELECT caption FROM (SELECT * FROM photos) p", "SELECT caption FROM captions", "SELECT COUNT(*) FROM captions",
+		"WITH w AS (SELECT * FROM photos) SELECT id FROM w ORDER BY caption", "SELECT EXISTS (SELECT 1 FROM photos WHERE id = 71)",
+		"SELECT id FROM photos WHERE image IS NOT NULL", "UPDATE photos SET caption = 'new' WHERE notes IS NULL",
+		"SELECT caption FROM visits v JOIN captions c ON c.visit_id = v.id", "SELECT id FROM visits v WHERE NOT EXISTS (SELECT * FROM photos WHERE visit_id = v.id)",
+		"INSERT INTO visits SELECT id FROM photos", "DELETE FROM photos WHERE visit_id IN (SELECT id FROM visits)",
+		"DELETE FROM visits WHERE EXISTS (SELECT 1 FROM photos WHERE visit_id = visits.id)", "SELECT id FROM photos UNION SELECT id FROM visits",
+		"SELECT caption, ROW_NUMBER() OVER (ORDER BY id) FROM photos", "SELECT visit_id, COUNT(*) FROM photos GROUP BY 1 HAVING MAX(id) > 0",
+		"SELECT id FROM visits WHERE id IN (SELECT visit_id FROM photos)", "SELECT (SELECT COUNT(*) FROM photos WHERE visit_id = v.id) FROM visits v",
+		"ANALYZE TABLE photos",
 		"REPLACE INTO photos (id) VALUES (71)", "INSERT IGNORE INTO photos (id) VALUES (71)",
 		"INSERT INTO photos (id) VALUES (71) ON DUPLICATE KEY UPDATE caption = 'new'",
 		"INSERT INTO photos (id, image) VALUES (71, 'new') ON DUPLICATE KEY UPDATE image = VALUES(image)",
 		"INSERT INTO photos (id, image) VALUES (71, 'new') AS added ON DUPLICATE KEY UPDATE image = added.image",
 		"INSERT INTO photos (id, image) SELECT 71, 'new' ON DUPLICATE KEY UPDATE image = VALUES(image)",
 	} {
-		if _, err := peer.root.run("BEGIN; " + statement); err != nil {
-			t.Errorf("%s: %v", statement, err)
+		for range 3 { // a later execution can reuse the plan
+			if _, err := peer.root.run("BEGIN; " + statement); err != nil {
+				t.Errorf("%s: %v", statement, err)
+			}
+			peer.root.execute("ROLLBACK")
 		}
-		peer.root.execute("ROLLBACK")
 	}
 	peer.root.requireRows("SELECT COUNT(*) FROM mesh_missing_values", "6")
 	peer.root.execute("UPDATE photos SET id = 81, caption = 'new' WHERE id = 71; INSERT INTO photos (id) VALUES (81) ON DUPLICATE KEY UPDATE caption = 'last'")
@@ -180,6 +193,7 @@ func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
 			('c', 3, REPEAT('a', 20000), REPEAT('o', 20000), 1), ('d', 4, 'small', NULL, 0);
 			INSERT INTO copies (id, notes, n) VALUES (1, REPEAT('é', 9000), 0), (2, REPEAT('x', 20000), 0)`)
 		node.root.execute("CREATE FUNCTION get_length() RETURNS INT READS SQL DATA RETURN (SELECT MAX(LENGTH(image)) FROM photos)")
+		node.root.execute("DELIMITER //\nCREATE PROCEDURE measure() BEGIN UPDATE photos SET n = 7; SELECT SUM(LENGTH(image)) INTO @length FROM photos; END//")
 		node.root.execute("CREATE TRIGGER measure BEFORE UPDATE ON copies FOR EACH ROW SET @length = (SELECT SUM(LENGTH(image)) FROM photos)")
 	}
 	for _, script := range []string{
@@ -203,7 +217,18 @@ func TestQueriesReadTheContentOfLazyValues(t *testing.T) {
 		"UPDATE copies c JOIN photos p USING (id) SET c.notes = p.image; SELECT notes FROM copies",
 		"UPDATE copies c JOIN (SELECT * FROM photos) p USING (id) SET c.n = LENGTH(p.image); SELECT n FROM copies",
 		"UPDATE copies c SET n = (SELECT COUNT(*) FROM photos p WHERE p.notes = c.notes); SELECT n FROM copies",
-		"UPDATE v SET n = LENGTH(image); SELECT n FROM photos", "UPDATE photos SET image = notes, notes = n; SELECT * FROM photos",
+		"SELECT n, image IS NULL, notes IS NOT NULL FROM v WHERE image IS NOT NULL ORDER BY n", "SELECT image FROM v", "SELECT MD5(image), HEX(notes) FROM v",
+		"SELECT MD5(notes) FROM (SELECT image, notes FROM photos) d (notes, image)", "SELECT MD5(x) FROM (SELECT image AS x FROM v) d",
+		"SELECT image FROM v GROUP BY image ORDER BY 1", "SELECT DISTINCT image FROM v ORDER BY 1",
+		"SELECT n, image, LAG(image) OVER (ORDER BY n) FROM v ORDER BY n", "SELECT notes, SUM(n) OVER (PARTITION BY image) FROM v ORDER BY n",
+		"SELECT id, image FROM photos GROUP BY site, id ORDER BY id", "SELECT GROUP_CONCAT(n ORDER BY image, n), JSON_LENGTH(JSON_ARRAYAGG(notes)) FROM v",
+		"SELECT MD5(v.image), c.id FROM copies c JOIN v USING (id) ORDER BY c.id", "SELECT c.id, v.image FROM copies c LEFT JOIN v ON v.n = c.id ORDER BY c.id",
+		"WITH w AS (SELECT image FROM photos) SELECT COUNT(*) FROM w, (SELECT DISTINCT * FROM w) d",
+		"SELECT (SELECT MD5(d.image)) FROM v d ORDER BY n", "SELECT id FROM v WHERE image = (SELECT image FROM v WHERE id = 3) ORDER BY id",
+		"UPDATE copies SET notes = (SELECT notes FROM v WHERE id = 3) WHERE id IN (SELECT id FROM v); SELECT notes FROM copies",
+		"UPDATE photos SET n = LENGTH(image) WHERE id IN (SELECT id FROM copies); SELECT n FROM photos",
+		"INSERT INTO copies (id, notes) SELECT id + 5, notes FROM v ORDER BY n LIMIT 3; SELECT notes FROM copies",
+		"CALL measure(); SELECT @length", "UPDATE v SET n = LENGTH(image); SELECT n FROM photos", "UPDATE photos SET image = notes, notes = n; SELECT * FROM photos",
 		"DELETE FROM photos ORDER BY image, n LIMIT 1; SELECT id FROM photos",
 		"DELETE FROM photos WHERE notes IN (SELECT notes FROM copies); SELECT id FROM photos",
 		"REPLACE INTO copies (id, notes) SELECT id, notes FROM photos; SELECT notes FROM copies",
