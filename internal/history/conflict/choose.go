@@ -1,10 +1,12 @@
 package conflict
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 )
 
 // chooseVersion applies keep or choose to a conflict of kind update.
@@ -34,6 +36,52 @@ func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
 	}
 	return err
 }
+
+// checkChosenKeys follows the resolution of selected. It refuses a chosen primary key that would hide another row, or be hidden by it.
+func (r *resolution) checkChosenKeys(selected []*openConflict) error {
+	const problem = "has the chosen primary key; give it another with UPDATE first"
+	claimants := map[*schema.Table]map[string]*draftRow{}
+	for _, r.current = range selected {
+		if r.request.Action != ActionChoose || r.current.Kind != merge.ConflictUpdate || r.current.getColumn().IsStored {
+			continue
+		}
+		row, err := r.loadConflictRow(r.current)
+		if err != nil {
+			return err
+		}
+		key := string(row.getKey())
+		if key == string(row.stored.GetKey(row.record.BirthKey)) {
+			continue
+		} else if claimants[row.table] == nil {
+			claimants[row.table] = map[string]*draftRow{}
+		}
+		if other := claimants[row.table][key]; other != nil && other != row {
+			return other.refuse(problem)
+		} else if err := r.checkKeyIsFree(row, problem); err != nil {
+			return err
+		}
+		claimants[row.table][key] = row
+	}
+	return nil
+}
+
+// checkKeyIsFree locks the drafted key of row. It refuses, with problem, if another row that has that key keeps it.
+func (r *resolution) checkKeyIsFree(row *draftRow, problem string) error {
+	key := row.getKey()
+	holders, err := r.rows.ListKeyHolders(row.table.ID, key)
+	for _, id := range holders {
+		holder, err := r.loadRow(row.table, id)
+		if err != nil {
+			return err
+		} else if holder != row && slices.Equal(holder.getKey(), key) {
+			return holder.refuse(problem)
+		}
+	}
+	return cmp.Or(err, r.transaction.Lock(row.table.ID, key))
+}
+
+// getKey returns the primary key of the row after the steps so far.
+func (d *draftRow) getKey() []byte { return d.selectDraft().GetRow().GetKey(d.record.BirthKey) }
 
 // findNamedVersion returns the version whose ID is name, or else the highest that the commit with that ID first wrote.
 func findNamedVersion(register []merge.Version, name string) *merge.Version {

@@ -141,7 +141,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) error {
 			return err
 		}
 	}
-	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
+	if err := cmp.Or(r.checkChosenKeys(selected), r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
 		return err
 	} else if err := r.checkOwnedEffects(); err != nil {
 		return err
@@ -274,7 +274,7 @@ func (r *resolution) keepLiveRow(row *draftRow) error {
 // keepDuplicateHidden follows the resolution of an update conflict. Deciding for the key that a hidden duplicate has does not show that row.
 func (r *resolution) keepDuplicateHidden(open *openConflict, row *draftRow) error {
 	key := row.stored.GetKey(row.record.BirthKey)
-	if open.getColumn().IsStored || !slices.Equal(key, row.selectDraft().GetRow().GetKey(row.record.BirthKey)) {
+	if open.getColumn().IsStored || !slices.Equal(key, row.getKey()) {
 		return nil
 	}
 	holders, err := r.rows.ListKeyHolders(row.table.ID, key)

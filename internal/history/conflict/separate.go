@@ -49,7 +49,7 @@ func (r *resolution) separate(open *openConflict, row *draftRow) error {
 	separated, err := r.moveInsert(row, tag, keyValues)
 	if err != nil {
 		return err
-	} else if err := r.checkKeyIsFree(separated); err != nil {
+	} else if err := r.checkKeyIsFree(separated, "has the key that was given for the separated row; choose another"); err != nil {
 		return err
 	}
 	return r.finishSeparation(row, separated, tag)
@@ -138,20 +138,6 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 		return row.refuse("was inserted on several nodes, and rows of table " + key.Child.Name + " belong to only one of those inserts; " +
 			"resolve conflict " + open.getID() + " by itself, or pass the preview token of a dry run")
 	})
-}
-
-func (r *resolution) checkKeyIsFree(separated *draftRow) error {
-	table, key := separated.table, separated.selectDraft().GetRow().GetKey(separated.record.BirthKey)
-	holders, err := r.rows.ListKeyHolders(table.ID, key)
-	for _, id := range holders {
-		holder, err := r.loadRow(table, id)
-		if err != nil {
-			return err
-		} else if holder != separated && slices.Equal(holder.selectDraft().GetRow().GetKey(holder.record.BirthKey), key) {
-			return holder.refuse("has the key that was given for the separated row; choose another")
-		}
-	}
-	return cmp.Or(err, r.transaction.Lock(table.ID, key))
 }
 
 // moveInsert returns the row that the insert of row with tag becomes. keyValues is as in merge.Draft.ReceiveInsert.

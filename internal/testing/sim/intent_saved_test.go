@@ -140,7 +140,7 @@ func TestSavedStoreRegressions(t *testing.T) {
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{5263: intent.UndoneDeletion} {
+	for seed, kind := range map[uint64]intent.LossKind{5263: intent.UndoneDeletion, 10170: intent.MissingChild, 10702: intent.WrongParent, 11213: intent.LostWrite} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }

@@ -32,7 +32,7 @@ func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation)
 		case before == nil && after != nil:
 			build(id, func(b *operationBuilder) { b.addInsert(s.records[key], after) })
 		case before != nil && after != nil:
-			build(id, func(b *operationBuilder) { b.addUpdate(before, after) })
+			build(id, func(b *operationBuilder) { b.addUpdate(before, after); b.markRemainingInserts() })
 		case before != nil:
 			for index, holder := range s.Holders[key] {
 				build(holder, func(b *operationBuilder) { b.addDelete(before, index > 0) })
@@ -268,4 +268,20 @@ func (b *operationBuilder) supersede(column commit.ColumnID, isSuperseded func(V
 
 func (b *operationBuilder) write(column commit.ColumnID, written value.Value) {
 	b.Writes = append(b.Writes, commit.Write{Column: column, Priority: commit.Direct, Value: written, Annotation: commit.Annotation{Generation: b.generation}})
+}
+
+// markRemainingInserts gives the writes to a row that has lost an insert its tags. By default they could mean that insert, and be strays.
+func (b *operationBuilder) markRemainingInserts() {
+	if len(b.row.listSeparatedTags()) == 0 {
+		return
+	}
+	var marks []commit.Mark
+	for _, tag := range b.row.listTags() {
+		marks = append(marks, commit.Mark{Subject: tagSubject, Identity: tag})
+	}
+	for index, write := range b.Writes {
+		if write.Column != commit.PresenceColumn && write.Priority == commit.Direct {
+			b.Writes[index].Marks = commit.NewMarks(marks)
+		}
+	}
 }
