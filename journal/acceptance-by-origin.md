@@ -32,6 +32,53 @@ made a revert change its meaning (`TestRandomHistories`, seeds 20, 930 and 1235)
 | 534; `TestPolicyHistories` 95, 326 | The tests': another row's or insert's conflict has the resolved one's ID. | They compare the row and the versions too. |
 | `sums_of_separated_rows`, `sums_in_deleted_rows` | A late difference stayed in the old row, and a revert in a collected row was lost. | The first is an `update` conflict, and the second is refused. |
 
-## Open
+## A second reading
 
-One of 8,000 new histories from seed 120,000,000 fails: 120006773, which is not traced. So does seed 41039572. In `TestRandomHistories`, `choose` of an occupied key hides its row (300, 1027), and the revert of a `restore` does not reopen the conflict of a separated insert (1446).
+`historytest.ConflictState` had excused any remaining conflict of another row, and any new reason after `restore`. It now excuses the first only for a constraint after `delete` or `separate`,
+and for a `foreign_key` conflict only a parent that returns with a collision. Both corrections of the oracle stand: one keeps checking the original parent, and the other ends fewer references than before.
+Four scenario lines list another deletion, or one as pending; their tables and values are unchanged.
+
+`meshbench return --scale 0.1 --edit-rate 50`, in five alternating pairs on a busy machine, took 0.95 to 1.13 CPU seconds on the laptop before and 0.97 to 1.13 after. The server took 0.40 to 0.48, and 0.44 to 0.49.
+
+| Seeds | Fault | Rule now |
+|---|---|---|
+| 120006773 | A deletion was restored and then reverted. The revert of the `restore` took the second return for a copy of its own, deleted the row, and dropped the prior value. | A revert that finds its row shown has still returned it, so that deletion is withheld. |
+| 41039572 | The oracle's. An update of a collision stays with the old row, so the separated one shows the prior value already, and its revert changes nothing there. The deleting node had seen that value. | The value is a fact of the separation, where it had been nobody's, and not one of the revert. |
+| `TestRandomHistories` 1446 | The deletion that `delete` adds to a hidden row had no tags, so it seemed to mean an insert that was separated concurrently. | It has the tags of the deletions that it confirms. |
+| 300, 1027 | `choose` of an occupied key hid the other row. The seeds no longer reach that, which looked like a fix; `chosen_keys` does. | It is refused. |
+| 769 | `separate` wrote nothing for a child that two nodes had given to different inserts. | It is refused. |
+| 1707 | A revert wrote two copies of one reference as one, although a separation had given one another parent. Their conflict closed. | Copies that mean different parents stay two. |
+| 1648, 1801, 2169 | The test's. A late reference that `separate` moves to the separated row can lack its parent, in a conflict. | It allows that for a separated row which the resolution wrote. |
+| `TestLazyValueHistories` 144 | The simulator's. Its prediction of a write had no tags, and so was a stray. | The prediction has the row's tags. |
+
+### Saved stores
+
+| Store | Fault | Rule now |
+|---|---|---|
+| 3563 | The children of a discarded insert passed to the other one when that returned. Both had tag zero, so no marker could name one. | The row returns with a new identity, so all its children are conflicts, also its own. Attributing them by epoch was not tried: it is a guess for any third author. |
+| 5443 | A branch deleted a moved row whose old key had held a copy since. Its child was detached without a conflict. | A deletion that has not seen the move is pending, whatever the key has held. |
+| 3298 | Undoing the revert of a replacement repeated the record of a concurrent move, which ended the conflict and showed the moved row. | A version that takes the place of a removal has that removal's record. |
+| 12222 | A key version made competing moves visible without changing a presence. Suppression was not computed again, and `verify` failed. | The trigger includes whether moves compete. |
+
+The first three fixes changed nothing for 3,000 new stores from seed 10,001: the same 30 failed with and without them. Those are 12222, six that list other conflicts after the upgrade, and 23 losses or
+misplaced rows. Each of the seven that were read has a key update or an acceptance of format 3, and no two have one shape, so fixing them singly was not continued.
+
+### Reports without a seed
+
+Key updates beside 30,000 rows that one node had given new keys and another had deleted. CPU milliseconds of the server for each request, as the mean of 20 on a busy machine:
+
+| The conflicts are of | Key update | Listing of 10 | Deletion and its revert | Resolution |
+|---|---|---|---|---|
+| Format 3, before the upgrade | 520 | 86 | 540 | 510 |
+| Format 3, after it | 1 | 3 | 690 | 630 |
+| Format 4 | 1 | 3 | 3 | 2 |
+
+A revert or resolution still reads all such conflicts of format 3. No record says which keys lead to it, so a narrower pass would need a reverse index of the moves.
+
+The scan that omitted a row was seen under format 3, whose merge and refresh have been replaced since. It did not recur in 3,000 seeds of `TestRandomHistories`, which compares each scan with the records.
+Nor did it on running nodes of either format, in over 100 rounds each of 400 deletions on a branch, two of them withheld, with refreshes and a concurrent reader. The cache of empty ranges is
+the only state that a scan has and a lookup lacks; reading it showed no race, because snapshots are made under the write lock.
+
+## Survey
+
+None of 4,000 new `mixed` histories from seed 130,000,000 failed after the first three corrections of the second reading.
