@@ -3,9 +3,12 @@ package past
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -19,9 +22,9 @@ func getMaxListedWeight(view *store.View, table commit.TableID) int {
 	return min(minListedWeight+int(counts.Rows+counts.Tombstones)/4, maxListedWeight)
 }
 
-// listChangedKeys returns the sorted keys of a table that the writes after state first and through last can have changed, or nil if those
-// have more than maxWeight operations.
-func listChangedKeys(ctx context.Context, view *store.View, table commit.TableID, first, last uint64, maxWeight int) (*kv.Run, error) {
+// listChangedKeys returns the sorted keys whose entry in an index of view the writes after state first and through last can have changed,
+// or nil if those have more than maxWeight operations.
+func listChangedKeys(ctx context.Context, view *store.View, table *schema.Table, index *schema.Index, first, last uint64, maxWeight int) (*kv.Run, error) {
 	var keys kv.Run
 	if first >= last {
 		return &keys, nil
@@ -33,8 +36,15 @@ func listChangedKeys(ctx context.Context, view *store.View, table commit.TableID
 		return nil, err
 	}
 	ordinals := &ordinalIndex{window: &window{first: first, last: last, commits: earlier}, present: view.SelectCommits()}
-	isComplete, err := scanChangedKeys(ctx, view, later.ListMissing(earlier), ordinals, maxWeight, func(_ uint64, changed commit.TableID, key []byte) {
-		if changed == table {
+	unrelated := listUnrelatedColumns(table, index)
+	var operation commit.Operation
+	isRelated := func(encoded []byte) bool {
+		return encoded == nil || operation.Read(new(wire.NewReader(encoded))) != nil ||
+			slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return !slices.Contains(unrelated, write.Column) }) ||
+			slices.ContainsFunc(operation.Supersedes, func(superseded commit.Reference) bool { return !slices.Contains(unrelated, superseded.Column) })
+	}
+	isComplete, err := scanChangedKeys(ctx, view, later.ListMissing(earlier), ordinals, maxWeight, func(_ uint64, changed commit.TableID, key, encoded []byte) {
+		if changed == table.ID && isRelated(encoded) {
 			keys.Add(key, kv.EmptyValue)
 		}
 	})
@@ -45,16 +55,20 @@ func listChangedKeys(ctx context.Context, view *store.View, table commit.TableID
 }
 
 // scanChangedKeys visits, with repetitions, each primary key whose row the writes of a window can have changed. ranges has their commits.
-// The visits are incomplete if those have more than maxWeight operations.
+// The visits are incomplete if those have more than maxWeight operations. operation is the encoding of the one on key, or nil.
 func scanChangedKeys(
-	ctx context.Context, view *store.View, ranges []causal.Range, ordinals *ordinalIndex, maxWeight int, visit func(ordinal uint64, table commit.TableID, key []byte),
+	ctx context.Context, view *store.View, ranges []causal.Range, ordinals *ordinalIndex, maxWeight int,
+	visit func(ordinal uint64, table commit.TableID, key, operation []byte),
 ) (isComplete bool, _ error) {
+	visitIndirect := func(ordinal uint64, table commit.TableID, key []byte) { visit(ordinal, table, key, nil) }
 	if !canListKeys(view, ranges, maxWeight) {
 		return false, nil
-	} else if isComplete, err := view.NewArrivalReader().ScanIndirectKeys(ordinals.first+1, ordinals.last, visit); !isComplete || err != nil {
+	} else if isComplete, err := view.NewArrivalReader().ScanIndirectKeys(ordinals.first+1, ordinals.last, visitIndirect); !isComplete || err != nil {
 		return false, err
 	}
-	return true, view.ScanOperationKeys(ctx, ranges, func(dot causal.Dot, table commit.TableID, key []byte) { visit(ordinals.getOrdinal(dot), table, key) })
+	return true, view.ScanOperations(ctx, ranges, func(dot causal.Dot, table commit.TableID, key, operation []byte) {
+		visit(ordinals.getOrdinal(dot), table, key, operation)
+	})
 }
 
 // canListKeys is also false if the log lacks a commit of ranges, which a scan does not need.

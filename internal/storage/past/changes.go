@@ -132,7 +132,7 @@ func (p *plan) listKeys(ctx context.Context, view *store.View, ordinals *ordinal
 	for index := range keys {
 		keys[index] = map[commit.TableID]*kv.Run{}
 	}
-	isComplete, err := scanChangedKeys(ctx, view, p.listRanges(), ordinals, maxListedWeight, func(ordinal uint64, table commit.TableID, key []byte) {
+	isComplete, err := scanChangedKeys(ctx, view, p.listRanges(), ordinals, maxListedWeight, func(ordinal uint64, table commit.TableID, key, _ []byte) {
 		byTable := keys[min(ordinal, p.last)-p.first-1] // it is later only after a failed read of an epoch
 		if byTable[table] == nil {
 			byTable[table] = new(kv.Run)

@@ -32,7 +32,8 @@ func (s *State) getFormerEntries(ctx context.Context, table *schema.Table, index
 	if known.viewOrdinal == viewOrdinal {
 		return known.entries, nil
 	}
-	changedKeys, err := s.selectKeysToRewind(ctx, table, index, known.viewOrdinal)
+	presentTable, presentIndex := findPresentIndex(s.view, table, index)
+	changedKeys, err := s.selectKeysToRewind(ctx, presentTable, presentIndex, known.viewOrdinal)
 	if err != nil {
 		return nil, err
 	}
@@ -46,15 +47,14 @@ func (s *State) getFormerEntries(ctx context.Context, table *schema.Table, index
 	return known.entries, nil
 }
 
-// selectKeysToRewind returns at least the keys whose index entry differs between the state at ordinal and the view, or nil if a scan is faster.
+// selectKeysToRewind returns at least the keys that lose an entry of an index of the view after the state at ordinal, or nil if a scan is faster.
 func (s *State) selectKeysToRewind(ctx context.Context, table *schema.Table, index *schema.Index, ordinal uint64) (*kv.Run, error) {
 	if ordinal > s.window.first { // only the writes since an earlier lookup are new
-		if changed, err := listChangedKeys(ctx, s.view, table.ID, ordinal, s.view.GetOrdinal(), minListedWeight); changed != nil || err != nil {
+		if changed, err := listChangedKeys(ctx, s.view, table, index, ordinal, s.view.GetOrdinal(), minListedWeight); changed != nil || err != nil {
 			return changed, err
 		}
 	}
-	presentTable, presentIndex := findPresentIndex(s.view, table, index)
-	keys, err := getVolatileKeys(ctx, s.view, presentTable, presentIndex, ordinal)
+	keys, err := getVolatileKeys(ctx, s.view, table, index, ordinal)
 	if err != nil || keys != nil && len(keys.Entries) <= minListedWeight {
 		return keys, err
 	}
@@ -62,7 +62,7 @@ func (s *State) selectKeysToRewind(ctx context.Context, table *schema.Table, ind
 	if keys != nil {
 		maxWeight = len(keys.Entries)
 	}
-	changed, err := listChangedKeys(ctx, s.view, table.ID, ordinal, s.view.GetOrdinal(), maxWeight)
+	changed, err := listChangedKeys(ctx, s.view, table, index, ordinal, s.view.GetOrdinal(), maxWeight)
 	return cmp.Or(changed, keys), err
 }
 

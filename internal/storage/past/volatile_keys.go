@@ -39,8 +39,8 @@ func getVolatileKeys(ctx context.Context, view *store.View, table *schema.Table,
 		return known.keys, err
 	}
 	maxWeight := getMaxListedWeight(view, table.ID)
-	earlier, earlierErr := listChangedKeys(ctx, view, table.ID, ordinal, known.first, maxWeight)
-	later, laterErr := listChangedKeys(ctx, view, table.ID, known.last, last, maxWeight)
+	earlier, earlierErr := listChangedKeys(ctx, view, table, index, ordinal, known.first, maxWeight)
+	later, laterErr := listChangedKeys(ctx, view, table, index, known.last, last, maxWeight)
 	states, err := newWindow(log, last, nil)
 	if err = cmp.Or(earlierErr, laterErr, err); err != nil {
 		return nil, err

@@ -40,6 +40,7 @@ func (a *admission) writeArrival(batch *pebble.Batch, current *View, next *summa
 		return cmp.Or(log.Append(batch, record, next.paths), current.Store.saveChangesLocked(batch, current, after, record))
 	case arrivallog.KindRestore:
 		return log.Append(batch, record, next.paths)
+	case arrivallog.KindCommits:
 	}
 	for epoch, extended := range a.Records {
 		added := causal.Range{Epoch: epoch, First: 1, Last: extended.Last}

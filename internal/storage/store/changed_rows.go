@@ -135,20 +135,21 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 	if extent, measureErr := v.MeasureRanges(ranges); cmp.Or(err, measureErr) != nil || rows.count+extent.Weight > maxCount {
 		return nil
 	}
-	if v.ScanOperationKeys(ctx, ranges, func(_ causal.Dot, table commit.TableID, key []byte) { rows.addRow(table, key) }) != nil {
+	if v.ScanOperations(ctx, ranges, func(_ causal.Dot, table commit.TableID, key, _ []byte) { rows.addRow(table, key) }) != nil {
 		return nil
 	}
 	return rows
 }
 
-// ScanOperationKeys visits the birth key of each operation of retained commits. ranges has at most one range per epoch.
-func (v *View) ScanOperationKeys(ctx context.Context, ranges []causal.Range, visit func(dot causal.Dot, table commit.TableID, key []byte)) error {
+// ScanOperations visits the birth key and the encoding of each operation of retained commits. ranges has at most one range per epoch.
+func (v *View) ScanOperations(ctx context.Context, ranges []causal.Range, visit func(dot causal.Dot, table commit.TableID, key, encoded []byte)) error {
 	return v.ReadSegments(ranges, func(segment *commit.Segment) error {
 		commits, err := segment.Decode()
 		for index := range commits {
-			for reader := wire.NewReader(commits[index].Body); len(reader.Remaining()) > 0; {
-				table, key, _ := commit.ReadEnvelope(&reader)
-				visit(commits[index].Dot, table, key)
+			for body := commits[index].Body; len(body) > 0; {
+				table, key, length := commit.MeasureOperation(body)
+				visit(commits[index].Dot, table, key, body[:length])
+				body = body[length:]
 			}
 		}
 		return cmp.Or(err, ctx.Err())

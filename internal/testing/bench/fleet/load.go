@@ -184,6 +184,7 @@ func (r *phaseRun) startMixedLoad() {
 	}
 	r.startWriter(getDelaySource("migrations", bulkRateShare), r.migrateForms)
 	r.startReader(commitReadInterval, r.recordRewriteCommit)
+	r.startReader(commitReadInterval, r.recordPastRead)
 	notes := &annotator{driver: r.driver}
 	r.startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
 	r.startReader(batchReadInterval, notes.recordBatches)

@@ -56,6 +56,9 @@ const (
 	KindMigrateForms Kind = "migrate_forms" // applies the ALTER TABLE clause Target
 )
 
+// KindReadPast gives two Results, or none if nothing changed: a copy of the counters that has applied the change feed, and AS OF its last change.
+const KindReadPast Kind = "read_past"
+
 // KindDispense adds 1 to the counter of the supply Target, and inserts a row of dispensings whose key is the operation's ID.
 const KindDispense Kind = "dispense"
 
