@@ -97,8 +97,7 @@ func (m *Membership) hasAnyValue(components [][]byte) bool {
 // hasMarkerOfScope reports whether an insert of the key of record on the scope's nodes must see a deletion there, whoever has the deleted row now.
 func (s *Selector) hasMarkerOfScope(rule *scope.Rule, record *merge.Record) bool {
 	return rule.Positions != nil && slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool {
-		return version.GetRangeEnd() > version.Generation && (s.isMarkerOfScope(version) ||
-			rule.Kind == scope.KindRoot && s.pins[merge.RowID{Key: string(record.BirthKey), Generation: version.Generation}] != nil)
+		return version.GetRangeEnd() > version.Generation && s.isMarkerOfScope(version)
 	})
 }
 

@@ -135,7 +135,7 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	}
 	if (rule.Kind == scope.KindDropped || !row.IsVisible()) && len(s.listRowConflicts(rule.Table, row)) == 0 {
 		// A marker shows nothing, but an insert of its key must see it.
-		if rule.Kind != scope.KindDropped && slices.ContainsFunc(row.GetPresence(), s.isMarkerOfScope) {
+		if rule.Kind != scope.KindDropped && slices.ContainsFunc(row.GetPresence(), s.isMarkerOfScope) || rule.Kind == scope.KindRoot && s.pins[row.GetID()] != nil {
 			return scope.PresenceAccess
 		}
 		return access

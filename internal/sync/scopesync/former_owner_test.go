@@ -150,3 +150,17 @@ func TestDeletionSupersedesAffirmation(t *testing.T) {
 	laptop.Sync(server)
 	assert.Empty(t, listConflicts(server))
 }
+
+func TestLatePinOfDeletedRowBringsItsOrphans(t *testing.T) {
+	server, laptop := newClinic(t)
+	other := scopetest.NewServer(t, "other")
+	other.CatchUp(server.Node)
+	other.Run("INSERT INTO visits VALUES (21, 2, 1, 'late')")
+	server.Run("DELETE FROM patients WHERE id = 2")
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	other.Run("CALL mesh_pin_row('north', 'patients', 'id', '2')")
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	assert.Contains(t, laptop.Run(listNotes), "late")
+}

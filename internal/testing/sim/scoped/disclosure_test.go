@@ -14,6 +14,8 @@ type disclosureOracle struct {
 	values map[string]writtenValue
 	// mergedInto links the entities whose rows a statement has combined.
 	mergedInto map[string]string
+	// separatedEntities has those of each collision that a resolution has separated.
+	separatedEntities []string
 	// entitiesByKey has the entities that have had each table and key.
 	entitiesByKey map[[2]string][]string
 	// newParents has, by table and key, the parents that statements have given to a row whose patient the workload cannot tell.
@@ -33,6 +35,8 @@ type writtenValue struct {
 	row          shownRow
 	authorClinic string
 	seenSteps    []string
+	// seenEntities has the entities of the collision that the author saw. A separation leaves the value in the row that remains.
+	seenEntities []string
 }
 
 // valuePattern matches the unique values that the workload writes.
@@ -87,6 +91,23 @@ func (o *disclosureOracle) addKeyUpdate(row, moved shownRow) {
 	o.movedKeys[before], o.movedKeys[after] = append(o.movedKeys[before], after), append(o.movedKeys[after], before)
 }
 
+// moveAllergies records the key updates by which children, a result of listChildren, follow their patient to newKey.
+func (o *disclosureOracle) moveAllergies(children []shownRow, newKey string) {
+	for _, child := range children {
+		if child.table == "allergies" {
+			o.addKeyUpdate(child, shownRow{table: child.table, id: child.id, parent: newKey})
+		}
+	}
+}
+
+// listEntitiesOfKey is entitiesByKey with the concurrent inserts that a key update has moved to key.
+func (o *disclosureOracle) listEntitiesOfKey(key [2]string) (entities []string) {
+	for _, other := range append(slices.Clip(o.movedKeys[key]), key) {
+		entities = append(entities, o.entitiesByKey[other]...)
+	}
+	return entities
+}
+
 func (o *disclosureOracle) addNewParent(children []shownRow, parent shownRow) {
 	for _, child := range children {
 		o.newParents[child.listLineage()[0]] = append(o.newParents[child.listLineage()[0]], parent)
@@ -110,6 +131,11 @@ func (o *disclosureOracle) listEntities(row shownRow) []string {
 func (o *disclosureOracle) mayHold(clinic, text string) bool {
 	written := o.values[text]
 	entities := o.listEntities(written.row)
+	for _, entity := range written.seenEntities {
+		if slices.Contains(o.separatedEntities, entity) {
+			entities = append(entities, o.findEntity(entity))
+		}
+	}
 	return written.authorClinic == clinic || slices.ContainsFunc(o.grants, func(granted *grant) bool {
 		return granted.clinic == clinic && slices.Contains(entities, o.findEntity(granted.entity)) &&
 			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))

@@ -174,7 +174,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		row := shownRow{table: "patients", clinic: cmp.Or(n.clinic, chooseItem(w, "1", "2")), entity: text}
 		row.id = w.drawKey(row)
 		row.patient = row.id
-		w.values[text] = writtenValue{row, n.clinic, seenSteps}
+		w.values[text] = writtenValue{row, n.clinic, seenSteps, nil}
 		orphans := listChildren(n, row)
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
@@ -183,7 +183,8 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		}, row, row.listLineage()[0]}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
-	w.values[text] = writtenValue{row, n.clinic, seenSteps}
+	seenEntities := listConflictValues(n, row.patient, "entity")
+	w.values[text] = writtenValue{row, n.clinic, seenSteps, seenEntities}
 	drawn := statement{row: row, recordEffect: func() {}}
 	switch {
 	case draw < 40:
@@ -194,7 +195,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		child.id = w.drawKey(child)
 		drawn.insertedKey = child.listLineage()[0]
 		drawn.text = fmt.Sprintf("INSERT INTO %s (id, parent, note) VALUES (%s, %s, '%s')", child.table, child.id, child.parent, text)
-		w.values[text] = writtenValue{child, n.clinic, seenSteps}
+		w.values[text] = writtenValue{child, n.clinic, seenSteps, seenEntities}
 		orphans := listChildren(n, child)
 		drawn.recordEffect = func() {
 			w.addKey(child.table, child.getKey(), row.entity)
@@ -221,7 +222,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 			if !slices.Contains(listConflictValues(n, row.patient, "clinic"), row.clinic) {
 				w.endGrants(row.entity, row.clinic, step, seenSteps)
 			}
-			for _, entity := range append(listConflictValues(n, row.patient, "entity"), row.entity) {
+			for _, entity := range append(seenEntities, row.entity) {
 				w.addGrant(entity, clinic, step, false)
 			}
 		}
@@ -231,14 +232,17 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		children := listChildren(n, shownRow{table: "patients", id: row.patient})
 		drawn.recordEffect = func() {
 			w.mergeEntities(row.entity, other.entity)
+			w.moveAllergies(children, other.patient)
 			w.addNewParent(children, shownRow{table: "patients", id: other.patient, patient: other.patient, entity: other.entity})
 		}
 	case draw < 97:
 		moved := row
 		moved.id = fmt.Sprint(1000 + w.step)
 		drawn.text = fmt.Sprintf("UPDATE %s SET id = %s WHERE %s", row.table, moved.id, row.getCondition())
+		children := listChildren(n, row)
 		drawn.recordEffect = func() {
 			w.addKeyUpdate(row, moved)
+			w.moveAllergies(children, moved.id)
 			w.addKey(row.table, moved.getKey(), append(slices.Clone(w.entitiesByKey[row.listLineage()[0]]), row.entity)...)
 		}
 	case draw < 99:
@@ -269,15 +273,20 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 		action = chooseItem(w, "'keep'", fmt.Sprintf("'choose', '%s'", fields[5]), fmt.Sprintf("'separate', '%s', '[%d]'", fields[5], 1000+w.step))
 	}
 	return statement{text: fmt.Sprintf("CALL mesh_resolve('%s', %s)", fields[4], action), recordEffect: func() {
-		if entities := w.entitiesByKey[[2]string(fields)]; strings.HasPrefix(action, "'separate'") {
+		if entities := w.listEntitiesOfKey([2]string(fields)); strings.HasPrefix(action, "'separate'") {
 			w.addKey(fields[0], fmt.Sprintf("[%d]", 1000+w.step), entities...)
+			w.separatedEntities = append(w.separatedEntities, entities...)
 		} else {
 			w.mergeEntities(entities...)
 		}
-		if fields[2] == "foreign_key" && action == "'keep'" { // the row has accepted the parent with its key
-			for _, row := range listJoinedRows(n) {
-				if row.listLineage()[0] == [2]string(fields) {
-					w.addNewParent([]shownRow{row}, row)
+		for _, row := range listJoinedRows(n) {
+			if row.listLineage()[0] != [2]string(fields) {
+				continue
+			} else if fields[2] == "foreign_key" && action == "'keep'" { // the row has accepted the parent with its key
+				w.addNewParent([]shownRow{row}, row)
+			} else if action == "'restore'" { // it writes the clinic of each insert of a deleted patient again
+				for _, entity := range listConflictValues(n, row.patient, "entity") {
+					w.addGrant(entity, row.clinic, fmt.Sprint(w.step), false)
 				}
 			}
 		}
