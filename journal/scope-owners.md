@@ -14,4 +14,5 @@ cases of `TestAuthorGetsNothingThatWasWrittenAfterTransfer` leaked. A server's m
 Only the last was built. The first fingerprint added the owners' lengths, so a record in which two deletions exchanged their withheld owners
 kept it (seed 333 of 400).
 
-Open: a dropped table has no owner key, so its conflicting rows show only the scope's own values. A marker does not record pins.
+Open: a dropped table has no owner key, so its conflicting rows show only the scope's own values. A marker does not record pins: a laptop cannot know
+another scope's. So only the root's marker follows a pin, which leads to it without an index.

@@ -7,10 +7,48 @@ The comparison of a scoped fleet with a full one first failed 5 of 8 seeds, each
 | 2, 5, 6 | `update` between two equal transfers, both `computed` | The workload read the rows only in the scoped fleet's sessions | Both sessions read |
 | 4, 8 | `foreign_key` after a deleted patient's key was inserted again | An insert adopts the orphans that its node has. A concurrent transfer had put some outside the scope. | It omits an insert whose key has outside orphans |
 
+## The first survey
+
+Of the seeds 9 to 108, 10 failed under faults (F) and 41 in the comparison (C). Later surveys added the seeds above 108. Printing one record on every
+node after each step diagnosed each in minutes. The first guess, that the eight disclosures had one cause, was wrong: three were leaks, and five the oracle's.
+
+| Seeds | Fault of the product | Fix |
+|---|---|---|
+| F 10, 82 | **Leak.** A deletion supersedes the inserts of a collision, so their tags no longer separated the two patients. | Access also reads the tags in deletions. A version of unknown inserts means only its own epoch's. |
+| F 23 | **Leak.** A pin opened a later insert of its key by another clinic. | A pin records its inserts. |
+| F 191 | **Leak.** A laptop transferred a patient with tag zero, lost it, and inserted the key. Its transfer stored no tag, so it meant the new patient. | A new epoch follows the eviction of tag zero too. Until then the laptop's edits of its own inserts store their tags; the bytes are not measured. |
+| F 533 | The index lacked the orphans of a deleted row whose pin arrived late. | A pinned marker is a member. |
+| F 55 | A state sync resumed after a power loss had taken commits of its base. It failed once as invalid. Full nodes only. | A resumed snapshot that is invalid is requested again. |
+| F 99 | Deleting a moved patient made a tombstone, which revealed an orphan from another laptop's tail. Error 1213 until the next download. | Such a conflict refuses no commit. |
+| F 332 | After the separation of tag zero, marking took a new key version for a stray: error 1452 on a full node. Later, a laptop could not list its conflicts, because it had only an edit of a separated row. | Marking uses the commit's epoch. A record without presence has no name. A separated row's key is never withheld. |
+| C 13, 33, 72, 106 and most others | An affirmation has no tags, so it was withheld. It outlived the laptop's deletion, in a false `delete` conflict. | Each member reads affirmations. A row with one insert is whole. |
+| C 18, 38, 91, 99 | A concurrent transfer took a hidden row, and its marker, from the scope that had deleted it. The scope's insert joined the existing `delete` conflict. | The marker is held by its own owner. |
+| C 10, 57 | The guard under a moved row's key had no owner. | It gets the row's. |
+| C 39 | `keep` replaced the owner by the surviving reference. | The deletion keeps its former root values. |
+
+| Seeds | Fault of the disclosure oracle | What it allows now |
+|---|---|---|
+| F 11, 19, 72, 80; 167, 392; 32, 678, 781 | An insert adopts orphans, `keep` accepts a parent, and an `UPDATE` moves the child of a separated insert. A full node then shows the row under the new patient. | The values of exactly those rows and their descendants also belong to that patient. |
+| F 215, 232, 264, 352, 385 | A transfer supersedes only the shown one of two equal, conflicting values. | The grant lasts if its author still lists the value. |
+| F 125, 226, 228, 374; 405 | A laptop with all inserts of a collision transfers all, and `restore` returns all. | A grant for each insert that the author listed |
+| F 592 | A resolution under a moved key also decides for the insert that moved along. | The entities of the former key |
+| F 870 | A shared edit stays in the row after `separate`. | It belongs to the inserts that its author saw, once they are separated. |
+| F 434 | A transfer beside a separation is a stray, and moves nothing. | A value may reach the clinic that its author saw in a row without a collision. |
+
+With these rules and the old product, the seeds 10, 23, 82 and 191 still fail.
+
+| Seeds | Fault of the comparison | Change |
+|---|---|---|
+| C 31, 102 | `delete` discards the conflicts that the session has listed, and only one session had listed them. | Both list. |
+| C 35, 59, 95, 96, 101 | An author lists a hidden row under its old key if the key update is outside. | Without an equal conflict, the scoped node must refuse the resolution, and the full one must have a `delete` conflict in that table. |
+| C 103, 108, 206, 251 | The key was deleted in another clinic. | It omits the insert. |
+| C 18; 5 | The row has an outside insert; an orphan has an outside child. | It omits the statement; the action `delete`. |
+
+The manual states the differences of the last three rows, and that of the outside orphans. The comparison now also requires that a scoped node's orphans are among the full node's.
+
+The target oracle's rule for orphans had a second reader. It is an exact expectation from the workload, and follows the manual, except that it does not evict an
+author's orphan that others have edited. Such a workload would fail the check, not pass it.
+
 ## Open
 
-Of the seeds 9 to 108 of `TestPromisesHoldUnderFaults`, ten fail: 10, 11, 19, 23, 32, 55, 72, 80, 82 and 99. In eight, a laptop holds a value that the disclosure oracle forbids.
-In one, a snapshot is refused for a missing dependency, and in one a `COMMIT` fails. None is diagnosed, so the product or the test can be wrong in each.
-
-Of the same seeds of the comparison, 41 fail, also undiagnosed. Four are pinned. The scoped fleet hides an insert in a `delete` conflict (57), has one more
-`delete` conflict (72), has one fewer (31), or lacks a row without another conflict (18).
+See the README.

@@ -123,7 +123,7 @@ func ReadKeyName(view *store.View, table *schema.Table, key []byte) (json.RawMes
 	rows := view.NewRowReader(table.ID)
 	defer rows.Close()
 	row, err := rows.GetRow(key)
-	if err != nil || len(row.Versions) == 0 {
+	if err != nil || len(row.GetPresence()) == 0 { // a scoped node can have only its edits of an evicted row
 		return nil, err
 	}
 	name, err := NameRow(table, key, row.SelectLastRow())

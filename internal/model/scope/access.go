@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // Access is what a scope may read of one row. The zero value is nothing.
@@ -71,7 +72,8 @@ func (a *Access) addInserts(row *merge.Row, granted merge.Tags) {
 func (a *Access) LimitToAuthor(row *merge.Row, isAuthor func(*merge.Version) bool) (isAbridged bool) {
 	a.IsAuthorOnly = true
 	for _, version := range slices.Concat(row.Versions, row.Strays) {
-		if version.Column != commit.PresenceColumn && version.Column != commit.SeparationColumn && !isAuthor(&version) && a.canRead(row, &version) {
+		isOnlyKey := version.Column == commit.KeyColumn && value.IsNullKey(row.BirthKey) // the birth key of a separated row is no primary key
+		if version.Column != commit.PresenceColumn && version.Column != commit.SeparationColumn && !isOnlyKey && !isAuthor(&version) && a.canRead(row, &version) {
 			a.foreign = append(a.foreign, version.GetReference())
 		}
 	}

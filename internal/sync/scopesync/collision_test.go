@@ -201,3 +201,17 @@ func TestKeyUpdateCascadesAfterSeparationOfUntaggedInsert(t *testing.T) {
 	assert.Equal(t, []string{"9|Fae"}, other.Run("COMMIT;\n"+query))
 	assert.Empty(t, listConflicts(other))
 }
+
+func TestAuthorGetsConflictOfSeparatedRowInDroppedTable(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'first')")
+	server.Run("INSERT INTO visits VALUES (11, 1, 1, 'second')")
+	separated := server.Run("SELECT id FROM mesh_commits ORDER BY time DESC LIMIT 1")[0]
+	laptop.Sync(server)
+	server.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[12]')", server.Run("SELECT id FROM mesh_conflicts")[0], separated))
+	laptop.Sync(server)
+	laptop.Run("UPDATE visits SET note = 'late' WHERE id = 12")
+	server.Run("DROP TABLE results, visits")
+	laptop.Sync(server)
+	assert.Equal(t, listConflicts(server), listConflicts(laptop))
+}

@@ -136,7 +136,9 @@ func (o *disclosureOracle) mayHold(clinic, text string) bool {
 			entities = append(entities, o.findEntity(entity))
 		}
 	}
-	return written.authorClinic == clinic || slices.ContainsFunc(o.grants, func(granted *grant) bool {
+	// A transfer that was concurrent with a separation has not moved the separated row, so its authors still see the old clinic.
+	isShownToAuthor := written.row.clinic == clinic && len(written.seenEntities) == 0
+	return written.authorClinic == clinic || isShownToAuthor || slices.ContainsFunc(o.grants, func(granted *grant) bool {
 		return granted.clinic == clinic && slices.Contains(entities, o.findEntity(granted.entity)) &&
 			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))
 	})

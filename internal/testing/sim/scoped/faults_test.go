@@ -57,7 +57,7 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191}, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 332, 533}, func(t *testing.T, seed uint64) {
 		h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
 		h.fleet = newFleet(t, seed, true, h.workload.getTime)
 		for h.step = 1; h.step <= stepCount; h.step++ {
