@@ -55,6 +55,10 @@ func TestTargetBenchmarkChecksItsAnswers(t *testing.T) {
 		assert.Equal(t, firstLaptop.Expectation.CountRows()+2, result.CheckedRows)
 		assert.LessOrEqual(t, result.PrescriptionSeconds, result.Seconds)
 	})
+	t.Run("photos on the server", func(t *testing.T) {
+		result := runReturn(t, firstLaptop, reconcile.Options{PhotoCount: 2, ServerWritesPhotos: true})
+		assert.Greater(t, result.BytesDown, int64(3_000_000))
+	})
 	t.Run("a wrong answer fails only its case", func(t *testing.T) {
 		// The first laptop alone does not bring the other laptops' conflicts.
 		mismatched, mismatchedLaptop := *fixture, *firstLaptop

@@ -137,6 +137,7 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkBadges()
 	c.checkScopes()
 	c.checkSupplies()
+	c.checkPhotos()
 	c.checkRepeatedStatements()
 	return c.report, nil
 }

@@ -38,6 +38,11 @@ func (h *testHistory) addRead(node string, counters record.Counters, patient *re
 	return h.addOperation(record.Operation{ID: "read", Node: node, Kind: record.KindRead, Snapshot: newSnapshot(counters, patient)})
 }
 
+func (h *testHistory) addPhoto(finalHash string) {
+	h.addOperation(record.Operation{ID: "photo", Kind: record.KindAddPhoto, Photos: map[string]string{"photo": "written"}})
+	h.addOperation(record.Operation{ID: "photos", Kind: record.KindFinalPhotos, Photos: map[string]string{"photo": finalHash}})
+}
+
 // addBatch makes north import a batch and then make one write of each of kinds. It sets the final content.
 func (h *testHistory) addBatch(kinds ...record.Kind) {
 	contents := map[record.Kind]string{record.KindImport: "first", record.KindRewrite: "second", record.KindRevertRewrite: "first"}
@@ -330,6 +335,10 @@ func TestCheck(t *testing.T) {
 			h.addOperation(record.Operation{ID: "badge", Kind: record.KindIssueBadge, Target: "7"})
 			h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "delete", Table: "badges", Key: []string{"badge"}})
 		}, nil},
+
+		{"photo is readable", func(h *testHistory) { h.addPhoto("written") }, nil},
+		{"photo is unreadable in the end", func(h *testHistory) { h.addPhoto("") }, []Promise{Durability}},
+		{"photo has other bytes", func(h *testHistory) { h.addPhoto("other") }, []Promise{Causality}},
 
 		{"prepared statement writes another column", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "form", Kind: record.KindSubmit})

@@ -108,7 +108,7 @@ func Run(ctx context.Context, fixture *reconcile.Fixture, options reconcile.Opti
 		}
 		return runSteps(s.measureHistory, s.measureCopyAndCollection, s.measureStateSync, s.measureAddColumn, s.measureUpdateRevert,
 			s.measureImportAndInsertRevert, s.measureCascadeRevert, s.measureBranch, s.measureConflictListing, s.measureOwnConflicts, s.measureExport,
-			s.measurePast, s.measureRowLocks, s.measureLocalTables, s.measureSums, s.measureCombine, s.measureApplicationSQL, s.measurePasswordChanges,
+			s.measurePast, s.measureRowLocks, s.measureLocalTables, s.measureSums, s.measureCombine, s.measureLazyValues, s.measureApplicationSQL, s.measurePasswordChanges,
 			s.measureEncryption, s.measureVerification, s.measureRestart)
 	})
 }

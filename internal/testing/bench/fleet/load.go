@@ -172,6 +172,7 @@ func (r *phaseRun) startMixedLoad() {
 	r.startWriter(getDelaySource("occupants", maintenanceRateShare), (&bedOwner{driver: r.driver}).replaceOccupant)
 	r.startWriter(getDelaySource("diets", maintenanceRateShare), r.orderDiet)
 	r.startWriter(getDelaySource("supplies", tableRateShare), r.dispenseSupply)
+	r.startWriter(getDelaySource("photos", tableRateShare), r.runPhotoOperation)
 	r.startWriter(getDelaySource("badges", tableRateShare), r.issueBadge)
 	r.startWriter(getDelaySource("duplicates", tableRateShare), r.deleteDuplicateBadge)
 	r.group.Go(func() {

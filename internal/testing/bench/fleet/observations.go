@@ -111,6 +111,7 @@ func RecordFinalStates(ctx context.Context, endpoints []Endpoint, recorder *reco
 		if getScopeName(d.Name) == "" {
 			d.recordRewriteCommit(ctx)
 		}
+		d.recordFinalPhotos(ctx)
 		d.recordFinalState(ctx, includesState && d.Name == endpoints[0].Name)
 	})
 }

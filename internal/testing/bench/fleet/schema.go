@@ -56,6 +56,7 @@ var (
 		"CREATE TABLE supplies (name VARCHAR(32) PRIMARY KEY, dispensed INT NOT NULL COMMENT 'mesh:merge=sum')" + workload.BinaryTableOption,
 		"INSERT INTO supplies VALUES ('gauze', 0), ('saline', 0)",
 		"CREATE TABLE dispensings (id VARCHAR(32) PRIMARY KEY, supply VARCHAR(32) NOT NULL)" + workload.BinaryTableOption,
+		"CREATE TABLE photos (id VARCHAR(32) PRIMARY KEY, image MEDIUMBLOB NOT NULL COMMENT 'mesh:merge=lazy')" + workload.BinaryTableOption,
 		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)" + workload.BinaryTableOption,
 	}
 )

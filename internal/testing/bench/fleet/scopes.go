@@ -40,7 +40,7 @@ func listInviteFlags(nodeName string) []string {
 // listScopeStatements leaves prescriptions and samples to follow their patients.
 func listScopeStatements() []string {
 	statements := []string{"CALL mesh_set_scope_root('patients', 'clinic')"}
-	for _, table := range []string{"counters", "mirrors", "measurements", "probes", "forms", "beds", "meals", "badges", "supplies", "dispensings"} {
+	for _, table := range []string{"counters", "mirrors", "measurements", "probes", "forms", "beds", "meals", "badges", "supplies", "dispensings", "photos"} {
 		statements = append(statements, fmt.Sprintf("CALL mesh_set_scope_table('%s', 'shared')", table))
 	}
 	for _, name := range scopeNames {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
+	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/testing/bench/measure"
 	"meshdb/internal/testing/bench/oracle"
@@ -67,7 +69,7 @@ func (r *run) writePhotos(ctx context.Context, laptop *cluster.Node) error {
 	if len(targets) == 0 {
 		return errors.New("the fixture has no editable prescription that the laptop wrote")
 	}
-	_, err := r.databases[r.server].ExecContext(ctx, `CREATE TABLE photos (id INT PRIMARY KEY, parent_id CHAR(36) NOT NULL, image LONGBLOB NOT NULL,
+	_, err := r.databases[r.server].ExecContext(ctx, `CREATE TABLE photos (id INT PRIMARY KEY, parent_id CHAR(36) NOT NULL, image LONGBLOB NOT NULL COMMENT 'mesh:merge=lazy',
 		FOREIGN KEY (parent_id) REFERENCES patients (id) ON DELETE CASCADE) COLLATE=`+r.fixture.Specification.Clinic.GetCollation())
 	if err != nil {
 		return fmt.Errorf("create the table photos: %w", err)
@@ -91,6 +93,16 @@ func (r *run) writePhotos(ctx context.Context, laptop *cluster.Node) error {
 	}
 	r.expectation = &oracle.Expectation{Tables: append(slices.Clip(r.expectation.Tables), expected)}
 	return r.prescription.writeBacklogValue(ctx, r.databases[writer], "two tablets daily, starting today")
+}
+
+// requestSync returns once the sync of laptop with address has ended, and both nodes hold the photos, if the run has any.
+func (r *run) requestSync(ctx context.Context, laptop *cluster.Node, address string) error {
+	_, err := laptop.GetClient().RequestSync(ctx, api.SyncRequest{Peer: address, WaitsForValues: r.PhotoCount > 0})
+	if err != nil || r.PhotoCount == 0 || !r.ServerWritesPhotos {
+		return err
+	}
+	request := api.PrefetchRequest{Peer: address, MaxBytes: int64(r.PhotoCount) * photoByteCount}
+	return laptop.GetClient().Call(ctx, http.MethodPost, "/prefetch", request, nil)
 }
 
 // measurePrescription polls until the laptop and the server both show the prescription.

@@ -41,8 +41,8 @@ func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, total *tra
 
 // syncLaptop adds a sync of laptop with server to total. It dials again at once after each cut of its link.
 func (r *run) syncLaptop(ctx context.Context, laptop, server *cluster.Node, total *transfer) error {
-	// A sync that a fault interrupts reports no bytes, so the proxy counts them.
-	if r.Link == (link.Conditions{}) && r.SharedBitsPerSecond == 0 && r.CutInterval == 0 && r.Fault == "" {
+	// A sync that a fault interrupts reports no bytes, and neither does a prefetch, so the proxy counts them.
+	if r.Link == (link.Conditions{}) && r.SharedBitsPerSecond == 0 && r.CutInterval == 0 && r.Fault == "" && r.PhotoCount == 0 {
 		response, err := laptop.GetClient().SyncWith(ctx, server.SyncAddress)
 		total.bytesUp, total.bytesDown = response.BytesSent, response.BytesReceived
 		return err
@@ -71,6 +71,5 @@ func (r *run) syncUntilCut(ctx context.Context, laptop *cluster.Node, proxy *lin
 		timer := time.AfterFunc(r.CutInterval, proxy.Cut)
 		defer func() { wasCut = !timer.Stop() }()
 	}
-	_, err = laptop.GetClient().SyncWith(ctx, proxy.GetAddress())
-	return false, err
+	return false, r.requestSync(ctx, laptop, proxy.GetAddress())
 }

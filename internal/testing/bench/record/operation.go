@@ -62,6 +62,15 @@ const KindReadPast Kind = "read_past"
 // KindDispense adds 1 to the counter of the supply Target, and inserts a row of dispensings whose key is the operation's ID.
 const KindDispense Kind = "dispense"
 
+// The requests on photos, whose images are lazy. The key of a photo is the ID of the operation that added it.
+const (
+	KindAddPhoto       Kind = "add_photo"
+	KindReadPhotos     Kind = "read_photos"
+	KindPrefetchPhotos Kind = "prefetch_photos"
+	KindEvictPhotos    Kind = "evict_photos"
+	KindFinalPhotos    Kind = "final_photos" // reads all, after the load and the faults
+)
+
 // The requests on beds, whose keys pass from row to row, and on badges, whose duplicates are resolved.
 const (
 	KindReplaceOccupant Kind = "replace_occupant" // replaces Bed, if any, by a row whose occupant is the operation's ID
@@ -146,6 +155,8 @@ type Operation struct {
 	// Content describes all rows of a batch, and is empty if there is none. Batches holds it by batch.
 	Content string            `json:"content,omitempty"`
 	Batches map[string]string `json:"batches,omitempty"`
+	// Photos holds the SHA-256 of each image that was written or read, by its key. It is empty for a read that failed.
+	Photos map[string]string `json:"photos,omitempty"`
 	// Results come from one snapshot. The last is that of a statement that cannot have reused a plan.
 	Results   []string         `json:"results,omitempty"`
 	Revisions []RevisionChange `json:"revisions,omitempty"`
