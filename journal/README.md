@@ -137,6 +137,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Merge policies, `combine` and `sum`](merge-policies.md)
 - [Encryption at rest](encryption-at-rest.md)
 - [Lazy values in SQL](lazy-values.md)
+- [Large values without a policy](large-values.md)
 
 ## Bugs
 
