@@ -38,3 +38,8 @@ and wrote 93 MB in each. The server took 1.8 to 2.4 and 1.3 to 2.2. A does not a
 - We expected blob files to reach the bound of 4.
 - We expected keys in insertion order to end the rewrites of `v`.
 - The first runs compared only `write_bytes`, and showed 30 to 50 for every variant. Their inserts were slower, so more small edits ran; we suspect that those inflate it.
+
+## Photos and a prescription
+
+`meshbench return --scale 0.01 --photos 10 --link-mbit 2 --round-trip 200ms` with lazy photos, one run in each direction: the prescription showed after 1.25 s on the server and 1.11 s on the laptop.
+The link was 97% and 94% busy. The first upload failed its check, because that fixture's server had no `--advertise` and so fetched no value. It now has.

@@ -37,9 +37,9 @@ func joinScopedLaptops(ctx context.Context, server *cluster.Node, laptops []*clu
 	return joinNodes(ctx, server, laptops, "--scope", workload.ScopeName)
 }
 
-// listServerFlags makes a node count as a server for sealed copies. unusedAddress has no listener, so a laptop cannot bypass its proxy.
-func (f *Fixture) listServerFlags(unusedAddress string) []string {
-	if !f.Specification.HasScopedLaptops {
+// listServerFlags makes a node count as a server for sealed copies and lazy values. unusedAddress has no listener, so a laptop cannot bypass its proxy.
+func (f *Fixture) listServerFlags(unusedAddress string, hasPhotos bool) []string {
+	if !f.Specification.HasScopedLaptops && !hasPhotos {
 		return nil
 	}
 	return append(f.listCacheFlags(), "--advertise", unusedAddress)
