@@ -24,6 +24,7 @@ node after each step diagnosed each in minutes. The first guess, that the eight 
 | C 13, 33, 72, 106 and most others | An affirmation has no tags, so it was withheld. It outlived the laptop's deletion, in a false `delete` conflict. | Each member reads affirmations. A row with one insert is whole. |
 | C 18, 38, 91, 99 | A concurrent transfer took a hidden row, and its marker, from the scope that had deleted it. The scope's insert joined the existing `delete` conflict. | The marker is held by its own owner. |
 | C 10, 57 | The guard under a moved row's key had no owner. | It gets the row's. |
+| C 364 | `restore` of a parent that had moved outside succeeded, and did nothing. | It is refused. |
 | C 39 | `keep` replaced the owner by the surviving reference. | The deletion keeps its former root values. |
 
 | Seeds | Fault of the disclosure oracle | What it allows now |

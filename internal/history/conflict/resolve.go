@@ -232,6 +232,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.combineVersions(open, row)
 	case open.Kind == merge.ConflictForeignKey && action == ActionRestore:
 		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), row.id)
+		return r.checkParentInScope(open)
 	case action == ActionDelete && open.Table.Drop != nil:
 		row.selectDraft().Discard()
 		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
@@ -258,6 +259,19 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		r.restoration.AddRow(row.table, row.id)
 	}
 	return nil
+}
+
+// checkParentInScope fails if a scoped node has only the presence of a row that was inserted under the reference of open, a foreign_key conflict.
+func (r *resolution) checkParentInScope(open *openConflict) error {
+	key := getForeignKey(&open.Conflict)
+	if !r.view.GetState().IsScoped || !cascade.RefersToPrimaryKey(key) {
+		return nil
+	}
+	record, err := r.rows.GetRow(key.Parent.ID, open.ConstraintValue)
+	if err != nil || record.ListVerdictGenerations(merge.VerdictOutside) == nil {
+		return err
+	}
+	return r.view.CheckFullNode("restoring a parent outside the scope")
 }
 
 // keepLiveRow discards the pending deletions of row. A hidden duplicate stays hidden.
