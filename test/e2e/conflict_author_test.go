@@ -39,6 +39,9 @@ func TestConflictsByAuthorOverHTTPAndCommands(t *testing.T) {
 	for _, arguments := range [][]string{{"conflicts", "--user", "Åse"}, {"log", "--user", "Åse"}, {"history", "patients", "7"}} {
 		require.Contains(t, laptop.runCommand(arguments...), "root (Åse)")
 	}
+	for query, expectedCount := range map[string]int{"user=%C3%85se": 1, "user=%C3%85se&table=patients&row_key=7": 1, "user=%C3%85se&author=nurse": 0, "user=absent": 0} {
+		require.Len(t, laptop.requireResponse(http.StatusOK, "GET", "/commits?"+query, "")["commits"], expectedCount, query)
+	}
 
 	foreignID := listConflicts("limit=1").Conflicts[0].ID
 	requireAPIError(t, http.StatusForbidden, nurse.Call(t.Context(), "POST", "/conflicts/"+foreignID+"/resolve", map[string]any{"action": "keep"}, nil))

@@ -62,6 +62,7 @@ func (s *Server) listCommits(c *call) (CommitList, error) {
 		Since:   query.getTime("since"),
 		Until:   query.getTime("until"),
 		Author:  query.getText("author"),
+		User:    query.getText("user"),
 		Node:    query.getText("node"),
 		Kind:    query.getText("kind"),
 		Message: query.getText("message"),
