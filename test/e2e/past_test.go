@@ -117,3 +117,36 @@ func TestChangeFeedOfAScopeReportsEvictions(t *testing.T) {
 	}
 	laptop.requireFailure("no longer has", "sql", "SELECT * FROM visits AS OF '"+id+"'")
 }
+
+func TestChangeFeedExpiresWhenATableGetsAnUnreadableName(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(pastSchema + "; CREATE USER ada IDENTIFIED BY 'secret'; GRANT SELECT ON main.p TO ada; GRANT SELECT ON main.v TO ada")
+	start, ada := clinic.runSQL("SELECT mesh_change_cursor()"), clinic.logIn("ada", "secret")
+	clinic.runSQL("DELETE FROM p WHERE id = 2; RENAME TABLE v TO archive; CREATE TABLE v (id INT PRIMARY KEY)")
+	var page feed.Page
+	for _, tables := range []string{"", "tables=v", "tables=p&tables=v"} {
+		requireAPIError(t, 410, ada.Call(t.Context(), "GET", "/changes?cursor="+start+"&"+tables, nil, &page))
+	}
+	require.NoError(t, ada.Call(t.Context(), "GET", "/changes?tables=p&cursor="+start, nil, &page))
+	require.Len(t, page.Changes, 1)
+	clinic.runSQL("DELETE FROM archive; INSERT INTO v VALUES (1)")
+	require.NoError(t, ada.Call(t.Context(), "GET", "/changes?cursor="+page.Cursor, nil, &page))
+	require.Len(t, page.Changes, 1)
+	require.Equal(t, "v", page.Changes[0].Table)
+}
+
+func TestAsOfRefusesATimeAfterTheCorrectionOfAClock(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(pastSchema)
+	earlier := clinic.runSQL("SELECT NOW(6)")
+	arrival := clinic.runSQL("SELECT arrival_time FROM mesh_commits WHERE id = '" + clinic.commitSQL("INSERT INTO p VALUES (3, 'c')") + "'")
+	clinic.restartWith("--clock-offset", "720h")
+	clinic.runSQL("DELETE FROM p")
+	clinic.restartWith("--clock-offset", "0s")
+	corrected := clinic.runSQL("SELECT NOW(6)")
+	for _, statement := range []string{"DO 0", "INSERT INTO p VALUES (4, 'd')"} {
+		clinic.runSQL(statement)
+		clinic.requireFailure("clock was set back", "sql", "SELECT * FROM p AS OF '"+corrected+"'")
+		require.Equal(t, "2|3", clinic.runSQL("SELECT (SELECT COUNT(*) FROM p AS OF '"+earlier+"'), COUNT(*) FROM p AS OF '"+arrival+"'"))
+	}
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -32,12 +33,9 @@ func (s *Server) listChanges(c *call) (feed.Page, error) {
 	defer cancel()
 	for {
 		var superseded <-chan struct{}
-		page, err := readView(s, query, func(view *store.View) (_ feed.Page, err error) {
+		page, err := readView(s, query, func(view *store.View) (feed.Page, error) {
 			superseded = view.GetSuperseded()
-			if request.IsSelected, err = c.selectTables(view.GetCatalog(), query.getText("tables")); err != nil {
-				return feed.Page{}, err
-			}
-			return feed.ReadPage(c.getContext(), view, request)
+			return c.readChangePage(view, request, strings.Join(c.request.URL.Query()["tables"], ","))
 		})
 		if err != nil || len(page.Changes) > 0 || request.Cursor == feed.PresentCursor {
 			return page, err
@@ -54,17 +52,43 @@ func (s *Server) listChanges(c *call) (feed.Page, error) {
 	}
 }
 
-// selectTables returns the test for the tables in the comma-separated names or, without any, for all that the caller can read.
-func (c *call) selectTables(catalog *schema.Catalog, names string) (func(feed.TableName) bool, error) {
-	canSelect := func(database, table string) bool {
-		return c.privileges.HasPrivilege(sql.PrivilegeType_Select, database, table)
+// readChangePage reads the changes of the tables in the comma-separated names or, without any, of all that the caller can read.
+func (c *call) readChangePage(view *store.View, request feed.Request, names string) (feed.Page, error) {
+	catalog := view.GetCatalog()
+	named, err := c.findFeedTables(catalog, names)
+	if err != nil {
+		return feed.Page{}, err
 	}
-	var named []*schema.Table
+	// Omitting the changes of a table that the caller could copy would leave that copy stale, so they expire the cursor.
+	var withheldErr error
+	request.IsSelected = func(changed feed.TableName) bool {
+		isRequested := c.canSelect(changed.Database, changed.Name) && (named == nil || slices.ContainsFunc(named, func(table *schema.Table) bool {
+			return strings.EqualFold(table.DatabaseName, changed.Database) && strings.EqualFold(table.Name, changed.Name)
+		}))
+		if isRequested && !history.CanReadPast(catalog, changed.ID, changed.Database, changed.Name, c.canSelect) {
+			withheldErr = fmt.Errorf("%w: table `%s`.`%s` was renamed, and account %s lacks SELECT on its present name",
+				feed.ErrCursorExpired, changed.Database, changed.Name, c.account.Name)
+		}
+		return isRequested && withheldErr == nil
+	}
+	page, err := feed.ReadPage(c.getContext(), view, request)
+	if err = cmp.Or(err, withheldErr); err != nil {
+		return feed.Page{}, err
+	}
+	return page, nil
+}
+
+func (c *call) canSelect(database, table string) bool {
+	return c.privileges.HasPrivilege(sql.PrivilegeType_Select, database, table)
+}
+
+// findFeedTables returns the tables in the comma-separated names. Each must be replicated, and readable by the caller.
+func (c *call) findFeedTables(catalog *schema.Catalog, names string) (named []*schema.Table, _ error) {
 	for name := range strings.FieldsFuncSeq(names, func(separator rune) bool { return separator == ',' }) {
 		switch table, err := history.FindTable(catalog, strings.TrimSpace(name)); {
 		case err != nil:
 			return nil, err
-		case !canSelect(table.DatabaseName, table.Name):
+		case !c.canSelect(table.DatabaseName, table.Name):
 			return nil, classForbidden.newError("account %s needs SELECT ON `%s`.`%s` to read its changes", c.account.Name, table.DatabaseName, table.Name)
 		case table.IsLocal:
 			return nil, classInvalidInput.newError("table %s is node-local, so it has no change feed", table.Name)
@@ -72,9 +96,5 @@ func (c *call) selectTables(catalog *schema.Catalog, names string) (func(feed.Ta
 			named = append(named, table)
 		}
 	}
-	return func(changed feed.TableName) bool {
-		return history.CanReadPast(catalog, changed.ID, changed.Database, changed.Name, canSelect) && (named == nil || slices.ContainsFunc(named, func(table *schema.Table) bool {
-			return strings.EqualFold(table.DatabaseName, changed.Database) && strings.EqualFold(table.Name, changed.Name)
-		}))
-	}, nil
+	return named, nil
 }

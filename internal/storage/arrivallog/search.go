@@ -134,6 +134,18 @@ func (r *Reader) FindStateAtTime(instant, now time.Time) (uint64, error) {
 			matches = append(matches, next-1)
 		}
 	}
+	// A clock that jumps forwards and is corrected returns to the interval between the two records around its jump. So an instant of
+	// that interval, up to the first known reading after a step back, can be of a later state.
+	mayFollowStepBack := func(ordinal uint64) bool {
+		if ordinal == r.Last.Ordinal || instant.UnixMicro() == getRecord(ordinal).UnixMicros {
+			return false
+		}
+		end := getRecord(ordinal + 1).UnixMicros
+		isInInterval := func(reading int64) bool { return instant.UnixMicro() <= reading && reading < end }
+		return isInInterval(now.UnixMicro()) || slices.ContainsFunc(periodStarts, func(start uint64) bool {
+			return start > ordinal && isInInterval(getRecord(start).UnixMicros)
+		})
+	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -141,7 +153,7 @@ func (r *Reader) FindStateAtTime(instant, now time.Time) (uint64, error) {
 		return 0, r.explainHorizon()
 	case len(matches) == 0 && instant.After(now):
 		return 0, fmt.Errorf("%w: its clock reads %s UTC, which is earlier", ErrUnknownTime, now.UTC().Format(TimeLayout))
-	case len(matches) != 1:
+	case len(matches) != 1 || mayFollowStepBack(matches[0]):
 		return 0, fmt.Errorf("%w: its clock was set back across that time; use a commit ID", ErrUnknownTime)
 	case matches[0] < r.Last.Ordinal && getRecord(matches[0]+1).Kind == KindRestore && instant.UnixMicro() > getRecord(matches[0]).UnixMicros:
 		return 0, fmt.Errorf("%w: its directory is a copy that has no later write before its restore; use a commit ID", ErrUnknownTime)
