@@ -33,7 +33,7 @@ node after each step diagnosed each in minutes. The first guess, that the eight 
 | F 215, 232, 264, 352, 385 | A transfer supersedes only the shown one of two equal, conflicting values. | The grant lasts if its author still lists the value. |
 | F 125, 226, 228, 374; 405 | A laptop with all inserts of a collision transfers all, and `restore` returns all. | A grant for each insert that the author listed |
 | F 592 | A resolution under a moved key also decides for the insert that moved along. | The entities of the former key |
-| F 870 | A shared edit stays in the row after `separate`. | It belongs to the inserts that its author saw, once they are separated. |
+| F 870, 1238 | A shared edit stays in the row after `separate`. | It belongs to the inserts that its author saw, once they are separated. |
 | F 434 | A transfer beside a separation is a stray, and moves nothing. | A value may reach the clinic that its author saw in a row without a collision. |
 
 With these rules and the old product, the seeds 10, 23, 82 and 191 still fail.
@@ -52,4 +52,13 @@ author's orphan that others have edited. Such a workload would fail the check, n
 
 ## Open
 
-See the README.
+Of the seeds 1 to 640 of the comparison, five still differ. In each, a laptop uses a key that another scope has used, and no value is lost. Two are pinned.
+
+| Seeds | Difference |
+|---|---|
+| 242 | Another scope's laptop resolved the `delete` conflict. It lacks the former owner, so its `keep` took the marker from the first scope. Sending it that owner would disclose who had a key. |
+| 385, 537 | The insert joins an outside row that was born under its key and has moved. A full laptop takes the next generation. |
+| 556 | `keep` accepts only the inserts of a collision that the laptop has, so the `foreign_key` conflict stays. |
+| 621 | An `UPDATE` by parent key does not reach the outside orphan of an earlier patient with that key. |
+
+Under faults, each failure of about 1,400 seeds is fixed. Later seeds found fewer: 13 of 292, 7 of 500, and 1 of about 500. The last was the oracle's.

@@ -184,7 +184,11 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	seenEntities := listConflictValues(n, row.patient, "entity")
-	w.values[text] = writtenValue{row, n.clinic, seenSteps, seenEntities}
+	rowEntities := seenEntities
+	if key := row.listLineage()[0]; row.table != "patients" && len(w.entitiesByKey[key]) > 1 && slices.Contains(listConflictKeys(n, "update"), key) {
+		rowEntities = slices.Concat(seenEntities, w.entitiesByKey[key])
+	}
+	w.values[text] = writtenValue{row, n.clinic, seenSteps, rowEntities}
 	drawn := statement{row: row, recordEffect: func() {}}
 	switch {
 	case draw < 40:
