@@ -129,6 +129,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
 		return s.runShow(ctx, statement, tree)
+	case *sqlparser.Explain:
+		return s.runExplain(ctx, statement, tree)
 	default:
 		return s.runQuery(ctx, statement, tree)
 	}
