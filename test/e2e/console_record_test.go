@@ -154,6 +154,21 @@ func TestConsoleShowsAPastRecord(t *testing.T) {
 	b.requireCount(".past-record .card", 0)
 }
 
+func TestConsoleShowsPastDescendantsInTheSameTable(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(`CREATE TABLE notes (id INT PRIMARY KEY, title TEXT, parent_id INT, FOREIGN KEY (parent_id) REFERENCES notes (id));
+		INSERT INTO notes VALUES (1, 'referral', NULL), (2, 'reply', 1), (3, 'addendum', 2), (4, 'unrelated', NULL); UPDATE notes SET parent_id = 3 WHERE id = 1`)
+	b := clinic.openConsoleAsRoot()
+	pastTime := time.Now()
+	b.openTable("notes")
+	clinic.runSQL("UPDATE notes SET title = 'changed'")
+	b.clickElement("td a", "Timeline")
+	b.requireText(".related-rows", "notes #2")
+	b.showRecordAsOf(pastTime)
+	b.requireText(".past-record", "1 referral 3", "2 reply 1", "3 addendum 2")
+	b.requireCount(".past-record tbody tr", 3)
+}
+
 func TestConsoleShowsWhenACommitArrived(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, recordSchema)
 	laptop.runSQL("SET mesh_message = 'Home visit'; UPDATE patients SET phone = '222' WHERE id = 420")

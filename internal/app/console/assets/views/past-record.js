@@ -39,25 +39,30 @@ function renderReadFailure(table, error) {
 }
 
 /**
- * @param {Table[]} path The table to read, and then its ancestors, which end a cycle of foreign keys.
- * @param {string[]} conditions A row must satisfy one. @param {Table[]} tables @param {ViewContext} context
+ * @param {Table} table @param {string[]} conditions A row must satisfy one.
+ * @param {Set<string>} ancestors The rows through which those were found, as JSON of table and key. They end a cycle of references.
+ * @param {Table[]} tables @param {ViewContext} context
  * @returns {Promise<Content>}
  */
-async function loadPastRows(path, conditions, tables, context) {
-  const [table] = path;
+async function loadPastRows(table, conditions, ancestors, tables, context) {
   try {
     const { result, lazyNames } = await readPastRows(table, conditions.join(' OR '), context);
-    const { columns = [], rows = [] } = result;
-    if (rows.length === 0) return path.length === 1 && createElement('p', 'muted', 'This node had no row with this key then.');
-    const keys = rows.map((row) => table.primary_key.map((keyName) => row[columns.findIndex(({ name }) => name === keyName)]));
+    const { columns = [] } = result;
+    /** @param {NonNullable<StatementResult['rows']>[number]} row */
+    const getKey = (row) => table.primary_key.map((keyName) => row[columns.findIndex(({ name }) => name === keyName)]);
+    /** @param {Parameters<typeof getKey>[0]} row */
+    const identifyRow = (row) => JSON.stringify([table.database, table.name, getKey(row)]);
+    const rows = (result.rows ?? []).filter((row) => !ancestors.has(identifyRow(row)));
+    if (rows.length === 0) return ancestors.size === 0 && createElement('p', 'muted', 'This node had no row with this key then.');
+    const [keys, childAncestors] = [rows.map(getKey), new Set([...ancestors, ...rows.map(identifyRow)])];
     return [
-      createElement('h3', '', formatTableName(table.database, table.name)), renderResultSet(result),
+      createElement('h3', '', formatTableName(table.database, table.name)), renderResultSet({ ...result, rows }),
       lazyNames.length > 0 && createElement('p', 'muted', `Not loaded here: ${lazyNames.join(', ')}. A row’s timeline has them.`),
       result.truncated && renderNotice('warning', `Only the first ${maxRowCount} rows, and their descendants, are shown.`),
-      await Promise.all(tables.filter((child) => !path.includes(child) && !child.local).map((child) => {
+      await Promise.all(tables.filter((child) => !child.local).map((child) => {
         const childConditions = child.references.filter((reference) => findTable(tables, reference) === table)
           .flatMap((reference) => keys.map((key) => buildEqualityCondition(child, reference.columns, key)));
-        return childConditions.length > 0 && loadPastRows([child, ...path], childConditions, tables, context);
+        return childConditions.length > 0 && loadPastRows(child, childConditions, childAncestors, tables, context);
       })),
     ];
   } catch (error) {
@@ -73,7 +78,7 @@ export function renderPastRecord(row, tables, context) {
   if (time) {
     loadInto(record, async () => [
       createElement('h2', '', `The row with this key, as this node showed it on ${formatTime(time)}`),
-      await loadPastRows([table], [buildEqualityCondition(table, table.primary_key, row.row_key)], tables, context),
+      await loadPastRows(table, [buildEqualityCondition(table, table.primary_key, row.row_key)], new Set(), tables, context),
     ]);
   }
   return createElement('section', 'stack compact past-record',

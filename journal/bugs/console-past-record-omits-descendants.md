@@ -1,0 +1,9 @@
+# The console's past record omitted descendants in the same table
+
+A note's replies were among its related rows, but not in its record at an earlier time.
+
+**Cause.** To end cycles, the search skipped each table that it had passed.
+
+**Fix.** It skips the rows that it has passed.
+
+**Test.** `TestConsoleShowsPastDescendantsInTheSameTable`, with a cycle of three rows.
