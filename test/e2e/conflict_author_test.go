@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -77,4 +78,28 @@ func TestApplicationUserSurvivesScopesBranchesAndBundles(t *testing.T) {
 	}
 	require.Equal(t, 1, runJSON[conflict.Listing](scoped, "conflicts", "--user", "ann").ConflictCount)
 	require.Equal(t, 1, runJSON[conflict.Listing](scoped, "conflicts", "--user", "bo").UnattributedCount)
+}
+
+func TestOwnResolutionPreviewsNoKeyOfAnUnreadableTable(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, phone TEXT);
+		CREATE TABLE diagnoses (patient_id INT, code VARCHAR(9), note TEXT, PRIMARY KEY (patient_id, code), FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE);
+		INSERT INTO patients VALUES (1, '1'); INSERT INTO diagnoses VALUES (1, 'ICD:B20', ''); CREATE USER clerk IDENTIFIED BY 'secret';
+		GRANT SELECT, UPDATE ON main.patients TO clerk; GRANT EXECUTE ON PROCEDURE main.mesh_resolve_own TO clerk`)
+	require.NoError(t, clinic.executeAs("clerk", "secret", "UPDATE main.patients SET phone = '2'"))
+	laptop.runSQL("UPDATE patients SET phone = '3'")
+	laptop.syncWith(clinic)
+	id, clerk := clinic.runSQL("SELECT id FROM mesh_conflicts"), clinic.logIn("clerk", "secret")
+	for _, test := range []struct {
+		path string
+		body map[string]any
+	}{{"/conflicts/" + id + "/resolve", map[string]any{}}, {"/conflicts/resolve", map[string]any{"all": true}}, {"/conflicts/resolve", map[string]any{"ids": []string{id}}}} {
+		test.body["action"], test.body["dry_run"] = "delete", true
+		var response json.RawMessage
+		require.NoError(t, clinic.GetClient().Call(t.Context(), "POST", test.path, test.body, &response))
+		require.Contains(t, string(response), "ICD:B20")
+		require.NoError(t, clerk.Call(t.Context(), "POST", test.path, test.body, &response))
+		require.NotContains(t, string(response), "ICD:B20")
+		require.Contains(t, string(response), `"diagnoses"`)
+		require.Contains(t, string(response), `"deleted_rows":[[1]]`)
+	}
 }
