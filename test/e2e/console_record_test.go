@@ -169,6 +169,19 @@ func TestConsoleShowsPastDescendantsInTheSameTable(t *testing.T) {
 	b.requireCount(".past-record tbody tr", 3)
 }
 
+func TestConsoleReportsARenamedKeyInAPastRecord(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(recordSchema)
+	b := clinic.openConsoleAsRoot()
+	pastTime := time.Now()
+	b.openTable("patients")
+	clinic.runSQL("ALTER TABLE visits RENAME COLUMN id TO number")
+	b.clickElement("td a", "Timeline")
+	b.requireText(".related-rows", "(cough) Current")
+	b.showRecordAsOf(pastTime)
+	b.requireText(".past-record", "1 420 cough", "No key column was named number then")
+}
+
 func TestConsoleShowsWhenACommitArrived(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, recordSchema)
 	laptop.runSQL("SET mesh_message = 'Home visit'; UPDATE patients SET phone = '222' WHERE id = 420")

@@ -54,10 +54,12 @@ async function loadPastRows(table, conditions, ancestors, tables, context) {
     const identifyRow = (row) => JSON.stringify([table.database, table.name, getKey(row)]);
     const rows = (result.rows ?? []).filter((row) => !ancestors.has(identifyRow(row)));
     if (rows.length === 0) return ancestors.size === 0 && createElement('p', 'muted', 'This node had no row with this key then.');
-    const [keys, childAncestors] = [rows.map(getKey), new Set([...ancestors, ...rows.map(identifyRow)])];
+    const missingKeyName = table.primary_key.find((keyName) => !columns.some(({ name }) => name === keyName));
+    const [keys, childAncestors] = [missingKeyName ? [] : rows.map(getKey), new Set([...ancestors, ...rows.map(identifyRow)])];
     return [
       createElement('h3', '', formatTableName(table.database, table.name)), renderResultSet({ ...result, rows }),
       lazyNames.length > 0 && createElement('p', 'muted', `Not loaded here: ${lazyNames.join(', ')}. A row’s timeline has them.`),
+      missingKeyName && renderNotice('warning', `No key column was named ${missingKeyName} then, so the descendants of these rows are not shown.`),
       result.truncated && renderNotice('warning', `Only the first ${maxRowCount} rows, and their descendants, are shown.`),
       await Promise.all(tables.filter((child) => !child.local).map((child) => {
         const childConditions = child.references.filter((reference) => findTable(tables, reference) === table)
