@@ -8,9 +8,11 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
@@ -79,7 +81,46 @@ func (m *Membership) ScanConflicts(ctx context.Context, table *schema.Table, vis
 
 // DigestTables returns the store.View.DigestTables of a scoped node whose base is the view, and that has no tail.
 func (m *Membership) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
-	return m.View.DigestRows(ctx, func(table *schema.Table, visit func([]value.Value)) error { return m.ScanRows(ctx, table, visit) })
+	filtered := *m
+	if err := filtered.findParentKeys(ctx); err != nil {
+		return [sha256.Size]byte{}, err
+	}
+	return m.View.DigestRows(ctx, func(table *schema.Table, visit func([]value.Value)) error { return filtered.ScanRows(ctx, table, visit) })
+}
+
+// findParentKeys sets parentKeys. One more scan of the tables with children saves a lookup of the ancestors of every outside row.
+func (m *Membership) findParentKeys(ctx context.Context) error {
+	m.parentKeys = map[commit.TableID]map[string]bool{}
+	for level := slices.DeleteFunc(slices.Clone(m.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Parent != nil }); len(level) > 0; {
+		level = slices.DeleteFunc(level, func(rule *scope.Rule) bool { return len(rule.Children) == 0 })
+		found := make([]map[string]bool, len(level))
+		err := concurrent.Pool{Context: ctx, Size: m.View.Store.GetOptions().WorkerCount}.Run(len(level), func(index int) (err error) {
+			found[index], err = m.NewSelector().scanParentKeys(ctx, level[index])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		var children []*scope.Rule
+		for index, rule := range level {
+			m.parentKeys[rule.Table.ID], children = found[index], append(children, rule.Children...)
+		}
+		level = children
+	}
+	return nil
+}
+
+// scanParentKeys returns a superset of the keys for which findParent finds a row in the table of rule.
+func (s *Selector) scanParentKeys(ctx context.Context, rule *scope.Rule) (map[string]bool, error) {
+	keys := map[string]bool{}
+	err := s.state.ScanPrefix(kv.GetRowSpace(rule.Table.ID), nil, func(key, stored []byte) error {
+		record := s.decodeRecord(rule.Table, key, stored, false)
+		if row := record.SelectResidentRow(); record.Forwarding != nil || row != nil && s.findAccess(rule, row).IsMember {
+			keys[string(key)] = true
+		}
+		return cmp.Or(s.err, ctx.Err())
+	})
+	return keys, cmp.Or(err, s.checkReads())
 }
 
 // DigestConflicts is DigestTables for the function DigestConflicts.

@@ -30,6 +30,8 @@ type Membership struct {
 	pins        map[merge.RowID]merge.Tags // scope.Pin.Inserts
 	authors     *authors
 	assignments map[string]string
+	// parentKeys has, for some tables, the result of Selector.scanParentKeys.
+	parentKeys map[commit.TableID]map[string]bool
 }
 
 // NewMembership returns the named scope of definitions in view. It fails with scope.ErrUnknownScope if there is none.
@@ -261,6 +263,8 @@ func (s *Selector) isAuthor(version *merge.Version) bool {
 // findParent returns the member that the table of rule, which can be nil, shows under presentKey, or nil.
 func (s *Selector) findParent(rule *scope.Rule, presentKey []byte) *scope.Parent {
 	if rule == nil {
+		return nil
+	} else if keys := s.parentKeys[rule.Table.ID]; keys != nil && !keys[string(presentKey)] {
 		return nil
 	}
 	id := derive.RowID{Table: rule.Table.ID, Key: string(presentKey)}

@@ -1,11 +1,14 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
+	"meshdb/internal/app/api"
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/testing/bench/oracle"
 )
@@ -59,6 +62,7 @@ func (r *run) checkNodes(ctx context.Context) error {
 	if err := cluster.ForEach(ctx, laptops, syncLaptop); err != nil {
 		return err
 	}
+	defer logDuration("compared the digests")()
 	return errors.Join(compareDigests(ctx, servers[0], "", servers[1:]), compareDigests(ctx, servers[0], r.getScopeName(laptops[0]), laptops))
 }
 
@@ -67,15 +71,17 @@ func compareDigests(ctx context.Context, server *cluster.Node, scopeName string,
 	if len(nodes) == 0 {
 		return nil
 	}
-	expected, err := server.GetClient().GetScopeDigest(ctx, scopeName)
-	if err != nil {
-		return err
-	}
-	return cluster.ForEach(ctx, nodes, func(ctx context.Context, node *cluster.Node) error {
-		actual, err := node.GetClient().GetDigest(ctx)
-		if err == nil && actual != expected {
-			return fmt.Errorf("%w: the digests are %+v, and those of %s are %+v", oracle.ErrWrongAnswer, actual, server.Name, expected)
+	getExpected := sync.OnceValues(func() (api.Digest, error) { return server.GetClient().GetScopeDigest(ctx, scopeName) })
+	return cluster.ForEach(ctx, append([]*cluster.Node{server}, nodes...), func(ctx context.Context, node *cluster.Node) error {
+		if node == server { // it computes its digests while the other nodes do
+			_, err := getExpected()
+			return err
 		}
-		return err
+		actual, actualErr := node.GetClient().GetDigest(ctx)
+		expected, expectedErr := getExpected()
+		if err := cmp.Or(actualErr, expectedErr); err != nil || actual == expected {
+			return err
+		}
+		return fmt.Errorf("%w: the digests are %+v, and those of %s are %+v", oracle.ErrWrongAnswer, actual, server.Name, expected)
 	})
 }
