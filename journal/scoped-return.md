@@ -91,6 +91,41 @@ for a sync that shows the server's result of its own edits**. The goal counts on
 | Skip a second download that is mostly others' edits | The laptop would not show a conflict between its edit and an outside row, which a finished sync promises. |
 | Export the first download's commits plus that laptop's tail | A fold and a pass for each laptop, about 3 CPU s each |
 
+## The wait, and the end of a sync
+
+The goals are for the **wait**: until a laptop and its server each durably show what the other held at link-up. `meshdb sync` promises more, the server's result of the laptop's own edits, and programs rely on that.
+It does not chase later edits: its second request accepts any shared view that has its commits. So the command stays as it is, and the benchmark reports both times.
+
+The first exchange was read from the laptop's status alone, which says nothing after the confirming server is destroyed. The wait also requires that the surviving server lists the laptop's last commit.
+A fault had come half-way through the sync, which is after the wait; it now comes half-way through the wait.
+
+## A server's lookups
+
+The machine's load average was 100 to 220 for these runs, so only CPU time, memory and bytes are compared. The oracle did not check them. Both block sizes were measured on rewritten, fully compacted copies of one fixture.
+
+| Change, each on top of the last | One laptop: the server's CPU s; peak MB | Thirty, until the wait ends: its CPU s; the linked server's |
+|---|---|---|
+| None | 5.8, 6.4, 6.7; 1,290 | 35.1, with 1.7 GB read from disk; 24.4 |
+| [Blocks of 4 KiB](table-layout.md#blocks-of-4-kib-on-servers) | 4.8, 5.7; 900 | 29.8; 22.8 |
+| Filters from a distance of 8 keys instead of 32 | 5.2, 5.5; 870 | Not comparable: a cold page cache |
+| A merge in steps uses filters, and a task counts only its own lookups | 4.4, 4.5; 890 | 26.8; 15.1 |
+
+The third row gained nothing, and the profile showed why: a merge in steps never passed its number of keys, so it always took the cursor for dense keys, and read a block for each new key too.
+The same reading found that each task of 1,024 keys was charged with the lookups of the whole table. That made tables [resident](resident-rows.md) far too early, for 7 to 16 CPU s in a run of 30 laptops, just before
+the ingestion dropped them again. About 4 s of the last figure are the 300 edits a second, during a wait that the load had stretched to 24 s.
+
+| Other change | Gain by itself |
+|---|---|
+| A pass after overflowing marks takes the keys of the scope's own nodes from the log, whatever their number | It no longer scans all tables for markers, which was 24.5 of 154 CPU s in the profile of 30 laptops' syncs |
+| A scoped laptop's heap grows by 24 MB between collections, not 64. Its live heap is at most 35 MB in a return. | A peak of 280 MB became 227 to 238, for 1.3 to 1.5 CPU s either way |
+| A server with `--cache-mib` gets a server's headroom. It had a laptop's, so every earlier figure of this file has too many collections. | Not measured alone |
+| A scope's digest first scans the tables with children for members, instead of looking up each row's ancestors | DIGEST_GAIN |
+
+**A cold return reads 2.6 GB at either block size**, against our guess of a quarter. The keys are about 50 kB apart, which Pebble takes for a sequential read, so it reads ahead through half the database.
+Without that, the same work is about 110,000 random reads from 3 workers. Reaching 1 s would take a queue of 30 or more reads, or rows stored in the order of their scopes. Neither was built.
+
+Not built either: a pass searches the owner key's indexes for the children of each new parent, for 10 CPU s after 30 uploads. Those children are nearly always in the uploads, but we could not prove it for a dropped constraint.
+
 ## Under faults
 
 `meshbench fleet run --scoped-laptops` could have had a workload of its own. Instead the session counters are shared tables, so the existing assertions

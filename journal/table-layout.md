@@ -89,3 +89,9 @@ layout**. Reading two blocks at a time would by calculation save 55 MB more, and
 - We expected each row to repeat its UUID key in the presence value. That happens only under a case-insensitive collation, which is not the default.
 - We expected 4 KiB blocks to make a cold server's 50,000 lookups cheap. By calculation they cut its reads to about 250 MB, but take 35,000 operations: 12 s on a disk
   with 3,000 a second, where reading every row in order takes 3 s. On such a disk only density helps.
+
+## Blocks of 4 KiB on servers
+
+At 30,000,000 rows the calculation above changes: a scope is 1% of the rows, so nearly each of its rows is in a block of its own at either size. Reading, checking and decompressing blocks was
+half of a server's time in [one laptop's return](scoped-return.md#a-servers-lookups). A store with a cache of 256 MiB or more therefore writes blocks of 4 KiB. Its rows and indexes take 5.1 GB instead of 4.9.
+A laptop keeps 16 KiB, since its merges and scans read most blocks. So does a first copy by `meshdb join`, which has a laptop's cache, until compactions rewrite it.
