@@ -119,7 +119,7 @@ the ingestion dropped them again. About 4 s of the last figure are the 300 edits
 | A pass after overflowing marks takes the keys of the scope's own nodes from the log, whatever their number | It no longer scans all tables for markers, which was 24.5 of 154 CPU s in the profile of 30 laptops' syncs |
 | A scoped laptop's heap grows by 24 MB between collections, not 64. Its live heap is at most 35 MB in a return. | A peak of 280 MB became 227 to 238, for 1.3 to 1.5 CPU s either way |
 | A server with `--cache-mib` gets a server's headroom. It had a laptop's, so every earlier figure of this file has too many collections. | Not measured alone |
-| A scope's digest first scans the tables with children for members, instead of looking up each row's ancestors | DIGEST_GAIN |
+| A scope's digest first scans the tables with children for members, instead of looking up each row's ancestors | 16.7 to 9.1 CPU s at 900,000 rows, one run each |
 
 **A cold return reads 2.6 GB at either block size**, against our guess of a quarter. The keys are about 50 kB apart, which Pebble takes for a sequential read, so it reads ahead through half the database.
 Without that, the same work is about 110,000 random reads from 3 workers. Reaching 1 s would take a queue of 30 or more reads, or rows stored in the order of their scopes. Neither was built.
