@@ -95,7 +95,7 @@ func main() {
 	replayMegabytes := flag.Uint64("replay", 0, "if positive, only time the start after a crash with this many MB of write-ahead log")
 	flag.Parse()
 	memory.TuneCollector()
-	memory.ConfigureServer(int64(*cacheMebibytes) << 20)
+	memory.ConfigureServer(*cacheMebibytes << 20)
 	target, closeTarget := openCopy(flag.Arg(1))
 	defer closeTarget()
 	pieces, totalCount := readPieces(flag.Arg(0), target.GetGraph().SelectAll().ToCoverage(), *operationCount)

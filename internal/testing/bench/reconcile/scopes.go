@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/app/cluster"
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/measure"
 	"meshdb/internal/testing/bench/oracle"
 	"meshdb/internal/testing/bench/workload"
@@ -91,7 +92,11 @@ func (r *run) readLastCommitIDs(ctx context.Context) (ids []string, _ error) {
 // measureWait polls until each scoped laptop and the surviving server durably show what the other held at start: the laptop has installed a download
 // since then, its commits are confirmed, and the server lists the last of them. A sync continues with a download that includes those commits.
 func (r *run) measureWait(ctx context.Context, start time.Time) error {
-	server := r.databases[r.listSurvivingServers()[0]]
+	server, err := client.Open(r.listSurvivingServers()[0].GetSQLConfig(client.DatabaseName), 1) // the edits can occupy the whole pool of databases
+	if err != nil {
+		return err
+	}
+	defer server.Close()
 	for index, laptop := range r.laptops {
 		err := cluster.WaitUntil(ctx, func() error {
 			status, err := laptop.GetClient().GetStatus(ctx)
