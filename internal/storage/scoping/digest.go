@@ -82,15 +82,22 @@ func (m *Membership) ScanConflicts(ctx context.Context, table *schema.Table, vis
 // DigestTables returns the store.View.DigestTables of a scoped node whose base is the view, and that has no tail.
 func (m *Membership) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
 	filtered := *m
-	if err := filtered.findParentKeys(ctx); err != nil {
+	if err := filtered.prepareScans(ctx); err != nil {
 		return [sha256.Size]byte{}, err
 	}
-	return m.View.DigestRows(ctx, func(table *schema.Table, visit func([]value.Value)) error { return filtered.ScanRows(ctx, table, visit) })
+	return m.View.DigestRows(ctx, func(table *schema.Table, visit func([]value.Value)) error {
+		return filtered.ScanRows(ctx, table, visit)
+	})
 }
 
-// findParentKeys sets parentKeys. One more scan of the tables with children saves a lookup of the ancestors of every outside row.
-func (m *Membership) findParentKeys(ctx context.Context) error {
-	m.parentKeys = map[commit.TableID]map[string]bool{}
+// prepareScans sets conflictingKeys and parentKeys, which save the lookups of the conflicts and ancestors of every outside row.
+func (m *Membership) prepareScans(ctx context.Context) (err error) {
+	m.conflictingKeys, m.parentKeys = map[commit.TableID]map[string]bool{}, map[commit.TableID]map[string]bool{}
+	for _, rule := range m.Rules.Ordered {
+		if m.conflictingKeys[rule.Table.ID], err = m.findConflictingKeys(ctx, rule); err != nil {
+			return err
+		}
+	}
 	for level := slices.DeleteFunc(slices.Clone(m.Rules.Ordered), func(rule *scope.Rule) bool { return rule.Parent != nil }); len(level) > 0; {
 		level = slices.DeleteFunc(level, func(rule *scope.Rule) bool { return len(rule.Children) == 0 })
 		found := make([]map[string]bool, len(level))

@@ -169,11 +169,20 @@ func (p *pass) prepareTable(rule *scope.Rule) (err error) {
 	if slices.Sort(work.pending); work.conflictingKeys != nil || p.View.GetTableCounts(rule.Table.ID).Conflicts > scannedConflictsPerLookup*int64(len(work.pending)) {
 		return nil
 	}
-	work.conflictingKeys = map[string]bool{}
-	for _, kind := range []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique} {
-		err = cmp.Or(err, p.scanConflicts(rule, []byte{byte(kind)}, func(open derive.Conflict) { work.conflictingKeys[string(open.RowKey)] = true }))
-	}
+	work.conflictingKeys, err = p.findConflictingKeys(p.ctx, rule)
 	return err
+}
+
+// findConflictingKeys returns the present key of each row of rule's table with a foreign_key or unique conflict.
+func (m *Membership) findConflictingKeys(ctx context.Context, rule *scope.Rule) (keys map[string]bool, err error) {
+	keys = map[string]bool{}
+	for _, kind := range []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique} {
+		err = cmp.Or(err, m.View.GetState().ScanPrefix(kv.GetConflictSpace(rule.Table.ID), []byte{byte(kind)}, func(key, stored []byte) error {
+			keys[string(derive.DecodeConflict(rule.Table, key, stored).RowKey)] = true
+			return ctx.Err()
+		}))
+	}
+	return keys, err
 }
 
 func (p *pass) mayHaveEntryConflict(table commit.TableID, presentKey []byte) bool {

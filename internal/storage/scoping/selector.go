@@ -30,8 +30,8 @@ type Membership struct {
 	pins        map[merge.RowID]merge.Tags // scope.Pin.Inserts
 	authors     *authors
 	assignments map[string]string
-	// parentKeys has, for some tables, the result of Selector.scanParentKeys.
-	parentKeys map[commit.TableID]map[string]bool
+	// For some tables, conflictingKeys has the result of findConflictingKeys, and parentKeys that of Selector.scanParentKeys.
+	conflictingKeys, parentKeys map[commit.TableID]map[string]bool
 }
 
 // NewMembership returns the named scope of definitions in view. It fails with scope.ErrUnknownScope if there is none.
@@ -80,8 +80,14 @@ type Selector struct {
 func (m *Membership) NewSelector() *Selector {
 	return &Selector{
 		Membership: m, state: m.View.GetState(), parents: map[derive.RowID]*scope.Parent{}, formerParents: map[derive.RowID][]*scope.Parent{}, epochs: epochScopes{},
-		constraints: map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
+		mayHaveEntryConflict: m.mayHaveEntryConflict,
+		constraints:          map[*schema.Table][]constraint{}, duplicates: map[derive.RowID]bool{}, checkReads: m.View.Store.GetGraph().WatchReads(),
 	}
+}
+
+func (m *Membership) mayHaveEntryConflict(table commit.TableID, presentKey []byte) bool {
+	keys := m.conflictingKeys[table]
+	return keys == nil || keys[string(presentKey)]
 }
 
 func (s *Selector) recordError(err error) { s.err = cmp.Or(s.err, err) }
