@@ -18,6 +18,10 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Reverting any commit with one set of rules](revert-rules.md)
 - [What a branch remembers](branch-bookkeeping.md)
 - [Schema IDs and replay](schema-replay.md)
+- [Row identity, computed values and resolutions](row-identity.md)
+- [Which parent a reference means](parent-identity.md)
+- [An acceptance covers references by origin](acceptance-by-origin.md)
+- [Merge policies, `combine` and `sum`](merge-policies.md)
 - [Reverts and merges beside hidden versions](reverts-and-hidden-versions.md)
 - [What a drop may hide](drops-and-erasure.md)
 - [Review lists and previews](review-lists-and-previews.md)
@@ -39,6 +43,8 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Finding what changed in a scope](scope-index.md)
 - [Whose row a deleted row is](scope-owners.md)
 - [Simulating scoped fleets](scope-simulator.md)
+- [Lazy values in SQL](lazy-values.md)
+- [Sending lazy values](value-sync.md)
 
 ## Storage
 
@@ -61,6 +67,8 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Making an operation cost what it changes](cost-of-a-change.md)
 - [Transactions larger than memory](large-transactions.md)
 - [An idle laptop's memory](idle-memory.md)
+- [Large values without a policy](large-values.md)
+- [Encryption at rest](encryption-at-rest.md)
 
 ## Speed
 
@@ -99,6 +107,11 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Spilling GROUP BY to disk](group-by-spill.md)
 - [Values that MySQL's strict mode refuses or converts](strict-values.md)
 - [Large integers in JSON](json-integers.md)
+- [Binding queries and converting operands ourselves](query-binding.md)
+- [Running triggers and procedures ourselves](routines.md)
+- [The SQL of existing applications](application-sql.md)
+- [Views as security barriers](view-security-barrier.md)
+- [Real applications on two nodes](real-applications.md)
 
 ## Interfaces
 
@@ -114,12 +127,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The reference and the simulator](simulator.md)
 - [An oracle of what authors meant](intent-oracle.md)
 - [Judging row identity against format 3](row-identity-gates.md)
-- [An acceptance covers references by origin](acceptance-by-origin.md)
-- [Row identity, computed values and resolutions](row-identity.md)
-- [Which parent a reference means](parent-identity.md)
 - [Comparing SQL with MariaDB](differential-testing.md)
-- [Binding queries and converting operands ourselves](query-binding.md)
-- [Running triggers and procedures ourselves](routines.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)
 - [The cost of the race detector](race-detector-cost.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
@@ -129,18 +137,10 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [A fleet's return on separate machines](fleet-return-runs.md)
 - [The figures of format 1](format-1-figures.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
+- [Leads from audits and testers](reported-leads.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)
 - [Library hooks, one lexer and the golden corpus](library-hooks.md)
-- [The SQL of existing applications](application-sql.md)
-- [Views as security barriers](view-security-barrier.md)
-- [Real applications on two nodes](real-applications.md)
-- [Merge policies, `combine` and `sum`](merge-policies.md)
-- [Encryption at rest](encryption-at-rest.md)
-- [Lazy values in SQL](lazy-values.md)
-- [Large values without a policy](large-values.md)
 
 ## Bugs
 
 Each file of [bugs/](bugs) describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.
-
-[Sending lazy values](value-sync.md) records why photos share the credit of a link, and how scopes authorize them.

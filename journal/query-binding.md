@@ -15,7 +15,7 @@ only with its own family of types. Three faults of go-mysql-server explained mos
 | Option | Result |
 |---|---|
 | A newer go-mysql-server | Not tried: no version after the pinned one of 2026-08-12 could be fetched. |
-| One more patch for each statement | Rejected. It is how the earlier rounds worked, and each left the next form wrong. |
+| One more patch for each statement | Rejected. It is how the earlier fixes worked, and each left the next form wrong. |
 | Rewrite each grouped query into derived tables | Not built. The syntax alone does not say whether a name is an alias or a column. |
 | A whole binder of our own | Not built. Privileges, views and triggers are in the library's. |
 | **Hide the clauses from the builder, and build their plan in the first rule** | Chosen. The library still resolves tables and names. |

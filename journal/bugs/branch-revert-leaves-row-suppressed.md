@@ -1,6 +1,6 @@
 # A branch's revert of a deletion left the moved row hidden
 
-The history tester, a model, found it on running nodes, in a fix of this round. The row stayed hidden on the node after the merge.
+The history tester, a model, found it on running nodes, in an unreleased fix. The row stayed hidden on the node after the merge.
 
 **Cause.** The old key is deleted before and after the revert, so the merge saw no change.
 

@@ -1,6 +1,6 @@
 # Renaming a column showed the copy of a deleted row
 
-The merge tester, a model, found it on running nodes. It was in a fix of this round. A later `RENAME COLUMN` or `DROP COLUMN` of the new table showed
+The merge tester, a model, found it on running nodes. It was in an unreleased fix. A later `RENAME COLUMN` or `DROP COLUMN` of the new table showed
 the hidden copy and closed its conflict.
 
 **Cause.** The two tables were compared by their current column names.

@@ -1,6 +1,6 @@
 # A repeated copy migration showed a deleted row
 
-A model that compared the manual with the brief found it. A clinic deleted a row, and both it and a stale laptop then copied the table and dropped the
+A model that compared the manual with the requirements found it. A clinic deleted a row, and both it and a stale laptop then copied the table and dropped the
 original. The laptop's copy of the row was shown.
 
 **Cause.** A copy is an ordinary insert into another table. Only the dropped table had a conflict.

@@ -1,6 +1,6 @@
 # Open `delete` conflicts slowed down writes
 
-The history tester, a model, found it on running nodes, in a fix of this round. With 20,000 of them, a key update took 62 ms of CPU instead of 2.
+The history tester, a model, found it on running nodes, in an unreleased fix. With 20,000 of them, a key update took 62 ms of CPU instead of 2.
 
 **Cause.** The search for rows to hide read every `delete` conflict of the table.
 

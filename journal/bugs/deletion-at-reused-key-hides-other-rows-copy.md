@@ -1,6 +1,6 @@
 # A deletion at a reused key hid another row's copy
 
-The rules tester, a model, found it on running nodes, in [a fix of this round](sync-before-drop-returns-deleted-row.md). A laptop shifted all keys and deleted one row, while the server migrated
+The rules tester, a model, found it on running nodes, in [an unreleased fix](sync-before-drop-returns-deleted-row.md). A laptop shifted all keys and deleted one row, while the server migrated
 the table. The copy of the row that had held that key was hidden, and `keep` deleted it.
 
 **Cause.** The copy's mark did not say which of a key's rows it was.

@@ -1,6 +1,6 @@
 # Open: deleting one's own new row hides another node's row
 
-The history tester, a model, found it on running nodes, in a fix of this round. Two nodes inserted key 1. One gave its row key 2, and the other
+The history tester, a model, found it on running nodes, in an unreleased fix. Two nodes inserted key 1. One gave its row key 2, and the other
 deleted its own. Both rows are hidden, and conflicts hold the moved one.
 
 **Cause.** A row is identified by key and generation, which concurrent inserts share. A deletion does not record which insert it removed.

@@ -1,6 +1,6 @@
 # A key update showed a deleted row again
 
-A model that compared the manual with the brief found it. One node deleted a consent while a laptop changed its primary key. After the sync the row
+A model that compared the manual with the requirements found it. One node deleted a consent while a laptop changed its primary key. After the sync the row
 was shown under its new key, beside a conflict.
 
 **Cause.** A key update is an insert and a deletion that records the new key. The concurrent deletion names only the old key, and what a row shows

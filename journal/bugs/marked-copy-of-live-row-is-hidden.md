@@ -1,6 +1,6 @@
 # The copy of a row that nobody had deleted was hidden
 
-The tester of the merge rules, a model, found three forms on running nodes, in [a fix of this round](sync-before-drop-returns-deleted-row.md). In the first two, `keep` on the old table's conflict deleted the row.
+The tester of the merge rules, a model, found three forms on running nodes, in [an unreleased fix](sync-before-drop-returns-deleted-row.md). In the first two, `keep` on the old table's conflict deleted the row.
 
 | What hid the copy | Fix |
 |---|---|

@@ -1,6 +1,6 @@
 # A refresh lost a branch's `restore` of a hidden row
 
-The history tester, a model, found it on running nodes, in a fix of this round. The branch showed the row, and the node did not after the merge.
+The history tester, a model, found it on running nodes, in an unreleased fix. The branch showed the row, and the node did not after the merge.
 
 **Cause.** The merge delivered the decision at the old key as a pending presence, and kept the deletion that suppressed the row.
 

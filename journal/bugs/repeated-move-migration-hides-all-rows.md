@@ -1,6 +1,6 @@
 # A migration that emptied the old table hid every copied row
 
-The core tester, a model, found it on running nodes, in a fix of this round. Two nodes ran `CREATE`, `INSERT ... SELECT`, `DELETE` and `DROP`, and the
+The core tester, a model, found it on running nodes, in an unreleased fix. Two nodes ran `CREATE`, `INSERT ... SELECT`, `DELETE` and `DROP`, and the
 new table was empty. With one copy the bug was older than that fix.
 
 **Cause.** The migration's own `DELETE` counted as a deletion that the other node's copy had not seen.

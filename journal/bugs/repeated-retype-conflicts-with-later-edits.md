@@ -1,6 +1,6 @@
 # A repeated retype conflicts with later edits (open)
 
-The history tester, a model, found it on running nodes, in [a fix of this round](second-retype-shows-original-value.md). Two nodes run the same two retypes. Each converted cell that one of them then
+The history tester, a model, found it on running nodes, in [an unreleased fix](second-retype-shows-original-value.md). Two nodes run the same two retypes. Each converted cell that one of them then
 edits or deletes is in a conflict, although the other edited nothing. The tables are correct.
 
 **Cause.** Each node's second retype writes its own conversion, and an edit supersedes only the one that it saw.

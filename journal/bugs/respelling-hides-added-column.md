@@ -1,6 +1,6 @@
 # A respelling hid the value of an added column
 
-The history tester, a model, found it on running nodes, in a fix of this round. Two nodes changed the spelling of a key, and one set an added column.
+The history tester, a model, found it on running nodes, in an unreleased fix. Two nodes changed the spelling of a key, and one set an added column.
 The column showed NULL, with a conflict.
 
 **Cause.** Each direct presence version counted as an insert, which implies the default of a column that it lacks.

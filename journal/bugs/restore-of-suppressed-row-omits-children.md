@@ -1,6 +1,6 @@
 # `restore` of a hidden row omitted its children
 
-The history tester, a model, found it on running nodes, in a fix of this round. The row returned under its new key, without the children that its
+The history tester, a model, found it on running nodes, in an unreleased fix. The row returned under its new key, without the children that its
 deletion had cascaded to.
 
 **Cause.** The resolution restored parents only.

@@ -1,6 +1,6 @@
 # Undoing the drop of a copied table showed a deleted row
 
-The merge tester, a model, found it on running nodes. It was in a fix of this round. The hidden copy returned, and no conflict remained.
+The merge tester, a model, found it on running nodes. It was in an unreleased fix. The hidden copy returned, and no conflict remained.
 
 **Cause.** A copy is suppressed through the `schema` conflict of its original, which exists only while the old table is dropped.
 

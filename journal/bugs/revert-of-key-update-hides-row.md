@@ -1,6 +1,6 @@
 # Reverting a key update did not return a row that was deleted since
 
-The history tester, a model, found it on running nodes, in a fix of this round. docs/concepts/history.md says that it returns.
+The history tester, a model, found it on running nodes, in an unreleased fix. docs/concepts/history.md says that it returns.
 
 **Cause.** The move of the revert was paired with a deletion that the revert had seen.
 

@@ -1,6 +1,6 @@
 # After two retypes, a revert left the mistake shown
 
-The history tester, a model, found it on running nodes, in a fix of this round. Each row got a conflict, although nobody had edited it.
+The history tester, a model, found it on running nodes, in an unreleased fix. Each row got a conflict, although nobody had edited it.
 
 **Cause.** The version that the second retype wrote counted as a later edit.
 

@@ -1,6 +1,6 @@
 # A second retype hid a concurrent edit
 
-The merge tester, a model, found it on running nodes. It was in a fix of this round. Two nodes ran one migration that retypes a column twice, and the
+The merge tester, a model, found it on running nodes. It was in an unreleased fix. Two nodes ran one migration that retypes a column twice, and the
 conversion of the old value outranked that of an edit. A branch's edit lost to a conversion too.
 
 **Cause.** Each conversion ranked by the clock of its own commit, and a branch merge took it for an edit.

@@ -1,6 +1,6 @@
 # A row that nobody deleted was hidden
 
-The history tester, a model, found it on running nodes, in a fix of this round. A laptop moved row 1 to key 2, while the server deleted it and
+The history tester, a model, found it on running nodes, in an unreleased fix. A laptop moved row 1 to key 2, while the server deleted it and
 inserted another row 2. Both were hidden, and `keep` deleted both.
 
 **Cause.** Any row of generation 0 under the new key counted as the moved one.

@@ -1,6 +1,6 @@
 # The drop of an unrelated table hid a new table's rows
 
-The history tester, a model, found it on running nodes, in a fix of this round. Two nodes created `wards` and dropped `old_codes`, which had similar columns. Rows that one inserted into `wards` in between
+The history tester, a model, found it on running nodes, in an unreleased fix. Two nodes created `wards` and dropped `old_codes`, which had similar columns. Rows that one inserted into `wards` in between
 were hidden, because the other had deleted those keys from `old_codes`, and `keep` deleted them. In a migration of two similar tables, the copy of one table's row was hidden for a deletion in the other.
 
 **Cause.** Any insert between the clocks of the two statements counted as a copy.

@@ -1,6 +1,6 @@
 # An update opened a false `delete` conflict
 
-The history tester, a model, found it on running nodes, in a fix of this round. Two rows got one key and the `update` conflict was resolved. The next
+The history tester, a model, found it on running nodes, in an unreleased fix. Two rows got one key and the `update` conflict was resolved. The next
 UPDATE opened a `delete` conflict.
 
 **Cause.** Only a column version of the resolution recorded that the rows had differed, and the UPDATE superseded it.
