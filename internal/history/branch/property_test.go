@@ -34,7 +34,7 @@ var historyCount = flag.Int("histories", 24, "number of random histories in Test
 // regressionSeeds are histories that have shown a fault.
 var regressionSeeds = []int{
 	74, 300, 388, 473, 529, 534, 545, 578, 740, 769, 794, 870, 930, 1027, 1064, 1104, 1192, 1220, 1433, 1446, 1648, 1707, 1728, 1801, 2035, 2169,
-	4592, 4979, 6557, 8630, 9566,
+	3403, 3518, 3525, 3557, 3577, 4592, 4979, 6557, 8630, 9566,
 	10689, 13368, 13564, 14762, 16398, 18713, 25021,
 }
 

@@ -52,7 +52,10 @@ func (d *Draft) ReplaceReference(key *schema.ForeignKey, versions []Version, chi
 	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
 		after[position], reference = child[position], key.Child.Columns[position].Type.AppendKey(reference, child[position])
 	}
-	marks := append(MarkParent(key, reference, parent.GetIdentity(parent.BirthKey)), versions[0].getMarks().SelectSubject(tagSubject)...)
+	marks := MarkParent(key, reference, parent.GetIdentity(parent.BirthKey))
+	if tags := d.row.ListTagsOf(&versions[0]); len(tags) > 0 && d.row.HasTags() { // the new version's origin has another default
+		marks = append(marks, tags.toMarks(tagSubject)...)
+	}
 	if parent.HasTags() {
 		marks = append(marks, MarkParentTags(key, versions[0].ListParentTags(key, parent))...)
 	}

@@ -91,11 +91,15 @@ func (d *Draft) findLastKey(tombstone *Tombstone, showsEdits bool) []Version {
 		return last
 	}
 	markers := Row{Versions: d.row.GetPresence()}
-	key, spelling := markers.getSpelledKey(d.row.BirthKey)
-	if d.row.HasKeyVersion() && showsEdits || !d.row.HasKeyVersion() && bytes.Equal(key, d.row.BirthKey) {
+	if d.row.HasKeyVersion() && showsEdits || !d.row.HasKeyVersion() && bytes.Equal(markers.GetKey(d.row.BirthKey), d.row.BirthKey) {
 		return nil
 	}
-	return []Version{{Value: joinKeyValue(key, spelling), Annotation: commit.Annotation{Marks: commit.NewMarks(markers.getKeyMarks())}}}
+	return []Version{markers.newLastKeyVersion(d.row.BirthKey)}
+}
+
+// newLastKeyVersion returns an unstamped version with the key that r, the presence of a deleted row, holds.
+func (r *Row) newLastKeyVersion(birthKey []byte) Version {
+	return Version{Column: commit.KeyColumn, Value: joinKeyValue(r.getSpelledKey(birthKey)), Annotation: commit.Annotation{Marks: commit.NewMarks(r.getKeyMarks())}}
 }
 
 func (d *Draft) isShownEdit(column *schema.Column, edit *Version) bool {

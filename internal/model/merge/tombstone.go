@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -283,6 +284,13 @@ func (t *Tombstone) GetLastRow(stored *Row) *Row {
 		acceptance := Version{Priority: commit.Pending, Value: presenceValue{flags: FlagAffirmation}.encode()}
 		acceptance.Generation, acceptance.Marks = t.generation, commit.NewMarks(t.accepted)
 		last.Versions = append(last.Versions, acceptance)
+	}
+	// An insert lacks the key that a deletion holds, and a separated row has no valid birth key.
+	if markers := (&Row{Versions: stored.GetPresence()}); len(t.inserts) > 0 && len(t.Last.GetRegister(commit.KeyColumn)) == 0 &&
+		!bytes.Equal(markers.GetKey(stored.BirthKey), stored.BirthKey) {
+		key := markers.newLastKeyVersion(stored.BirthKey)
+		key.Generation = t.generation
+		last.Versions = append(last.Versions, key)
 	}
 	sortVersions(last.Versions)
 	return last
