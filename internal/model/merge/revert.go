@@ -199,7 +199,7 @@ func (p *Planner) findConcurrentCommits(target *rowEffect) error {
 		if version.Dot == target.Dot || target.IsConcurrent == nil || !isRelevant || !target.undidDeletion && len(target.Written.GetRegister(version.Column)) == 0 {
 			continue
 		} else if version.Clock >= target.Clock {
-			if earlier, later = later, earlier; version.Origin.IsZero() || !version.isIndependentKind(target.Kind) {
+			if earlier, later = later, earlier; version.Origin.IsZero() && version.Column != commit.KeyColumn || !version.isIndependentKind(target.Kind) {
 				continue
 			}
 		}

@@ -36,9 +36,10 @@ func (p *Planner) isDeletedFromNewParent(target *rowEffect) bool {
 }
 
 // followsNewParent reports whether version differs from the key that target wrote only because its parent has got another key.
-// A merge is pending if its branch had not seen that key.
+// A merge is pending if its branch had not seen that key. A concurrent cascade has continued another reference than that of target.
 func (p *Planner) followsNewParent(version *Version, target *rowEffect) bool {
-	if version.Column != commit.KeyColumn || target.changedParent == nil || version.Kind == commit.KindMerge && version.Priority == commit.Pending {
+	if version.Column != commit.KeyColumn || target.changedParent == nil || version.Kind == commit.KindMerge && version.Priority == commit.Pending ||
+		slices.Contains(target.concurrentCommits, version.Dot) {
 		return false
 	}
 	key, written := target.changedParent, &target.Written.GetRegister(commit.KeyColumn)[0]

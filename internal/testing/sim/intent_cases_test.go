@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/testing/sim/intent"
+
 	"meshdb/internal/history/conflict"
 )
 
@@ -78,6 +80,16 @@ func TestLinkIntentHistories(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 30, 79, 88, 114, 289, 509} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "links", seed, nil)) })
+	}
+}
+
+// TestOpenIntentHistoriesStillFail replays the histories of the README's known issue, each of which is expected to fail.
+func TestOpenIntentHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for seed, kind := range map[uint64]intent.LossKind{
+		150002028: intent.InexactUndo, 150002395: intent.IncompleteSeparation, 150006293: intent.MissingMovedChild,
+	} {
+		require.Equal(t, []string{string(kind)}, surveyHistory(t, "mixed", seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
 
