@@ -9,9 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/testing/sim/intent"
-
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/testing/sim/intent"
 )
 
 // intentCases are histories on the initial rows of linkGenerator, in the language of runCommand. Each has a control, in
