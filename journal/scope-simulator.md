@@ -24,6 +24,7 @@ node after each step diagnosed each in minutes. The first guess, that the eight 
 | C 13, 33, 72, 106 and most others | An affirmation has no tags, so it was withheld. It outlived the laptop's deletion, in a false `delete` conflict. | Each member reads affirmations. A row with one insert is whole. |
 | C 18, 38, 91, 99 | A concurrent transfer took a hidden row, and its marker, from the scope that had deleted it. The scope's insert joined the existing `delete` conflict. | The marker is held by its own owner. |
 | C 10, 57 | The guard under a moved row's key had no owner. | It gets the row's. |
+| F 1481, 1548 | A laptop's copy evicted a row that the other laptop's tail needs. The refusal is intended, but named no remedy. | It says to sync each with a server. |
 | C 364 | `restore` of a parent that had moved outside succeeded, and did nothing. | It is refused. |
 | C 39 | `keep` replaced the owner by the surviving reference. | The deletion keeps its former root values. |
 
@@ -61,4 +62,5 @@ Of the seeds 1 to 640 of the comparison, five still differ. In each, a laptop us
 | 556 | `keep` accepts only the inserts of a collision that the laptop has, so the `foreign_key` conflict stays. |
 | 621 | An `UPDATE` by parent key does not reach the outside orphan of an earlier patient with that key. |
 
-Under faults, each failure of about 1,400 seeds is fixed. Later seeds found fewer: 13 of 292, 7 of 500, and 1 of about 500. The last was the oracle's.
+Under faults, each failure of about 1,700 seeds is fixed. Successive surveys found 13 of 292, 7 of 500, 1 of about 500, and 2 of 300; the last two had no leak.
+Each survey found a new kind, so more can remain.

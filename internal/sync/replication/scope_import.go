@@ -162,7 +162,11 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 	m, s := i.link.machine, &i.link.scopeExchange
 	if s.deferral = result.Deferral; s.deferral != nil {
 		if m.scopes.isScoped && s.requestedRound > s.finishedRound && s.retryDelay >= scopeFaultDelay {
-			m.Abort(i.link, fmt.Errorf("%w: %w", ErrScopeFault, s.deferral))
+			cause := fmt.Errorf("%w: %w", ErrScopeFault, s.deferral)
+			if i.link.options.IsPeerScoped { // only a server can add the tail to a download
+				cause = fmt.Errorf("%w; sync each with a server", cause)
+			}
+			m.Abort(i.link, cause)
 		}
 		s.nextImportAt, s.mustUploadFirst = m.now+s.retryDelay, true
 		s.retryDelay = min(max(2*s.retryDelay, minScopeRetryDelay), maxScopeRetryDelay)
