@@ -130,9 +130,13 @@ func (p *Planner) writeDeletions(deletions []Version) {
 	model.Priority = commit.Derived
 	for _, deletion := range deletions {
 		origin, held := deletion.GetOrigin(), p.row.AsRecord().ListDeletionsOf(p.generation)
-		if slices.ContainsFunc(held, func(other Version) bool { return other.isDrafted() && other.Origin == origin }) {
+		isOwn := p.isOfSelectedRow(deletion) && deletion.IsDeletion()
+		// Copies of one deletion can have removed different inserts.
+		if slices.ContainsFunc(held, func(other Version) bool {
+			return other.isDrafted() && other.Origin == origin && (!isOwn || other.ListStoredTags().Includes(deletion.ListStoredTags()))
+		}) {
 			continue
-		} else if !p.isOfSelectedRow(deletion) || !deletion.IsDeletion() {
+		} else if !isOwn {
 			deletion.Value, deletion.Annotation = model.Value, model.Annotation
 		}
 		deletion.Origin = origin
