@@ -85,24 +85,29 @@ the only state that a scan has and a lookup lacks; reading it showed no race, be
 |---|---|---|---|
 | 4,000 | 130,000,000 | After the first three corrections of the second reading | 0 |
 | 10,000 | 150,000,000 | After all above | 4 |
-| 4,000 | 160,000,000 | After all below | 0 |
+| 4,000 | 160,000,000 | After the next table, except its last row | 0 |
+| 2,000 | 170,000,000 | After all below | 1 |
 
-`TestRandomHistories` failed 2 of its first 1,500 seeds, 4 of the next 1,500 and 7 of the next 600. Those seven fail before the second reading too.
+`TestRandomHistories` failed 2 of its first 1,500 seeds, 4 of the next 1,500, and 7 and 4 of two further sets of 600. Those eleven fail before the second reading too.
+
+The last failure, 170001250, came from the new fact of a separation: it also covered the remaining row, whose values a concurrent `delete` had seen and discarded. It now covers only the separated row.
 
 | Seeds | Fault | Rule now |
 |---|---|---|
 | 150000966 | Undoing a revert removed a concurrent cascade's key from its conflict. | A cascade follows only a reference that it has seen. |
 | `TestRandomHistories` 3518, 3577 | `restore` wrote a reference under its own origin without tags. By default it meant a separated insert, so the cell showed NULL. | The reference stores the tags of the version that it replaces. |
 | 3403, 3525, 3557 | `restore` and `gc` failed: a deleted, separated row had its insert but no key version, and its birth key is no key. | Its last key is that of its deletion. |
+| 3960, 4026 | The revert of a `restore` wrote two copies of a deletion as one, and lost the tags that had opened the conflict. | Copies that removed different inserts stay two. |
 
 ## Open
 
-In each of these a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three.
+In each of these but the last, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three.
 
 | Seed | Reading |
 |---|---|
 | 150002028 | A deletion removes the insert from which a losing version's default tag follows, so that version counts as a stray. The revert does not demote it, and it is shown. Counting the deletion's tags would change every reader and the reference. |
 | 150002395 | A `choose` is concurrent with a `restore`, so its value has both tags. After `separate`, both rows show it. |
 | 150006293 | Probably the oracle's, as 41037939: the moved children were given to a third parent and deleted there, so they stay in `delete` conflicts. |
-| `TestRandomHistories` 3582 | A revert puts a deletion in effect again although another revert has returned the row. Not traced. |
+| `TestRandomHistories` 3582, 4129 | A revert puts a deletion in effect again although another revert has returned the row. Not traced. |
 | 3592 | Probably the test's: after `separate` moves one insert of a child, the other, whose author saw both parents, keeps the conflict's ID. |
+| 4141 | The revert of an update in a deleted row writes nothing, so no conflict holds the prior value. Its insert has a separation marker, so the revert looks for it in the separated row. Not traced further. |

@@ -62,7 +62,7 @@ func (s Step) RecordSeparation(collision Conflict, tag int, keyParentTables []st
 		}
 	}
 	for _, cell := range s.listNewCells() {
-		if s.isSeparated(cell.Tag) && s.isReplaced(cell.Value) {
+		if cell.Tag == tag && s.isReplaced(cell.Value) {
 			s.addFact(factValue, cell)
 		}
 	}
