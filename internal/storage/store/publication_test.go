@@ -12,8 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/history/feed"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/sync/scopesync/scopetest"
 )
 
 // syncBlocker blocks one fsync of the write-ahead log.
@@ -109,6 +111,43 @@ func TestMergeReplaysCommitThatWasUnsyncedAtItsStart(t *testing.T) {
 			storetest.Sync(clinic, laptop)
 		})
 	}
+}
+
+func TestDownloadSavesTheChangeOfAnUnsyncedCommit(t *testing.T) {
+	blocker, beforeInstall := newSyncBlocker(), func() {}
+	server := scopetest.NewServer(t, "server")
+	server.Run(`CREATE DATABASE main;
+USE main;
+CREATE TABLE patients (id INT PRIMARY KEY, clinic_id INT, name TEXT);
+INSERT INTO patients VALUES (1, 1, 'one'), (2, 1, 'two');
+CALL mesh_set_scope_root('patients', 'clinic_id');
+CALL mesh_set_scope('north', '[1]')`)
+	laptop := scopetest.NewLaptop(server, "laptop", "north", blocker.configure, func(options *store.Options) {
+		options.SaveChanges, options.BeforeInstall = feed.SaveChanges, func() { beforeInstall() }
+	})
+	readPage := func(cursor string) feed.Page {
+		view := laptop.AcquireView()
+		defer view.Release()
+		page, err := feed.ReadPage(context.Background(), view, feed.Request{Cursor: cursor})
+		require.NoError(t, err)
+		return page
+	}
+	cursor := readPage(feed.PresentCursor).Cursor
+	server.Run("UPDATE patients SET name = 'downloaded' WHERE id = 2")
+	var group errgroup.Group
+	beforeInstall = func() {
+		blocker.startBlockedCommit(laptop.Node, &group, func(w *storetest.Writer) { w.Update("patients", 1, "name", "local") })
+		// The delay only gives a wrong implementation time to read the unpublished commit.
+		time.AfterFunc(50*time.Millisecond, func() { close(blocker.resumed) })
+	}
+	laptop.Download(server)
+	require.NoError(t, group.Wait())
+
+	var rows []string
+	for _, change := range readPage(cursor).Changes {
+		rows = append(rows, string(change.After))
+	}
+	require.Equal(t, []string{`{"id":1,"clinic_id":1,"name":"local"}`, `{"id":2,"clinic_id":1,"name":"downloaded"}`}, rows)
 }
 
 func TestCommitsContinueDuringTheFsyncsOfACheckpoint(t *testing.T) {

@@ -45,6 +45,7 @@ func (s *Store) saveChangesLocked(batch *pebble.Batch, before *View, after deriv
 	} else if err := log.ExpireSavedChanges(batch, write.GetTime()); err != nil {
 		return err
 	}
+	s.publish(before) // SaveChanges reads the graph, which lacks the commits that await their fsync
 	limit := batch.Len() + maxSavedChangeBytes
 	err := s.options.SaveChanges(s.lifetime, before, after, write, func(key, value []byte) error {
 		if batch.Len() > limit {
