@@ -16,6 +16,11 @@ EXPECTED_ERRORS = re.compile("|".join([
 ]))
 
 
+def parse_commit(commit: str) -> tuple[str, int]:
+    epoch, sequence = commit.split("-")
+    return epoch, int(sequence)
+
+
 class Model:
     """The rows that a set of transactions gives, by the manual's merge rules."""
 
@@ -245,7 +250,8 @@ class Checker:
         for repair in self.entries["repair"]:
             report = repair["report"]
             if repair["node"] == node and repair["generation"] > generation:
-                is_listed = f"'{commit}'" in str(report["lost_commits"]) if commit else report["lost_commits"]
+                is_listed = any(not commit or parse_commit(lost["first"]) <= parse_commit(commit) <= parse_commit(lost["last"])
+                                for lost in report["lost_commits"])
                 if is_listed or report["may_omit_lost_commits"]:
                     return True
         return False
