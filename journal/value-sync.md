@@ -19,6 +19,6 @@ We first timed that from the laptop's first healthy answer, and got 0.06 s: it s
 
 - A writer offers its pins, and servers ask each other. Asking all laptops would give scoped ones the hashes of outside rows.
 - Naming a row is no authorization, since a scoped node can write any hash into its own row. Its version counts only once it has uploaded
-  the bytes or sent an HMAC of them. That list of suppliers travels with the value; a later proof stays on one server.
+  the bytes or sent an HMAC of them. That list of suppliers travels with the value; a later one is [announced and searched for](bugs/scoped-revert-hides-photo-at-other-servers.md).
 - "No longer referenced" confirms a value, so a fresh scan precedes that answer.
 - A server keeps its missing values in memory, and finds them by a scan at each start. That is unmeasured at scale.

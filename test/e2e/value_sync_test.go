@@ -126,13 +126,47 @@ func TestValueSyncRequiresThatScopedWriterSuppliedBytes(t *testing.T) {
 	outside := east.insertVisitPhoto(3, 3)
 	writer.runCommand("sync", east.SyncAddress)
 	west.runCommand("sync", east.SyncAddress)
-	// This is the state after a reference to another scope's value: the server has the bytes, but not from the writer.
-	require.NoError(t, os.Remove(west.getValuePath(unproved)+".suppliers"))
+	// This is the state after a reference to another scope's value: the servers have the bytes, but not from the writer.
+	for _, server := range []testNode{east, west} {
+		require.NoError(t, os.Remove(server.getValuePath(unproved)+".suppliers"))
+	}
 	prefetch := runJSON[valuesync.PrefetchProgress](reader, "prefetch", "--peer", west.SyncAddress)
 	require.EqualValues(t, 1, prefetch.Unavailable.Count)
 	require.FileExists(t, reader.getValuePath(supplied))
 	require.NoFileExists(t, reader.getValuePath(unproved))
 	require.NoFileExists(t, reader.getValuePath(outside))
+}
+
+// The scoped writer's revert references a value that both servers hold already, and only east gets its proof.
+func TestValueSyncReplicatesLaterSuppliers(t *testing.T) {
+	for name, isWestOffline := range map[string]bool{"announcement": false, "search": true} {
+		t.Run(name, func(t *testing.T) {
+			c, east, west := newValueCluster(t)
+			photo := east.insertVisitPhoto(1, 1)
+			writer, reader := c.joinScoped("writer", "east", east), c.joinScoped("reader", "east", east)
+			west.runCommand("sync", east.SyncAddress)
+			writer.runCommand("prefetch", "--peer", east.SyncAddress)
+			if isWestOffline {
+				west.stop()
+			}
+			writer.runCommand("revert", writer.commitSQL("UPDATE visits SET note = NULL WHERE id = 1"))
+			writer.runCommand("sync", east.SyncAddress)
+			if isWestOffline {
+				west.startServer("--peer", east.SyncAddress)
+			}
+			c.requireConverged(east, west)
+			if !isWestOffline {
+				require.NoError(t, cluster.WaitUntil(c.ctx, func() error {
+					_, err := os.Stat(west.getValuePath(photo) + ".suppliers")
+					return err
+				}))
+				east.stop()
+			}
+			reader.runCommand("sync", west.SyncAddress)
+			require.Zero(t, runJSON[valuesync.PrefetchProgress](reader, "prefetch", "--peer", west.SyncAddress).Unavailable.Count)
+			require.FileExists(t, reader.getValuePath(photo))
+		})
+	}
 }
 
 func TestValueSyncByBundleBackupAndRepair(t *testing.T) {

@@ -111,8 +111,11 @@ func (r valueReplica) AuthorizeRead(member string, reference valuesync.Reference
 		return err
 	}
 	derive.LazyValueVisitor(func(lazy store.LazyValue) {
-		writer := view.GetNodeName(lazy.Commit)
-		if lazy.GetKey() == reference.Key && (!roster.IsScoped(writer) || slices.Contains(r.store.GetValues().ListSuppliers(reference.Key), writer)) {
+		if lazy.GetKey() != reference.Key || refusal == nil {
+			return
+		}
+		refusal = valuesync.ErrUnprovedWriter
+		if writer := view.GetNodeName(lazy.Commit); !roster.IsScoped(writer) || slices.Contains(r.store.GetValues().ListSuppliers(reference.Key), writer) {
 			refusal = nil
 		}
 	}).VisitVersions(reference.Table, reference.RowKey, versions)

@@ -35,6 +35,8 @@ const (
 	QueryAllOffers
 	// QueryCompletion has no keys. The receiver offers its pins and, if it is a server, fetches what the sender can supply.
 	QueryCompletion
+	// QuerySuppliers asks a server for the suppliers of the values. It first asks its own peers, once for each SearchID.
+	QuerySuppliers
 )
 
 // ValueQuery asks for a ValueAnswer.
@@ -47,6 +49,8 @@ type ValueQuery struct {
 	After []causal.Dot
 	// Proofs is empty, or shows for each key that the scoped sender has its bytes.
 	Proofs [][]byte
+	// SearchID is equal in all the queries of one search for suppliers.
+	SearchID uint64
 }
 
 // ValueAnswer answers the ValueQuery with the same ID.
@@ -62,14 +66,16 @@ type ValueState struct {
 	IsHeld bool
 	// IsNeeded means that the sender is a server, references the value, and lacks it.
 	IsNeeded bool
-	// OtherHolders answers QueryHolders.
-	OtherHolders []string
+	// OtherHolders answers QueryHolders, and Suppliers answers QuerySuppliers.
+	OtherHolders, Suppliers []string
 }
 
-// ValueArrival says that the sender, a server, has stored a value durably.
+// ValueArrival says that the sender, a server, has stored a value durably, or has a new supplier of it.
 type ValueArrival struct {
 	valueMessage
 	Key valuestore.Key
+	// Suppliers is as in ValueResponse.
+	Suppliers []string
 }
 
 // ValueRequest asks for the bytes of a value from Offset on.
@@ -125,7 +131,8 @@ func (m *ValueQuery) code(c *coder) {
 	codeBoundedList(c, &m.Keys, MaxQueriedValueCount, c.codeValueKey)
 	codeList(c, &m.After, c.codeDot)
 	codeBoundedList(c, &m.Proofs, MaxQueriedValueCount, c.codeBytes)
-	c.requireValid(m.Kind <= QueryCompletion && (len(m.Proofs) == 0 || len(m.Proofs) == len(m.Keys)))
+	c.codeNumber(&m.SearchID)
+	c.requireValid(m.Kind <= QuerySuppliers && (len(m.Proofs) == 0 || len(m.Proofs) == len(m.Keys)))
 }
 
 func (m *ValueAnswer) code(c *coder) {
@@ -134,12 +141,17 @@ func (m *ValueAnswer) code(c *coder) {
 		c.codeFlag(&state.IsHeld)
 		c.codeFlag(&state.IsNeeded)
 		c.codeNames(&state.OtherHolders)
+		c.codeNames(&state.Suppliers)
 	})
 	c.codeText(&m.Error, maxTextBytes)
 }
 
-func (m *ValueArrival) code(c *coder) { c.codeValueKey(&m.Key) }
-func (m *ValueCancel) code(c *coder)  { c.codeNumber(&m.ID) }
+func (m *ValueArrival) code(c *coder) {
+	c.codeValueKey(&m.Key)
+	c.codeNames(&m.Suppliers)
+}
+
+func (m *ValueCancel) code(c *coder) { c.codeNumber(&m.ID) }
 
 func (m *ValueRequest) code(c *coder) {
 	c.codeNumber(&m.ID)

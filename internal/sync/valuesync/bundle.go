@@ -47,7 +47,7 @@ func (e *Exchange) PrepareBundle(ctx context.Context, recipient Member, last Bun
 	}
 	b.keys = slices.Clone(b.manifest.Unconfirmed)
 	for _, requested := range last.Requested {
-		if e.authorizeRead(recipient, requested) == nil {
+		if e.authorizeUpload(ctx, recipient, requested) == nil {
 			b.keys = append(b.keys, requested.Key)
 		}
 	}

@@ -87,6 +87,8 @@ type Exchange struct {
 	// confirmations has the answers of each server's latest process, by member.
 	confirmations map[string]*confirmations
 	prefetch      *PrefetchProgress
+	// searchIDs has those of the latest calls of searchSuppliers.
+	searchIDs []uint64
 }
 
 // NewExchange returns an exchange without links. It must be closed.

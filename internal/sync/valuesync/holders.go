@@ -15,25 +15,14 @@ import (
 // ErrServerKeepsValues reports an eviction on a server.
 var ErrServerKeepsValues = errors.New("a server keeps every value that it references; only a laptop can evict values")
 
-// findHolders asks the responsive servers, and returns for each of keys the other servers that hold it.
-func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryKind, keys []valuestore.Key) map[valuestore.Key][]string {
-	holders := map[valuestore.Key][]string{}
+// queryServers calls query concurrently for each link to a server, with a context that ends if that link is unresponsive.
+func (e *Exchange) queryServers(ctx context.Context, query func(context.Context, *Link)) {
 	var queries sync.WaitGroup
 	for _, link := range e.listLinks((*Link).isToServer) {
-		addHolders := func(key valuestore.Key, state replication.ValueState) {
-			if state.IsHeld {
-				state.OtherHolders = append(state.OtherHolders, link.peer.Name)
-			}
-			for _, name := range state.OtherHolders {
-				if name != e.self.Name && !slices.Contains(holders[key], name) {
-					holders[key] = append(holders[key], name)
-				}
-			}
-		}
 		queryContext, cancel := context.WithCancel(ctx)
 		queries.Go(func() {
 			defer cancel()
-			_ = link.queryKeys(queryContext, kind, keys, addHolders) // a server that fails to answer counts as no holder
+			query(queryContext, link)
 		})
 		queries.Go(func() {
 			defer cancel()
@@ -43,6 +32,24 @@ func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryK
 		})
 	}
 	queries.Wait()
+}
+
+// findHolders asks the responsive servers, and returns for each of keys the other servers that hold it.
+func (e *Exchange) findHolders(ctx context.Context, kind replication.ValueQueryKind, keys []valuestore.Key) map[valuestore.Key][]string {
+	holders := map[valuestore.Key][]string{}
+	e.queryServers(ctx, func(ctx context.Context, link *Link) {
+		// A server that fails to answer counts as no holder.
+		_ = link.queryKeys(ctx, kind, keys, func(key valuestore.Key, state replication.ValueState) {
+			if state.IsHeld {
+				state.OtherHolders = append(state.OtherHolders, link.peer.Name)
+			}
+			for _, name := range state.OtherHolders {
+				if name != e.self.Name && !slices.Contains(holders[key], name) {
+					holders[key] = append(holders[key], name)
+				}
+			}
+		})
+	})
 	return holders
 }
 

@@ -13,6 +13,8 @@ const (
 	maxOfferedCount = 1 << 20
 	// maxLaptopLookupCount bounds the missing values that a server looks for in a laptop's cache during one sync.
 	maxLaptopLookupCount = 1024
+	// maxSearchIDCount bounds the searches for suppliers that a node remembers, so as to forward each once.
+	maxSearchIDCount = 1 << 16
 
 	// retryDelay follows a failure of either node's disk.
 	retryDelay = 5 * time.Second

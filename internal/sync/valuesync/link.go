@@ -110,7 +110,7 @@ func (l *Link) bindContext(ctx context.Context) (context.Context, context.Cancel
 func (l *Link) Receive(message replication.ValueMessage) error {
 	if arrival, isArrival := message.(*replication.ValueArrival); isArrival {
 		l.receiveArrival(arrival.Key)
-		return nil
+		return l.receiveSuppliers(arrival)
 	}
 	l.exchange.mutex.Lock()
 	defer l.exchange.mutex.Unlock()

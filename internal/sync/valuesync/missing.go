@@ -8,7 +8,6 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/valuestore"
-	"meshdb/internal/sync/replication"
 )
 
 // missingSet has the values that a server references and lacks.
@@ -113,7 +112,7 @@ func (e *Exchange) recordArrival(key valuestore.Key) {
 	for _, link := range e.listLinks(func(*Link) bool { return true }) {
 		wasOffered, err := link.closeOffer(key)
 		if link.logFailure(err); wasOffered || link.peer.IsServer {
-			link.transport.SendMessage(&replication.ValueArrival{Key: key})
+			link.sendArrival(key)
 		}
 	}
 	// This can complete a sync, so it follows the messages.

@@ -209,7 +209,7 @@ func (l *Link) closeOffer(key valuestore.Key) (wasOffered bool, _ error) {
 	}
 	content, err := e.readValue(key)
 	if err == nil && hmac.Equal(closed.proof, computeProof(l.peer.Name, content)) {
-		err = e.values.AddSuppliers(key, []string{l.peer.Name})
+		err = e.addSuppliers(key, []string{l.peer.Name})
 	}
 	return wasOffered, err
 }

@@ -72,10 +72,12 @@ func (l *Link) runQuery(query *replication.ValueQuery) (states []replication.Val
 		_, err := l.offerNewPins(l.lifetime)
 		return nil, err
 	case query.Kind == replication.QueryHeld && !l.peer.IsScoped:
-	case query.Kind == replication.QueryHeld || !e.self.IsServer:
+	case query.Kind == replication.QueryHeld || query.Kind == replication.QuerySuppliers && l.peer.IsScoped || !e.self.IsServer:
 		err = fmt.Errorf("%s does not answer a value query of kind %d from %s", e.self.Name, query.Kind, l.peer.Name)
 	case query.Kind == replication.QueryHolders:
 		otherHolders = e.findHolders(l.lifetime, replication.QueryHeld, query.Keys)
+	case query.Kind == replication.QuerySuppliers:
+		e.searchSuppliers(l.lifetime, query.SearchID, query.Keys)
 	default:
 		err = l.receiveOffer(query)
 	}
@@ -88,7 +90,11 @@ func (l *Link) runQuery(query *replication.ValueQuery) (states []replication.Val
 	for _, key := range query.Keys {
 		// A value is stored before it stops being needed, so in this order it is never reported as neither.
 		isNeeded := e.isMissing(key)
-		states = append(states, replication.ValueState{IsNeeded: isNeeded, IsHeld: e.values.Has(key), OtherHolders: otherHolders[key]})
+		state := replication.ValueState{IsNeeded: isNeeded, IsHeld: e.values.Has(key), OtherHolders: otherHolders[key]}
+		if query.Kind == replication.QuerySuppliers {
+			state.Suppliers = e.values.ListSuppliers(key)
+		}
+		states = append(states, state)
 	}
 	return states, nil
 }

@@ -45,7 +45,7 @@ func (l *Link) sendValue(request *replication.ValueRequest, u *upload) error {
 		// This also brings the suppliers that the authorization needs. After a failure, the read below fails too.
 		_ = e.fetchForPeer(u.lifetime, reference, l)
 	}
-	if err := e.authorizeRead(l.peer, reference); err != nil {
+	if err := e.authorizeUpload(u.lifetime, l.peer, reference); err != nil {
 		return err
 	}
 	budget, byteCount := l.uploadBudgets[request.IsAwaited], min(request.Key.Length, maxRequestedBytes)
