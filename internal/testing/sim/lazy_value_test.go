@@ -1,14 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
@@ -29,8 +30,12 @@ func runLazyValueHistory(t testing.TB, seed uint64) PathCounts {
 	c := newCluster(t, seed, 2+int(seed%3), workload.Photos)
 	choices := c.drawActions()
 	choices = append(choices, slices.Repeat([]func(*node){(*node).uploadValues, (*node).collectGarbage}, len(choices)/8)...)
-	for range stepCount {
+	arrivals := map[*node]arrivalSteps{}
+	for step := range stepCount {
 		n := chooseItem(c.random, c.nodes...)
+		for _, member := range c.nodes {
+			arrivals[member] = member.recordArrivals(arrivals[member], 2*step)
+		}
 		if n.isPaused {
 			n.isPaused = c.drawChance(70)
 			continue
@@ -41,14 +46,28 @@ func runLazyValueHistory(t testing.TB, seed uint64) PathCounts {
 		held, restoreCount, commitCount := n.listValues(), c.paths["restored disk"]+c.paths["empty disk"], len(c.commits)
 		chooseItem(c.random, choices...)(n)
 		if n.notifyMachine(); restoreCount == c.paths["restored disk"]+c.paths["empty disk"] {
-			n.checkRemovedValues(held, pins)
+			n.checkRemovedValues(held, pins, n.recordArrivals(arrivals[n], 2*step+1))
 			n.checkWrittenValues(c.commits[commitCount:])
+		} else {
+			delete(arrivals, n)
 		}
 		c.now += time.Second
 		c.runEvents(chooseItem(c.random, 0, 2, 10, 60))
 	}
 	c.heal()
 	return c.paths
+}
+
+// arrivalSteps orders a node's commits by their arrival. Those that arrived between two observations have the same step.
+type arrivalSteps map[causal.Dot]int
+
+// recordArrivals returns the steps of the node's commits, with step for those that previous lacks.
+func (n *node) recordArrivals(previous arrivalSteps, step int) arrivalSteps {
+	steps := arrivalSteps{}
+	for _, applied := range n.selectCommits(n.durable) {
+		steps[applied.Dot] = cmp.Or(previous[applied.Dot], step+1)
+	}
+	return steps
 }
 
 func (n *node) listValues() []valuestore.Key {
@@ -126,7 +145,7 @@ func (n *node) listWrittenValues(made *commit.Commit) (keys []valuestore.Key) {
 }
 
 // checkRemovedValues takes the node's values and pins from before a step.
-func (n *node) checkRemovedValues(held []valuestore.Key, pins []valuestore.Pin) {
+func (n *node) checkRemovedValues(held []valuestore.Key, pins []valuestore.Pin, arrivals arrivalSteps) {
 	removed := slices.DeleteFunc(held, n.GetValues().Has)
 	if n.paths["removed lazy value"] += len(removed); len(removed) == 0 {
 		return
@@ -151,25 +170,27 @@ func (n *node) checkRemovedValues(held []valuestore.Key, pins []valuestore.Pin) 
 	view := n.AcquireView()
 	defer view.Release()
 	// A version whose first superseding commit was pruned is gone, although a later arrival can name it.
-	needed, collected := map[cellVersion]valuestore.Key{}, map[cellVersion]valuestore.Key{}
+	keys, firstRetained, firstPruned := map[cellVersion]valuestore.Key{}, map[cellVersion]int{}, map[cellVersion]int{}
 	for _, applied := range n.selectCommits(n.durable) {
+		firstSteps, step := firstPruned, arrivals[applied.Dot]
+		if _, err := view.GetCommit(applied.Dot); err == nil {
+			firstSteps = firstRetained
+			for _, key := range n.listWrittenValues(applied) {
+				requireKept(key, "the retained commit "+applied.Dot.String())
+			}
+		}
 		before, after := n.getStatesAround(applied.Dot)
 		superseded := listStoredValues(before)
 		for id := range listStoredValues(after) {
 			delete(superseded, id)
 		}
-		if _, err := view.GetCommit(applied.Dot); err != nil {
-			maps.Copy(collected, superseded)
-			continue
-		}
-		maps.Copy(needed, superseded)
-		for _, key := range n.listWrittenValues(applied) {
-			requireKept(key, "the retained commit "+applied.Dot.String())
+		for id, key := range superseded {
+			keys[id], firstSteps[id] = key, min(cmp.Or(firstSteps[id], step), step)
 		}
 	}
-	for id, key := range needed {
-		if _, isCollected := collected[id]; !isCollected {
-			requireKept(key, "a version that a retained commit superseded")
+	for id, retainedStep := range firstRetained {
+		if prunedStep, isPruned := firstPruned[id]; !isPruned || retainedStep < prunedStep {
+			requireKept(keys[id], "a version that a retained commit superseded")
 		}
 	}
 }
