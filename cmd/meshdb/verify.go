@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/app/api"
 	"meshdb/internal/base/terminal"
-	"meshdb/internal/storage/store"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 and the hash chains from the log. Exit non-zero if anything is damaged or differs.`,
 		Example: "  meshdb verify --data north",
 	}, func(i *invocation) error {
-		var report store.VerifyReport
+		var report api.VerifyResult
 		stopProgress := terminal.ShowProgress(func() string { return describeVerification(i) })
 		err := i.client.Call(i.ctx, http.MethodPost, "/verify", nil, &report)
 		stopProgress()
@@ -28,6 +28,12 @@ and the hash chains from the log. Exit non-zero if anything is damaged or differ
 		err = i.printResult(report, func() {
 			for _, problem := range report.Problems {
 				i.printLine("%s", problem)
+			}
+			if report.DamagedValues.Count > 0 {
+				i.printLine("Damaged, and to be fetched again from another node: %s.", formatValues(report.DamagedValues))
+			}
+			if report.MissingValues.Count > 0 {
+				i.printLine("This server lacks %s; see mesh_missing_values.", formatValues(report.MissingValues))
 			}
 			i.printLine("Checked %d rows, %d index entries, %d conflicts and %d commits: %s.", report.RowCount,
 				report.IndexEntryCount, report.ConflictCount, report.CommitCount, terminal.FormatCount(len(report.Problems), "problem"))

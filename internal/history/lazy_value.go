@@ -25,6 +25,9 @@ func DescribeMissingValue(view *store.View, err error) error {
 
 // NewMissingValueError returns the refusal for the row whose RowName.Key is keyName.
 func NewMissingValueError(keyName json.RawMessage, missing *store.MissingValueError) error {
+	if keyName == nil { // only the refused commit has the row
+		return NewError(ErrRefused, "a new row of table %s: %v", missing.Table.Name, missing)
+	}
 	return NewError(ErrRefused, "row %s of table %s: %v", keyName, missing.Table.Name, missing)
 }
 

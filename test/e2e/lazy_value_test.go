@@ -78,6 +78,16 @@ func TestLazyValuesInConflictsReachTheServer(t *testing.T) {
 	}
 }
 
+func TestSeparationNamesTheTableOfAMissingValue(t *testing.T) {
+	c, east, _ := newValueCluster(t)
+	laptop := c.joinNode("laptop", east)
+	laptop.runSQL("INSERT INTO visits VALUES (1, 1, 'text')")
+	east.insertVisitPhoto(1, 1)
+	laptop.runCommand("sync", east.SyncAddress)
+	version := laptop.runSQL("SELECT detail->>'$.versions[0].id' FROM mesh_conflicts")
+	laptop.requireFailure("a new row of table visits: the lazy value", "resolve", laptop.runSQL("SELECT id FROM mesh_conflicts"), "separate", version, "[2]")
+}
+
 func TestLazyValuesThatAServerCollectedReturnWithARevertOrMerge(t *testing.T) {
 	skipIfEncrypted(t)
 	c := newCluster(t)

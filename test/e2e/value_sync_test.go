@@ -169,6 +169,19 @@ func TestValueSyncReplicatesLaterSuppliers(t *testing.T) {
 	}
 }
 
+func TestVerifyReportsDamagedAndMissingValues(t *testing.T) {
+	c, east, west := newValueCluster(t)
+	laptop := c.joinNode("laptop", east).start(east)
+	photo := laptop.insertVisitPhoto(1, 1)
+	laptop.runCommand("sync", east.SyncAddress)
+	laptop.stop()
+	west.stop()
+	require.NotContains(t, east.runCommand("verify"), "lazy value")
+	require.NoError(t, os.Truncate(east.getValuePath(photo), 1))
+	require.EqualValues(t, 1, runJSON[api.VerifyResult](east, "verify").DamagedValues.Count)
+	require.Contains(t, east.runCommand("verify"), "lacks 1 lazy value")
+}
+
 func TestValueSyncByBundleBackupAndRepair(t *testing.T) {
 	for name, flags := range map[string][]string{"full": nil, "scoped": {"--scope", "east"}} {
 		t.Run(name, func(t *testing.T) {

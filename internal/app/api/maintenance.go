@@ -7,6 +7,7 @@ import (
 	"meshdb/internal/app/node"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/valuesync"
 )
 
@@ -37,6 +38,14 @@ type CollectionRequest struct {
 type CollectionResult struct {
 	store.CollectionResult
 	Eviction valuesync.Eviction `json:"eviction,omitzero"`
+}
+
+// VerifyResult is the response of POST /verify.
+type VerifyResult struct {
+	store.VerifyReport
+	// DamagedValues has the lazy values whose files failed this check, and MissingValues those that a server then references and lacks.
+	DamagedValues valuestore.Totals `json:"damaged_values,omitzero"`
+	MissingValues valuestore.Totals `json:"missing_values,omitzero"`
 }
 
 // Backup is the body of POST /backup. Directory is an absolute path on the node's machine.
@@ -93,14 +102,15 @@ func (s *Server) collectGarbage(c *call, request CollectionRequest) (result Coll
 	return result, err
 }
 
-func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
+func (s *Server) verifyStore(c *call) (VerifyResult, error) {
 	problems := []string{}
 	if err := s.node.CheckFiles(c.getContext()); kv.IsResourceError(err) && !kv.IsDamage(err) {
-		return store.VerifyReport{}, err
+		return VerifyResult{}, err
 	} else if err != nil {
 		problems = append(problems, "checking the files: "+err.Error())
 	}
-	if _, err := s.node.Network.GetValues().Verify(c.getContext()); err != nil {
+	values, err := s.node.Network.GetValues().Verify(c.getContext())
+	if err != nil {
 		problems = append(problems, "checking the lazy values: "+err.Error())
 	}
 	for _, finding := range s.node.GetDiskStatus().Damage {
@@ -113,7 +123,7 @@ func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
 		s.verification.Store(&Progress{DoneRowCount: doneRowCount, TotalRowCount: totalRowCount})
 	})
 	report.Problems = append(problems, report.Problems...)
-	return report, err
+	return VerifyResult{report, values.Damaged, s.node.Network.GetValues().GetStatus().GetMissing()}, err
 }
 
 func (s *Server) writeBackup(c *call, request Backup) (BackupResult, error) {
