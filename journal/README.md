@@ -137,6 +137,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [A fleet's return on separate machines](fleet-return-runs.md)
 - [The figures of format 1](format-1-figures.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
+- [The promises of format 4, checked from outside](promise-audit-format-4.md)
 - [Leads from audits and testers](reported-leads.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)
 - [Library hooks, one lexer and the golden corpus](library-hooks.md)

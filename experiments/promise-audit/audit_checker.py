@@ -12,7 +12,7 @@ EDITED_COLUMNS = {"patients": ["transfer", "phone", "last_seen"], "visits": ["no
 EXPECTED_ERRORS = re.compile("|".join([
     r"^(2013|1213|1205|1180|1194|410|503) ", r"^1062 .*counters\.PRIMARY", "no longer has that state", "lazy value .* is not available",
     "no such row: table patients", "mesh_fetch_row needs a link", "its directory is a copy that has no later write",
-    r"the link to \w+ has ended", "the node is not ready",
+    r"the link to \w+ has ended", "but its download failed", "the node is not ready",
 ]))
 
 

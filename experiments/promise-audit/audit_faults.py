@@ -101,7 +101,8 @@ class Faults:
         # A start reads only the newest write-ahead log, unless the kill has interrupted a flush.
         path, flips_bit = paths[-1] if pattern.endswith("log") else generator.choice(paths), generator.random() < 0.3
         content = bytearray(path.read_bytes())
-        offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
+        length = len(content.rstrip(b"\0")) or 1
+        offset = generator.randrange(max(0, length - 8000) if pattern.endswith("log") else 0, length)  # a log ends with the unsent commits
         if flips_bit:
             content[offset] ^= 16
         else:
