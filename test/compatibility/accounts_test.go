@@ -115,7 +115,7 @@ func TestAccountsOfALaptopEndIfTheAdministratorInheritedNone(t *testing.T) {
 }
 
 func TestUpgradedAccountChangesItsPasswordAndRepairKeepsIt(t *testing.T) {
-	runOnEachVersion(t, func(t *testing.T, fixtures string) {
+	runOnFormats1To3(t, func(t *testing.T, fixtures string) {
 		directory := copyDirectory(t, fixtures, "laptop")
 		clinic, laptop := openCopy(t, fixtures, "clinic"), startNode(t, directory, node.Open)
 		laptop.syncWith(clinic)

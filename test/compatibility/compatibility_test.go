@@ -15,9 +15,16 @@ import (
 	"meshdb/internal/sync/replication"
 )
 
+const formats1To3Pattern = "testdata/version[1-3]*"
+
 // runOnEachVersion runs test with each directory of fixtures.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, fixtures string)) {
 	runOnEachDirectory(t, "testdata/version*", test)
+}
+
+// runOnFormats1To3 is runOnEachVersion for the fixtures that the migration to format 4 changes.
+func runOnFormats1To3(t *testing.T, test func(t *testing.T, fixtures string)) {
+	runOnEachDirectory(t, formats1To3Pattern, test)
 }
 
 func runOnEachDirectory(t *testing.T, pattern string, test func(t *testing.T, fixtures string)) {
@@ -39,7 +46,7 @@ func readFile(t *testing.T, pathElements ...string) string {
 func TestDataDirectoryHasItsContent(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, fixtures string) {
 		clinic := openCopy(t, fixtures, "clinic")
-		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeAsFormat3()+clinic.describeLocalState())
+		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeAsWritten(fixtures)+clinic.describeLocalState())
 
 		// The generator wrote clinic.txt. These expectations do not depend on it.
 		require.Equal(t, "check [6]\ndelete [2]\nforeign_key [\"9d7e6f50-1b2c-4d3e-9f40-a1b2c3d4e5f6\"]\nschema [7]\nunique [4]\nunique [5]\nupdate [1]",
@@ -126,7 +133,7 @@ func TestRecordedExchangesOfThisProtocolAreAcceptedAndOthersRefused(t *testing.T
 				end := openEndpoint(local, peerName)
 				end.replay(messages)
 				end.requireCompleted()
-				require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), local.describeAsFormat3())
+				require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), local.describeAsWritten(fixtures))
 			}
 		}
 	})
@@ -139,7 +146,7 @@ func TestBundlesAreAccepted(t *testing.T) {
 			report, err := recipient.Network.ApplyBundle(t.Context(), strings.NewReader(readFile(t, fixtures, member+".bundle")))
 			require.NoError(t, err)
 			require.Equal(t, isSnapshot, report.IsSnapshot)
-			require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), recipient.describeAsFormat3())
+			require.Equal(t, readFile(t, fixtures, member+"-synced.txt"), recipient.describeAsWritten(fixtures))
 		}
 	})
 }

@@ -21,6 +21,6 @@ func TestDataDirectoryHasItsContentAfterEncryption(t *testing.T) {
 			return node.Open(options)
 		})
 		require.True(t, clinic.GetStatus().IsEncrypted)
-		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeAsFormat3()+clinic.describeLocalState())
+		require.Equal(t, readFile(t, fixtures, "clinic.txt"), clinic.describeAsWritten(fixtures)+clinic.describeLocalState())
 	})
 }

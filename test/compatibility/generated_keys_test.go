@@ -7,7 +7,7 @@ import (
 )
 
 func TestUpgradedMembersGenerateIntKeys(t *testing.T) {
-	runOnEachVersion(t, func(t *testing.T, fixtures string) {
+	runOnFormats1To3(t, func(t *testing.T, fixtures string) {
 		clinic, laptop := openCopy(t, fixtures, "clinic"), openCopy(t, fixtures, "laptop")
 		for _, member := range []*testNode{clinic, laptop} {
 			member.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY)")
@@ -20,7 +20,7 @@ func TestUpgradedMembersGenerateIntKeys(t *testing.T) {
 }
 
 func TestCopiesFromBeforeTheUpgradeGenerateDistinctKeys(t *testing.T) {
-	runOnEachVersion(t, func(t *testing.T, fixtures string) {
+	runOnFormats1To3(t, func(t *testing.T, fixtures string) {
 		generateKey := func() string {
 			founder := openCopy(t, fixtures, "clinic")
 			founder.execute("CREATE TABLE tickets (id INT AUTO_INCREMENT PRIMARY KEY)")

@@ -99,8 +99,12 @@ func (n *testNode) requireVerified() {
 	require.Empty(n.t, report.Problems)
 }
 
-// describeAsFormat3 is describeReplicatedState with the commit set digest of formats 1 to 3, which covers the whole hash of every epoch.
-func (n *testNode) describeAsFormat3() string {
+// describeAsWritten is describeReplicatedState with the commit set digest of the format of fixtures. That of formats 1 to 3 covers the
+// whole hash of every epoch.
+func (n *testNode) describeAsWritten(fixtures string) string {
+	if isEarlier, _ := filepath.Match(formats1To3Pattern, fixtures); !isEarlier {
+		return n.describeReplicatedState()
+	}
 	view := n.Store.AcquireView()
 	defer view.Release()
 	var digest causal.Hash
