@@ -101,7 +101,7 @@ The last failure, 170001250, came from the new fact of a separation: it also cov
 
 ## Open
 
-In each of these but the last, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three.
+In each of these but the last, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three, and `TestOpenRandomHistoriesStillFail` the others.
 
 | Seed | Reading |
 |---|---|
