@@ -118,8 +118,8 @@ func TestSyncThatFindsTheCommitLogDamagedSendsAllRows(t *testing.T) {
 			laptop.stop()
 			paths, err := filepath.Glob(filepath.Join(laptop.Directory, "store", "*.sst"))
 			require.NoError(t, err)
-			// The second block of the newest table holds only log entries.
-			damagetest.DamageAt(t, vfs.Default, slices.Max(paths), kind, 25000)
+			// The blocks from 35 to 110 kB of the newest table hold only log entries. The arrival records precede them.
+			damagetest.DamageAt(t, vfs.Default, slices.Max(paths), kind, 70000)
 			laptop.syncWith(clinic)
 			require.Equal(t, "800", clinic.runSQL("SELECT COUNT(*) FROM notes"))
 			require.Equal(t, damage.EffectUnverified, laptop.getStatus().Damage[0].Effect)
