@@ -224,7 +224,7 @@ func (r *run) readUsages() ([]measure.Usage, error) {
 func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error) {
 	if r.ProfilePrefix != "" {
 		for _, node := range r.nodes {
-			if node.GetProcessID() == 0 { // a daily sync starts its laptop
+			if node.GetProcessID() == 0 || node == r.server && r.Fault != "" { // its process does not last for the whole sync
 				continue
 			}
 			stopProfile, startErr := measure.StartProfile(node, r.ProfilePrefix+node.Name+".pprof")
