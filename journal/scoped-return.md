@@ -126,6 +126,20 @@ Without that, the same work is about 110,000 random reads from 3 workers. Reachi
 
 Not built either: a pass searches the owner key's indexes for the children of each new parent, for 10 CPU s after 30 uploads. Those children are nearly always in the uploads, but we could not prove it for a dropped constraint.
 
+## What the checked runs showed
+
+docs/reference/performance.md has their figures. No case gave a wrong answer. The runs of one laptop that took over 4 s shared their cores with another case's 30 installs.
+
+| Gap | What is known |
+|---|---|
+| The wait of 30 laptops | It is the merge: about 17 CPU s, on the 3 cores that the clients leave. Block reads are 7 s of that, and decoding 2.5. |
+| Their syncs, still 57 s | The server needs 103 CPU s. The cheaper lookups only offset what the rules for deleted owners have added; the scan for markers is gone from the profile. |
+| A destroyed server: 296 s and 1,036 CPU s | A whole copy that omits known records is never shared, so each laptop costs a prediction and an encoding of the scope. The 93% more bytes are sealed copies: `status` showed 36 MB on each laptop. |
+| A killed server: 9.7 s more | The interrupted merge starts over. It was not profiled. |
+| Acknowledgements | Their p99 was 35 to 41 ms over four minutes of one laptop on a slow link too, against 7 ms in a return of 2 s on an idle machine. The load, compactions and the periodic pass were not told apart. |
+
+A check still takes 2.5 to 3.5 minutes, of which the digests take 100 s. A scope's digest also looked up a conflict for each outside row, and now reads a table's conflicts once. Before both changes it had not finished after 9 CPU minutes.
+
 ## Under faults
 
 `meshbench fleet run --scoped-laptops` could have had a workload of its own. Instead the session counters are shared tables, so the existing assertions
