@@ -133,7 +133,7 @@ docs/reference/performance.md has their figures. No case gave a wrong answer. Th
 | Gap | What is known |
 |---|---|
 | The wait of 30 laptops | It is the merge: about 17 CPU s, on the 3 cores that the clients leave. Block reads are 7 s of that, and decoding 2.5. |
-| Their syncs, still 57 s | The server needs 103 CPU s. The cheaper lookups only offset what the rules for deleted owners have added; the scan for markers is gone from the profile. |
+| Their syncs, still 57 s | The server needs 103 CPU s, against 119 before the rules for deleted owners. The scan for markers is gone from the profile, and the serial steps above remain. |
 | A destroyed server: 296 s and 1,036 CPU s | A whole copy that omits known records is never shared, so each laptop costs a prediction and an encoding of the scope. The 93% more bytes are sealed copies: `status` showed 36 MB on each laptop. |
 | A killed server: 9.7 s more | The interrupted merge starts over. It was not profiled. |
 | Acknowledgements | Their p99 was 35 to 41 ms over four minutes of one laptop on a slow link too, against 7 ms in a return of 2 s on an idle machine. The load, compactions and the periodic pass were not told apart. |
