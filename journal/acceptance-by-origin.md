@@ -99,9 +99,24 @@ The last failure, 170001250, came from the new fact of a separation: it also cov
 | 3403, 3525, 3557 | `restore` and `gc` failed: a deleted, separated row had its insert but no key version, and its birth key is no key. | Its last key is that of its deletion. |
 | 3960, 4026 | The revert of a `restore` wrote two copies of a deletion as one, and lost the tags that had opened the conflict. | Copies that removed different inserts stay two. |
 
+### The revert of an edit of a discarded insert
+
+Seed 4141 of `TestRandomHistories` lost the prior value of a reverted update. The first reading, that the row had been separated and deleted, was wrong: nothing had been separated.
+A resolution had discarded the insert, and the return of the other one gave it a separation marker. The revert followed that marker to a record that did not exist, and wrote nothing.
+
+| Option | Result |
+|---|---|
+| Recognize a discarded insert by its marker's priority | Not built. A revert also writes the marker of a real separation as derived. |
+| Ignore every marker without a record | Not built. The revert of the discarded insert itself would then apply to the remaining one. |
+| **Follow a marker only to an existing record; otherwise revert an edit in the old row** | The prior value is a stray, as if the revert had arrived after the marker. See `reverts_of_discarded_inserts`. |
+
+That scenario showed a second fault: the revert of a difference listed the remaining row's total minus the difference, 18, for the prior total 1. A stray term now keeps its own result.
+With the first correction, none of 600 `mixed` histories from seed 180,000,000 failed. With both, none of the first 1,000 seeds of `TestRandomHistories` did.
+The conflict's reason still says that the insert has become a row of its own. The prior key of a reverted key update is listed as a version of the remaining insert.
+
 ## Open
 
-In each of these but the last, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three, and `TestOpenRandomHistoriesStillFail` the others.
+In each of these, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three, and `TestOpenRandomHistoriesStillFail` the others.
 
 | Seed | Reading |
 |---|---|
@@ -110,4 +125,3 @@ In each of these but the last, a conflict holds the values. `TestOpenIntentHisto
 | 150006293 | Probably the oracle's, as 41037939: the moved children were given to a third parent and deleted there, so they stay in `delete` conflicts. |
 | `TestRandomHistories` 3582, 4129 | A revert puts a deletion in effect again although another revert has returned the row. Not traced. |
 | 3592 | Probably the test's: after `separate` moves one insert of a child, the other, whose author saw both parents, keeps the conflict's ID. |
-| 4141 | The revert of an update in a deleted row writes nothing, so no conflict holds the prior value. Its insert has a separation marker, so the revert looks for it in the separated row. Not traced further. |

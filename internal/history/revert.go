@@ -207,6 +207,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], check.targets)
 			editor.target.IsConcurrent, editor.target.DeletesCopies = ancestry.isConcurrent, copySources[id] != nil
+			editor.target.HasRecord = func(birthKey string) (bool, error) { return hasRecord(view, id, birthKey) }
 			return editor
 		},
 	}
@@ -215,6 +216,14 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 		set.MinChildClock = targets[len(targets)-1].Clock
 	}
 	return set.BuildPlan(ctx, view)
+}
+
+// hasRecord uses a reader of its own, because a read by that of the editor would invalidate the record being edited.
+func hasRecord(view *store.View, table commit.TableID, birthKey string) (bool, error) {
+	rows := view.NewRowReader(table)
+	stored, err := rows.GetRow([]byte(birthKey))
+	isFound := err == nil && len(stored.Versions) > 0
+	return isFound, errors.Join(err, rows.Close())
 }
 
 // revertEditor inverts the operations on a record, which are newest first.
@@ -251,9 +260,8 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 	for index := range changed.Operations {
 		if separated := changed.Operations[index].Separated; separated != nil {
 			target := e.target
-			if e.target.Stamp, target.Effect = separated.Stamp, *separated; len(stored.Versions) == 0 {
-				continue // a resolution has discarded the insert
-			} else if err := planner.Revert(&target); err != nil {
+			e.target.Stamp, target.Effect = separated.Stamp, *separated
+			if err := planner.Revert(&target); err != nil {
 				return classifyContentError(err, e.table)
 			}
 			continue

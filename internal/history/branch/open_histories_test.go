@@ -16,7 +16,6 @@ func TestOpenRandomHistoriesStillFail(t *testing.T) {
 		3582: "an edited row was hidden",
 		3592: "separate of foreign_key left open",
 		4129: "an edited row was hidden",
-		4141: "the prior value of column 2",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

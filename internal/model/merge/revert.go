@@ -19,6 +19,8 @@ type RevertTarget struct {
 	DeletesCopies bool
 	// IsConcurrent, unless it is nil, reports whether later does not depend on earlier.
 	IsConcurrent func(earlier, later causal.Dot) (bool, error)
+	// HasRecord reports whether the table has a record at birthKey.
+	HasRecord func(birthKey string) (bool, error)
 }
 
 func (t *RevertTarget) wroteFirst(version *Version) bool {
@@ -74,8 +76,8 @@ func (p *Planner) Revert(target *RevertTarget) error {
 
 func (p *Planner) revertRow(target *rowEffect) error {
 	if p.row.hasSeparationMarker() {
-		if p.splitSeparatedEffects(target); len(target.Written.Versions)+len(target.Superseded.Versions) == 0 {
-			return nil
+		if err := p.splitSeparatedEffects(target); err != nil || len(target.Written.Versions)+len(target.Superseded.Versions) == 0 {
+			return err
 		}
 		p.SupersedeInRecord(func(version *Version) bool {
 			return version.Dot == target.Dot && (&Row{Versions: p.stored.Strays}).findVersion(version.GetReference()) >= 0

@@ -8,6 +8,7 @@ import (
 )
 
 // A separation takes the versions of one insert to another record. The revert of the commit that wrote them follows them there.
+// A discarded insert has a marker too, but no record. An edit of it is reverted in the old row, where the prior values are strays.
 
 // SeparatedEffect is the part of a commit's effect that belongs to a separated row.
 type SeparatedEffect struct {
@@ -17,12 +18,19 @@ type SeparatedEffect struct {
 }
 
 // splitSeparatedEffects moves from target to the row's outcome what it did to each insert that has been separated since.
-func (p *Planner) splitSeparatedEffects(target *rowEffect) {
+func (p *Planner) splitSeparatedEffects(target *rowEffect) error {
 	for _, marker := range p.row.GetRegister(commit.SeparationColumn) {
 		if marker.Clock <= target.Clock || marker.isDrafted() {
 			continue
 		}
 		tag, separated := Tag(marker.Value.GetInteger()), Effect{Stamp: target.Stamp}
+		id := GetSeparatedRowID(RowID{string(p.birthKey), p.generation}, tag)
+		hasRecord, err := target.HasRecord(id.Key)
+		if err != nil {
+			return err
+		} else if !hasRecord && target.Written.findLiveVersion() == nil {
+			continue
+		}
 		written := Row{Versions: target.Written.Versions}
 		isMoved := func(version *Version) bool {
 			return version.isSeparable() && slices.Equal(p.row.ListTagsOf(version), Tags{tag}) && !slices.ContainsFunc(p.stored.Strays, func(stray Version) bool {
@@ -39,13 +47,14 @@ func (p *Planner) splitSeparatedEffects(target *rowEffect) {
 		separated.Superseded.Versions = slices.DeleteFunc(target.Superseded.removeVersions(isMoved), func(version Version) bool {
 			return len(separated.Written.GetRegister(version.Column)) == 0
 		})
-		if len(separated.Written.Versions) > 0 {
-			p.addSeparatedEffect(target, tag, separated)
+		if hasRecord && len(separated.Written.Versions) > 0 {
+			p.addSeparatedEffect(target, id, separated)
 		}
 	}
+	return nil
 }
 
-func (p *Planner) addSeparatedEffect(target *rowEffect, tag Tag, effect Effect) {
+func (p *Planner) addSeparatedEffect(target *rowEffect, id RowID, effect Effect) {
 	effect.Written.Versions, effect.Superseded.Versions = cloneVersions(effect.Written.Versions), cloneVersions(effect.Superseded.Versions)
 	for _, versions := range [][]Version{effect.Written.Versions, effect.Superseded.Versions} {
 		for index := range versions {
@@ -59,7 +68,7 @@ func (p *Planner) addSeparatedEffect(target *rowEffect, tag Tag, effect Effect) 
 		}
 	}
 	outcome := p.getOutcome()
-	outcome.Separated = append(outcome.Separated, SeparatedEffect{GetSeparatedRowID(RowID{string(p.birthKey), p.generation}, tag), effect})
+	outcome.Separated = append(outcome.Separated, SeparatedEffect{id, effect})
 }
 
 // revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had.

@@ -45,14 +45,17 @@ func splitStrays(versions []Version) (kept, strays []Version) {
 		return versions, nil
 	}
 	whole, separated := row, row.GetSeparatedTags()
-	strays = row.removeVersions(func(version *Version) bool {
-		if !isColumn(version.Column) || version.Column == commit.SeparationColumn {
-			return false
-		}
-		tags := whole.ListTagsOf(version)
-		return len(tags) > 0 && separated.Includes(tags)
-	})
+	strays = row.removeVersions(func(version *Version) bool { return whole.isStray(version, separated) })
 	return row.Versions, strays
+}
+
+// isStray reports whether the author of version saw only inserts in separated, the result of GetSeparatedTags.
+func (r *Row) isStray(version *Version, separated Tags) bool {
+	if len(separated) == 0 || !isColumn(version.Column) || version.Column == commit.SeparationColumn {
+		return false
+	}
+	tags := r.ListTagsOf(version)
+	return len(tags) > 0 && separated.Includes(tags)
 }
 
 // WithStrays returns the row with its strays among its versions, as the conflicts of a drop need it.

@@ -145,11 +145,11 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 	p.rewrite(version, priority)
 }
 
-// recordResults gives the cell's total to the drafted terms for which isChanged is true.
+// recordResults gives the cell's total to the drafted terms for which isChanged is true. A stray is no part of that total.
 func (p *Planner) recordResults(column *schema.Column, isChanged func(*Version) bool) {
 	total, isNumber := p.row.GetTotal(column, new(p.row.findBase(p.table, column))).ToAmount()
 	for _, t := range decodeTerms(p.row.GetTerms(column)) {
-		if isNumber && p.row.IsShown() && t.version.isDrafted() && isChanged(t.version) {
+		if isNumber && p.row.IsShown() && t.version.isDrafted() && isChanged(t.version) && !p.row.isStray(t.version, p.row.GetSeparatedTags()) {
 			t.result = total
 			t.version.Value = t.encode()
 		}
