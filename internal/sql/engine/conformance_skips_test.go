@@ -17,6 +17,7 @@ var conformanceSkips = map[string][]string{
 		"enum conversion with system variables",
 	},
 	"as in MySQL, the type of a described column has no COLLATE": {"DESCRIBE enumtest1;"},
+	"as in MySQL, EXPLAIN gives NULL and not the text NULL":      {"explain select 1"},
 	"a clause of ALTER TABLE can name a column that an earlier clause added": {
 		"Error queries",
 		"multi-alter ddl column errors",

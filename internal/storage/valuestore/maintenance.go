@@ -60,6 +60,14 @@ func (s *Store) listAllPins() []Pin {
 	return slices.Collect(maps.Values(s.pins))
 }
 
+// isMissing reports whether key is pinned and has no intact file, and no writer is about to create one.
+func (s *Store) isMissing(key Key) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isPinned := s.pins[key]
+	return isPinned && s.writerCounts[key] == 0 && !s.hasFile(key)
+}
+
 func (s *Store) recordMissing(key Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -101,7 +109,8 @@ func (s *Store) CopyTo(ctx context.Context, options Options) (ScanResult, error)
 		}
 		return target.AddSuppliers(key, s.ListSuppliers(key))
 	})
-	pins := s.listAllPins()
+	// The pin of a value that was written during the scan would report it as lost in the copy.
+	pins := slices.DeleteFunc(s.listAllPins(), func(pin Pin) bool { return !target.hasFile(pin.Key) && !s.isMissing(pin.Key) })
 	if err != nil || result.Intact.Count == 0 && len(pins) == 0 {
 		return result, err
 	}
