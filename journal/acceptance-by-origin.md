@@ -51,6 +51,14 @@ Four scenario lines list another deletion, or one as pending; their tables and v
 | 1648, 1801, 2169 | The test's. A late reference that `separate` moves to the separated row can lack its parent, in a conflict. | It allows that for a separated row which the resolution wrote. |
 | `TestLazyValueHistories` 144 | The simulator's. Its prediction of a write had no tags, and so was a stray. | The prediction has the row's tags. |
 
+Another reader checked the three corrections of tests in that table, and changed none.
+
+| Correction | Verdict |
+|---|---|
+| The prior value is a fact of the separation | Follows from the manual: an `UPDATE` leaves the replaced value in the collision, and stays with the old row. The value is still a fact, so its loss still fails. |
+| A constraint conflict on a row that `separate` wrote | Follows from "a constraint that its rows break becomes a conflict". It covers only a changed, separated row of the resolved table. |
+| Predicted writes have tags | Hides nothing new. The comparison of operations never included marks, and `checkIsolation` still requires that the written values are shown. |
+
 ### Saved stores
 
 | Store | Fault | Rule now |

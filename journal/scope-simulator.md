@@ -51,6 +51,19 @@ The manual states the differences of the last three rows, and that of the outsid
 The target oracle's rule for orphans had a second reader. It is an exact expectation from the workload, and follows the manual, except that it does not evict an
 author's orphan that others have edited. Such a workload would fail the check, not pass it.
 
+## A second reading
+
+| Allowance | Verdict |
+|---|---|
+| Adopted and accepted orphans | Real: one patient's rows reach another's scope. The manual stated the adoption, and now states that result. |
+| Two equal transfers | Follows from "each value in a conflict counts". |
+| A transfer or `restore` of a collision | Real: the scope gets both patients. The manual now says so. |
+| A resolution under a moved key | Follows from `keep` and `choose`, which make the inserts one entity. |
+| A shared edit after `separate` | Follows from the manual for the remaining row. The oracle also allows the separated row's clinic, so it would miss a leak there. Not tightened: it does not know which insert left. |
+| The clinic that an author saw | Too wide: it trusted the product's own row in every history. It now needs a separation of that entity, and the manual states the case. |
+| The three omitted statements | Each is a difference that the manual states. The omitted `delete` now requires that the laptop's children are among the full node's. |
+| A conflict only on the laptop | Follows from "under the last key that it knew", but any `delete` conflict of the table excused it. A key update must now link the two keys; seed 35 runs by default. |
+
 ## Open
 
 Of the seeds 1 to 640 of the comparison, five still differ. In each, a laptop uses a key that another scope has used, and no value is lost. Two are pinned.

@@ -23,6 +23,19 @@ func NewError(class error, format string, arguments ...any) error {
 	return &requestError{class, fmt.Errorf(format, arguments...)}
 }
 
+// NewRowError returns an ErrRefused whose formatted message contains the key of row.
+func NewRowError(row RowName, format string, arguments ...any) error {
+	return &RowError{NewError(ErrRefused, format, arguments...), row}
+}
+
+// RowError is a refusal that names Row, so that its key can be removed for a caller that cannot read the table.
+type RowError struct {
+	error
+	Row RowName
+}
+
+func (e *RowError) Unwrap() error { return e.error }
+
 type requestError struct{ class, cause error }
 
 func (e *requestError) Error() string   { return e.cause.Error() }

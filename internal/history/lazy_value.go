@@ -28,7 +28,8 @@ func NewMissingValueError(keyName json.RawMessage, missing *store.MissingValueEr
 	if keyName == nil { // only the refused commit has the row
 		return NewError(ErrRefused, "a new row of table %s: %v", missing.Table.Name, missing)
 	}
-	return NewError(ErrRefused, "row %s of table %s: %v", keyName, missing.Table.Name, missing)
+	row := RowName{Database: missing.Table.DatabaseName, Table: missing.Table.Name, Key: keyName}
+	return NewRowError(row, "row %s of table %s: %v", keyName, missing.Table.Name, missing)
 }
 
 // MissingValue is a stored version whose content the node lacks.

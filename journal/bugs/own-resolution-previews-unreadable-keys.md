@@ -8,4 +8,5 @@ With `mesh_resolve_own` and `SELECT` on `patients` alone, the dry run of `delete
 
 **Test.** `TestOwnResolutionPreviewsNoKeyOfAnUnreadableTable`.
 
-**Limit.** Refusals and `skipped_rows` are not filtered.
+**The same kind.** Refusals named such keys, as did `skipped_rows` and a separated `key`. `shared_edits` had values, and `search` tested a guessed one.
+All are filtered in `conflict/disclosure.go` now, for SQL too. The other `TestOwnResolution` tests cover them.

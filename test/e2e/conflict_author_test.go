@@ -103,3 +103,27 @@ func TestOwnResolutionPreviewsNoKeyOfAnUnreadableTable(t *testing.T) {
 		require.Contains(t, string(response), `"deleted_rows":[[1]]`)
 	}
 }
+
+func TestOwnResolutionReturnsNoRowOfAnUnreadableTable(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE diagnoses (code VARCHAR(9) PRIMARY KEY, name TEXT, note TEXT); CREATE USER clerk IDENTIFIED BY 'secret';
+		GRANT INSERT ON main.diagnoses TO clerk; GRANT EXECUTE ON PROCEDURE main.mesh_resolve_own TO clerk`)
+	require.NoError(t, clinic.executeAs("clerk", "secret", "INSERT INTO main.diagnoses (code, name) VALUES ('ICD:B20', 'a')"))
+	laptop.runSQL("INSERT INTO diagnoses (code, name) VALUES ('ICD:B20', 'b')")
+	laptop.syncWith(clinic)
+	clinic.runSQL("UPDATE diagnoses SET note = 'positive'")
+	const source = " FROM mesh_conflicts WHERE column_name = 'name'"
+	id, version := clinic.runSQL("SELECT id"+source), clinic.runSQL("SELECT detail->>'$.versions[0].id'"+source)
+	clerk := clinic.logIn("clerk", "secret")
+	requireOmitted := func(path string, body map[string]any, text string) {
+		var response json.RawMessage
+		require.NoError(t, clinic.GetClient().Call(t.Context(), "POST", path, body, &response))
+		require.Contains(t, string(response), text)
+		require.NoError(t, clerk.Call(t.Context(), "POST", path, body, &response))
+		require.NotContains(t, string(response), text)
+	}
+	requireOmitted("/conflicts/"+id+"/resolve", map[string]any{"action": "separate", "version": version, "key": []string{"other"}, "dry_run": true}, "positive")
+
+	laptop.runSQL("UPDATE diagnoses SET name = 'c'")
+	laptop.syncWith(clinic)
+	requireOmitted("/conflicts/resolve", map[string]any{"action": "delete", "all": true, "skip_changed": true}, "ICD:B20")
+}

@@ -45,6 +45,7 @@ func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 
 // authorizeResolution limits request to the caller's own conflicts, unless the caller has the privilege of one of procedures.
 func authorizeResolution(c *call, request *conflict.Request, procedures ...string) error {
+	request.CanSelect = c.canSelect
 	canCall := func(procedure string) bool { return allowCaller(procedure)(c) == nil }
 	if request.IsLimitedToOwn = !slices.ContainsFunc(procedures, canCall); request.IsLimitedToOwn && !canCall(conflict.OwnProcedure) {
 		return allowCaller(procedures[0])(c)
@@ -57,8 +58,7 @@ func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Re
 		return conflict.Result{}, err
 	}
 	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
-	result, err := conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
-	return c.omitUnreadableKeys(request, result), err
+	return conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
 }
 
 func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict.Result, error) {
@@ -74,25 +74,7 @@ func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict
 	}
 	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
 	if len(request.IDs) > 0 {
-		result, err := conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
-		return c.omitUnreadableKeys(request.Request, result), err
+		return conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
 	}
-	result, err := conflict.ResolveAll(c.getContext(), s.node.Store, request.Filter, request.Request)
-	return c.omitUnreadableKeys(request.Request, result), err
-}
-
-// omitUnreadableKeys removes the keys of tables that the caller cannot read from the preview of a request that is limited to its own
-// conflicts. The other procedures may read every table.
-func (c *call) omitUnreadableKeys(request conflict.Request, result conflict.Result) conflict.Result {
-	if preview := result.Preview; preview != nil && request.IsLimitedToOwn {
-		for _, table := range preview.Tables {
-			if !c.canSelect(table.Database, table.Table) {
-				table.DeletedRows, table.RestoredRows = table.DeletedRows[:0], table.RestoredRows[:0]
-			}
-		}
-		preview.ClosedConflicts = slices.DeleteFunc(preview.ClosedConflicts, func(closed history.ConflictName) bool {
-			return !c.canSelect(closed.Database, closed.Table)
-		})
-	}
-	return result
+	return conflict.ResolveAll(c.getContext(), s.node.Store, request.Filter, request.Request)
 }

@@ -125,9 +125,9 @@ func resolveSelected(
 		})
 	}
 	if err != nil {
-		return Result{}, err
+		return Result{}, request.omitUnreadableKey(err)
 	}
-	return result, nil
+	return request.omitUnreadableRows(result), nil
 }
 
 // batchAttempt is one attempt at a resolution's commit.
@@ -237,7 +237,7 @@ func (a *batchAttempt) commitOperations() (Result, error) {
 	a.rowUses = nil
 	committed, err := r.request.Commit(r.ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
 	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
-		return Result{}, describeViolation(r.view.Store, r.request.Action, &broken.Conflict)
+		return Result{}, describeViolation(r.view.Store, &r.request, &broken.Conflict)
 	}
 	committed.RowCount -= r.affirmedRowCount
 	return Result{CommitResult: committed, ResolvedCount: a.resolvedCount, SkippedCount: len(a.skippedIDs), SkippedRows: a.skippedRows}, err

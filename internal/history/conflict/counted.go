@@ -56,8 +56,10 @@ func (r *resolution) checkAttributedCount(selectedCount int) error {
 	earlier, attributedCount := newReader(r.view), 0
 	defer earlier.close()
 	earlier.pendingPositions = listing.count.PendingPositions
-	err := earlier.scan(r.ctx, *filter, func(*openConflict) error {
-		attributedCount++
+	err := earlier.scan(r.ctx, *filter, func(open *openConflict) error {
+		if !r.request.searchesUnreadableRow(open) {
+			attributedCount++
+		}
 		return nil
 	})
 	if err != nil || attributedCount == selectedCount {

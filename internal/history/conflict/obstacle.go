@@ -31,8 +31,8 @@ func newClosedError(id string) error {
 	return &ObstacleError{history.NewError(history.ErrNotFound, "no open conflict has the ID %q", id), Obstacle{Kind: "closed"}}
 }
 
-// describeViolation explains why target refused the commit of action.
-func describeViolation(target *store.Store, action Action, broken *store.Conflict) error {
+// describeViolation explains why target refused the commit of request.
+func describeViolation(target *store.Store, request *Request, broken *store.Conflict) error {
 	obstacle := Obstacle{Kind: broken.Kind.String(), Table: broken.Table.Name}
 	problem := fmt.Sprintf("break a %s constraint of table %s", broken.Kind, broken.Table.Name)
 	if key := getForeignKey(broken); key != nil {
@@ -41,11 +41,13 @@ func describeViolation(target *store.Store, action Action, broken *store.Conflic
 	} else if broken.Kind == merge.ConflictUnique {
 		if err := obstacle.findHolder(target, broken); err != nil {
 			return err
+		} else if request.isUnreadable(broken.Table.DatabaseName, broken.Table.Name) {
+			obstacle.Holder = nil
 		} else if obstacle.Holder != nil {
 			problem += fmt.Sprintf(", since row %s has the value", obstacle.Holder)
 		}
 	}
-	return &ObstacleError{history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", action, problem), obstacle}
+	return &ObstacleError{history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", request.Action, problem), obstacle}
 }
 
 func (o *Obstacle) findHolder(source *store.Store, broken *store.Conflict) error {

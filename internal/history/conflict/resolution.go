@@ -175,7 +175,7 @@ func (d *draftRow) refuse(problem string) error {
 	if err != nil {
 		return err
 	}
-	return history.NewError(history.ErrRefused, "row %s %s", name, problem)
+	return history.NewRowError(name, "row %s %s", name, problem)
 }
 
 // listShownRows returns the rows that the view finds in index under prefix, and that their drafts still show.

@@ -57,6 +57,8 @@ type Request struct {
 	IsFromClient bool `json:"-"`
 	// IsLimitedToOwn confines the request to the conflicts of its Author; see ownership.go.
 	IsLimitedToOwn bool `json:"-"`
+	// CanSelect reports whether the Author may read a table. It is required with IsLimitedToOwn; see disclosure.go.
+	CanSelect func(database, table string) bool `json:"-"`
 	// GenerateKey, if set, returns the next AUTO_INCREMENT key of table for a request without a Key.
 	GenerateKey func(context.Context, *store.Transaction, *schema.Table) (uint64, error) `json:"-"`
 
@@ -119,6 +121,9 @@ func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request
 	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, err error) {
 		memory := history.NewMemoryCharge(conflicts.view, fewerConflictsAdvice)
 		err = conflicts.scan(ctx, filter, func(open *openConflict) error {
+			if request.searchesUnreadableRow(open) {
+				return nil
+			}
 			selected = append(selected, selectedConflict{open.Conflict, open.change})
 			return memory.AddBytes(selectedConflictBytes + len(open.ConstraintValue) + len(open.RowKey))
 		})

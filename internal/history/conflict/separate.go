@@ -58,7 +58,9 @@ func (r *resolution) separate(open *openConflict, row *draftRow) error {
 // finishSeparation gives separated the children of the insert of row with tag, and puts its key in the result.
 func (r *resolution) finishSeparation(row, separated *draftRow, tag merge.Tag) error {
 	name, err := history.NameRow(row.table, separated.record.BirthKey, separated.selectDraft().GetRow())
-	r.separatedKey = name.Key
+	if !r.request.isUnreadable(name.Database, name.Table) {
+		r.separatedKey = name.Key
+	}
 	return cmp.Or(err, r.redirectChildren(row, separated, &tag))
 }
 

@@ -179,6 +179,6 @@ func (r *resolution) describeChange(open *openConflict, made history.Commit) err
 	if r.request.filter != nil {
 		advice += ", or leave such conflicts open with --skip-changed"
 	}
-	return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: commit %s of node %s arrived later for %s; %s",
+	return history.NewRowError(open.name, "conflict %s has changed since it was listed: commit %s of node %s arrived later for %s; %s",
 		open.getID(), made.ID, made.Node, open.name, advice)
 }

@@ -337,6 +337,10 @@ func (c *procedureCall) runResolution(arguments []string, resolve func(*store.St
 		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options, IsLimitedToOwn: c.isLimitedToOwn,
 		Connection: &c.session.transaction.ConflictListings, IsFromClient: true, SkipsChanged: c.skipsChanged, GenerateKey: c.session.engine.GenerateKey,
 	}
+	privileges := c.session.state.getActivePrivileges()
+	request.CanSelect = func(database, table string) bool {
+		return privileges.HasPrivilege(sql.PrivilegeType_Select, strings.TrimSuffix(database+"@"+c.branchName, "@"), table)
+	}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]
 	}

@@ -100,6 +100,19 @@ func (o *disclosureOracle) moveAllergies(children []shownRow, newKey string) {
 	}
 }
 
+// listLinkedKeys returns the keys that a chain of key updates links to key, without key itself.
+func (o *disclosureOracle) listLinkedKeys(key [2]string) [][2]string {
+	keys := [][2]string{key}
+	for index := 0; index < len(keys); index++ {
+		for _, linked := range o.movedKeys[keys[index]] {
+			if !slices.Contains(keys, linked) {
+				keys = append(keys, linked)
+			}
+		}
+	}
+	return keys[1:]
+}
+
 // listEntitiesOfKey is entitiesByKey with the concurrent inserts that a key update has moved to key.
 func (o *disclosureOracle) listEntitiesOfKey(key [2]string) (entities []string) {
 	for _, other := range append(slices.Clip(o.movedKeys[key]), key) {
@@ -137,7 +150,7 @@ func (o *disclosureOracle) mayHold(clinic, text string) bool {
 		}
 	}
 	// A transfer that was concurrent with a separation has not moved the separated row, so its authors still see the old clinic.
-	isShownToAuthor := written.row.clinic == clinic && len(written.seenEntities) == 0
+	isShownToAuthor := written.row.clinic == clinic && len(written.seenEntities) == 0 && slices.Contains(o.separatedEntities, written.row.entity)
 	return written.authorClinic == clinic || isShownToAuthor || slices.ContainsFunc(o.grants, func(granted *grant) bool {
 		return granted.clinic == clinic && slices.Contains(entities, o.findEntity(granted.entity)) &&
 			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))

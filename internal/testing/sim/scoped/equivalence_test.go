@@ -21,7 +21,7 @@ type fleetPair struct {
 // The workload avoids what the manual lists as different: keys of outside rows, and refused statements. The servers sync before a laptop
 // changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 364}, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{18, 35, 364}, func(t *testing.T, seed uint64) {
 		p := &fleetPair{workload: newWorkload(t, seed, false)}
 		p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
 		serverIndexes := []int{0, 1, 1} // by laptop
@@ -84,6 +84,7 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 		}
 		if match := orphanPattern.FindStringSubmatch(described); match != nil && strings.HasSuffix(fullText, "'delete')") {
 			if orphan := (shownRow{table: match[1], id: match[2]}); !slices.Equal(listChildren(scoped, orphan), listChildren(full, orphan)) {
+				require.Subset(p.full.t, listChildren(full, orphan), listChildren(scoped, orphan), "only the scoped %s has a child of %s", scoped, described)
 				return // only the full laptop would delete the children that others have edited
 			}
 		}
@@ -108,8 +109,9 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 
 // requireWithheldKey requires that the conflict id of scoped is that of a hidden row which an outside key update has moved on full.
 func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description string) {
-	const query = "SELECT COUNT(*) > 0 FROM mesh_conflicts WHERE kind = 'delete' AND '%s' LIKE CONCAT('delete/', table_name, '/%%')"
-	require.Equal(p.full.t, []string{"1"}, full.Run(fmt.Sprintf(query, description)), "only the scoped %s has conflict %s", scoped, description)
+	fields, fullKeys := strings.Split(strings.ReplaceAll(description, " ", ""), "/"), listConflictKeys(full, "delete")
+	hasMovedConflict := slices.ContainsFunc(p.listLinkedKeys([2]string(fields[1:])), func(key [2]string) bool { return slices.Contains(fullKeys, key) })
+	require.True(p.full.t, fields[0] == "delete" && hasMovedConflict, "only the scoped %s has conflict %s", scoped, description)
 	_, err := scoped.TryRun(fmt.Sprintf("CALL mesh_resolve('%s', 'keep')", id))
 	require.ErrorContains(p.full.t, err, "outside the scope", "only the scoped %s has conflict %s", scoped, description)
 }
