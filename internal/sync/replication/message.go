@@ -7,7 +7,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this file. Both sides of a link must have the same.
-const ProtocolVersion = 4
+const ProtocolVersion = 5
 
 // Message is one of the pointer types in this file. A message is immutable once it is sent.
 type Message interface {
