@@ -130,7 +130,7 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 					updater.addDeletionMarker(clock)
 				}
 				return nil
-			} else if pending[0].stamp.Dot == applied {
+			} else if pending[0].stamp.Dot == applied && !updater.Table.IsLocal { // all writes to node-local tables have one dot
 				return fmt.Errorf("%w: commit %s has two operations on one row", ErrInvalidCommit, applied)
 			}
 		}

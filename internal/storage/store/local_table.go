@@ -121,6 +121,11 @@ func (c *localCommit) isReplicated() bool {
 	return c.commit.OperationCount > 0 || len(c.changes) > 0 || len(c.commit.Settings) > 0
 }
 
+// isReplicatedCommit is false for the elements that appendUnreplicated adds.
+func isReplicatedCommit(folded *commit.Commit) bool {
+	return folded.Dot.Epoch != derive.LocalTableEpoch
+}
+
 // appendUnreplicated returns commits, followed by the writes of group to node-local tables.
 func appendUnreplicated(commits []*commit.Commit, group ...*localCommit) []*commit.Commit {
 	commits = slices.Clip(commits)

@@ -262,8 +262,8 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 			}
 		}
 	}
-	if j.admission.Referenced.Covers(commits[0].Dot) {
-		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[0].Dot)
+	if first := slices.IndexFunc(commits, isReplicatedCommit); first >= 0 && j.admission.Referenced.Covers(commits[first].Dot) {
+		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[first].Dot)
 	}
 	replayed, err := derive.ApplyCommits(j.Pool, j.Result.After, commits, 0)
 	if err != nil {

@@ -170,7 +170,12 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 	change.removedHeads = slices.DeleteFunc(slices.Clone(view.GetHeads()), func(head causal.Dot) bool { return isInTail[head] || slices.Contains(state.Heads, head) })
 	if previous := view.GetScope(); previous != nil {
 		if state.recentCommits = slices.Clone(previous.recentCommits); previous.Name != state.Name {
-			i.job.validateReplay = func(*localGroup) error { return ErrTailRemains }
+			i.job.validateReplay = func(group *localGroup) error {
+				if slices.ContainsFunc(group.commits, isReplicatedCommit) {
+					return ErrTailRemains
+				}
+				return nil
+			}
 		}
 	}
 	admitted.base, admitted.Clock = change, clock
