@@ -19,12 +19,13 @@ const (
 	// A download is shared from minSharedKeyCount records, unless that adds more than 1/sharingOverheadDivisor to those that a node needs.
 	minSharedKeyCount      = 4096
 	sharingOverheadDivisor = 8
-	// sharingDuration is how long later requests can use a view after its last frame was encoded.
-	sharingDuration     = 10 * time.Second
-	maxSharedDeltaCount = 8
+	maxSharedDeltaCount    = 8
 	// maxSharedBytes bounds the frames of one delta in memory. Each node encodes the others itself.
 	maxSharedBytes = 64 << 20
 )
+
+// sharingDuration is how long later requests can use a view after its last frame was encoded. Only tests change it.
+var sharingDuration = 10 * time.Second
 
 // sharedDelta is the changes of a scope after a cursor, without omissions.
 type sharedDelta struct {
