@@ -66,7 +66,7 @@ author's orphan that others have edited. Such a workload would fail the check, n
 
 ## Open
 
-Of the seeds 1 to 640 of the comparison, five still differ. In each, a laptop uses a key that another scope has used, and no value is lost. Two are pinned.
+Of the seeds 1 to 640 of the comparison, five differed. In each, a laptop uses a key that another scope has used, and no value is lost. 242 is pinned, and 385 passes since a new row adopts no orphan.
 
 | Seeds | Difference |
 |---|---|

@@ -14,7 +14,6 @@ import (
 func TestOpenRandomHistoriesStillFail(t *testing.T) {
 	for seed, expectedMessage := range map[int]string{
 		3582: "an edited row was hidden",
-		3592: "separate of foreign_key left open",
 		4129: "an edited row was hidden",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // merge.Draft.AcceptParents. Each row records that itself, so a child that arrives later is a conflict.
 
 // adoptSeenChildren handles the children that the author leaves on a value which passes to another row: by supplying a
-// missing parent, replacing one without foreign key checks, or deleting one of two rows that share a UNIQUE value.
+// parent that they never had, replacing one without foreign key checks, or deleting one of two rows that share a UNIQUE value.
 func (m *marker) adoptSeenChildren() error {
 	for _, reference := range m.changedReferences {
 		key, change := reference.key, m.parentChanges[reference]
@@ -31,11 +31,16 @@ func (m *marker) adoptSeenChildren() error {
 		if err != nil {
 			return err
 		}
+		isFirstHolder, err := m.isFirstHolder(reference)
+		if err != nil {
+			return err
+		}
 		err = m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
 			// A child that was written for yet another row stays in its conflict.
 			_, err := m.adoptChild(reference, child, func(marks merge.ReferenceMarks, parents []parent) bool {
 				wasOrphan := len(change.removed) == 0 && len(parents) == len(change.added)
-				return wasOrphan || reference.acceptsAny(marks, shownParents...)
+				own := marks.SelectSubject(merge.GetSubject(key, []byte(reference.encoded)))
+				return wasOrphan && (own.HasMissingParentMark() || isFirstHolder && len(own) == 0) || reference.acceptsAny(marks, shownParents...)
 			})
 			return err
 		})
@@ -44,6 +49,26 @@ func (m *marker) adoptSeenChildren() error {
 		}
 	}
 	return nil
+}
+
+// isFirstHolder reports whether a child without a mark for reference can mean no row from before the commit. The children of a
+// replaced table pass to its successor only without foreign key checks, as in a dump.
+func (m *marker) isFirstHolder(reference referencedValue) (bool, error) {
+	key := reference.key
+	if m.IsScoped && !key.Parent.IsLocal || !m.AllowsOrphans && (key.Parent.ReplacesParent || key.MayHaveOtherMarks) {
+		return false, nil
+	}
+	wasUsed, err := m.wasPrimaryKeyUsed(reference)
+	return !wasUsed, err
+}
+
+// wasPrimaryKeyUsed reports whether reference is a primary key under which a row was inserted before the commit.
+func (m *marker) wasPrimaryKeyUsed(reference referencedValue) (bool, error) {
+	if reference.key.RefersToUniqueIndex() {
+		return false, nil
+	}
+	record, err := m.Snapshot.CopyRecord(reference.key.Parent.ID, []byte(reference.encoded))
+	return err == nil && len(record.Versions) > 0, err
 }
 
 // selectShownParents returns parents, which had reference before the commit, without the hidden duplicates.

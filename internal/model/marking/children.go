@@ -116,8 +116,22 @@ func (c childReference) markReference() error {
 	parents, err := c.listParents(c.referencedValue)
 	if c.isKept() {
 		c.addMarks(append(c.getStoredMarks().SelectMeantParents(c.key, []byte(c.encoded)), c.markTags(parents)...))
-	} else {
+	} else if len(parents) > 0 || err != nil {
 		c.markParents(c.referencedValue, parents)
+	} else {
+		return c.markMissingParent()
+	}
+	return err
+}
+
+// markMissingParent tells a reference that is written without a parent from one whose parent was deleted, which no other row adopts.
+func (c childReference) markMissingParent() error {
+	if !c.AllowsOrphans || !isTransactionKind(c.kind) || c.IsScoped && !c.key.Parent.IsLocal {
+		return nil
+	}
+	wasUsed, err := c.wasPrimaryKeyUsed(c.referencedValue)
+	if wasUsed {
+		c.addMarks(merge.MarkMissingParent(c.key, []byte(c.encoded)))
 	}
 	return err
 }

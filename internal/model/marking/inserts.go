@@ -32,7 +32,9 @@ func (r Request) HasOnlyIndependentInserts(part *commit.Commit, table *schema.Ta
 // MarkInserts is Mark for body, whose operations are those of HasOnlyIndependentInserts. It returns the new body.
 func (r Request) MarkInserts(table *schema.Table, body []byte) ([]byte, error) {
 	m := &marker{Request: r, kind: commit.KindWrite, parents: map[referencedValue][]parent{}}
-	keys := slices.DeleteFunc(slices.Clone(table.ForeignKeys), func(key *schema.ForeignKey) bool { return key.Parent == nil || !r.hasMarkedParents(key) })
+	keys := slices.DeleteFunc(slices.Clone(table.ForeignKeys), func(key *schema.ForeignKey) bool {
+		return !key.RefersToUniqueKey() || !r.hasMarkedParents(key) && !r.AllowsOrphans
+	})
 	marked, change := make([]byte, 0, len(body)*3/2), rowChange{before: new(merge.Row), after: new(merge.Row)}
 	var projection merge.Projection
 	for operation, err := range commit.ReadOperations(body) {

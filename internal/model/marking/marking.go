@@ -28,6 +28,7 @@ type Snapshot interface {
 	// GetKnownHistory returns false if some records have not arrived.
 	GetKnownHistory(table commit.TableID, record *merge.Record) (_ []merge.Supersession, isKnown bool, _ error)
 	HasConflicts(table commit.TableID) bool
+	HasTombstones(table commit.TableID) bool
 	// HasMarkedRows reports whether a row of table can have a tag, or another identity than the default for its key.
 	HasMarkedRows(table commit.TableID) bool
 }
@@ -39,6 +40,8 @@ type Request struct {
 	Catalog *schema.Catalog
 	// Epoch is that of the commit, or zero if it is unknown.
 	Epoch causal.Epoch
+	// AllowsOrphans is true if the commit can break foreign keys, and IsScoped if Snapshot lacks the rows of other scopes.
+	AllowsOrphans, IsScoped bool
 }
 
 // Result describes what Mark did under the foreign keys that the commit adds.
@@ -258,6 +261,9 @@ func (r Request) mayMarkReference(operation *commit.Operation, key *schema.Forei
 		return false
 	} else if len(operation.Writes) == 1 && operation.Writes[0].Column == commit.PresenceColumn && new(toVersion(&operation.Writes[0])).IsDeletion() {
 		return false
+	}
+	if r.AllowsOrphans && r.Snapshot.HasTombstones(key.Parent.ID) {
+		return true
 	}
 	// A branch merge can bring a child that is marked for another row, without any mark in the parent table.
 	return r.hasMarkedParents(key) || len(operation.Supersedes) > 0 && (r.Snapshot.HasConflicts(key.Child.ID) ||

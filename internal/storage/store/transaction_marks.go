@@ -23,6 +23,10 @@ func (s markingSnapshot) HasConflicts(table commit.TableID) bool {
 	return s.GetTableCounts(table).Conflicts > 0
 }
 
+func (s markingSnapshot) HasTombstones(table commit.TableID) bool {
+	return s.GetTableCounts(table).Tombstones > 0
+}
+
 func (s markingSnapshot) HasMarkedRows(table commit.TableID) bool {
 	counts := s.GetTableCounts(table)
 	return counts.Marked+counts.Tagged > 0
@@ -40,7 +44,10 @@ func (s markingSnapshot) GetKnownHistory(table commit.TableID, record *merge.Rec
 func (t *Transaction) markOperations(local *localCommit) error {
 	readers := &RowReaders{View: t.view}
 	defer readers.Close()
-	request := marking.Request{Snapshot: markingSnapshot{readers}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch()}
+	request := marking.Request{
+		Snapshot: markingSnapshot{readers}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch(),
+		AllowsOrphans: slices.Contains(local.options.AllowedConflicts, merge.ConflictForeignKey), IsScoped: t.view.state.IsScoped,
+	}
 	if table, err := findImportedTable(local, request); err != nil {
 		return err
 	} else if table != nil {

@@ -82,11 +82,17 @@ func TestLinkIntentHistories(t *testing.T) {
 	}
 }
 
+// TestIntentHistoryWithReusedKey replays a history in which a new row adopted an orphan.
+func TestIntentHistoryWithReusedKey(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, surveyHistory(t, "mixed", 150006293, nil))
+}
+
 // TestOpenIntentHistoriesStillFail replays the histories of the README's known issue, each of which is expected to fail.
 func TestOpenIntentHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[uint64]intent.LossKind{
-		150002028: intent.InexactUndo, 150002395: intent.IncompleteSeparation, 150006293: intent.MissingMovedChild,
+		150002028: intent.InexactUndo, 150002395: intent.IncompleteSeparation,
 	} {
 		require.Equal(t, []string{string(kind)}, surveyHistory(t, "mixed", seed, nil).FailureKinds, "seed %d", seed)
 	}

@@ -21,7 +21,7 @@ type fleetPair struct {
 // The workload avoids what the manual lists as different: keys of outside rows, and refused statements. The servers sync before a laptop
 // changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 35, 364}, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{18, 35, 364, 385}, func(t *testing.T, seed uint64) {
 		p := &fleetPair{workload: newWorkload(t, seed, false)}
 		p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
 		serverIndexes := []int{0, 1, 1} // by laptop

@@ -11,7 +11,7 @@ import (
 
 // The seeds are those of journal/scope-simulator.md. A child process runs each, because a history reports through its testing.T.
 func TestOpenScopedHistoriesStillFail(t *testing.T) {
-	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 242, 385)
+	requireFailures(t, "TestScopedAndFullLaptopsGiveEqualResults", "Not equal", 242)
 }
 
 func requireFailures(t *testing.T, testName, outputPattern string, seeds ...int) {
