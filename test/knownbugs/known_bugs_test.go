@@ -1,5 +1,5 @@
-// Package knownbugs shows each open bug on running nodes. Every script of testdata is expected to fail: it exits with
-// status 1 while its bug is present, 0 once that is fixed, and 2 after a setup error.
+// Package knownbugs shows bugs on running nodes. A script exits with status 1 while its bug is present, 0 once that is fixed, and 2 after a
+// setup error. Those of testdata/open, which has a directory for each cause, are expected to fail. Those of testdata/fixed must pass.
 package knownbugs
 
 import (
@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,41 +23,43 @@ import (
 	"meshdb/test/harness"
 )
 
-var runsScripts = flag.Bool("scripts", false, "run the scripts, some of which take minutes and several GB; see make known-bugs")
+var runsScripts = flag.Bool("scripts", false, "run the scripts, some of which need root, a minute or 1 GB; see make known-bugs")
 
 var binaryPath string
 
 func TestMain(m *testing.M) { harness.RunWithBinary(m, &binaryPath) }
 
 const (
-	scriptTimeout = 10 * time.Minute
+	openPattern, fixedPattern = "testdata/open/*/*.py", "testdata/fixed/*.py"
+	scriptTimeout             = 10 * time.Minute
 	// Each running script has its own block of ports, below the ephemeral ones and above those of the package ports.
-	firstPort, portsPerScript, parallelScriptCount = 27000, 1000, 5
+	firstPort, portsPerScript, parallelScriptCount = 24000, 1000, 8
 )
 
-func listScripts(t *testing.T) (names []string) {
-	paths, err := filepath.Glob("testdata/*.py")
+func listScripts(t *testing.T, pattern string) []string {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
-	for _, path := range paths {
-		if name := strings.TrimSuffix(filepath.Base(path), ".py"); !strings.HasSuffix(name, "harness") {
-			names = append(names, name)
-		}
-	}
-	return names
+	return paths
 }
 
-func TestReadmeListsTheSameBugs(t *testing.T) {
+func TestReadmeListsEachOpenCause(t *testing.T) {
 	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
-	const linkPrefix = "(test/knownbugs/testdata/"
-	names := listScripts(t)
-	for _, name := range names {
-		assert.Contains(t, string(readme), linkPrefix+name+".py)")
+	var causes, linkedCauses []string
+	for _, path := range listScripts(t, openPattern) {
+		causes = append(causes, filepath.Base(filepath.Dir(path)))
 	}
-	require.Equal(t, len(names), strings.Count(string(readme), linkPrefix))
+	for _, match := range regexp.MustCompile(`\(test/knownbugs/testdata/open/(\w+)\)`).FindAllSubmatch(readme, -1) {
+		linkedCauses = append(linkedCauses, string(match[1]))
+	}
+	assert.ElementsMatch(t, slices.Compact(causes), linkedCauses)
 }
 
-func TestOpenBugsStillFail(t *testing.T) {
+func TestOpenBugsStillFail(t *testing.T) { runScripts(t, openPattern, 1) }
+
+func TestFixedBugsPass(t *testing.T) { runScripts(t, fixedPattern, 0) }
+
+func runScripts(t *testing.T, pattern string, expectedStatus int) {
 	if !*runsScripts {
 		t.Skip("pass -scripts")
 	}
@@ -63,28 +67,30 @@ func TestOpenBugsStillFail(t *testing.T) {
 	for index := range parallelScriptCount {
 		freePorts <- firstPort + index*portsPerScript
 	}
-	for _, name := range listScripts(t) {
-		t.Run(name, func(t *testing.T) {
+	for _, path := range listScripts(t, pattern) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
+			environment := prepareEnvironment(t, path)
 			port := <-freePorts
 			defer func() { freePorts <- port }()
-			switch status, output := runScript(t, name, port); status {
-			case 1:
-				t.Logf("failed as expected:\n%s", output)
+			switch status, output := runScript(t, path, append(environment, fmt.Sprint("CASE_FIRST_PORT=", port))); status {
+			case expectedStatus:
 			case 0:
-				t.Errorf("passed unexpectedly; if the bug is fixed, remove the script and its line in the README:\n%s", output)
+				t.Errorf("%s passed; if its bug is fixed, move it to testdata/fixed:\n%s", path, output)
+			case 1:
+				t.Errorf("%s failed:\n%s", path, output)
 			default:
-				t.Errorf("setup error, exit status %d:\n%s", status, output)
+				t.Errorf("%s had a setup error, exit status %d:\n%s", path, status, output)
 			}
 		})
 	}
 }
 
-func runScript(t *testing.T, name string, port int) (exitStatus int, output []byte) {
+func runScript(t *testing.T, path string, environment []string) (exitStatus int, output []byte) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
-	script := exec.CommandContext(ctx, harness.RequireProgram(t, "python3"), "-B", filepath.Join("testdata", name+".py"), binaryPath)
-	script.Env = append(os.Environ(), fmt.Sprint("CASE_FIRST_PORT=", port))
+	script := exec.CommandContext(ctx, harness.RequireProgram(t, "python3"), "-B", path, binaryPath)
+	script.Env = environment
 	script.Cancel, script.WaitDelay = func() error { return script.Process.Signal(syscall.SIGTERM) }, time.Minute // it then stops its nodes
 	output, err := script.CombinedOutput()
 	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
