@@ -30,8 +30,9 @@ every commit that is lost.`,
 	command.Flags().StringVar(&options.PeerAddress, "peer", "", "the sync address `HOST:PORT` of a member to sync with")
 	command.Flags().BoolVar(&options.IsOffline, "offline", false, "continue even if unsent edits depend on commits that only other nodes hold")
 	return newDataCommand(command, func(i *invocation) error {
+		commandOptions := i.getNodeOptions() // its Credentials read the key once, which can come from a pipe
 		stopProgress := sync.OnceFunc(terminal.ShowProgress(func() string { return "Repairing" }))
-		_, err := server.OpenExclusively(i.ctx, i.getNodeOptions(), func(nodeOptions node.Options) (struct{}, error) {
+		_, err := server.OpenExclusively(i.ctx, commandOptions, func(nodeOptions node.Options) (struct{}, error) {
 			nodeOptions.Logger = slog.New(slog.DiscardHandler) // it would repeat the report
 			return struct{}{}, node.Repair(i.ctx, nodeOptions, options, func(report node.RepairReport) error {
 				stopProgress()
@@ -43,7 +44,7 @@ every commit that is lost.`,
 		if err != nil || options.PeerAddress == "" {
 			return err
 		}
-		if i.client, err = server.Connect(i.ctx, i.getNodeOptions()); err != nil {
+		if i.client, err = server.Connect(i.ctx, commandOptions); err != nil {
 			return err
 		}
 		_, err = i.client.SyncWith(i.ctx, options.PeerAddress)
@@ -100,6 +101,9 @@ func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Re
 	printRanges("Missing until a sync brings them back", report.HeldElsewhere)
 	if count := report.UnnamedReceivedCommitCount; count > 0 {
 		i.printLine("Missing until a sync brings them back: %s from other nodes, with unreadable IDs.", terminal.FormatCount(count, "commit"))
+	}
+	for _, name := range report.LostLocalTables {
+		i.printLine("Lost: the rows of the node-local table %s, whose definition is missing.", name)
 	}
 	for _, name := range report.SalvagedLocalTables {
 		i.printLine("The node-local table %s has its readable rows, and can lack changes. The following concerns only replicated tables.", name)

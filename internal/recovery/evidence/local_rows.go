@@ -3,6 +3,8 @@ package evidence
 import (
 	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -11,6 +13,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
+	"meshdb/internal/storage/store"
 )
 
 // localRow is what the files hold of a row of a node-local table.
@@ -94,4 +97,24 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		}
 	}
 	return err
+}
+
+// ListLocalTables returns the IDs of the tables of which the files hold a node-local row, with the catalog of the readable schema records.
+func ListLocalTables(ctx context.Context, directory damage.Directory) ([]commit.TableID, *schema.Catalog, error) {
+	var record merge.Record
+	isListed, schemaRecords := map[commit.TableID]bool{}, map[causal.Dot]schema.Record{}
+	err := kv.ScanDamaged(ctx, directory, func(target kv.Space, key, value []byte) {
+		switch table := commit.TableID(target.ID); {
+		case value == nil:
+		case target == kv.SchemaSpace:
+			if decoded, err := store.DecodeSchemaRecord(key, value); err == nil {
+				schemaRecords[decoded.Dot] = decoded
+			}
+		case target.Kind == kv.KindRow && !isListed[table] && merge.HasVersionsEncoding(value):
+			if record.DecodeSeparated(value, func(*merge.Version) error { return nil }) == nil && len(record.Versions) > 0 && record.Versions[0].Dot.Epoch == derive.LocalTableEpoch {
+				isListed[table] = true
+			}
+		}
+	})
+	return slices.Sorted(maps.Keys(isListed)), schema.NewCatalog().Replay(slices.Collect(maps.Values(schemaRecords))), err
 }

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"fmt"
+	"strings"
+
 	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/damage"
@@ -25,6 +28,9 @@ func (r *storeRepair) restoreLocalTables() (err error) {
 	}
 	view := r.target.AcquireView()
 	defer view.Release()
+	if err := r.checkLocalTables(view.GetCatalog(), files); err != nil {
+		return err
+	}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
 		if !table.IsLocal {
 			continue
@@ -33,6 +39,36 @@ func (r *storeRepair) restoreLocalTables() (err error) {
 		} else if table.Drop == nil {
 			r.report.SalvagedLocalTables = append(r.report.SalvagedLocalTables, table.DatabaseName+"."+table.Name)
 		}
+	}
+	return nil
+}
+
+// missingLocalTablesError is an ErrNeedsPeer with the names of node-local tables.
+type missingLocalTablesError []string
+
+func (e missingLocalTablesError) Error() string {
+	return "the rows of the node-local table " + strings.Join(e, ", ") + " depend on schema commits that only other nodes hold"
+}
+
+func (missingLocalTablesError) Is(target error) bool { return target == ErrNeedsPeer }
+
+// checkLocalTables refuses, or under IsOffline reports, the node-local tables that have rows in files and that catalog has no definition for.
+func (r *storeRepair) checkLocalTables(catalog *schema.Catalog, files damage.Directory) error {
+	tables, damagedCatalog, err := evidence.ListLocalTables(r.ctx, files)
+	if err != nil {
+		return err
+	}
+	for _, id := range tables {
+		switch table, original := catalog.Tables[id], damagedCatalog.Tables[id]; {
+		case table != nil:
+		case original != nil:
+			r.report.LostLocalTables = append(r.report.LostLocalTables, original.DatabaseName+"."+original.Name)
+		default:
+			r.report.LostLocalTables = append(r.report.LostLocalTables, fmt.Sprintf("with the ID %016x", uint64(id)))
+		}
+	}
+	if len(r.report.LostLocalTables) > 0 && !r.IsOffline {
+		return missingLocalTablesError(r.report.LostLocalTables)
 	}
 	return nil
 }

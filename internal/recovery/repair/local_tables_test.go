@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history"
+	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage/damagetest"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
@@ -121,4 +122,33 @@ func TestRepairReturnsNoLocalRowOfAnIngestedDeletion(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, node.ListRows("sessions"), storetest.OpenNode(t, "repaired", disk).ListRows("sessions"), "isCollected=%v", isCollected)
 	}
+}
+
+func TestRepairRefusesToOmitLocalRowsWhoseTableItLacks(t *testing.T) {
+	server, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "laptop")
+	server.ChangeSchema("CREATE TABLE outbox (id INT PRIMARY KEY, body TEXT)")
+	server.ChangeSchema("CREATE TABLE unused (id INT PRIMARY KEY)")
+	_, err := history.SetLocal(t.Context(), server.Store, "main", []string{"outbox", "unused"}, history.CommitOptions{})
+	require.NoError(t, err)
+	laptop.Pull(server)
+	laptop.Write(func(writer *storetest.Writer) { writer.Insert("outbox", 1, "reminder") })
+	laptop.CollectAll()
+	laptop.Restart()
+	disk, offlineDisk := damagetest.CloneDisk(laptop.Disk), damagetest.CloneDisk(laptop.Disk)
+	removeManifests(t, disk)
+	removeManifests(t, offlineDisk)
+
+	_, err = repairDisk(t, disk, nil)
+	require.ErrorIs(t, err, repair.ErrNeedsPeer)
+	require.ErrorContains(t, err, "table main.outbox depend")
+
+	report, err := repairStore(t, repair.Options{Store: getStoreOptions(offlineDisk), KeptDirectory: "damaged/store", IsOffline: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"main.outbox"}, report.LostLocalTables)
+	require.False(t, report.IsLossless())
+
+	report, err = repairDisk(t, disk, server)
+	require.NoError(t, err)
+	require.Empty(t, report.LostLocalTables)
+	require.Equal(t, laptop.ListRows("outbox"), storetest.OpenNode(t, "repaired", disk).ListRows("outbox"))
 }

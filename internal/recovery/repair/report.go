@@ -31,6 +31,8 @@ type Report struct {
 	UnnamedReceivedCommitCount uint64 `json:"unnamed_received_commit_count"`
 	// SalvagedLocalTables lists the node-local tables whose rows were copied from the damaged files. Each can lack changes.
 	SalvagedLocalTables []string `json:"salvaged_local_tables,omitempty"`
+	// LostLocalTables lists those whose readable rows were omitted, because their definition is missing.
+	LostLocalTables []string `json:"lost_local_tables,omitempty"`
 	// MigratedFromFormat is the store's format version before the repair, or zero if that was the current one or is unreadable.
 	MigratedFromFormat uint64 `json:"migrated_from_format,omitempty"`
 }
@@ -73,6 +75,7 @@ func (r *Report) AddEarlier(earlier Report) {
 		return
 	}
 	r.Problems, r.Lost, r.Rewritten = appendMissing(earlier.Problems, r.Problems), appendMissing(earlier.Lost, r.Lost), appendMissing(earlier.Rewritten, r.Rewritten)
+	r.SalvagedLocalTables, r.LostLocalTables = appendMissing(earlier.SalvagedLocalTables, r.SalvagedLocalTables), appendMissing(earlier.LostLocalTables, r.LostLocalTables)
 	r.MayOmitLostCommits = r.MayOmitLostCommits || earlier.MayOmitLostCommits
 	r.MigratedFromFormat = max(r.MigratedFromFormat, earlier.MigratedFromFormat)
 }
@@ -84,7 +87,7 @@ func (r *Report) IsIncomplete() bool {
 
 // IsLossless reports whether every unsent edit was salvaged.
 func (r *Report) IsLossless() bool {
-	return len(r.Lost) == 0 && !r.MayOmitLostCommits && !slices.ContainsFunc(r.Rewritten, func(rewritten RewrittenCommit) bool { return !rewritten.IsComplete })
+	return len(r.Lost)+len(r.LostLocalTables) == 0 && !r.MayOmitLostCommits && !slices.ContainsFunc(r.Rewritten, func(rewritten RewrittenCommit) bool { return !rewritten.IsComplete })
 }
 
 // appendMissing appends the elements of added that list lacks. It can modify both.
