@@ -9,7 +9,6 @@ import (
 
 	"meshdb/internal/app/api"
 	"meshdb/internal/app/node"
-	"meshdb/internal/base/terminal"
 	"meshdb/internal/history"
 )
 
@@ -60,14 +59,12 @@ func (f timeFlag) Set(text string) error {
 
 // parseTime parses a local date or time, an RFC 3339 time, or an age.
 func parseTime(text string, now time.Time) (time.Time, error) {
-	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
-		if instant, err := time.ParseInLocation(layout, text, terminal.HostZone); err == nil {
-			return instant, nil
-		}
+	if instant, isTime := history.ParseTime(text); isTime {
+		return instant, nil
 	}
 	var age node.Duration
 	if age.UnmarshalText([]byte(text)) != nil {
-		return time.Time{}, fmt.Errorf(`expected a time such as 2026-03-01 or "2026-03-01 14:30", or an age such as 7d`)
+		return time.Time{}, fmt.Errorf(`expected a time such as 2026-03-01, "2026-03-01 14:30" in UTC or "2026-03-01 14:30+01:00", or an age such as 7d`)
 	}
 	return now.Add(-time.Duration(age)), nil
 }

@@ -61,7 +61,7 @@ func describeWriter(commit history.Commit) string {
 	}
 	text := fmt.Sprintf("by %s on %s at %s", formatAuthor(commit), commit.Node, terminal.FormatTime(commit.Time))
 	if !commit.ArrivalTime.IsZero() && commit.ArrivalTime.Sub(commit.Time).Abs() >= time.Minute {
-		text += ", arrived at " + terminal.FormatTime(commit.ArrivalTime)
+		text += ", arrived at " + terminal.FormatExactTime(commit.ArrivalTime)
 	}
 	return text
 }

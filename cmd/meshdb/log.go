@@ -21,7 +21,7 @@ the clock of the node that made it. With --arrived, or --node of another node, -
   meshdb log --data north --table patients --row 17`,
 	}
 	query := url.Values{}
-	command.Flags().Var(timeFlag{parameterFlag{query, "since"}}, "since", "only from this `TIME` on: a date, a date and time, or an age such as 7d")
+	command.Flags().Var(timeFlag{parameterFlag{query, "since"}}, "since", "only from this `TIME` on: a date, a date and time (UTC unless it has an offset), or an age such as 7d")
 	command.Flags().Var(timeFlag{parameterFlag{query, "until"}}, "until", "only before this `TIME`")
 	command.Flags().Var(parameterFlag{query, "row_key"}, "row", "only commits to the row with this `KEY`; needs --table")
 	addParameterFlag(command, query, "table", "only commits to this `TABLE`")
@@ -44,7 +44,7 @@ the clock of the node that made it. With --arrived, or --node of another node, -
 			table := terminal.NewTable(i.output, "COMMIT", "TIME", "ARRIVED", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
 			defer table.Flush()
 			for _, commit := range list.Commits {
-				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), terminal.FormatTime(commit.ArrivalTime), commit.Node, formatAuthor(commit), commit.Kind, commit.RowCount, commit.Message)
+				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), terminal.FormatExactTime(commit.ArrivalTime), commit.Node, formatAuthor(commit), commit.Kind, commit.RowCount, commit.Message)
 			}
 		})
 	})

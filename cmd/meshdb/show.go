@@ -41,7 +41,7 @@ func printCommit(i *invocation, detail history.CommitDetail) {
 	table.AddRow("Kind", commit.Kind)
 	table.AddRow("Author", formatAuthor(commit)+" on "+commit.Node)
 	table.AddRow("Time", terminal.FormatTime(commit.Time))
-	table.AddRow("Arrived", terminal.FormatTime(commit.ArrivalTime))
+	table.AddRow("Arrived", terminal.FormatExactTime(commit.ArrivalTime))
 	table.AddRow("Parents", strings.Join(parents, " "))
 	if commit.Message != "" {
 		table.AddRow("Message", commit.Message)

@@ -10,13 +10,21 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// FindState returns the ordinal of the state that point names: a commit ID, or a time, which is in UTC unless it has an offset.
+// ParseTime reads a date, or a date and a time, which is in UTC unless it has an offset.
+func ParseTime(text string) (_ time.Time, isTime bool) {
+	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02 15:04", "2006-01-02T15:04:05", "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04Z07:00"} {
+		if instant, err := time.Parse(layout, text); err == nil {
+			return instant, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// FindState returns the ordinal of the state that point names: a commit ID, or a time for ParseTime.
 func FindState(view *store.View, point string) (uint64, error) {
 	log, checkReads := view.NewArrivalReader(), view.Store.GetGraph().WatchReads()
-	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02 15:04", "2006-01-02T15:04:05", "2006-01-02 15:04:05Z07:00"} {
-		if instant, err := time.Parse(layout, point); err == nil {
-			return log.FindStateAtTime(instant, view.Store.GetOptions().Now())
-		}
+	if instant, isTime := ParseTime(point); isTime {
+		return log.FindStateAtTime(instant)
 	}
 	dot, err := causal.ParseDot(point)
 	if err != nil {

@@ -26,7 +26,7 @@ var (
 	// idPattern matches the ID of a commit or a conflict.
 	idPattern = regexp.MustCompile(`\b[0-9a-f]{16}-\d+|\b[0-9a-f]{24}\b`)
 	// varyingPattern matches times, byte counts and the padding of columns.
-	varyingPattern = regexp.MustCompile(`\d{4}-\d\d-\d\d \d\d:\d\d:\d\d|[\d.]+ k?B| +`)
+	varyingPattern = regexp.MustCompile(`\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(\.\d{6})?[+-]\d\d:\d\d|[\d.]+ k?B| +`)
 )
 
 func TestReadmeTranscript(t *testing.T)   { runTranscript(t, "../../README.md") }

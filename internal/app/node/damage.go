@@ -180,6 +180,11 @@ func (n *Node) recordLostCommits() error {
 		return nil
 	}
 	err := n.checkRestore()
+	for _, finding := range n.Store.GetDamage().ListFindings() {
+		if finding.Effect == damage.EffectRolledBack {
+			n.recordRestore(fmt.Sprint(finding.File, " ", finding.Time.UnixMicro()))
+		}
+	}
 	if _, isRolledBack := n.Store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && err == nil {
 		return readiness.RecordLostCommits(n.Store, damagedLogReason)
 	}

@@ -29,9 +29,10 @@ func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 		return nil, err
 	}
 	if isCopy, _ := autoincrement.IsCopy(n.Store, identity); isCopy { // Open reports an error
-		if err := n.Store.RecordRestore(n.Store.GetLifetime()); err != nil {
-			n.options.Logger.Warn("recording that the data directory is a copy failed", "error", err)
-		}
+		n.recordRestore("")
+	}
+	if n.isUnusedBackup {
+		identity = "" // the backup can have been copied into the directory of its original, whose file has stayed
 	}
 	isUpgraded := n.Store.GetInitialFormatVersion() < firstClaimingFormatVersion
 	return autoincrement.Open(n.Store, autoincrement.Options{

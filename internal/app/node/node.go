@@ -81,6 +81,8 @@ type Node struct {
 	repairFindings []damage.Finding
 	// restoreProgress is what the mark held when a command opened a backup; see checkRestore.
 	restoreProgress *readiness.RestoreProgress
+	// isUnusedBackup is true if this process is the first to open a backup.
+	isUnusedBackup bool
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.

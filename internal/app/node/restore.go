@@ -14,8 +14,8 @@ import (
 	"meshdb/internal/sync/readiness"
 )
 
-// backupFileName marks a directory that Backup wrote, and that has neither been served nor caught up. It is empty, or holds
-// the StartedAt and AskedMembers of a readiness.RestoreProgress, one value on each line.
+// backupFileName marks a directory that Backup wrote, and that has neither been served nor caught up. It is empty until a
+// process has opened it, and then holds the StartedAt and AskedMembers of a readiness.RestoreProgress, one value on each line.
 const backupFileName = "backup"
 
 const backupReason = "it started from a backup"
@@ -42,6 +42,9 @@ func (n *Node) checkRestore() error {
 	if err != nil {
 		return err
 	}
+	// Any start can be the first after the restore, even if commands have read the backup before.
+	n.recordRestore("")
+	n.isUnusedBackup = len(encoded) == 0
 	if n.options.SyncListener == nil {
 		lines := strings.Split(string(encoded), "\n")
 		startedAt, _ := time.Parse(time.RFC3339Nano, lines[0]) // zero for an empty or damaged mark
@@ -60,6 +63,13 @@ func (n *Node) checkRestore() error {
 	return n.removeBackupMark()
 }
 
+// recordRestore is arrivallog.Timeline.RecordRestore. A node with a full disk still starts, and saves the record later.
+func (n *Node) recordRestore(id string) {
+	if err := n.Store.GetTimeline().RecordRestore(id); err != nil {
+		n.options.Logger.Warn("recording that the store can lack writes failed", "error", err)
+	}
+}
+
 // saveRestoreProgress removes the mark of a backup that has caught up, or updates it. The network is closed.
 func (n *Node) saveRestoreProgress() error {
 	if n.Network == nil || !hasBackupMark(n.options.Directory) {
@@ -68,7 +78,7 @@ func (n *Node) saveRestoreProgress() error {
 	switch loaded, progress := n.restoreProgress, n.Network.GetReadiness().Restore; {
 	case progress.HasCaughtUp:
 		return n.removeBackupMark()
-	case !progress.StartedAt.Equal(loaded.StartedAt) || len(progress.AskedMembers) > len(loaded.AskedMembers):
+	case n.isUnusedBackup || !progress.StartedAt.Equal(loaded.StartedAt) || len(progress.AskedMembers) > len(loaded.AskedMembers):
 		lines := append([]string{progress.StartedAt.Format(time.RFC3339Nano)}, progress.AskedMembers...)
 		return atomicfile.WriteThrough(n.fileSystem, filepath.Join(n.options.Directory, backupFileName), []byte(strings.Join(lines, "\n")))
 	}

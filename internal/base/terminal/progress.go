@@ -64,10 +64,19 @@ func FormatCount[Count int | int64 | uint64](count Count, noun string) string {
 // HostZone is the time zone of the user's machine. The program sets time.Local to UTC.
 var HostZone = time.Local
 
-// FormatTime returns a local time to the second, or "-" for the zero time.
+// FormatTime returns a local time to the second, with its offset, or "-" for the zero time.
 func FormatTime(instant time.Time) string {
+	return formatLocalTime(instant, "2006-01-02 15:04:05-07:00")
+}
+
+// FormatExactTime is FormatTime to the microsecond.
+func FormatExactTime(instant time.Time) string {
+	return formatLocalTime(instant, "2006-01-02 15:04:05.000000-07:00")
+}
+
+func formatLocalTime(instant time.Time, layout string) string {
 	if instant.IsZero() {
 		return "-"
 	}
-	return instant.In(HostZone).Format(time.DateTime)
+	return instant.In(HostZone).Format(layout)
 }

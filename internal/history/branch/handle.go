@@ -158,10 +158,38 @@ func (m *Manager) endReservation(reserved *branch) {
 }
 
 func (m *Manager) ensureOpen(reserved *branch) (err error) {
+	if err := m.revertManifest(reserved); err != nil {
+		return fmt.Errorf("branch %s is closed until its manifest can be written: %w", reserved.manifest.Name, err)
+	}
 	if reserved.store == nil {
 		reserved.store, err = m.openStore(reserved.manifest, m.getStoreOptions(reserved.manifest))
 	}
 	return err
+}
+
+// abandonManifestChange follows a failed replacement or removal of a branch's manifest, which can have taken effect. A start would then remove
+// the branch's store, so that stays closed until revertManifest has succeeded. replacement is nil after a removal.
+func (m *Manager) abandonManifestChange(reserved *branch, replacement *manifest) error {
+	reserved.needsManifestRevert, reserved.abandoned = true, replacement
+	return errors.Join(reserved.closeStore(), m.revertManifest(reserved))
+}
+
+// revertManifest durably undoes the change of abandonManifestChange, if there is one.
+func (m *Manager) revertManifest(reserved *branch) error {
+	if !reserved.needsManifestRevert || reserved.manifest.isUnreadable {
+		return nil
+	}
+	if err := m.directory.writeManifest(reserved.manifest); err != nil {
+		return err
+	}
+	// Its copy of the manifest would restore the branch after a deletion.
+	if reserved.abandoned != nil {
+		if err := m.directory.removeStore(*reserved.abandoned); err != nil {
+			return err
+		}
+	}
+	reserved.needsManifestRevert, reserved.abandoned = false, nil
+	return nil
 }
 
 // getStoreOptions gives a branch's store the node name "NODE@BRANCH". No member's name has that form, so it
@@ -169,6 +197,7 @@ func (m *Manager) ensureOpen(reserved *branch) (err error) {
 func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
 	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
+	options.TimelineOwner = m.node
 	if options.CacheBytes >= minSharedCacheBytes {
 		options.CacheOwner = m.node
 	}

@@ -54,6 +54,9 @@ type branch struct {
 	store       *store.Store // nil unless open
 	handleCount int
 	isReserved  bool
+	// These are set by abandonManifestChange, and belong to the reserver.
+	needsManifestRevert bool
+	abandoned           *manifest
 }
 
 // Info describes a branch.
@@ -247,7 +250,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	if err := m.directory.writeManifest(described); err != nil {
-		return Info{}, errors.Join(fmt.Errorf("refreshing branch %s: %w", name, err), m.directory.writeManifest(previous.manifest))
+		return Info{}, errors.Join(fmt.Errorf("refreshing branch %s: %w", name, err), m.abandonManifestChange(refreshed, &described))
 	}
 	m.setManifest(refreshed, described, true)
 	commitCount := 0
@@ -303,8 +306,13 @@ func (m *Manager) Delete(ctx context.Context, name string, discardsUnmerged bool
 			return err
 		}
 	}
+	if deleted.abandoned != nil {
+		if err := m.revertManifest(deleted); err != nil {
+			return fmt.Errorf("deleting branch %s: %w", name, err)
+		}
+	}
 	if err := m.directory.removeManifest(deleted.manifest); err != nil {
-		return fmt.Errorf("deleting branch %s: %w", name, err)
+		return errors.Join(fmt.Errorf("deleting branch %s: %w", name, err), m.abandonManifestChange(deleted, nil))
 	}
 	m.setManifest(deleted, deleted.manifest, false)
 	return errors.Join(deleted.closeStore(), m.directory.removeStore(deleted.manifest))

@@ -21,8 +21,9 @@ type Reader struct {
 	State kv.State
 	Graph *causal.Graph
 	// Paths and Last describe the view.
-	Paths *causal.Paths
-	Last  Record
+	Paths    *causal.Paths
+	Last     Record
+	Timeline *Timeline
 	// block caches the records of the last FindCommit.
 	block *block
 }

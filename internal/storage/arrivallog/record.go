@@ -42,7 +42,7 @@ const (
 	KindStart
 	// KindRows is a barrier that received rows instead of their commits.
 	KindRows
-	// KindRestore changed nothing. What the node showed since the previous record is unknown.
+	// KindRestore changed nothing. What the node showed since the previous record is unknown. Only format 4 wrote it.
 	KindRestore
 )
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -108,8 +109,9 @@ func (r *Reader) FindStateOfCommit(dot causal.Dot) (uint64, error) {
 	return record.Ordinal, r.CheckRetained(record.Ordinal)
 }
 
-// FindStateAtTime returns the ordinal of the state that the store had when its wall clock read instant. now is the present reading.
-func (r *Reader) FindStateAtTime(instant, now time.Time) (uint64, error) {
+// FindStateAtTime returns the ordinal of the state that the store had when its wall clock read instant.
+func (r *Reader) FindStateAtTime(instant time.Time) (uint64, error) {
+	now := r.Timeline.ReadClock()
 	first, err := r.findFirstOrdinal()
 	if err != nil {
 		return 0, err
@@ -154,9 +156,14 @@ func (r *Reader) FindStateAtTime(instant, now time.Time) (uint64, error) {
 	case len(matches) == 0 && instant.After(now):
 		return 0, fmt.Errorf("%w: its clock reads %s UTC, which is earlier", ErrUnknownTime, now.UTC().Format(TimeLayout))
 	case len(matches) != 1 || mayFollowStepBack(matches[0]):
-		return 0, fmt.Errorf("%w: its clock was set back across that time; use a commit ID", ErrUnknownTime)
-	case matches[0] < r.Last.Ordinal && getRecord(matches[0]+1).Kind == KindRestore && instant.UnixMicro() > getRecord(matches[0]).UnixMicros:
-		return 0, fmt.Errorf("%w: its directory is a copy that has no later write before its restore; use a commit ID", ErrUnknownTime)
+		return 0, errClockSetBack
 	}
-	return matches[0], cmp.Or(err, r.CheckRetained(matches[0]))
+	previous, next := getRecord(matches[0]), Record{UnixMicros: math.MaxInt64}
+	if matches[0] < r.Last.Ordinal {
+		next = getRecord(matches[0] + 1)
+	}
+	if next.Kind == KindRestore && instant.UnixMicro() > previous.UnixMicros {
+		return 0, errLostWrites
+	}
+	return matches[0], cmp.Or(err, r.CheckRetained(matches[0]), r.Timeline.checkTime(instant.UnixMicro(), previous.UnixMicros, next.UnixMicros))
 }

@@ -12,12 +12,31 @@ import (
 	"meshdb/internal/storage/derive"
 )
 
+// timelineKey is the local key of the node's arrivallog.Timeline.
+const timelineKey = "arrivals/timeline"
+
+func (s *Store) openTimeline() error {
+	if s.options.TimelineOwner != nil {
+		s.timeline = s.options.TimelineOwner.timeline
+		return nil
+	}
+	encoded, err := s.GetLocal(timelineKey)
+	s.timeline = arrivallog.OpenTimeline(encoded, arrivallog.TimelineOptions{
+		Now: s.options.Now, GetUptime: s.options.GetUptime,
+		Save: func(encoded []byte, isDurable bool) error { return s.SetLocal(timelineKey, encoded, isDurable) },
+	})
+	return err
+}
+
+// GetTimeline returns the timeline of the node and its branches.
+func (s *Store) GetTimeline() *arrivallog.Timeline { return s.timeline }
+
 // GetOrdinal returns the ordinal of the view's state in the arrival log.
 func (v *View) GetOrdinal() uint64 { return v.summary.lastArrival.Ordinal }
 
 // NewArrivalReader returns a reader of the arrival log, which is valid while the view is held.
 func (v *View) NewArrivalReader() *arrivallog.Reader {
-	return &arrivallog.Reader{State: v.state.State, Graph: v.Store.graph, Paths: v.summary.paths, Last: v.summary.lastArrival}
+	return &arrivallog.Reader{State: v.state.State, Graph: v.Store.graph, Paths: v.summary.paths, Last: v.summary.lastArrival, Timeline: v.Store.timeline}
 }
 
 // writeArrival adds to batch the record and the notes of the write that leads from current to next, and sets next.lastArrival.
@@ -31,16 +50,14 @@ func (a *admission) writeArrival(batch *pebble.Batch, current *View, next *summa
 		kind = arrivallog.KindRows // a rebuild of derived data changes what is shown
 	}
 	log := current.NewArrivalReader()
-	next.lastArrival = arrivallog.NewRecord(kind, current.Store.options.Now(), next.getCommitSet())
+	next.lastArrival = arrivallog.NewRecord(kind, current.Store.timeline.ReadClock(), next.getCommitSet())
 	record := &next.lastArrival
 	switch kind {
 	case arrivallog.KindStart:
 		return log.Restart(batch, record)
 	case arrivallog.KindRows:
 		return cmp.Or(log.Append(batch, record, next.paths), current.Store.saveChangesLocked(batch, current, after, record))
-	case arrivallog.KindRestore:
-		return log.Append(batch, record, next.paths)
-	case arrivallog.KindCommits:
+	case arrivallog.KindCommits, arrivallog.KindRestore:
 	}
 	for epoch, extended := range a.Records {
 		added := causal.Range{Epoch: epoch, First: 1, Last: extended.Last}
@@ -61,22 +78,13 @@ func (a *admission) writeArrival(batch *pebble.Batch, current *View, next *summa
 // RestartArrivalLog makes the present state the oldest that AS OF and the change feed know, and invalidates every cursor. It is for a
 // store whose earlier writes are not those that its users saw.
 func (s *Store) RestartArrivalLog(ctx context.Context) error {
-	return s.appendArrival(ctx, arrivallog.KindStart)
-}
-
-// RecordRestore records that the store is a copy, which does not know what its node showed since its last write.
-func (s *Store) RecordRestore(ctx context.Context) error {
-	return s.appendArrival(ctx, arrivallog.KindRestore)
-}
-
-func (s *Store) appendArrival(ctx context.Context, kind arrivallog.Kind) error {
 	if err := s.writeLock.acquire(ctx); err != nil {
 		return err
 	}
 	defer s.unlockAndPublish()
 	batch, admitted := s.database.NewBatch(), newAdmission(writtenGraph{s})
 	defer batch.Close()
-	admitted.arrivalKind, admitted.isCollection = kind, true
+	admitted.arrivalKind, admitted.isCollection = arrivallog.KindStart, true
 	return s.commitLocked(batch, nil, admitted, s.written.state, nil)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -46,7 +47,7 @@ func (s *Store) runAgeClock(ctx context.Context) {
 		superseded := view.GetSuperseded()
 		view.Release()
 		isClosing = concurrent.Sleep(ctx, retentionclock.ArrivalInterval) != nil
-		if err := s.RecordArrivals(); err != nil && !errors.Is(err, disk.ErrFull) {
+		if err := cmp.Or(s.RecordArrivals(), s.timeline.Save()); err != nil && !errors.Is(err, disk.ErrFull) {
 			s.options.Logger.Error("recording the age of commits failed", "error", err)
 		}
 		select {

@@ -34,6 +34,8 @@ type Options struct {
 	CacheBytes int64
 	// CacheOwner, if set, is the open store whose block cache this one uses instead.
 	CacheOwner *Store
+	// TimelineOwner, if set, is the open store whose timeline this one uses: that of a branch's node.
+	TimelineOwner *Store
 	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
 	WorkerCount int
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so

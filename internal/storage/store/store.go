@@ -79,6 +79,7 @@ type Store struct {
 	randomMutex    sync.Mutex
 	confirmations  confirmations
 	age            retentionclock.Clock
+	timeline       *arrivallog.Timeline
 	log            *commitlog.Log
 	readerCache    sync.Map
 	cleanup        atomic.Pointer[func() error]
@@ -147,7 +148,7 @@ func (s *Store) load() error {
 	log, logErr := commitlog.Open(s.database, s.graph, s.options.WorkerCount)
 	var arrivalErr error
 	loadedSummary.lastArrival, arrivalErr = arrivallog.LoadLast(s.database, loadedSummary.getCommitSet(), s.options.Now)
-	if err := errors.Join(summaryErr, arrivalErr, countsErr, schemaErr, logErr, s.confirmations.load(source.State)); err != nil {
+	if err := errors.Join(summaryErr, arrivalErr, countsErr, schemaErr, logErr, s.confirmations.load(source.State), s.openTimeline()); err != nil {
 		return err
 	}
 	if err := s.age.Load(s.database, s.graph, s.options.GetUptime); err != nil {

@@ -22,12 +22,18 @@ type dialer struct {
 	isPreferred bool
 	// isRevoked is set from the peer's refusal of this node as revoked until a link works.
 	isRevoked bool
-	startupAttempts
+	// guardStartup waits for startupAttempts, and hasAskedServersLocked for lossAttempts, which it replaces.
+	isAwaitedAtStartup bool
+	startupAttempts    dialAttempts
+	lossAttempts       *dialAttempts
+	// redial ends the backoff.
+	redial chan struct{}
 }
 
 func (d *dialer) isWorking() bool {
 	if d.connection != nil && d.connection.link.IsCompared() && !d.connection.isEnded() {
-		d.isFailing, d.isStartupResolved, d.isRevoked = !d.connection.isRelaying(), true, false
+		d.isFailing, d.isRevoked = !d.connection.isRelaying(), false
+		d.startupAttempts.isResolved, d.lossAttempts.isResolved = true, true
 	}
 	return !d.isFailing
 }
@@ -46,7 +52,7 @@ func (n *Network) getDialerLocked(address string) *dialer {
 		return existing
 	}
 	ctx, stop := context.WithCancel(n.lifetime)
-	started := &dialer{stop: stop}
+	started := &dialer{stop: stop, lossAttempts: new(dialAttempts), redial: make(chan struct{}, 1)}
 	n.dialers[address] = started
 	n.workers.Go(func() { n.runDialer(ctx, started, address) })
 	return started
@@ -61,7 +67,14 @@ func (n *Network) updateDialer(update func()) {
 
 func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 	delay, outageStartedAt, lastError := time.Duration(0), time.Now(), ""
-	for concurrent.Sleep(ctx, delay/2+rand.N(delay/2+1)) == nil {
+	for {
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2+1)):
+		case <-d.redial:
+			delay = 0
+		case <-ctx.Done():
+			return
+		}
 		attemptStartedAt := time.Now()
 		member, wasCompared, err := n.runConnection(ctx, d, address)
 		if ctx.Err() != nil {
@@ -95,8 +108,12 @@ func (n *Network) runConnection(ctx context.Context, d *dialer, address string) 
 	})
 	defer grace.Stop()
 	wasConnected, isPreferred := false, false
-	n.step(func(time.Duration) { isPreferred = d.isPreferred })
-	defer func() { n.updateDialer(func() { d.recordFailure(wasConnected, err) }) }()
+	var lossAttempts *dialAttempts
+	n.step(func(time.Duration) { isPreferred, lossAttempts = d.isPreferred, d.lossAttempts })
+	defer n.updateDialer(func() {
+		d.startupAttempts.recordFailure(wasConnected, err)
+		lossAttempts.recordFailure(wasConnected, err)
+	})
 	opened, err := n.dialChannel(ctx, address, isPreferred, func() {
 		n.updateDialer(func() { wasConnected, d.isAwaitedAtStartup = true, d.isAwaitedAtStartup || n.isWithinStartup() })
 	})

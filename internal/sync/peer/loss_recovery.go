@@ -3,6 +3,7 @@ package peer
 import (
 	"slices"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
@@ -37,6 +38,7 @@ func (n *Network) hasOtherFullNodeLocked() bool {
 // reportPermanentLossLocked takes the place of a Loss that nothing could end, since the only full node seals no commits.
 func (n *Network) reportPermanentLossLocked(member string) {
 	n.logger.Warn("this node has lost commits that no other holds; run `meshdb repair --peer` on the scoped node", "member", member)
+	n.recordLostWrites()
 	if n.handleLoss != nil {
 		n.handleLoss()
 	}
@@ -83,6 +85,7 @@ func (n *Network) endLossIfRecoveredLocked() {
 }
 
 // hasAskedServersLocked reports whether each server and configured peer has named the lost commits that it holds, or is out of reach.
+// An attempt that began before the first call for this Loss does not show the latter.
 func (n *Network) hasAskedServersLocked() bool {
 	if n.listener == nil {
 		return true // a command dials only the peer that it was given
@@ -91,9 +94,16 @@ func (n *Network) hasAskedServersLocked() bool {
 	if members, err := n.members.GetRoster(); err != nil || n.isClosed || n.enforced.SettingsGeneration < members.SettingsGeneration {
 		return false
 	}
+	if !n.isAskingServers {
+		n.isAskingServers = true
+		for _, d := range n.dialers {
+			d.lossAttempts = new(dialAttempts)
+			concurrent.Signal(d.redial)
+		}
+	}
 	n.updateDialersLocked()
 	for _, d := range n.dialers {
-		if !d.isStartupResolved {
+		if !d.lossAttempts.isResolved {
 			return false
 		}
 	}

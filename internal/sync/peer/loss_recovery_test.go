@@ -3,8 +3,10 @@ package peer
 import (
 	"testing"
 
+	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -130,4 +132,56 @@ func TestEndOfALossIsDurableOnceTheNodeIsReady(t *testing.T) {
 	clinic.CutPower()
 	clinic.start(Options{})
 	require.Nil(t, clinic.network.GetLoss())
+}
+
+func TestBackupDialsAgainAServerThatWasOutOfReach(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	hub, witness := clinic.addStoppedServer("hub"), clinic.addMember("witness")
+	witness.stop()
+	restored := serveBackup(clinic, witness, Options{})
+	restored.stop()
+	clinic.writeNote(1)
+	witness.Pull(clinic.Node)
+	late := clinic.writeNote(2)
+	hub.Pull(clinic.Node)
+	restored.start(Options{})
+	require.NoError(t, restored.network.waitUntil(restored.getContext(), func() bool {
+		return restored.network.dialers[hub.address] != nil && restored.network.dialers[hub.address].startupAttempts.isResolved
+	}))
+	witness.startWithoutListener()
+	hub.start(Options{AdvertisedAddress: "self"})
+	restored.sendBundle(witness)
+	witness.sendBundle(restored)
+	restored.waitUntilLossEnds()
+	require.True(t, restored.GetGraph().Covers(late))
+}
+
+// startWithoutListener runs the network as a command does, so that it dials nobody.
+func (n *testNode) startWithoutListener() {
+	n.t.Helper()
+	n.stop()
+	identity, err := membership.LoadIdentity(vfs.Default, n.directory)
+	require.NoError(n.t, err)
+	n.network, err = Start(Options{Store: n.Store, Identity: identity})
+	require.NoError(n.t, err)
+}
+
+func TestAsOfRefusesEarlierTimesOnceAPeerReportsALoss(t *testing.T) {
+	t.Parallel()
+	server, laptop, lost := restoreOldDisk(t)
+	beforeRestore := laptop.GetOptions().Now()
+	laptop.start(Options{})
+	laptop.syncWith(server)
+	laptop.waitUntilLossEnds()
+	laptop.stop()
+	laptop.CutPower()
+	view := laptop.AcquireView()
+	defer view.Release()
+	_, err := view.NewArrivalReader().FindStateAtTime(beforeRestore)
+	require.ErrorContains(t, err, "has lost writes")
+	_, err = view.NewArrivalReader().FindStateAtTime(laptop.GetOptions().Now())
+	require.NoError(t, err)
+	_, err = view.NewArrivalReader().FindStateOfCommit(lost)
+	require.NoError(t, err)
 }

@@ -28,7 +28,11 @@ func (n *Network) applyReadinessEventLocked(event readiness.Event) {
 	before := n.GetReadiness()
 	after := before.Apply(event)
 	n.readiness.Store(&after)
+	if after.Loss == nil || after.Loss.NeedsSync {
+		n.isAskingServers = false
+	}
 	if before.Loss == nil && after.Loss != nil {
+		n.recordLostWrites()
 		n.reportLoss(after.Loss)
 	} else if before.Loss != nil && after.Loss == nil {
 		// A peer that waits for a witness learns of the end from the greeting of a new link.
@@ -53,6 +57,16 @@ func (n *Network) AcceptLoss() (*readiness.Loss, error) {
 	}
 	n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
 	return accepted, errors.Join(readiness.SaveAcceptedLoss(n.store, accepted), n.saveLoss())
+}
+
+// recordLostWrites follows a peer's report of a loss.
+func (n *Network) recordLostWrites() {
+	if n.isTemporary {
+		return
+	}
+	if err := n.store.GetTimeline().RecordLoss(); err != nil {
+		n.logger.Warn("recording that the store lacks writes failed", "error", err)
+	}
 }
 
 func (n *Network) reportLoss(loss *readiness.Loss) {

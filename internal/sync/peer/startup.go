@@ -39,7 +39,7 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 	defer cancel()
 	_ = n.waitUntil(ctx, func() bool {
 		for _, d := range n.dialers {
-			if !d.isStartupResolved {
+			if !d.startupAttempts.isResolved {
 				return false
 			}
 		}
@@ -70,7 +70,7 @@ func (n *Network) isWithinStartup() bool { return time.Since(n.startedAt) < star
 
 func (n *Network) isAwaitingAnswerLocked() bool {
 	for _, d := range n.dialers {
-		if d.isAwaitedAtStartup && !d.isStartupResolved {
+		if d.isAwaitedAtStartup && !d.startupAttempts.isResolved {
 			return true
 		}
 	}
@@ -82,20 +82,19 @@ func (n *Network) isAwaitingAnswerLocked() bool {
 	return n.startupHandshakeCount > 0
 }
 
-// startupAttempts is the part of a dialer that guardStartup waits for.
-type startupAttempts struct {
-	isAwaitedAtStartup bool
-	// isStartupResolved is set once the peer has answered, or is known to be out of reach.
-	isStartupResolved bool
-	cutCount          int
+// dialAttempts is the outcome of a dialer's attempts since some moment.
+type dialAttempts struct {
+	// isResolved is set once the peer has answered, or is known to be out of reach.
+	isResolved bool
+	cutCount   int
 }
 
 // recordFailure takes the end of an attempt. A peer that accepts connections is out of reach only when several were
 // cut, as they are by a proxy whose target is down.
-func (a *startupAttempts) recordFailure(wasConnected bool, cause error) {
+func (a *dialAttempts) recordFailure(wasConnected bool, cause error) {
 	a.cutCount++
 	isTimeout := errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, replication.ErrTimeout)
-	a.isStartupResolved = a.isStartupResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
+	a.isResolved = a.isResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
 }
 
 // initialSyncHeadsKey is the local key of the Identity.firstCopy with which the store first had a Network.

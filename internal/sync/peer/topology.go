@@ -26,6 +26,8 @@ type topology struct {
 	// ringOrder and randomOrder hold the other advertising members, in this node's order of preference.
 	ringOrder, randomOrder []string
 	dialers                map[string]*dialer // by address
+	// isAskingServers is set by hasAskedServersLocked, until the Loss ends or grows.
+	isAskingServers bool
 }
 
 // RankServers returns servers in the two orders in which self prefers them: around the ring from its own
