@@ -26,6 +26,7 @@ func (m *marker) markChildren(table *schema.Table, operation *commit.Operation) 
 		row := &changes[index]
 		for _, key := range keys {
 			child := childReference{m, row, referencedValue{key, cascade.EncodeReference(key, row.valuesAfter)}, operation}
+			child.markCascade()
 			switch {
 			case row.valuesAfter == nil:
 				err = cmp.Or(err, child.markLastReference())

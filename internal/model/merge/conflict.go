@@ -114,8 +114,15 @@ func (r *Row) isUpdateConflict(column *schema.Column, register []Version) bool {
 
 // hasCompetingValues reports whether the versions of a register conflict with each other.
 func hasCompetingValues(column *schema.Column, register []Version) bool {
-	for index := 1; index < len(register); index++ {
-		if register[index].competesWith(column, &register[0]) {
+	if len(register) < 2 {
+		return false
+	}
+	shown := &register[0]
+	if column.Policy == schema.PolicyMax {
+		shown = findGreatest(column, selectGeneration(register, shown.Generation))
+	}
+	for index := range register {
+		if &register[index] != shown && register[index].competesWith(column, shown) {
 			return true
 		}
 	}

@@ -98,6 +98,9 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 		version.Generation = d.generation
 	}
 	d.markResolvedValue(&version)
+	if isColumn(version.Column) {
+		d.markCopy(FindColumn(d.table, version.Column), &version, priority)
+	}
 	source, editor := version, d.findEditor(&version)
 	version = d.stampVersion(version, priority, d.row.GetRegister(version.Column), d.otherRows)
 	if !editor.IsZero() {
@@ -155,6 +158,9 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
+	if column.Policy == schema.PolicyLatest && len(versions) > 1 {
+		versions = keepSettledOrder(column, versions)
+	}
 	register, keepsParents := versions, d.stamp.Kind == commit.KindResolution || d.stamp.Kind == commit.KindRevert
 	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 && !d.row.hasSeparationMarker() &&
 		column.Policy != schema.PolicyLatest && (!keepsParents || !haveOtherParents(versions))

@@ -64,7 +64,9 @@ func (p *Planner) replaceCell(column *schema.Column, values []Version, isDeleted
 		p.writeValues(column, values, commit.Pending)
 	default:
 		p.writeAboveLosers(column, values, func(version *Version) bool {
-			if !p.before.IsShown() {
+			if column.Policy == schema.PolicyLatest {
+				return !p.row.IsDeleted() && p.isOlderWrite(version, &values[0])
+			} else if !p.before.IsShown() {
 				return !p.row.IsDeleted() && !p.isSurvivingEdit(version, &values[0])
 			}
 			return !p.row.IsDeleted() && (p.hadLost(column, version) || p.hadLostToPrior(column, version, &values[0]))
@@ -140,6 +142,10 @@ func (p *Planner) writeAboveLosers(column *schema.Column, values []Version, isLo
 	if loserCount == len(register) {
 		priority = commit.Derived
 	}
+	if column.Policy == schema.PolicyMax {
+		p.writeAmongConcurrentValues(column, values, priority)
+		return
+	}
 	isOutranked := func(version *Version) bool {
 		return version.Priority < priority || version.Priority == priority && (version.IsPriorValue || p.stamp.Kind != commit.KindRevert)
 	}
@@ -164,7 +170,7 @@ func (p *Planner) writeAboveLosers(column *schema.Column, values []Version, isLo
 		return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value) ||
 			p.stamp.Kind == commit.KindRevert && p.before.IsShown() && loser.Priority == commit.Direct
 	})
-	if all := append(slices.Clip(values), demoted...); column.Policy == schema.PolicyMax || column.Group != "" || hasCompetingValues(column, all) {
+	if all := append(slices.Clip(values), demoted...); column.Group != "" || hasCompetingValues(column, all) {
 		values, demoted = all, nil // or else writeValues would write them as one
 	}
 	p.writeValues(column, values, priority)

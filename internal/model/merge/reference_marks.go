@@ -36,8 +36,15 @@ func GetDefaultIdentity(key []byte, generation uint32) uint32 {
 	return commit.GetDefaultIdentity(key, generation)
 }
 
-// The subjects from referenceRegisterSubject on are no references. Package legacymove has the others.
+// The subjects from minReservedSubject on are no references. Package legacymove has the others.
 const (
+	minReservedSubject = math.MaxUint32 - 31
+	cascadeSubject     = math.MaxUint32 - 31 // see CascadeMark
+	// undoneSubject names the origin of a write that a revert has undone by the version, and replacedSubject that of a greater value which
+	// the version has replaced; see policy.go.
+	undoneSubject   = math.MaxUint32 - 30
+	replacedSubject = math.MaxUint32 - 29
+
 	referenceRegisterSubject = math.MaxUint32 - 13 // see markReferenceRegister
 	coveredSubject           = math.MaxUint32 - 12 // see markCovered
 	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.
@@ -52,7 +59,7 @@ const (
 	copySubject       = math.MaxUint32 - 3 // see CopyRole
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < referenceRegisterSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < minReservedSubject }
 
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
@@ -213,8 +220,10 @@ func listEqualReferences(register []Version, shown *Version) []Version {
 // can have meant another parent.
 func combineEqualReferences(register []Version, shown Version) Version {
 	if len(register) > 1 && hasReferenceMarks(register) {
-		shown.Marks = commit.NewMarks(append(shown.getMarks().SelectSubject(tagSubject), shown.getMarks().SelectSubject(seenTermsSubject)...).
-			addAgreedMarks(listEqualReferences(register, &shown)))
+		kept := slices.DeleteFunc(slices.Clone(shown.getMarks()), func(mark commit.Mark) bool {
+			return mark.Subject != tagSubject && mark.Subject != seenTermsSubject && !isPolicyMark(mark)
+		})
+		shown.Marks = commit.NewMarks(kept.addAgreedMarks(listEqualReferences(register, &shown)))
 	}
 	return shown
 }

@@ -33,7 +33,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 		} else if len(last) == 0 && len(edits) > 0 && column.IsAdded && !isInserted && (!showsEdits || tombstone.IsComplete && !d.isShownEdit(column, &edits[0])) {
 			last = []Version{{Value: column.WrittenFill}}
 		}
-		if showsEdits {
+		if showsEdits || !column.HasUpdateConflicts() {
 			d.restoreEditedCell(tombstone, column, edits, last)
 		} else {
 			d.supersedeCell(column)
@@ -113,6 +113,9 @@ func (d *Draft) restoreEditedCell(tombstone *Tombstone, column *schema.Column, e
 		last = last[1:]
 	}
 	switch {
+	case column.Policy == schema.PolicyLatest && len(edits) > 0 && len(last) > 0 && last[0].isLaterThan(&edits[0]):
+		d.supersedeCell(column)
+		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
 	case len(edits) == 0 || len(last) > 0 && !d.isShownEdit(column, &edits[0]):
 		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
 	case edits[0].Priority == commit.Pending: // any later pending version would displace it

@@ -8,20 +8,20 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
-// ConvertShownValue adds a step for a commit that gives column, of the draft's table, the type target. A stored value is
+// ConvertShownValue adds a step for a commit that changes column, of the draft's table, to changed. A stored value is
 // converted directly to the latest type, so '007' would show as 7 under INT and as '007' under a later VARCHAR. The step
-// writes the conversion of what the row shows, if that differs.
-func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
+// writes the conversion of what the row shows, if that differs, or if a version that a policy had hidden would be shown.
+func (d *Draft) ConvertShownValue(column, changed *schema.Column) {
+	target := changed.Type
 	if column.HasFillConflict && d.row.FindShown(d.table, column) == nil {
 		return
 	}
 	stored := d.row.GetTotal(column, new(d.row.findBase(d.table, column)))
 	shownValue, isShown := column.Type.Coerce(stored)
 	converted, fits := target.Coerce(shownValue)
-	if direct, _ := target.Coerce(stored); !isShown || !d.row.IsShown() || bytes.Equal(direct, converted) {
+	if direct, _ := target.Coerce(stored); !isShown || !d.row.IsShown() || bytes.Equal(direct, converted) && !d.row.exposesSettledVersion(d.table, column, changed) {
 		return
 	} else if !fits {
 		converted = shownValue // its conflict refuses the commit
@@ -61,8 +61,7 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 	}
 	d.supersede(func(version *Version) bool { return slices.Contains(replaced.Supersedes, version.GetReference()) })
 	for _, version := range written {
-		version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(rankSubject,
-			commit.Mark{Subject: rankSubject, Identity: uint32(rankClock >> 32)}, commit.Mark{Subject: rankSubject, Identity: uint32(rankClock)}))
+		version.Marks = version.getMarks().withClock(rankClock)
 		d.rewrite(version, priority)
 	}
 	for index := range d.row.Versions {
@@ -73,18 +72,31 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 	sortVersions(d.row.Versions)
 }
 
-// rankSubject marks a version that ConvertShownValue wrote. Its two marks hold the clock of the converted value, high half first. A column's
+// rankSubject marks a version that ConvertShownValue or markCopy wrote. Its two marks hold the clock of the original value, high half first. A column's
 // version has no other use for legacymove.ContentSubject.
 const rankSubject = legacymove.ContentSubject
 
 // getRankClock returns the clock by which v, a column's version, ranks. A conversion is no later than the value that it converts.
 func (v *Version) getRankClock() causal.Clock {
-	if v.Kind == commit.KindSchema && !v.Marks.IsEmpty() {
-		if halves := v.getMarks().SelectSubject(rankSubject); len(halves) == 2 {
-			return causal.Clock(halves[0].Identity)<<32 | causal.Clock(halves[1].Identity)
-		}
+	if v.Kind == commit.KindSchema {
+		return v.getWriteClock()
 	}
 	return v.Clock
+}
+
+// readClockMarks returns the clock that the marks of rankSubject hold, if v has them.
+func (v *Version) readClockMarks() (clock causal.Clock, isMarked bool) {
+	halfCount := 0
+	for _, mark := range v.getMarks() {
+		if mark.Subject == rankSubject {
+			clock, halfCount = clock<<32|causal.Clock(mark.Identity), halfCount+1
+		}
+	}
+	return clock, halfCount == 2
+}
+
+func (m ReferenceMarks) withClock(clock causal.Clock) commit.Marks {
+	return commit.NewMarks(m.ReplaceSubject(rankSubject, commit.Mark{Subject: rankSubject, Identity: uint32(clock >> 32)}, commit.Mark{Subject: rankSubject, Identity: uint32(clock)}))
 }
 
 // isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.

@@ -130,9 +130,8 @@ func (p *Planner) revertEdits(target *rowEffect) {
 	isDeletedSince := p.row.IsDeleted() && !wasDeleted
 	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
 		prior := p.listPriorValues(target, column)
-		if !isDeletedSince && !column.HasUpdateConflicts() && len(prior) > 0 {
-			p.supersedeExpected(column.ID)
-			prior = p.skipRevertedValues(column, prior)
+		if !column.HasUpdateConflicts() && len(prior) > 0 {
+			prior = p.markUndoneWrites(column, prior, target)
 		}
 		p.replaceCell(column, prior, isDeletedSince || len(prior) > 0 && prior[0].ReplacesDeleted && p.row.IsDeleted())
 	})

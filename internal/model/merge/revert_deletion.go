@@ -268,7 +268,9 @@ func (p *Planner) restoreDroppedCell(column *schema.Column, removed *Row, delete
 // hadLostTo reports whether version, which survived the deletion that removed prior, competed with prior and lost. A
 // revert or merge that replaced prior can rank below it too, but is a surviving edit.
 func (p *Planner) hadLostTo(column *schema.Column, version, prior *Version) bool {
-	if version.Priority == commit.Pending {
+	if column.Policy == schema.PolicyLatest {
+		return p.isOlderWrite(version, prior)
+	} else if version.Priority == commit.Pending {
 		return !version.ReplacesDeleted
 	} else if column.Policy == schema.PolicyMax || compareVersions(version, prior) < 0 {
 		return false

@@ -1,37 +1,91 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
 
-// This file holds the rules for reverts in a column with the policy max or latest, which has no conflict to hold a value.
+// This file holds the rules for reverts and merges in a column with the policy max or latest; see policy.go.
 
-// skipRevertedValues returns the versions to put back in place of prior. If the commit that wrote them was reverted while a
-// later edit hid it, that revert left its own prior value as a pending version, which now takes effect.
-func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []Version {
-	register := selectGeneration(p.row.GetRegister(column.ID), p.generation)
-	if column.HasUpdateConflicts() || len(prior) == 0 || len(register) == 0 || register[0].Priority != commit.Pending {
-		return prior
+// isOlderWrite reports whether version, of a column with the policy latest, loses to written. A merge displaces no SQL write.
+func (p *Planner) isOlderWrite(version, written *Version) bool {
+	return version.isOfOtherRow() || !version.isLaterThan(written) &&
+		(p.stamp.Kind != commit.KindMerge && written.Kind != commit.KindMerge || version.Priority != commit.Direct)
+}
+
+// markUndoneWrites supersedes the expected versions of column, and returns the result of skipRevertedValues for prior. Its marks name what target
+// first wrote there, and the writes that the superseded versions had undone.
+func (p *Planner) markUndoneWrites(column *schema.Column, prior []Version, target *rowEffect) []Version {
+	var undone ReferenceMarks
+	for _, written := range target.Written.GetRegister(column.ID) {
+		if target.wroteFirst(&written) {
+			undone = append(undone, written.markOrigin(undoneSubject))
+		}
 	}
-	for range register { // each version replaces prior at most once
-		shown := &prior[0]
-		if column.Policy == schema.PolicyMax {
-			shown = findGreatest(column, prior)
+	for _, version := range p.getCell(column) {
+		if len(undone) > 0 && p.isExpected(&version) {
+			undone = append(undone, version.getMarks().SelectSubject(undoneSubject)...)
 		}
-		replaced, _ := p.getTimeline().readSuperseded(shown.GetOrigin())
-		index := slices.IndexFunc(register, func(pending Version) bool {
-			return pending.Kind == commit.KindRevert && !pending.isRestoredGreatest() &&
-				slices.ContainsFunc(replaced.GetRegister(column.ID), func(version Version) bool { return version.GetOrigin() == pending.GetOrigin() })
-		})
-		if index < 0 {
-			break
-		}
-		prior = []Version{register[index]}
+	}
+	p.supersedeExpected(column.ID)
+	if len(undone) > 0 { // or else target can be the revert that undid prior
+		prior = p.skipRevertedValues(column, prior)
+	}
+	prior = slices.Clone(prior)
+	for index := range prior {
+		prior[index].Marks = prior[index].getMarks().withLatestMarks(undoneSubject, undone)
 	}
 	return prior
+}
+
+// skipRevertedValues returns the versions to put back in place of prior. If the commit that wrote one was reverted while a
+// later edit hid it, that revert left its own prior value as a pending version, which now takes effect.
+func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []Version {
+	register := p.getCell(column)
+	if column.HasUpdateConflicts() || !slices.ContainsFunc(prior, func(version Version) bool {
+		return slices.ContainsFunc(register, func(other Version) bool { return p.undoesWrite(&other, &version) })
+	}) {
+		return prior
+	}
+	for range register { // each version replaces one of prior at most once
+		var remaining []Version
+		for _, version := range prior {
+			replacements := slices.DeleteFunc(slices.Clone(register), func(other Version) bool { return !p.undoesWrite(&other, &version) })
+			if len(replacements) == 0 {
+				replacements = []Version{version}
+			}
+			remaining = append(remaining, slices.DeleteFunc(replacements, func(other Version) bool { return findWrite(remaining, other.GetID()) >= 0 })...)
+		}
+		prior = remaining
+	}
+	if column.Policy == schema.PolicyLatest {
+		prior = slices.SortedStableFunc(slices.Values(prior), func(left, right Version) int { return cmp.Compare(right.getWriteClock(), left.getWriteClock()) })
+	}
+	return prior
+}
+
+// undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that.
+func (p *Planner) undoesWrite(version, written *Version) bool {
+	if version.hasClockMarks() || version.Kind != commit.KindRevert || version.Priority != commit.Pending || version.isRestoredGreatest() {
+		return version.namesOrigin(undoneSubject, written)
+	}
+	replaced, _ := p.getTimeline().readSuperseded(written.GetOrigin())
+	return hasOrigin(replaced.GetRegister(version.Column), version.GetOrigin())
+}
+
+// writeAmongConcurrentValues is writeAboveLosers for a column that merges by maximum, whose versions all stay candidates. If priority is derived, those had
+// lost to the replaced write, and so are no later edits to which a prior value yields.
+func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Version, priority commit.Priority) {
+	hasLosers := priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending })
+	p.writeValues(column, values, priority)
+	for index, version := range p.getCell(column) {
+		if hasLosers && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert {
+			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
+		}
+	}
 }
 
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions

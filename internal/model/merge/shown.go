@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -41,24 +40,6 @@ func findWrite(register []Version, id commit.VersionID) int {
 	return slices.IndexFunc(register, func(version Version) bool { return version.GetID() == id })
 }
 
-// findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
-// a value that a revert or a retype wrote again beside a merge's or one of higher priority, which it would hide without a conflict, unless
-// it is the greatest value of a row that the revert restored. It also skips the value of another row.
-func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
-	var greatestKey []byte
-	for index := range register {
-		isBelowEdit := register[index].Priority < register[0].Priority || register[index].IsPriorValue && register[0].Kind == commit.KindMerge
-		if register[index].Kind == commit.KindRevert && isBelowEdit && !register[index].isRestoredGreatest() || register[index].Kind == commit.KindSchema && isBelowEdit ||
-			register[index].isOfOtherRow() != register[0].isOfOtherRow() {
-			continue
-		}
-		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {
-			greatest, greatestKey = &register[index], key
-		}
-	}
-	return greatest
-}
-
 // findSplitWrite returns a version of the highest write that ranks first in one column of the group of column and not in another,
 // or nil. A node that has not received the group's comment writes single columns, which can outrank part of a write.
 // The group then shows that write whole, because nobody wrote the combination of the highest versions.
@@ -87,11 +68,11 @@ func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Vers
 	return version.competesWith(column, shown)
 }
 
-// competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
+// competesWith reports whether v and other, which column shows or ranks higher, are a conflict. Equal values are one if they belong to
 // different rows, or if one was computed from the cell's previous value: two decrements must not count once.
 func (v *Version) competesWith(column *schema.Column, other *Version) bool {
 	if !column.HasUpdateConflicts() && v.Generation == other.Generation {
-		return v.isOfOtherRow() != other.isOfOtherRow() && !HaveSameValue(column, v.Value, other.Value)
+		return !HaveSameValue(column, v.Value, other.Value) && (v.isOfOtherRow() != other.isOfOtherRow() || v.isUnsettledByPolicy(column, other))
 	}
 	return v.Generation != other.Generation || column.MayHaveTerms && v.getSeenAmount().Subtract(other.getSeenAmount()).GetSign() != 0 ||
 		!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin()

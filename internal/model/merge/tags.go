@@ -176,7 +176,8 @@ func (r *Row) HasCollisionIn(column *schema.Column) bool {
 	register := r.getCurrentRegister(column)
 	for index := range register {
 		for other := range index {
-			if register[index].competesWith(column, &register[other]) && !r.ListTagsOf(&register[index]).Intersects(r.ListTagsOf(&register[other])) {
+			isSettled := !column.HasUpdateConflicts() && register[index].isOfOtherRow() == register[other].isOfOtherRow()
+			if !isSettled && register[index].competesWith(column, &register[other]) && !r.ListTagsOf(&register[index]).Intersects(r.ListTagsOf(&register[other])) {
 				return true
 			}
 		}

@@ -41,6 +41,8 @@ func (b *writeBuilder) repeatVersion(version *Version) *commit.Write {
 	write := b.addWrite(version.Column, version.Value)
 	if write.IsComputed, write.Marks, write.Origin = version.IsComputed, version.Marks, version.GetOrigin(); version.isDrafted() {
 		write.Origin = version.Origin
+	} else if column := FindColumn(b.table, version.Column); column != nil && !column.HasUpdateConflicts() {
+		write.Marks = version.getMarks().withClock(version.getWriteClock())
 	}
 	return write
 }
@@ -96,6 +98,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 				b.inheritAnnotation(write, column, before, after)
 			}
 			b.row.markBase(column, write)
+			b.markReplacedValues(column, write)
 		}
 	}
 	if tags := b.row.markSeenTags(tagSubject, b.Epoch); tags != nil {
@@ -236,8 +239,7 @@ func (b *writeBuilder) supersedeGreater(column *schema.Column, written value.Val
 		return
 	}
 	for _, version := range b.row.getCurrentRegister(column) {
-		isGreater := bytes.Compare(column.Type.AppendKey(nil, coerce(column, version.Value)), column.Type.AppendKey(nil, written)) > 0
-		if isGreater && !slices.Contains(b.operation.Supersedes, version.GetReference()) {
+		if compareValues(column, &version, &Version{Value: written}) > 0 && !slices.Contains(b.operation.Supersedes, version.GetReference()) {
 			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 		}
 	}

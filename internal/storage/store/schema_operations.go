@@ -10,14 +10,16 @@ import (
 )
 
 // addSchemaOperations adds the operations that the transaction's schema changes need; see merge.Draft.ConvertShownValue and
-// merge.Draft.ContestDrop. It reads a table only for the retype of a column that holds values of an earlier type, or for a drop beside hidden duplicates.
+// merge.Draft.ContestDrop. It reads a table only for the retype of a column that holds values of an earlier type, for a change
+// of how a policy ranks versions, or for a drop beside hidden duplicates.
 func (t *Transaction) addSchemaOperations() error {
 	var draft merge.Draft
 	var operation commit.Operation
 	for _, before := range derive.ListTables(t.view.GetCatalog()) {
 		after := t.GetCatalog().Tables[before.ID]
 		retyped := slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool {
-			return !column.IsStored || !column.MayHoldOtherTypes || merge.FindColumn(after, column.ID).Type.Equals(column.Type)
+			changed := merge.FindColumn(after, column.ID)
+			return (!column.IsStored || !column.MayHoldOtherTypes || changed.Type.Equals(column.Type)) && !merge.MayExposeSettledVersion(column, changed)
 		})
 		duplicates, err := t.findDroppedDuplicates(before, after)
 		if err != nil {
@@ -32,7 +34,7 @@ func (t *Transaction) addSchemaOperations() error {
 					draft.ContestDrop(after)
 				}
 				for _, column := range retyped {
-					draft.ConvertShownValue(column, merge.FindColumn(after, column.ID).Type)
+					draft.ConvertShownValue(column, merge.FindColumn(after, column.ID))
 				}
 			}
 			if operation.Table, operation.Key = before.ID, key; !draft.BuildOperation(&operation) {

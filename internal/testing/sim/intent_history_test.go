@@ -53,6 +53,9 @@ func (h *intentHistory) runWorkload(workload intentWorkload) PathCounts {
 // addUsers starts two or three nodes with the schema and initial rows of workload.
 func (h *intentHistory) addUsers(workload intentWorkload) {
 	h.workload, h.trace = workload, append(h.trace, workload.getSchema())
+	if generator, hasPolicies := workload.(*policyGenerator); hasPolicies {
+		h.oracle.Policies = generator.listPolicies()
+	}
 	first := h.addNode("n0", vfs.NewCrashableMem())
 	first.ChangeSchema(workload.getSchema())
 	author := h.addUser(first)

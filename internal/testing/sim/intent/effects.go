@@ -58,6 +58,7 @@ func (s Step) findDisplacedEdits(cells []Cell, isSeen Knowledge) (losses []Loss)
 	s.learnRows(s.After)
 	for _, cell := range cells {
 		if s.After.Columns[cell.Column] && s.After.countShown(cell.Value) == 0 && !s.After.hasDuplicateKey(cell.Table, s.keys[cell.Tag]) &&
+			!s.isSettled(cell.Value, s.After, s.Knows) && (s.Policies[cell.Column] != PolicyMax || !s.After.HoldsValue(cell.Value)) &&
 			!slices.ContainsFunc(s.After.Conflicts, func(open Conflict) bool { return open.Kind == "schema" && slices.Contains(open.Values, cell.Value) }) &&
 			!slices.ContainsFunc(s.requests, func(writer *Request) bool { return isSeen(writer) && slices.Contains(writer.values, cell.Value) }) {
 			losses = append(losses, newLoss(DisplacedEdit, "%s of row %d is no longer shown", cell.Value, cell.Tag))

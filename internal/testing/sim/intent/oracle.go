@@ -15,6 +15,8 @@ type Request struct {
 	priors []Cell
 	// heldFacts lists, for a revert, the facts that conflicts held before it. Undoing it does not end them.
 	heldFacts []*fact
+	// revertedBy lists the reverts of the request.
+	revertedBy []*Request
 	// step is the request's own, and changedKeys holds each key whose row or conflicts it changed.
 	step        Step
 	changedKeys map[rowKey]bool
@@ -72,6 +74,8 @@ func (f *fact) getLossKind() LossKind {
 
 // Oracle holds the facts of one history. Its zero value is ready.
 type Oracle struct {
+	// Policies holds the columns that have one.
+	Policies map[Column]Policy
 	requests []*Request
 	facts    []*fact
 	// keys lists each key that a row has been shown under, and tables holds its table.
@@ -181,6 +185,9 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []Loss) {
 			continue
 		}
 		if !o.isShown(current, shown) {
+			if current.kind == factValue && o.isSettled(current.Value, shown, knows) {
+				continue
+			}
 			losses = append(losses, newLoss(current.getLossKind(), "%s is neither in effect nor in a conflict", current))
 		} else if current.isComputed {
 			if computedCounts[current.Value]++; computedCounts[current.Value] > shown.countShown(current.Value) {

@@ -101,6 +101,7 @@ func (s Step) isUnfitValueAssigned(known *fact) bool {
 func (s Step) RecordAny() {
 	s.recordChangedKeys()
 	s.addPriors()
+	s.replaceSettledFacts()
 	s.recordReferences(false)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
@@ -223,6 +224,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 	s.recordChangedKeys()
 	s.recordCascades()
 	for _, target := range targets {
+		target.revertedBy = append(target.revertedBy, s.Request)
 		maps.Copy(s.Request.changedKeys, target.changedKeys)
 		s.recordRevertedRows(target)
 		s.revertReferences(target)
@@ -236,8 +238,8 @@ func (s Step) RecordRevert(targets ...*Request) {
 		if cell.Name == tagColumn && len(s.After.listKeys(cell.Tag)) > 1 {
 			s.copies = append(s.copies, keyChange{Cell: cell, author: s.Request})
 		}
-		// A surviving edit that returns with its row is still its own author's fact.
-		if s.Request.values = append(s.Request.values, cell.Value); s.Before.countHeld(cell.Value) == 0 {
+		// A surviving edit that returns with its row, or a write that a policy had hidden, is still its own author's fact.
+		if s.Request.values = append(s.Request.values, cell.Value); s.Before.countHeld(cell.Value) == 0 && !s.isSettled(cell.Value, s.Before, s.knewBefore) {
 			s.addFact(factValue, cell)
 		}
 	}
@@ -245,7 +247,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 		for _, cell := range target.priors {
 			switch {
 			case slices.ContainsFunc(targets, func(other *Request) bool { return other != target && slices.Contains(other.values, cell.Value) }):
-			case s.isKeptBySeparation(target, cell):
+			case s.isKeptBySeparation(target, cell), s.isRevertedUnderPolicy(cell.Value):
 			case s.After.Columns[cell.Column]:
 				s.addFact(factValue, cell)
 			default:

@@ -31,7 +31,7 @@ func (s Step) CheckUndo(target *Request) (losses []Loss) {
 	}
 	for _, open := range before.Conflicts {
 		for _, held := range open.Values {
-			if held.Name != "" && held.Number != 0 && after.countHeld(held)+after.countShown(held) == 0 && after.Columns[held.Column] {
+			if held.Name != "" && held.Number != 0 && after.countHeld(held)+after.countShown(held) == 0 && after.Columns[held.Column] && !s.isSettled(held, after, s.Knows) {
 				losses = append(losses, newLoss(InexactUndo, "%s did not return to a conflict", held))
 			}
 		}

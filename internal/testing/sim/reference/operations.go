@@ -123,6 +123,11 @@ func (b *operationBuilder) mayReplace(version Version) bool {
 	return !b.row.hasCollision(b.table) || b.row.hasSeenAllInserts(b.row.listSeenTags(version, tagSubject))
 }
 
+// hidesInCollision reports whether version, of a row with a collision, is greater than written under max.
+func (b *operationBuilder) hidesInCollision(column *schema.Column, version Version, written value.Value) bool {
+	return column.Policy == schema.PolicyMax && b.row.hasCollision(b.table) && compareValues(column, version.Value, written) > 0
+}
+
 // keepInsertedValues repeats as pending the superseded versions that a separation needs.
 func (b *operationBuilder) keepInsertedValues(column commit.ColumnID, isSuperseded func(Version) bool) {
 	for _, version := range b.row[column] {
@@ -161,7 +166,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
 				})
-				return b.isShown(column, version) || b.mayReplace(version) && !isNullReference && b.isRepeatedBy(column, version, after)
+				return b.isShown(column, version) || b.hidesInCollision(column, version, after[position]) || b.mayReplace(version) && !isNullReference && b.isRepeatedBy(column, version, after)
 			})
 			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.
 			switch shown := b.row.FindShown(b.table, column); {
@@ -174,8 +179,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			}
 			b.markBase(column)
 			b.keepInsertedValues(column.ID, func(version Version) bool {
-				shown, _ := column.Type.Coerce(version.Value)
-				isGreater := column.Policy == schema.PolicyMax && slices.Compare(column.Type.AppendKey(nil, shown), column.Type.AppendKey(nil, after[position])) > 0
+				isGreater := column.Policy == schema.PolicyMax && compareValues(column, version.Value, after[position]) > 0
 				return b.isShown(column, version) && !isGreater
 			})
 		}

@@ -21,7 +21,7 @@ const (
 	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
 	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
 	coveredSubject, referenceRegisterSubject  = 1<<32 - 13, 1<<32 - 14
-	minReservedSubject                        = referenceRegisterSubject
+	minReservedSubject                        = 1<<32 - 32
 )
 
 // decodePresence returns the state of a presence value, which is its flags and the length of its range, and its spelling.

@@ -203,17 +203,8 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	if len(candidates) == 0 {
 		return nil
 	}
-	if highest := candidates[0]; column.Policy == schema.PolicyMax {
-		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
-			isBelowEdit := version.Priority < highest.Priority || version.IsPriorValue && highest.Writer.Kind == commit.KindMerge
-			return version.Writer.Kind == commit.KindSchema && isBelowEdit ||
-				version.Writer.Kind == commit.KindRevert && isBelowEdit && len(listIdentities(version, greatestSubject)) == 0
-		})
-		encode := func(version Version) []byte {
-			converted, _ := column.Type.Coerce(version.Value)
-			return column.Type.AppendKey(nil, converted)
-		}
-		return new(slices.MaxFunc(candidates, func(left, right Version) int { return slices.Compare(encode(left), encode(right)) }))
+	if column.Policy == schema.PolicyMax {
+		return findGreatest(column, candidates)
 	}
 	if _, wins := r.findImpliedFill(table, column); wins {
 		return nil
@@ -261,7 +252,7 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 // isLosing reports whether version is not represented by what its column shows.
 func (r Row) isLosing(table *schema.Table, column *schema.Column, version Version) bool {
 	shown := r.FindShown(table, column)
-	return shown == nil || competes(column, version, *shown)
+	return shown == nil || competes(column, version, *shown) || escapesPolicy(column, version, *shown)
 }
 
 func competes(column *schema.Column, left, right Version) bool {

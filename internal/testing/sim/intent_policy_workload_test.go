@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"meshdb/internal/testing/sim/intent"
+)
+
+// policyGenerator is wideGenerator with the policy latest or max for the notes of all tables. They are written more often, and not in ascending order.
+type policyGenerator struct {
+	wideGenerator
+	policy intent.Policy
+}
+
+func newPolicyGenerator(random *rand.Rand) *policyGenerator {
+	generator := &policyGenerator{*newWideGenerator(random), chooseItem(random, intent.PolicyLatest, intent.PolicyMax)}
+	generator.hasRetypes = false
+	return generator
+}
+
+func (g *policyGenerator) getSchema() string {
+	return strings.ReplaceAll(g.wideGenerator.getSchema(), "note INT", fmt.Sprintf("note INT COMMENT 'mesh:merge=%s'", g.policy))
+}
+
+func (g *policyGenerator) listPolicies() map[intent.Column]intent.Policy {
+	policies := map[intent.Column]intent.Policy{}
+	for _, table := range []string{"patients", "visits", "samples"} {
+		policies[intent.Column{Table: table, Name: "note"}] = g.policy
+	}
+	return policies
+}
+
+func (g *policyGenerator) generateWrite() (script, computedColumn string) {
+	if g.random.IntN(3) == 0 {
+		return g.wideGenerator.generateWrite()
+	}
+	note := 1000000*g.random.IntN(4) + g.drawValue()
+	return fmt.Sprintf("UPDATE %s SET note = %d WHERE id = %d", chooseItem(g.random, "patients", "visits"), note, chooseItem(g.random, 1, 1, 2)), ""
+}
+
+// TestPolicyIntentHistories requires that a policy hides a write only behind a concurrent SQL write that it prefers.
+func TestPolicyIntentHistories(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
+	}
+}
