@@ -93,3 +93,25 @@ func TestBackupOfAScopedNodeHasItsSealedCopies(t *testing.T) {
 	laptop.start(west.startServer())
 	west.waitForRows(listVisits, visitsAfterIsolation)
 }
+
+func TestRepairKeepsScopedEditsThatTheNewDownloadCannotShow(t *testing.T) {
+	const migration = "ALTER TABLE patients ADD allergy TEXT; CREATE TABLE letters (id INT PRIMARY KEY, patient_id INT, FOREIGN KEY (patient_id) REFERENCES patients (id))"
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema)
+	laptop := c.joinScoped("laptop", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	east.startServer().runSQL(migration + "; UPDATE patients SET clinic = 1 WHERE id = 3")
+	laptop.syncWith(east)
+	laptop.runSQL("UPDATE visits SET note = 'laptop' WHERE id = 30; UPDATE patients SET allergy = 'nuts' WHERE id IN (1, 3); INSERT INTO letters VALUES (1, 1)")
+	east.replaceDirectory(image.Directory)
+	east.startServer()
+
+	laptop.requireFailure("repeat the lost schema changes", "repair", "--peer", east.SyncAddress)
+	east.runSQL(migration)
+	laptop.runCommand("repair", "--peer", east.SyncAddress)
+	laptop.requireScopeOf(east)
+	require.Equal(t, "10|v; 20|v; 30|laptop; 40|v", east.runSQL(listVisits))
+	require.Equal(t, "1; 3; 1", east.runSQL("SELECT id FROM patients WHERE allergy = 'nuts' UNION ALL SELECT id FROM letters"))
+}

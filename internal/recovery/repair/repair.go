@@ -189,7 +189,7 @@ func (r *storeRepair) salvageCommits() error {
 	} else if planned.needsPeer && !r.IsOffline && (!r.Store.IsScoped || r.mayOtherServerHoldMore) {
 		return ErrNeedsPeer
 	}
-	if err := applyPlan(planned, r.target, &r.report); err != nil || r.Branch != nil {
+	if err := applyPlan(planned, r.target, &r.report, r.IsOffline); err != nil || r.Branch != nil {
 		return err
 	}
 	return r.newHistoryRestoration().restoreSupersededValues(planned.salvaged)

@@ -28,11 +28,13 @@ type rewriter struct {
 	protected     []droppedObject
 	// lastClock is the last result of assignClock.
 	lastClock causal.Clock
+	// isOffline is Options.IsOffline.
+	isOffline bool
 }
 
 // applyPlan rewrites the salvaged commits in target, and adds the outcome for every missing commit to report.
-func applyPlan(planned *plan, target targetStore, report *Report) error {
-	r := rewriter{plan: planned, target: target, report: report, seen: map[causal.Dot]causal.Coverage{}}
+func applyPlan(planned *plan, target targetStore, report *Report, isOffline bool) error {
+	r := rewriter{plan: planned, target: target, report: report, seen: map[causal.Dot]causal.Coverage{}, isOffline: isOffline}
 	report.HeldElsewhere = append(report.HeldElsewhere, planned.heldElsewhere...)
 	report.MayOmitLostCommits, report.UnnamedReceivedCommitCount = planned.mayOmitLostCommits, planned.unnamedReceivedCommitCount
 	sorted := sortCausally(r.salvaged)
@@ -118,7 +120,8 @@ func (r *rewriter) assignClock(header *commit.Header) causal.Clock {
 	return r.lastClock
 }
 
-// addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
+// addOperations omits what writes to a table, column or row that was created by a commit that the target lacks. A scoped node cannot tell such
+// a row from one outside its scope, so it omits none of its own edits.
 func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
@@ -126,7 +129,9 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
 	}) {
 		table := transaction.GetCatalog().Tables[row.Table]
-		if table == nil {
+		if err := r.checkScopedSchema(table, salvaged, row); err != nil {
+			return false, err
+		} else if table == nil {
 			continue
 		}
 		stored, err := readers.GetRow(row.Table, []byte(row.Key))
@@ -140,9 +145,11 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 			hasOmittedWrites = hasOmittedWrites || isOmitted
 			return isOmitted
 		})
-		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
+		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) && !r.isOwnScopedCommit(salvaged) {
 			continue
 		}
+		// Unless the edit supersedes a version that the server has, its row can be lost, and is then shown only if another repair returns it.
+		hasOmittedWrites = hasOmittedWrites || editsMissingRow(operation, stored) && !slices.ContainsFunc(operation.Supersedes, r.isInScopeBase)
 		if r.branch == nil {
 			closeDeletions(operation, later)
 		}

@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
@@ -20,6 +21,10 @@ import (
 const lostBaseProblem = "its last download has commits that the servers have lost"
 
 var errScopedNeedsPeer = errors.New("a scoped node is rebuilt from a new download, so nothing was changed; add --peer with the address of a server")
+
+// errScopedNeedsSchema reports a scoped node's edit of a table or column that the peer has lost.
+var errScopedNeedsSchema = errors.New("it writes to a table or column that the server lacks, so nothing was changed; " +
+	"repeat the lost schema changes on the server and repair again, or add --offline to discard those writes")
 
 // lostRows has the versions of each shown row whose insert the peer lacks.
 type lostRows map[derive.RowID][]commit.Reference
@@ -157,6 +162,28 @@ func findSalvagedVersion(stored *merge.Record, reference commit.Reference) *merg
 	for index, version := range stored.Versions {
 		if version.Column == reference.Column && version.Origin == reference.ID.Dot && version.Dot != version.Origin {
 			return &stored.Versions[index]
+		}
+	}
+	return nil
+}
+
+func (r *rewriter) isOwnScopedCommit(salvaged *salvagedCommit) bool {
+	return r.evidence.ScopeBase != nil && r.evidence.IsOwnEpoch(salvaged.Header.Dot.Epoch)
+}
+
+func (r *rewriter) isInScopeBase(reference commit.Reference) bool {
+	return r.evidence.ScopeBase.Covers(reference.ID.Dot)
+}
+
+// checkScopedSchema fails if the operation of salvaged on row writes to a column that table lacks, or table is nil. A scoped node cannot commit
+// the schema change again, and repeating it on the server gives the same IDs.
+func (r *rewriter) checkScopedSchema(table *schema.Table, salvaged *salvagedCommit, row derive.RowID) error {
+	if r.isOffline || !r.isOwnScopedCommit(salvaged) {
+		return nil
+	}
+	for reference := range salvaged.Operations[row].Writes {
+		if table == nil || reference.Column != commit.PresenceColumn && merge.FindRegister(table, reference.Column.GetOwner()) == nil {
+			return errScopedNeedsSchema
 		}
 	}
 	return nil
