@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"fmt"
 	"slices"
 
 	"meshdb/internal/history"
@@ -145,6 +146,12 @@ func (r *resolution) keepUniqueHolders(selected []*openConflict) error {
 	for _, open := range selected {
 		if open.Kind != merge.ConflictUnique || open.IsHiddenDuplicate() {
 			continue
+		}
+		if row, err := r.loadConflictRow(open); err != nil {
+			return err
+		} else if row.stored.FindConflictVerdict(open.Conflict.Conflict, open.ConstraintValue) != nil {
+			// The node cannot affirm the outside rows, so a resolution in their scope could delete them without a conflict.
+			return r.view.CheckFullNode(fmt.Sprintf("resolving conflict %s, which involves a row of table %s outside the scope,", open.getID(), open.Table.Name))
 		}
 		shared := sharedValue{getUniqueIndex(&open.Conflict), string(open.ConstraintValue)}
 		if wasEmpty, isVisited := isEmpty[shared]; wasEmpty {

@@ -97,6 +97,9 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	if _, isRefused := errors.AsType[*RecordError](err); err == nil || isRefused && !errors.Is(err, store.ErrTransactionTooLarge) {
 		err = cmp.Or(l.finishInsert(), err)
 	}
+	if err == nil {
+		err = l.checkLoadedReferences(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +180,7 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 // addRecord returns the column that an error is about, if there is one.
 func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName string, err error) {
 	definition, values := l.table.definition, record.values
-	write := scopedWrite{table: definition, after: values, hasGeneratedNumber: true}
+	write := scopedWrite{table: definition, after: values, hasGeneratedNumber: generatesUnusedKeys(ctx)}
 	for position, column := range definition.Columns {
 		if values[position] == nil {
 			if values[position], err = l.generateValue(ctx, column); err != nil {

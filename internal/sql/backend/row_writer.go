@@ -214,7 +214,7 @@ func (w rowWriter) checkParents(table *schema.Table, previous, after []value.Val
 		if exists, err := w.hasParent(key, []byte(reference)); err != nil {
 			return err
 		} else if !exists {
-			return newMissingParentError(key, after, w.describeAbsentParent(key))
+			return w.reportAbsentParent(key, after)
 		}
 	}
 	return nil

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
@@ -94,7 +96,7 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 	case write.before == nil && hasNumberInKey && !write.hasGeneratedNumber && !rule.IsInPrimaryKey():
 		// The key can be that of an outside row, and such inserts have no tags that would keep the two apart.
 		if stored, err := view.GetState().Get(kv.GetRowSpace(table.ID), table.AppendKey(nil, table.Primary, write.after)); stored == nil {
-			return "", cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a new explicit value for the AUTO_INCREMENT column %s.%s", table.Name, table.Columns[number].Name)))
+			return "", cmp.Or(err, view.CheckFullNode(fmt.Sprintf("a new explicit or interleaved value for the AUTO_INCREMENT column %s.%s", table.Name, table.Columns[number].Name)))
 		}
 	}
 	if write.before == nil && write.after != nil {
@@ -135,6 +137,9 @@ func hasRandomKey(table *schema.Table, values []value.Value) bool {
 	})
 }
 
+// generatesUnusedKeys is false under auto_increment_increment, whose keys follow the highest one that the node holds.
+func generatesUnusedKeys(ctx *sql.Context) bool { return getInterleaving(ctx).Increment == 0 }
+
 // checkScope is checkScopedWrite for a row of the writer's statement, or of a cascade.
 func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) error {
 	transaction, write := getTransaction(w.ctx), scopedWrite{table: table, before: before, after: after}
@@ -142,7 +147,7 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 		return nil
 	}
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
-		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next
+		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next && generatesUnusedKeys(w.ctx)
 	}
 	write.actsOnDuplicates = transaction.Statement.ActsOnDuplicates
 	warning, err := transaction.provider.checkScopedWrite(w.source, write)
@@ -152,12 +157,52 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	return err
 }
 
-// describeAbsentParent returns what an error adds about a parent that the node lacks, or "".
-func (w rowWriter) describeAbsentParent(key *schema.ForeignKey) string {
-	if key.Parent != nil {
-		if _, rule, _ := getTransaction(w.ctx).provider.findScopeRule(w.source.GetView(), key.Parent); rule != nil {
-			return "; " + w.source.GetView().CheckFullNode("a reference to a row outside the scope").Error()
+// reportAbsentParent returns the error for a new reference by key, in the row with values, to a parent that the node lacks. If the parent can be
+// outside the scope, neither IGNORE nor a handler for error 1452 suppresses it.
+func (w rowWriter) reportAbsentParent(key *schema.ForeignKey, values []value.Value) error {
+	transaction, view := getTransaction(w.ctx), w.source.GetView()
+	if key.Parent == nil {
+		return newMissingParentError(key, values, "")
+	} else if _, rule, err := transaction.provider.findScopeRule(view, key.Parent); rule == nil {
+		return cmp.Or(err, newMissingParentError(key, values, ""))
+	}
+	if statement := &transaction.Statement; statement.FailsWithAnyRow && !statement.HasHandlers && (transaction.ProcedureDepth == 0 || statement.IsNested) {
+		return newOutsideParentError(view, key, values)
+	}
+	return view.CheckFullNode(fmt.Sprintf("a reference by foreign key %s of table %s to a row that can be outside the scope", key.Name, key.Child.Name))
+}
+
+// newOutsideParentError returns error 1452 in a form that go-mysql-server does not ignore.
+func newOutsideParentError(view *store.View, key *schema.ForeignKey, values []value.Value) error {
+	cause := newMissingParentError(key, values, "; "+view.CheckFullNode("a reference to a row outside the scope").Error())
+	return mysql.NewSQLError(mysql.ErNoReferencedRow2, mysql.SSDupKey, "%s", cause.Error())
+}
+
+// checkLoadedReferences refuses a loaded row whose parent a scoped node lacks. The store's commit takes such a parent for an outside row.
+func (l *Load) checkLoadedReferences(ctx *sql.Context) (err error) {
+	if !l.provider.isScoped || !checksForeignKeys(ctx) {
+		return nil
+	}
+	reader := rowWriter{rowLocker: rowLocker{source: l.source}}
+	for _, key := range l.table.definition.ForeignKeys {
+		if key.Parent == nil {
+			continue
+		} else if _, rule, err := l.provider.findScopeRule(l.source.GetView(), key.Parent); err != nil {
+			return err
+		} else if rule == nil {
+			continue
+		}
+		scanErr := l.inserted.ScanRows(func(number int, _ []byte, values []value.Value) {
+			if reference := cascade.EncodeReference(key, values); reference != "" && err == nil {
+				var parents [][]value.Value
+				if parents, err = reader.readRows(key.Parent, key.ParentIndex, []byte(reference), 1); err == nil && len(parents) == 0 {
+					err = &RecordError{Number: number, Err: newOutsideParentError(l.source.GetView(), key, values)}
+				}
+			}
+		})
+		if err = cmp.Or(scanErr, err); err != nil {
+			return err
 		}
 	}
-	return ""
+	return nil
 }

@@ -1,0 +1,63 @@
+package scopesync_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+// The relative of each referral is a patient of the other scope.
+const referralSchema = `CREATE TABLE referrals (id INT PRIMARY KEY, patient INT, relative INT, chart VARCHAR(40), CONSTRAINT by_patient FOREIGN KEY (patient) REFERENCES patients (id),
+	FOREIGN KEY (relative) REFERENCES patients (id), FOREIGN KEY (chart) REFERENCES patients (chart));
+CALL mesh_set_scope_table('referrals', 'by_patient');
+INSERT INTO referrals VALUES (1, 1, 2, NULL), (2, 2, 1, NULL)`
+
+func TestIgnoreDoesNotDiscardReferenceToOutsideRow(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(referralSchema + `;
+CREATE TRIGGER refer AFTER INSERT ON allergies FOR EACH ROW BEGIN DECLARE CONTINUE HANDLER FOR 1452 BEGIN END; INSERT INTO referrals VALUES (5, 1, 2, NULL); END;
+CREATE PROCEDURE refer() BEGIN DECLARE CONTINUE HANDLER FOR 1452 BEGIN END; INSERT INTO referrals VALUES (5, 1, 2, NULL); END`)
+	laptop.Sync(server)
+	before := laptop.GetDigest()
+	for _, statement := range []string{
+		"INSERT IGNORE INTO referrals VALUES (3, 1, NULL, NULL), (4, 1, 2, NULL)", "INSERT IGNORE INTO referrals SELECT 3, 1, NULL, 'S2'",
+		"UPDATE IGNORE referrals SET chart = 'S2'", "INSERT IGNORE INTO referrals (id, patient) VALUES (1, 1) ON DUPLICATE KEY UPDATE chart = 'S2'",
+		"INSERT INTO allergies VALUES (1, 'nuts')", "CALL refer()",
+	} {
+		_, err := laptop.TryRun(statement)
+		assert.ErrorContains(t, err, "errno 1290", statement)
+	}
+	assert.Equal(t, before, laptop.GetDigest())
+	laptop.Run("INSERT IGNORE INTO visits VALUES (11, 1, 9, 'no such drug'), (12, 1, 1, 'stored')")
+	assert.Equal(t, []string{"cough", "stored"}, laptop.Run("SELECT note FROM visits ORDER BY id"))
+}
+
+func TestInterleavedKeyIsRefusedUnlessTableIsWhole(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("CALL mesh_set_scope_table('audit', 'shared')")
+	laptop.Sync(server)
+	laptop.Run("SET auto_increment_increment = 10;\nINSERT INTO audit (note) VALUES ('')")
+	_, err := laptop.TryRun("INSERT INTO results (visit) VALUES (10)")
+	assert.ErrorContains(t, err, "interleaved value for the AUTO_INCREMENT column results.id needs a full node")
+}
+
+func TestUniqueConflictWithOutsideRowNeedsFullNode(t *testing.T) {
+	server, laptop := newClinic(t)
+	south := scopetest.NewLaptop(server, "second", "south")
+	laptop.Run("UPDATE patients SET chart = 'X';\nINSERT INTO patients VALUES (3, 1, 'Y', 'Cem')")
+	south.Run("UPDATE patients SET chart = 'X'")
+	server.Run("INSERT INTO patients VALUES (4, 1, 'Y', 'Dan')")
+	south.Sync(server)
+	laptop.Sync(server)
+	resolve := func(key string) error {
+		_, err := laptop.TryRun("CALL mesh_resolve('" + laptop.Run("SELECT id FROM mesh_conflicts WHERE row_key->>'$[0]' = '" + key + "'")[0] + "', 'delete')")
+		return err
+	}
+	require.ErrorContains(t, resolve("1"), "errno 1290")
+	require.NoError(t, resolve("3"), "the scope has both duplicates")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"1", "2", "4"}, server.Run("SELECT id FROM patients ORDER BY id"))
+}
