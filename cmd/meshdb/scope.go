@@ -83,6 +83,9 @@ func printTableRules(i *invocation, rules []scopeadmin.TableRule) {
 
 func listScopes(i *invocation) error {
 	return readAPI(i, "/scopes", nil, func(description scopeadmin.Description) {
+		for _, warning := range description.Warnings {
+			i.printLine("Warning: %s.", warning)
+		}
 		root := description.Root
 		if root == nil {
 			i.printLine(`The scopes have no root column. Name one with "meshdb scope set-root".`)

@@ -10,6 +10,11 @@ import (
 
 // addSyncRows adds the rows of the status table that say whether the node is in sync.
 func addSyncRows(table *terminal.Table, status peer.SyncStatus) {
+	if status.State == peer.StateInterrupted && status.Problem != nil && status.Problem.Code == peer.ProblemUploadOnly {
+		table.AddRow("Sync", "INCOMPLETE: "+status.Problem.Message)
+		table.AddRow("Complete as of", terminal.FormatTime(status.CompleteAsOf))
+		return
+	}
 	table.AddRow("Sync", map[string]string{
 		peer.StateComplete:    "complete",
 		peer.StateSyncing:     "in progress",

@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/app/cluster"
+	"meshdb/internal/sync/peer"
 )
 
 // editOnIsolatedServer leaves a stopped east with commits that the stopped west lacks, and a laptop whose tail depends on them.
@@ -86,10 +92,21 @@ func TestScopedLaptopOfAnIsolatedServerOnlyUploadsToASubstitute(t *testing.T) {
 	c, east, west := newScopedCluster(t)
 	laptop := editOnIsolatedServer(c, east, west, func() {})
 	west.startServer().runSQL("INSERT INTO visits VALUES (13, 1, 'west')")
+	startedAt := time.Now()
 	laptop.start(east)
 	west.waitForRows("SELECT CAST(note AS CHAR) FROM visits WHERE id = 11", "laptop")
 	require.Contains(t, laptop.runCommand("status"), "only uploads to a substitute")
 	require.Equal(t, "east", laptop.getStatus().Scope.LastDownloadFrom)
+	status := laptop.getStatus().Sync
+	require.Equal(t, []string{"interrupted", "upload_only"}, []string{status.State, status.Problem.Code})
+	require.True(t, status.CompleteAsOf.Before(startedAt), "complete_as_of must not advance")
+	require.NoError(t, cluster.WaitUntil(c.ctx, func() error {
+		members := runJSON[struct{ Members []peer.Member }](west, "members", "list").Members
+		if !slices.ContainsFunc(members, func(member peer.Member) bool { return member.Name == "laptop" && member.CommitsBehind > 0 }) {
+			return errors.New("west lists the laptop as not behind")
+		}
+		return nil
+	}))
 	laptop.syncWith(west)
 	laptop.requireScopeOf(west)
 }

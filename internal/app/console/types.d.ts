@@ -39,7 +39,7 @@ interface ScopeRoot extends TableName { column_name: string }
 interface ScopeTableRule extends TableName { rule: string; owner_key?: string; row_count?: number; note?: string }
 interface ScopePin { row_key: Scalar[] | null; requester: string; expires_at: string }
 interface Scope { name: string; values: Scalar[]; members: string[]; accounts: string[] | null; pins: ScopePin[] }
-interface ScopeDescription { root: ScopeRoot | null; tables: ScopeTableRule[]; scopes: Scope[] }
+interface ScopeDescription { root: ScopeRoot | null; tables: ScopeTableRule[]; scopes: Scope[]; warnings?: string[] }
 
 interface SyncStatus {
   state: 'complete' | 'syncing' | 'interrupted' | 'offline';
@@ -50,7 +50,7 @@ interface SyncStatus {
 }
 
 interface TransferProgress { remaining_commits: number; done_bytes: number; total_bytes: number; seconds_left?: number }
-interface SyncProblem { code: 'revoked' | 'upgrade_this_node' | 'upgrade_peer' | 'failed'; member: string; message: string }
+interface SyncProblem { code: 'revoked' | 'upgrade_this_node' | 'upgrade_peer' | 'upload_only' | 'failed'; member: string; message: string }
 interface Link { member: string; commits_to_receive: number }
 
 interface Member {

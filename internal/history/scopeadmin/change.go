@@ -101,6 +101,9 @@ func (o Operation) ApplyChange(ctx context.Context, target *store.Store, authori
 	if err := o.plan(p); err != nil {
 		return result, err
 	}
+	if p.change.Pin == nil {
+		p.change.SeenClocks = p.definitions.ListSeenClocks(p.change.GetKey())
+	}
 	if err := authority.CheckScopeChange(p.change); err != nil {
 		return result, err
 	}

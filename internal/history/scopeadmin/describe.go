@@ -20,6 +20,8 @@ type Description struct {
 	Root   *Root       `json:"root"`
 	Tables []TableRule `json:"tables"`
 	Scopes []Scope     `json:"scopes"`
+	// Warnings has a sentence for each reason for which scopes hold less than was set.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Root names the column that assigns rows to scopes.
@@ -67,7 +69,7 @@ func DescribeScopes(source *store.Store, authority scope.Authority) (Description
 	}
 	defer view.Release()
 	rules := scope.NewRules(view.GetCatalog(), definitions)
-	description := Description{Tables: listTableRules(rules), Scopes: []Scope{}}
+	description := Description{Tables: listTableRules(rules), Scopes: []Scope{}, Warnings: rules.ListWarnings()}
 	if root := rules.Root; root != nil {
 		description.Root = &Root{root.Table.DatabaseName, root.Table.Name, root.Table.Columns[root.Positions[0]].Name}
 	}

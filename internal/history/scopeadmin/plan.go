@@ -79,7 +79,7 @@ func (p *planner) planTableRule() error {
 		}
 		rule.Kind, rule.Columns = scope.KindOwned, key.Columns
 	}
-	rules := scope.NewRules(p.view.GetCatalog(), p.definitions.WithChange(p.change))
+	rules := scope.NewRules(p.view.GetCatalog(), p.definitions.WithChange(p.change)) // without SeenClocks, it replaces every earlier rule
 	if kind := rules.ByTable[table.ID].Kind; kind == scope.KindRoot {
 		return newArgumentError("table %s is the root of the scopes, and takes no other rule", table.Name)
 	} else if kind != rule.Kind {

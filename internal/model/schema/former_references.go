@@ -85,19 +85,3 @@ func (c *Catalog) listForeignKeyDrops(table commit.TableID, key ID) (drops []Rec
 	}
 	return drops
 }
-
-// GetLifetime returns the clock at which a foreign key by the columns of key to its parent was first declared, and that at which the last one
-// was dropped, or causal.MaxClock.
-func (c *Catalog) GetLifetime(key *ForeignKey) (declaredAt, droppedAt causal.Clock) {
-	declaredAt = causal.MaxClock
-	for _, declared := range c.state.tables[key.Child.ID].foreignKeys {
-		if declared.definition.ParentID != key.Parent.ID || !key.HasSameColumns(&ForeignKey{ForeignKeyDefinition: declared.definition}) {
-			continue
-		}
-		droppedAt = max(droppedAt, cmp.Or(declared.dropClock, causal.MaxClock))
-		if index := slices.IndexFunc(c.records, func(record Record) bool { return record.Dot == declared.origin }); index >= 0 {
-			declaredAt = min(declaredAt, c.records[index].Clock)
-		}
-	}
-	return declaredAt, droppedAt
-}

@@ -60,6 +60,7 @@ func (c *Change) getIdentity() Change {
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
 	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
+	identity.SeenForeignKeys = nil
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}
@@ -209,6 +210,7 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 	case KindCreateIndex:
 		change.NewIndex, err = completeIndex(table, *change.NewIndex, shown.isIndexNameTaken)
 	case KindAddForeignKey:
+		change.SeenForeignKeys = table.listForeignKeyIDs()
 		change.NewForeignKey, err = p.completeForeignKey(table, *change.NewForeignKey, func(name string) bool {
 			return shown.GetForeignKey(name) != nil
 		})

@@ -49,7 +49,7 @@ type Authority interface {
 	CommitScopeChange(ctx context.Context, change Change, author, message string) (causal.Dot, error)
 }
 
-// Change is one decision. Exactly one of its pointers is set. Of the changes with one GetKey, that with the highest Clock is in force.
+// Change is one decision. Exactly one of its pointers is set. It replaces the changes with its GetKey that its author saw.
 type Change struct {
 	Clock      causal.Clock `json:"clock"`
 	Root       *Root        `json:"root,omitempty"`
@@ -58,9 +58,13 @@ type Change struct {
 	Assignment *Assignment  `json:"assignment,omitempty"`
 	Pin        *Pin         `json:"pin,omitempty"`
 	Accounts   *Accounts    `json:"accounts,omitempty"`
+	// SeenClocks has the Clock of each of those. It is nil for a pin and in format 4, and the change then replaces all with a lower Clock.
+	SeenClocks []causal.Clock `json:"seen_clocks,omitzero"`
+	// IsVoid is true if the revocation of its signer has not kept it.
+	IsVoid bool `json:"-"`
 }
 
-// TableReference names a table. If that is dropped, it means the live table that has its name, as after a migration by copy.
+// TableReference names a table. If that is dropped, it can mean a later table with its name, as after a migration by copy.
 type TableReference struct {
 	ID       commit.TableID `json:"id"`
 	Database string         `json:"database"`
@@ -96,6 +100,9 @@ type Values struct {
 type Assignment struct {
 	Member string `json:"member"`
 	Scope  string `json:"scope"`
+	// InvitationKeys identifies the certificates that it is for. Unless IsOfInvitation is true, it is also for those of format 4.
+	InvitationKeys [][]byte `json:"invitation_keys,omitempty"`
+	IsOfInvitation bool     `json:"of_invitation,omitzero"`
 }
 
 // Pin adds a row of the root table to a scope. It is in force until a change releases it, so membership depends on no wall clock.
@@ -146,34 +153,61 @@ type Definitions struct {
 	// Root is nil if the cluster has no scopes. RootClock is the clock at which its table first became the root.
 	Root      *Root
 	RootClock causal.Clock
+	// HasOtherRoots is true if another column has been the root.
+	HasOtherRoots bool
 	// Tables is ordered by clock.
 	Tables      []TableRule
 	Scopes      map[string][]value.Value
 	Assignments map[string]string   // scope by member
 	Pins        []Pin               // not released
 	Accounts    map[string][]string // by scope; a scope without an entry allows all
+	// Disputes has a sentence for each decision that overlapping changes have narrowed.
+	Disputes []string
 
-	changes []Change
+	changes                  []Change
+	changesByKey, headsByKey map[string][]Change
 }
 
 // NewDefinitions returns the result of changes, which are in any order.
 func NewDefinitions(changes []Change) *Definitions {
-	d := &Definitions{changes: slices.Clip(changes), Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{}}
-	latest := map[string]Change{}
+	d := &Definitions{
+		changes: slices.Clip(changes), changesByKey: map[string][]Change{}, headsByKey: map[string][]Change{},
+		Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{},
+	}
 	for _, change := range changes {
-		if previous, isFound := latest[change.GetKey()]; !isFound || compareChanges(previous, change) < 0 {
-			latest[change.GetKey()] = change
+		d.changesByKey[change.GetKey()] = append(d.changesByKey[change.GetKey()], change)
+	}
+	var inForce []Change
+	for key, ofKey := range d.changesByKey {
+		d.headsByKey[key] = listHeads(ofKey)
+		combined, dispute := combineHeads(d.headsByKey[key])
+		if inForce = append(inForce, combined); dispute != "" && ofKey[0].Assignment == nil { // that depends on the credential
+			d.Disputes = append(d.Disputes, dispute)
 		}
 	}
-	for _, change := range slices.SortedFunc(maps.Values(latest), compareChanges) {
+	slices.Sort(d.Disputes)
+	for _, change := range slices.SortedFunc(slices.Values(inForce), compareChanges) {
 		d.addChange(change)
 	}
 	for _, change := range changes {
-		if change.Root != nil && change.Root.Table.ID == d.Root.Table.ID {
+		if change.Root == nil || change.IsVoid || d.Root == nil {
+			continue
+		} else if change.Root.Table.ID == d.Root.Table.ID {
 			d.RootClock = min(d.RootClock, change.Clock)
 		}
+		d.HasOtherRoots = d.HasOtherRoots || !change.decidesAs(Change{Root: d.Root})
 	}
 	return d
+}
+
+// WithEnrolments returns d with scopes as the Assignments of the members that have a certificate. An empty one removes the assignment.
+func (d *Definitions) WithEnrolments(scopes, disputes map[string]string) *Definitions {
+	result := *d
+	result.Assignments = maps.Clone(d.Assignments)
+	maps.Copy(result.Assignments, scopes)
+	maps.DeleteFunc(result.Assignments, func(_, name string) bool { return name == "" })
+	result.Disputes = slices.Concat(d.Disputes, slices.Sorted(maps.Values(disputes)))
+	return &result
 }
 
 // WithChange returns the definitions after one more change.

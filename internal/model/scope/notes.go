@@ -10,12 +10,13 @@ import (
 
 // ListNotes returns what an administrator should know of rule, as clauses.
 func (r *Rules) ListNotes(rule *Rule) (notes []string) {
-	var names []string
-	for _, key := range rule.Candidates {
-		names = append(names, key.Name)
+	if names := rule.candidateNames; rule.Kind == KindFullOnly && len(names) > 1 {
+		notes = append(notes, fmt.Sprintf("the foreign keys %s lead or led to the root, so it is full_only until mesh_set_scope_table names one", strings.Join(names, ", ")))
+	} else if rule.Kind == KindFullOnly && len(names) == 1 {
+		notes = append(notes, fmt.Sprintf("its foreign key %s does not refer to the primary key of a table that scopes hold, so it is full_only", names[0]))
 	}
-	if names != nil {
-		notes = append(notes, fmt.Sprintf("the foreign keys %s lead to the root, so it is full_only until mesh_set_scope_table names one", strings.Join(names, ", ")))
+	if rule.unsharedPredecessor != nil {
+		notes = append(notes, "a shared table had its name, but it has other columns or references, so it is not shared until mesh_set_scope_table says so")
 	}
 	if !rule.HasMembers() {
 		return notes
@@ -32,6 +33,15 @@ func (r *Rules) ListNotes(rule *Rule) (notes []string) {
 		notes = append(notes, "its primary key is not generated, so a scoped node can insert the key of a row that it lacks, which opens a conflict")
 	}
 	return notes
+}
+
+// ListWarnings returns the overlapping changes and the loss of the root, which an administrator must end.
+func (r *Rules) ListWarnings() []string {
+	warnings := slices.Clone(r.Definitions.Disputes)
+	if root := r.Definitions.Root; root != nil && r.Root == nil {
+		warnings = append(warnings, fmt.Sprintf("the root column %s.%s was dropped, so scopes hold only shared tables until mesh_set_scope_root sets one", root.Table.Name, root.Column.Name))
+	}
+	return warnings
 }
 
 // HasRandomDefault reports whether column is a hidden key, or its default has a UUID.

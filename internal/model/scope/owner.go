@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -16,42 +18,61 @@ type Owner struct {
 	ParentKey []byte
 	// ParentIdentity is zero if it is the default for ParentKey.
 	ParentIdentity uint32
-	// RootValues has the key components in the scope column of the row's root ancestors, as the deletion's author saw them.
-	RootValues [][]byte
+	// KeyHash identifies the owner key that ParentKey is a value of. It is zero in format 4.
+	KeyHash uint32
+	// RootValues has the values in the scope column of the row's root ancestors, as the deletion's author saw them.
+	RootValues []RootValue
 	// FormerRootValues has the other RootValues of the deletions that this one replaces. Their scopes keep the marker, but get no values.
-	FormerRootValues [][]byte
+	FormerRootValues []RootValue
 }
+
+// typedOwnerPrefix starts an Owner of format 5. It is an overlong varint, which no Owner of format 4 starts with.
+const typedOwnerPrefix = "\x80\x00"
 
 // Encode returns nil for the zero value.
 func (o Owner) Encode() []byte {
 	if len(o.ParentKey)+len(o.RootValues)+len(o.FormerRootValues) == 0 {
 		return nil
 	}
-	components := o.RootValues
+	values := o.RootValues
 	if len(o.FormerRootValues) > 0 {
-		components = slices.Concat(components, [][]byte{nil}, o.FormerRootValues)
+		values = slices.Concat(values, []RootValue{nil}, o.FormerRootValues)
 	}
-	encoded := binary.AppendUvarint(nil, uint64(len(components)))
-	for _, component := range components {
-		encoded = wire.AppendBytes(encoded, component)
+	encoded := binary.AppendUvarint([]byte(typedOwnerPrefix), uint64(len(values)))
+	for _, recorded := range values {
+		encoded = wire.AppendBytes(encoded, recorded)
 	}
-	return append(binary.AppendUvarint(encoded, uint64(o.ParentIdentity)), o.ParentKey...)
+	if len(o.ParentKey) == 0 {
+		return encoded
+	}
+	return append(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(o.KeyHash)), uint64(o.ParentIdentity)), o.ParentKey...)
 }
 
 // ReadOwner returns the owner that version, of the presence, records. It is zero if there is none, and aliases version.
-func ReadOwner(version *merge.Version) (owner Owner) {
-	encoded := version.GetOwner()
+func ReadOwner(version *merge.Version) Owner { return decodeOwner(version.GetOwner()) }
+
+func decodeOwner(encoded []byte) (owner Owner) {
 	if encoded == nil {
 		return owner
 	}
+	encoded, isTyped := bytes.CutPrefix(encoded, []byte(typedOwnerPrefix))
 	reader := wire.NewReader(encoded)
 	for range reader.ReadCount() {
-		owner.RootValues = append(owner.RootValues, reader.ReadBytes())
+		recorded := RootValue(reader.ReadBytes())
+		if !isTyped && len(recorded) > 0 {
+			recorded = newRootValue(rootValueKey, unknownColumnHash, recorded)
+		}
+		owner.RootValues = append(owner.RootValues, recorded)
 	}
-	if index := slices.IndexFunc(owner.RootValues, func(component []byte) bool { return len(component) == 0 }); index >= 0 {
+	if index := slices.IndexFunc(owner.RootValues, func(recorded RootValue) bool { return len(recorded) == 0 }); index >= 0 {
 		owner.RootValues, owner.FormerRootValues = owner.RootValues[:index], owner.RootValues[index+1:]
 	}
-	owner.ParentIdentity = uint32(reader.ReadUvarint())
+	if len(reader.Remaining()) > 0 {
+		if isTyped {
+			owner.KeyHash = uint32(reader.ReadUvarint())
+		}
+		owner.ParentIdentity = uint32(reader.ReadUvarint())
+	}
 	if owner.ParentKey = reader.Remaining(); reader.Err() != nil {
 		return Owner{}
 	}
@@ -59,8 +80,25 @@ func ReadOwner(version *merge.Version) (owner Owner) {
 }
 
 // ListAllRootValues returns the values of the scopes that hold the marker.
-func (o Owner) ListAllRootValues() [][]byte {
+func (o Owner) ListAllRootValues() []RootValue {
 	return append(slices.Clip(o.RootValues), o.FormerRootValues...)
+}
+
+// hashOwnerKey returns the KeyHash of the present owner key. It includes the type of a column that has had other key encodings.
+func (r *Rule) hashOwnerKey() (hash uint32, isRetyped bool) {
+	hash = r.hashPositions()
+	for _, position := range r.Positions {
+		if column := r.Table.Columns[position]; r.Rules.Catalog.MayHaveOtherKeys(r.Table, column) {
+			hash, isRetyped = (hash+uint32(xxhash.Sum64String(column.Type.String())))|1, true
+		}
+	}
+	return hash, isRetyped
+}
+
+// isOwnerKeyOf reports whether the ParentKey of owner is a value of the present owner key.
+func (r *Rule) isOwnerKeyOf(owner Owner) bool {
+	hash, isRetyped := r.hashOwnerKey()
+	return r.Kind == KindOwned && (owner.KeyHash == hash || owner.KeyHash == unknownColumnHash && r.isOnlyCandidate && !isRetyped)
 }
 
 // NeedsOwner reports whether version is a deletion that records an Owner.
@@ -76,9 +114,13 @@ func (r *Rule) listDeletedReferences(row *merge.Row) (references []Reference) {
 			continue
 		}
 		owner := ReadOwner(deletion)
-		reference := Reference{Key: owner.ParentKey, Version: deletion}
-		if r.Kind == KindRoot && len(owner.RootValues) == 1 {
-			reference.Key = owner.RootValues[0]
+		reference := Reference{Version: deletion}
+		if r.isOwnerKeyOf(owner) {
+			reference.Key = owner.ParentKey
+		} else if r.Kind == KindRoot {
+			if components := r.Rules.EncodeRootValues(owner.RootValues); len(components) == 1 {
+				reference.Key = components[0]
+			}
 		}
 		references = append(references, reference)
 	}
@@ -120,5 +162,6 @@ func (r *Rule) DescribeParent(row *merge.Row, references []Reference) (owner Own
 	case merge.GetDefaultIdentity(owner.ParentKey, 0):
 		owner.ParentIdentity = 0
 	}
+	owner.KeyHash, _ = r.hashOwnerKey()
 	return owner
 }

@@ -1,11 +1,9 @@
 package scope
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
-	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -34,8 +32,14 @@ type Rule struct {
 	OwnerKey *schema.ForeignKey
 	Parent   *Rule
 	Children []*Rule
-	// Candidates lists the foreign keys towards the root, if the table is full_only because it has several.
-	Candidates []*schema.ForeignKey
+	// Rules is the set that has this rule.
+	Rules *Rules
+
+	// candidateNames and isOnlyCandidate are from the table's ownerChoice. It has none if it is set to shared or full_only.
+	candidateNames  []string
+	isOnlyCandidate bool
+	// unsharedPredecessor is a dropped shared table that had the name of Table, or nil.
+	unsharedPredecessor *schema.Table
 }
 
 // HasMembers reports whether a scope can have rows of the table.
@@ -78,6 +82,9 @@ type Rules struct {
 	ByTable map[commit.TableID]*Rule
 	// Ordered has each rule after its Parent.
 	Ordered []*Rule
+
+	// rootColumns has, by hashColumns, each column whose recorded values mean those of the root's column.
+	rootColumns map[uint32]rootColumn
 }
 
 // NewRules returns the rule of every table of catalog.
@@ -85,28 +92,35 @@ func NewRules(catalog *schema.Catalog, definitions *Definitions) *Rules {
 	r := &Rules{Catalog: catalog, Definitions: definitions, ByTable: map[commit.TableID]*Rule{}}
 	var all []*Rule
 	for _, id := range slices.Sorted(maps.Keys(catalog.Tables)) {
-		rule := &Rule{Table: catalog.Tables[id], Kind: KindFullOnly}
+		rule := &Rule{Table: catalog.Tables[id], Kind: KindFullOnly, Rules: r}
 		if r.ByTable[id], all = rule, append(all, rule); rule.Table.IsLocal {
 			rule.Kind = KindLocal
 		} else if rule.Table.Drop != nil {
 			rule.Kind = KindDropped
 		}
 	}
-	overrides := map[*schema.Table]TableRule{}
-	for _, override := range definitions.Tables {
-		overrides[override.Table.findTable(catalog)] = override
-	}
-	for table, override := range overrides {
-		if table != nil && override.Kind == KindShared {
-			r.ByTable[table.ID].Kind = KindShared
+	history := lineage{catalog, catalog.ListSuccessions()}
+	graph := newReferenceGraph(history, r.bindRoot(history), definitions.RootClock)
+	connectedAt := graph.dateConnections(nil)
+	bound, unshared := history.bindTableRules(definitions.Tables, func(table *schema.Table) bool { _, isConnected := connectedAt[table]; return isConnected })
+	owners := map[*Rule]*schema.ForeignKey{}
+	for _, rule := range all {
+		if rule.Kind != KindFullOnly {
+			continue
+		}
+		switch override := bound[rule.Table]; override.kind {
+		case KindShared:
+			rule.Kind = KindShared
+		case KindFullOnly:
+		default:
+			choice := graph.chooseOwnerKey(rule.Table, override)
+			owners[rule], rule.candidateNames, rule.isOnlyCandidate = choice.key, choice.names, choice.isOnlyCandidate
+			if rule.unsharedPredecessor = unshared[rule.Table]; override.kind == KindOwned {
+				rule.unsharedPredecessor = nil
+			}
 		}
 	}
-	if r.bindRoot(); r.Root != nil {
-		graph := newReferenceGraph(r, overrides)
-		owners := map[*Rule]*schema.ForeignKey{}
-		for _, rule := range all {
-			owners[rule], rule.Candidates = graph.chooseOwnerKey(rule.Table)
-		}
+	if r.Root != nil {
 		r.addOwnedTables(all, owners)
 	}
 	for _, rule := range all {
@@ -117,17 +131,23 @@ func NewRules(catalog *schema.Catalog, definitions *Definitions) *Rules {
 	return r
 }
 
-func (r *Rules) bindRoot() {
+// bindRoot sets Root, and returns each table that is or was the root under the present definition.
+func (r *Rules) bindRoot(history lineage) []binding {
 	root := r.Definitions.Root
 	if root == nil {
-		return
+		return nil
 	}
-	if table := root.Table.findTable(r.Catalog); table != nil {
-		if position := root.Table.findPosition(table, root.Column); position >= 0 && CanAssignRows(table.Columns[position]) {
-			r.Root = r.ByTable[table.ID]
-			r.Root.Kind, r.Root.Positions = KindRoot, []int{position}
-		}
+	chain := history.followReference(root.Table, []schema.ColumnReference{root.Column}, func(schema.Succession) bool { return true })
+	if len(chain) == 0 || chain[len(chain)-1].table.Drop != nil {
+		return chain
 	}
+	last := chain[len(chain)-1]
+	if positions := history.findPositions(last); positions != nil && CanAssignRows(last.table.Columns[positions[0]]) {
+		r.Root = r.ByTable[last.table.ID]
+		r.Root.Kind, r.Root.Positions = KindRoot, positions
+		r.bindRootColumns(chain)
+	}
+	return chain
 }
 
 // addOwnedTables adds the root and its descendants to Ordered. A table whose owner keys lead elsewhere, or in a cycle, stays full_only.
@@ -179,105 +199,4 @@ func CanAssignRows(column *schema.Column) bool {
 func CanOwnRows(key *schema.ForeignKey) bool {
 	return key.Parent != nil && slices.Equal(key.ParentIndex.Positions[:key.ColumnCount], key.Parent.Primary.Positions) &&
 		!slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !CanAssignRows(key.Child.Columns[position]) })
-}
-
-// findTable returns the live, replicated table that t means, or nil.
-func (t TableReference) findTable(catalog *schema.Catalog) *schema.Table {
-	if table := catalog.Tables[t.ID]; table != nil && table.Drop == nil && !table.IsLocal {
-		return table
-	} else if database := catalog.GetDatabase(t.Database); database != nil {
-		if table = database.GetTable(t.Name); table != nil && !table.IsLocal {
-			return table
-		}
-	}
-	return nil
-}
-
-// findPosition returns the position in table, a result of findTable, of column or else of the live column with its name, or -1.
-func (t TableReference) findPosition(table *schema.Table, column schema.ColumnReference) int {
-	if position := table.GetPosition(column.ID); position >= 0 && table.ID == t.ID {
-		return position
-	}
-	return slices.Index(table.Columns, table.GetColumn(column.Name))
-}
-
-// referenceGraph is the foreign keys that can be owner keys, by child.
-type referenceGraph struct {
-	root      *schema.Table
-	rootClock causal.Clock
-	keys      map[*schema.Table][]datedKey
-}
-
-type datedKey struct {
-	*schema.ForeignKey
-	declaredAt, droppedAt causal.Clock
-}
-
-func newReferenceGraph(rules *Rules, overrides map[*schema.Table]TableRule) referenceGraph {
-	g := referenceGraph{rules.Root.Table, rules.Definitions.RootClock, map[*schema.Table][]datedKey{}}
-	for _, id := range slices.Sorted(maps.Keys(rules.ByTable)) {
-		parent := rules.Catalog.Tables[id]
-		if parent.Drop != nil {
-			continue
-		}
-		for _, key := range slices.Concat(parent.ReferencedBy, rules.Catalog.ListFormerReferences(parent)) {
-			// The child of a key without one of its columns is a copy of the table.
-			if rule := rules.ByTable[key.Child.ID]; rule.Table != key.Child || rule.Kind != KindFullOnly || !CanOwnRows(key) {
-				continue
-			}
-			dated := datedKey{ForeignKey: key}
-			dated.declaredAt, dated.droppedAt = rules.Catalog.GetLifetime(key)
-			if override, isOverridden := overrides[key.Child]; isOverridden && override.selectsKey(key) || !isOverridden && dated.droppedAt > g.rootClock {
-				g.keys[key.Child] = append(g.keys[key.Child], dated)
-			}
-		}
-	}
-	return g
-}
-
-func (t TableRule) selectsKey(key *schema.ForeignKey) bool {
-	return slices.EqualFunc(t.Columns, key.ChildIndex.Positions[:key.ColumnCount], func(column schema.ColumnReference, position int) bool {
-		return t.Table.findPosition(key.Child, column) == position
-	})
-}
-
-// chooseOwnerKey returns the key of table that was the first to lead to the root, so that no later migration changes the choice.
-// If several were, and none has outlasted the others, it returns those instead.
-func (g referenceGraph) chooseOwnerKey(table *schema.Table) (owner *schema.ForeignKey, candidates []*schema.ForeignKey) {
-	if len(g.keys[table]) == 1 {
-		return g.keys[table][0].ForeignKey, nil
-	} else if len(g.keys[table]) == 0 {
-		return nil, nil
-	}
-	connectedAt, best := g.dateConnections(table), datedKey{declaredAt: causal.MaxClock}
-	for _, key := range g.keys[table] {
-		since, isConnected := connectedAt[key.Parent]
-		key.declaredAt = max(key.declaredAt, since)
-		if order := cmp.Or(cmp.Compare(key.declaredAt, best.declaredAt), cmp.Compare(best.droppedAt, key.droppedAt)); isConnected && order < 0 {
-			best, candidates = key, []*schema.ForeignKey{key.ForeignKey}
-		} else if isConnected && order == 0 {
-			candidates = append(candidates, key.ForeignKey)
-		}
-	}
-	if len(candidates) == 1 {
-		return candidates[0], nil
-	}
-	return nil, candidates
-}
-
-// dateConnections returns, for each table that reaches the root without passing excluded, the first clock at which it did.
-func (g referenceGraph) dateConnections(excluded *schema.Table) map[*schema.Table]causal.Clock {
-	connectedAt := map[*schema.Table]causal.Clock{g.root: g.rootClock}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for child, keys := range g.keys {
-			for _, key := range keys {
-				since, isConnected := connectedAt[key.Parent]
-				if previous, isKnown := connectedAt[child]; isConnected && child != excluded && (!isKnown || max(since, key.declaredAt) < previous) {
-					connectedAt[child], hasChanged = max(since, key.declaredAt), true
-				}
-			}
-		}
-	}
-	return connectedAt
 }

@@ -195,7 +195,8 @@ func hashRules(m *Membership) uint64 {
 // hashDefinition identifies all that decides the scope's records, apart from rows.
 func hashDefinition(m *Membership) (uint64, error) {
 	signature, err := m.View.DigestSchema()
-	rules, _ := json.Marshal([]any{m.Rules.Definitions.Root, m.Rules.Definitions.RootClock, m.Rules.Definitions.Tables, commit.SemanticsVersion}) // cannot fail
+	definitions := m.Rules.Definitions
+	rules, _ := json.Marshal([]any{definitions.Root, definitions.RootClock, definitions.HasOtherRoots, definitions.Tables, commit.SemanticsVersion}) // cannot fail
 	for component := range m.values {
 		signature += xxhash.Sum64String(component)
 	}

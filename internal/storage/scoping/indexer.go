@@ -175,7 +175,7 @@ func (x *Indexer) acquireMembership(name string, previous *Membership) (*Members
 }
 
 func haveSameRules(left, right *scope.Definitions) bool {
-	return left.RootClock == right.RootClock && reflect.DeepEqual(left.Root, right.Root) && reflect.DeepEqual(left.Tables, right.Tables)
+	return left.RootClock == right.RootClock && left.HasOtherRoots == right.HasOtherRoots && reflect.DeepEqual(left.Root, right.Root) && reflect.DeepEqual(left.Tables, right.Tables)
 }
 
 // AcquireDefinitions returns the latest view of source, which the caller releases, and the result of getDefinitions for its settings.

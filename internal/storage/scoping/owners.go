@@ -25,7 +25,7 @@ func RecordOwners(target *store.Store, getDefinitions func() (*scope.Definitions
 			rules = scope.NewRules(view.GetCatalog(), definitions)
 			cached.Store(rules)
 		}
-		finder := ownerFinder{&Selector{state: view.GetState()}, map[derive.RowID][][]byte{}}
+		finder := ownerFinder{&Selector{state: view.GetState()}, map[derive.RowID][]scope.RootValue{}}
 		return func(table commit.TableID, id merge.RowID) (owner scope.Owner, _ error) {
 			if rule := rules.ByTable[table]; rule != nil && rule.Positions != nil {
 				owner = finder.findOwner(rule, finder.loadRow(rule.Table, id))
@@ -38,7 +38,7 @@ func RecordOwners(target *store.Store, getDefinitions func() (*scope.Definitions
 // ownerFinder serves one commit. Its Selector only loads rows.
 type ownerFinder struct {
 	*Selector
-	rootValues map[derive.RowID][][]byte // by present key
+	rootValues map[derive.RowID][]scope.RootValue // by present key
 }
 
 func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
@@ -46,7 +46,7 @@ func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
 	owner := rule.DescribeParent(row, references)
 	for _, reference := range references {
 		if rule.Kind == scope.KindRoot {
-			owner.RootValues = append(owner.RootValues, reference.Key)
+			owner.RootValues = append(owner.RootValues, rule.DescribeRootValue(reference)...)
 		} else {
 			owner.RootValues = append(owner.RootValues, f.findRootValues(rule.Parent, string(reference.Key))...)
 		}
@@ -56,12 +56,12 @@ func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
 			owner.RootValues = append(owner.RootValues, scope.ReadOwner(&row.Versions[index]).RootValues...)
 		}
 	}
-	slices.SortFunc(owner.RootValues, bytes.Compare)
-	owner.RootValues = slices.CompactFunc(owner.RootValues, bytes.Equal)
+	slices.SortFunc(owner.RootValues, slices.Compare)
+	owner.RootValues = slices.CompactFunc(owner.RootValues, slices.Equal)
 	for index := range row.GetPresence() {
-		for _, component := range scope.ReadOwner(&row.Versions[index]).ListAllRootValues() {
-			if !slices.ContainsFunc(owner.ListAllRootValues(), func(listed []byte) bool { return bytes.Equal(listed, component) }) {
-				owner.FormerRootValues = append(owner.FormerRootValues, component)
+		for _, recorded := range scope.ReadOwner(&row.Versions[index]).ListAllRootValues() {
+			if !slices.ContainsFunc(owner.ListAllRootValues(), func(listed scope.RootValue) bool { return bytes.Equal(listed, recorded) }) {
+				owner.FormerRootValues = append(owner.FormerRootValues, recorded)
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func (f ownerFinder) findOwner(rule *scope.Rule, row *merge.Row) scope.Owner {
 }
 
 // findRootValues returns the scope.Owner.RootValues of the row that is shown under presentKey, or else of the last that was inserted there.
-func (f ownerFinder) findRootValues(rule *scope.Rule, presentKey string) [][]byte {
+func (f ownerFinder) findRootValues(rule *scope.Rule, presentKey string) []scope.RootValue {
 	id := derive.RowID{Table: rule.Table.ID, Key: presentKey}
 	values, isCached := f.rootValues[id]
 	if !isCached {
@@ -90,8 +90,8 @@ func (s *Selector) isMarkerOfScope(version merge.Version) bool {
 	return s.isAuthor(&version) || s.hasAnyValue(scope.ReadOwner(&version).ListAllRootValues())
 }
 
-func (m *Membership) hasAnyValue(components [][]byte) bool {
-	return slices.ContainsFunc(components, func(component []byte) bool { return m.values[string(component)] })
+func (m *Membership) hasAnyValue(recorded []scope.RootValue) bool {
+	return slices.ContainsFunc(m.Rules.EncodeRootValues(recorded), func(component []byte) bool { return m.values[string(component)] })
 }
 
 // hasMarkerOfScope reports whether an insert of the key of record on the scope's nodes must see a deletion there, whoever has the deleted row now.

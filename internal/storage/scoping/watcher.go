@@ -213,7 +213,7 @@ func (o *writeObserver) visitOwners(watched watchedTable, record *merge.Record, 
 			return false
 		}
 		for index := range record.GetPresence() {
-			for _, component := range scope.ReadOwner(&record.Versions[index]).ListAllRootValues() {
+			for _, component := range watched.Rules.EncodeRootValues(scope.ReadOwner(&record.Versions[index]).ListAllRootValues()) {
 				o.filter.visitSlots(hashKey(rootValueTable, component), visit)
 			}
 		}

@@ -20,6 +20,9 @@ const chainVersion = 1
 // scopedSuffix follows the encoded name of a scoped member. A release without scopes refuses such a name, whereas it would ignore a flag.
 const scopedSuffix = "/scoped"
 
+// assignedSuffix follows scopedSuffix if NeedsOwnAssignment is true.
+const assignedSuffix = "/assigned"
+
 const (
 	MaxNameBytes = 64
 	// maxChainLength bounds the signatures that an unauthenticated client can make a node verify. It is the number of
@@ -42,10 +45,12 @@ type Certificate struct {
 	generation      uint64
 	IsAdministrator bool
 	// IsScoped means that the member holds only the rows of the scope that an administrator assigns to it.
-	IsScoped       bool
-	ExpiryUnix     int64 // of the invitation, on the issuer's clock
-	InvitationKey  []byte
-	grantSignature []byte
+	IsScoped bool
+	// NeedsOwnAssignment means that only an assignment with its InvitationKey counts. Every scoped certificate since format 5 has it.
+	NeedsOwnAssignment bool
+	ExpiryUnix         int64 // of the invitation, on the issuer's clock
+	InvitationKey      []byte
+	grantSignature     []byte
 
 	NodeKey             []byte
 	acceptanceSignature []byte
@@ -118,6 +123,9 @@ func (c *Certificate) appendGrant(buffer []byte) []byte {
 	if c.IsScoped {
 		name += scopedSuffix
 	}
+	if c.NeedsOwnAssignment {
+		name += assignedSuffix
+	}
 	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, name), flags), c.ExpiryUnix)
 	return wire.AppendBytes(buffer, c.InvitationKey)
 }
@@ -189,10 +197,12 @@ func DecodeChain(encoded []byte) (*Chain, error) {
 	decoded := &Chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
 	err := ValidateName(decoded.founderName)
 	for err == nil && len(reader.Remaining()) > 0 && len(decoded.certificates) < maxChainLength {
-		name, isScoped := strings.CutSuffix(reader.ReadString(), scopedSuffix)
+		name, needsOwnAssignment := strings.CutSuffix(reader.ReadString(), assignedSuffix)
+		name, isScoped := strings.CutSuffix(name, scopedSuffix)
 		flags := reader.ReadUvarint()
 		decoded.certificates = append(decoded.certificates, Certificate{
-			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, IsScoped: isScoped, ExpiryUnix: reader.ReadVarint(),
+			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, IsScoped: isScoped, NeedsOwnAssignment: needsOwnAssignment,
+			ExpiryUnix:    reader.ReadVarint(),
 			InvitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), NodeKey: reader.ReadBytes(),
 			acceptanceSignature: reader.ReadBytes(), endorsementSignature: reader.ReadBytes(),
 		})

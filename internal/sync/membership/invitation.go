@@ -58,7 +58,8 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 		return "", err
 	}
 	granted := r.identity.chain.extend(Certificate{
-		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator, IsScoped: options.IsScoped,
+		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator,
+		IsScoped: options.IsScoped, NeedsOwnAssignment: options.IsScoped,
 		ExpiryUnix: r.store.GetOptions().Now().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), InvitationKey: getPublicKey(key),
 	})
 	granted.GetLeaf().grantSignature = ed25519.Sign(r.identity.key, granted.getSignedText(granted.GetLeaf(), stageGranted))
@@ -66,6 +67,15 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 		return "", err
 	}
 	return invitationPrefix + base64.RawURLEncoding.EncodeToString(append(key.Seed(), granted.Encode()...)), nil
+}
+
+// ReadInvitationKey returns the Certificate.InvitationKey of the invitation with text.
+func ReadInvitationKey(text string) ([]byte, error) {
+	_, granted, err := parseInvitation(text)
+	if err != nil {
+		return nil, err
+	}
+	return granted.GetLeaf().InvitationKey, nil
 }
 
 // parseInvitation returns an invitation's key and its chain, whose leaf is granted.

@@ -205,6 +205,16 @@ func (m *Roster) ListKeys(isSelected func(*Certificate) bool) (keys []ed25519.Pu
 	return keys
 }
 
+// ListScopedCertificates returns, in any order, the scoped enrolments that are not revoked.
+func (m *Roster) ListScopedCertificates() (certificates []*Certificate) {
+	for _, enrolled := range m.enrolments {
+		if enrolled.GetLeaf().IsScoped && m.CheckRevocations(enrolled) == nil {
+			certificates = append(certificates, enrolled.GetLeaf())
+		}
+	}
+	return certificates
+}
+
 // IsScoped reports whether the newest enrolment of name is scoped.
 func (m *Roster) IsScoped(name string) bool {
 	return m.Newest[name] != nil && m.Newest[name].GetLeaf().IsScoped

@@ -75,7 +75,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 			}
 			commonCount, _ = countCommon(graph, confirmed)
 		}
-		if member.CommitsBehind = max(0, commitCount-commonCount); member.IsConnected && member.Scope != "" {
+		if member.CommitsBehind = max(0, commitCount-commonCount); member.IsConnected && member.Scope != "" && !links[name].IsWithoutDownloads() && links[name].GetScopeFault() == "" {
 			member.CommitsBehind = 0 // its base advances only with the changes of its scope
 		}
 	}

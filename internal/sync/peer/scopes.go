@@ -52,12 +52,23 @@ func (n *Network) isUploadOnlyLocked(c *connection) bool {
 	return c.member != last.LastDownloadFrom && n.getWallTime().Before(n.getUploadOnlyEndLocked(last))
 }
 
+// findUploadOnlyProblemLocked returns nil unless this scoped node has a working link to a substitute, and none on which it downloads.
+func (n *Network) findUploadOnlyProblemLocked() *SyncProblem {
+	for link, c := range n.connections {
+		if link.IsCompared() && link.IsResponsive() && link.IsWithoutDownloads() && !c.isForCalls {
+			return &SyncProblem{Code: ProblemUploadOnly, Member: c.member, Message: fmt.Sprintf(
+				"this node uploads to %s, but receives nothing from it, because %s had no link to another server; reach %[2]s, or run `meshdb sync` with %[1]s",
+				c.member, n.scopeReplica.GetLastSource())}
+		}
+	}
+	return nil
+}
+
 // enforceScopeLocked tells the link of c what it may transfer.
 func (n *Network) enforceScopeLocked(c *connection) {
 	c.link.SetUploadOnly(c.isForCalls || n.isUploadOnlyLocked(c))
 	if c.isPeerScoped() {
-		_, refusal := n.GetScopes().FindAssignment(n.enforced, c.member)
-		c.link.SetScopeRefusal(refusal)
+		c.link.SetScopeRefusal(n.GetScopes().CheckAssignment(n.enforced, c.Peer.GetLeaf()))
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	ProblemRevoked         = "revoked"
 	ProblemUpgradeThisNode = "upgrade_this_node"
 	ProblemUpgradePeer     = "upgrade_peer"
+	ProblemUploadOnly      = "upload_only"
 	ProblemFailed          = "failed"
 )
 
@@ -111,6 +112,9 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed {
 		status.Problem = nil
 	}
+	if problem := n.findUploadOnlyProblemLocked(); problem != nil && (status.Problem == nil || status.Problem.Code == ProblemFailed) {
+		status.Problem = problem
+	}
 	if status.Problem == nil {
 		status.Problem = n.findRelayProblemLocked()
 	}
@@ -139,7 +143,7 @@ func (n *Network) updateSyncStatusLocked() {
 		}
 		status.markDisconnected()
 	}
-	if awaitedCount > 0 {
+	if awaitedCount > 0 || n.findUploadOnlyProblemLocked() != nil {
 		status.CompleteAsOf, status.Receiving.RemainingCommits = previous.CompleteAsOf, max(status.Receiving.RemainingCommits, awaitedCount)
 		if status.State != StateSyncing {
 			status.State = StateInterrupted

@@ -112,6 +112,9 @@ func (l *Link) GetProgress() Progress {
 	progress := Progress{CompleteAsOf: l.checkpoint.completeAsOf}
 	progress.IsComplete = l.checkpoint.hasCompleted &&
 		(len(l.checkpoint.awaitedHere)+len(l.checkpoint.awaitedThere) == 0 || l.machine.now < l.checkpoint.checkpointAt+maxCompleteLag)
+	if l.machine.scopes.isScoped && l.IsWithoutDownloads() {
+		progress.CompleteAsOf = 0
+	}
 	download := l.machine.findScopeImport(l)
 	if l.GetScopeFault() != "" || l.checkpoint.isDownloading() && l.machine.now >= download.firstDataAt+maxCompleteLag {
 		progress.IsComplete = false

@@ -46,12 +46,12 @@ type scopeExchange struct {
 	nextExportAt                   time.Duration
 
 	// These fields are used if this node is scoped.
-	sentBase                       *ScopeBase
-	wasSatisfied, isBaseOutdated   bool
-	isUploadOnly                   bool
-	peerFault                      string
-	hasDownloaded, mustUploadFirst bool
-	downloadedHeads                []causal.Dot
+	sentBase                          *ScopeBase
+	wasSatisfied, isBaseOutdated      bool
+	isUploadOnly, wasWithoutDownloads bool
+	peerFault                         string
+	hasDownloaded, mustUploadFirst    bool
+	downloadedHeads                   []causal.Dot
 	// A round ends with a download that was requested after its start, and that has roundTail.
 	requestedRound, downloadedRound, finishedRound uint64
 	roundTail                                      []causal.Dot
@@ -78,6 +78,14 @@ func (l *Link) SetScopeRefusal(reason error) { l.scopeExchange.refusal = reason 
 
 // SetUploadOnly sets whether a scoped node downloads on a lasting link only by RequestDownload.
 func (l *Link) SetUploadOnly(isUploadOnly bool) { l.scopeExchange.isUploadOnly = isUploadOnly }
+
+// IsWithoutDownloads reports whether the scoped node at one end only uploads on this lasting link, and downloads on no other.
+func (l *Link) IsWithoutDownloads() bool {
+	if s := &l.scopeExchange; !l.machine.scopes.isScoped {
+		return s.peerBase != nil && s.peerBase.IsWithoutDownloads
+	}
+	return l.scopeExchange.isUploadOnly && !l.options.IsOneShot && !l.isPeerOneShot && l.machine.scopes.source == nil
+}
 
 // GetScopeFault returns why no download crosses the link, or "".
 func (l *Link) GetScopeFault() string {
@@ -149,9 +157,11 @@ func (m *Machine) refreshScopeBase() {
 }
 
 func (s *scopeExchange) sendBase() {
-	if base, isSatisfied := s.link.machine.scopes.base, s.wasSatisfied || s.isSatisfied(); base != s.sentBase || isSatisfied != s.wasSatisfied {
+	base, isSatisfied, isWithoutDownloads := s.link.machine.scopes.base, s.wasSatisfied || s.isSatisfied(), s.link.IsWithoutDownloads()
+	if base != s.sentBase || isSatisfied != s.wasSatisfied || isWithoutDownloads != s.wasWithoutDownloads {
 		sent := *base
-		s.sentBase, s.wasSatisfied, sent.IsSatisfied = base, isSatisfied, isSatisfied
+		sent.IsSatisfied, sent.IsWithoutDownloads = isSatisfied, isWithoutDownloads
+		s.sentBase, s.wasSatisfied, s.wasWithoutDownloads = base, isSatisfied, isWithoutDownloads
 		s.link.send(&sent)
 	}
 }

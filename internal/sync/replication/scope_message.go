@@ -22,6 +22,8 @@ type ScopeBase struct {
 	HasSealedCopies bool
 	// IsSatisfied means that the sender needs nothing more of what the receiver held when the link opened.
 	IsSatisfied bool
+	// IsWithoutDownloads is the sender's Link.IsWithoutDownloads.
+	IsWithoutDownloads bool
 	// Source is the member that sent the download. It is not encoded.
 	Source string
 }
@@ -97,6 +99,7 @@ func (m *ScopeBase) code(c *coder) {
 	codeList(c, &m.EarlierCursors, codeCursor)
 	c.codeFlag(&m.HasSealedCopies)
 	c.codeFlag(&m.IsSatisfied)
+	c.codeFlag(&m.IsWithoutDownloads)
 }
 
 func (m *ScopeStatus) code(c *coder) {

@@ -3,7 +3,7 @@ package scopelink
 import (
 	"context"
 	"encoding/json"
-	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -26,10 +26,12 @@ type Authority struct {
 
 // decisions is the immutable content of the scope records of one roster.
 type decisions struct {
-	roster      *membership.Roster
-	records     []*membership.Record
-	changes     []scope.Change // of each record; zero for an invalid one
-	definitions *scope.Definitions
+	roster  *membership.Roster
+	records []*membership.Record
+	changes []scope.Change // of each record; zero for an invalid one
+	// definitions is byName with the results of assignMembers.
+	definitions, byName *scope.Definitions
+	scopes, disputes    map[string]string
 }
 
 // NewAuthority returns the authority of source.
@@ -44,27 +46,39 @@ func (a *Authority) getDecisions(roster *membership.Roster) *decisions {
 	if previous != nil && previous.roster == roster {
 		return previous
 	}
-	records := slices.Concat(roster.ListRecords(membership.CategoryScope), roster.ListRecords(membership.CategoryPin))
-	a.latest = &decisions{roster: roster, records: slices.DeleteFunc(records, func(record *membership.Record) bool {
-		isRevoked, _ := roster.IsRecordRevoked(record)
-		return isRevoked
-	})}
-	if previous != nil && slices.EqualFunc(previous.records, a.latest.records, func(left, right *membership.Record) bool { return left.ID == right.ID }) {
-		a.latest.changes, a.latest.definitions = previous.changes, previous.definitions
-		return a.latest
+	latest := &decisions{roster: roster, records: slices.Concat(roster.ListRecords(membership.CategoryScope), roster.ListRecords(membership.CategoryPin))}
+	isVoid := make([]bool, len(latest.records))
+	for index, record := range latest.records {
+		isVoid[index], _ = roster.IsRecordRevoked(record)
 	}
-	for _, record := range a.latest.records {
-		var change scope.Change
-		if err := json.Unmarshal(record.Content, &change); err != nil {
-			a.store.GetOptions().Logger.Error("ignoring an invalid scope record", "id", record.ID)
-			change = scope.Change{}
-		} else if record.Category == membership.CategoryPin {
-			change = scope.Change{Clock: change.Clock, Pin: change.Pin} // its signer can decide nothing else
+	if previous != nil && slices.EqualFunc(previous.records, latest.records, func(left, right *membership.Record) bool { return left.ID == right.ID }) &&
+		slices.EqualFunc(previous.changes, isVoid, func(change scope.Change, isVoid bool) bool { return change.IsVoid == isVoid }) {
+		latest.changes, latest.byName = previous.changes, previous.byName
+	} else {
+		for index, record := range latest.records {
+			latest.changes = append(latest.changes, a.decodeChange(record))
+			latest.changes[index].IsVoid = isVoid[index]
 		}
-		a.latest.changes = append(a.latest.changes, change)
+		latest.byName = scope.NewDefinitions(latest.changes)
 	}
-	a.latest.definitions = scope.NewDefinitions(a.latest.changes)
-	return a.latest
+	latest.scopes, latest.disputes = assignMembers(roster, latest.byName)
+	if previous != nil && previous.byName == latest.byName && maps.Equal(previous.scopes, latest.scopes) && maps.Equal(previous.disputes, latest.disputes) {
+		latest.definitions = previous.definitions
+	} else {
+		latest.definitions = latest.byName.WithEnrolments(latest.scopes, latest.disputes)
+	}
+	a.latest = latest
+	return latest
+}
+
+func (a *Authority) decodeChange(record *membership.Record) (change scope.Change) {
+	if err := json.Unmarshal(record.Content, &change); err != nil {
+		a.store.GetOptions().Logger.Error("ignoring an invalid scope record", "id", record.ID)
+		return scope.Change{}
+	} else if record.Category == membership.CategoryPin {
+		return scope.Change{Clock: change.Clock, Pin: change.Pin} // its signer can decide nothing else
+	}
+	return change
 }
 
 // GetScopeDefinitions implements scope.Authority.
@@ -76,20 +90,11 @@ func (a *Authority) GetScopeDefinitions() (*scope.Definitions, error) {
 	return a.getDecisions(roster).definitions, nil
 }
 
-// FindAssignment returns the scope of a scoped member.
-func (a *Authority) FindAssignment(roster *membership.Roster, member string) (string, error) {
-	if name := a.getDecisions(roster).definitions.Assignments[member]; name != "" {
-		return name, nil
-	} else if a.members.GetIdentity().IsScoped() {
-		return "", fmt.Errorf("it does not know %s as a member of its scope; sync it with a server first", member)
-	}
-	return "", fmt.Errorf("it lacks the assignment of %s to a scope; sync it with the administrator that made the invitation", member)
-}
-
 // ListSignedRecordIDs returns the IDs of the scope records that signerName signed and that count.
 func (a *Authority) ListSignedRecordIDs(roster *membership.Roster, signerName string) (ids []string) {
-	for _, record := range a.getDecisions(roster).records {
-		if record.Signer.GetLeaf().Name == signerName {
+	current := a.getDecisions(roster)
+	for index, record := range current.records {
+		if record.Signer.GetLeaf().Name == signerName && !current.changes[index].IsVoid {
 			ids = append(ids, record.ID)
 		}
 	}
@@ -117,22 +122,19 @@ func (a *Authority) CommitScopeChange(ctx context.Context, change scope.Change, 
 	if change.Pin != nil {
 		category = membership.CategoryPin
 	}
+	if change.Assignment != nil {
+		roster, err := a.members.GetRoster()
+		if err != nil {
+			return causal.Dot{}, err
+		}
+		change.Assignment = &scope.Assignment{Member: change.Assignment.Member, Scope: change.Assignment.Scope, InvitationKeys: a.listInvitationKeys(roster, change.Assignment.Member)}
+	}
 	if change.Accounts != nil {
 		if err := a.accounts.SplitRecords(ctx); err != nil {
 			return causal.Dot{}, err
 		}
 	}
 	return a.commitRecord(ctx, category, change, author, message)
-}
-
-func (a *Authority) checkAssignee(roster *membership.Roster, member string) error {
-	switch enrolled := roster.Newest[member]; {
-	case enrolled != nil && !enrolled.GetLeaf().IsScoped && !roster.IsRevoked(member):
-		return fmt.Errorf("%w: %s is a full node; to give it a scope, invite it with --scope and join in an empty directory", membership.ErrInvalidName, member)
-	case enrolled == nil && a.getDecisions(roster).definitions.Assignments[member] == "":
-		return fmt.Errorf("%w %q", membership.ErrUnknownMember, member)
-	}
-	return nil
 }
 
 func (a *Authority) commitRecord(ctx context.Context, category string, change scope.Change, author, message string) (causal.Dot, error) {
@@ -142,23 +144,4 @@ func (a *Authority) commitRecord(ctx context.Context, category string, change sc
 		view.Release()
 	}
 	return a.members.CommitSettings(ctx, author, message, membership.SignRecord(a.members.GetIdentity(), category, change))
-}
-
-// Invite returns an invitation for a scoped member, and commits its assignment to the scope with scopeName.
-func (a *Authority) Invite(ctx context.Context, options membership.InviteOptions, scopeName, author string) (string, error) {
-	roster, err := a.members.GetRosterAsAdministrator()
-	if err != nil {
-		return "", err
-	}
-	if err := a.getDecisions(roster).definitions.CheckScope(scopeName); err != nil {
-		return "", err
-	}
-	options.IsScoped = true
-	invitation, err := a.members.Invite(options)
-	if err != nil {
-		return "", err
-	}
-	change := scope.Change{Assignment: &scope.Assignment{Member: options.Name, Scope: scopeName}}
-	_, err = a.commitRecord(ctx, membership.CategoryScope, change, author, fmt.Sprintf("Assign %s to scope %s", options.Name, scopeName))
-	return invitation, err
 }

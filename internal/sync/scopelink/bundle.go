@@ -45,7 +45,8 @@ func (r *Replica) WriteBundle(ctx context.Context, header bundle.Header, startBu
 	if err != nil {
 		return 0, err
 	}
-	q.rows.TailTips = nil // an earlier bundle can have replaced the rows that the tail wrote
+	// An earlier download can have replaced the rows that the tail wrote, and any setting.
+	q.rows.TailTips, q.rows.NeedsAllSettings = nil, true
 	download, err := r.exportRows(ctx, header.Recipient, scopeName, q.rows)
 	if errors.Is(err, scopesync.ErrBaseMissing) {
 		return 0, newMissingBaseError(header.Recipient)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/replication"
 	"meshdb/internal/sync/scopesync"
@@ -114,14 +116,32 @@ func (r *Replica) resumeDownload(name string) *transferFile {
 	return file
 }
 
+// hashSelection identifies what decides the rows and accounts of the named scope, apart from the rows themselves.
+func (r *Replica) hashSelection(definitions *scope.Definitions, scopeName string) (uint64, error) {
+	view := r.Store.AcquireView()
+	defer view.Release()
+	schemaDigest, err := view.DigestSchema()
+	pins := slices.DeleteFunc(slices.Clone(definitions.Pins), func(pin scope.Pin) bool { return pin.Scope != scopeName })
+	encoded, _ := json.Marshal([]any{ // cannot fail
+		scopeName, schemaDigest, definitions.Root, definitions.Tables, definitions.Scopes[scopeName], definitions.Accounts[scopeName], pins,
+	})
+	return xxhash.Sum64(encoded), err
+}
+
 func (r *Replica) openDownload(ctx context.Context, e *export, options replication.ScopeExportOptions) error {
 	q, queryErr := decodeQuery(options.Query.Request)
 	scopeName, err := r.findAssignment(options.Member)
-	if err := cmp.Or(queryErr, err); err != nil {
+	definitions, definitionErr := r.Authority.GetScopeDefinitions()
+	if err := cmp.Or(queryErr, err, definitionErr); err != nil {
+		return err
+	}
+	// A download is resumed only under the definitions and the schema that selected its rows.
+	selection, err := r.hashSelection(definitions, scopeName)
+	if err != nil {
 		return err
 	}
 	getSuffix := func(id uint64) string {
-		return fmt.Sprintf("%x-%x-%x", xxhash.Sum64String(scopeName), q.rows.Base.Digest[:8], id)
+		return fmt.Sprintf("%x-%x-%x", selection, q.rows.Base.Digest[:8], id)
 	}
 	if e.id = options.Query.StagedID; e.id != 0 {
 		if e.file = r.resumeDownload(sentPrefix + getMemberTag(options.Member) + getSuffix(e.id)); e.file != nil {

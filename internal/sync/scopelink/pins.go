@@ -77,9 +77,9 @@ func (a *Authority) ReleaseExpiredPins(ctx context.Context, isServer bool) error
 		return err
 	}
 	current, now := a.getDecisions(roster), a.store.GetOptions().Now()
-	for _, index := range current.listLatest() {
+	for index := range current.changes {
 		pin := current.changes[index].Pin
-		if pin == nil || pin.IsReleased || now.Before(pin.ExpiresAt) {
+		if pin == nil || pin.IsReleased || now.Before(pin.ExpiresAt) || !current.definitions.IsInForce(current.changes[index]) {
 			continue
 		}
 		if current.records[index].Signer.GetLeaf().Name == a.members.GetIdentity().GetName() || isServer && now.Sub(pin.ExpiresAt) > foreignPinDelay {
@@ -92,20 +92,4 @@ func (a *Authority) ReleaseExpiredPins(ctx context.Context, isServer bool) error
 		}
 	}
 	return err
-}
-
-// listLatest returns the indexes of the changes with the highest clock of their key.
-func (d *decisions) listLatest() (indexes []int) {
-	latest := map[string]scope.Change{}
-	for _, change := range d.changes {
-		if key := change.GetKey(); change.Clock >= latest[key].Clock {
-			latest[key] = change
-		}
-	}
-	for index, change := range d.changes {
-		if change.Clock == latest[change.GetKey()].Clock {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
@@ -65,14 +66,7 @@ func (r *Replica) listAllowedKeys(roster *membership.Roster, scopeName string) m
 		keys = append(keys, record.Key)
 	}
 	for index, change := range current.changes {
-		if change.Root != nil { // Definitions.RootClock depends on the earlier ones
-			keys = append(keys, current.records[index].Key)
-		}
-	}
-	for _, index := range current.listLatest() {
-		change := current.changes[index]
-		isObsolete := change.Pin != nil && change.Pin.IsReleased || change.Assignment != nil && definitions.Assignments[change.Assignment.Member] != scopeName
-		if change.IsVisibleTo(scopeName) && !isObsolete {
+		if isNeededInScope(definitions, change, scopeName) {
 			keys = append(keys, current.records[index].Key)
 		}
 	}
@@ -81,4 +75,17 @@ func (r *Replica) listAllowedKeys(roster *membership.Roster, scopeName string) m
 		isAllowed[key] = true
 	}
 	return isAllowed
+}
+
+// isNeededInScope reports whether the nodes of the named scope need change, one of definitions.
+func isNeededInScope(definitions *scope.Definitions, change scope.Change, scopeName string) bool {
+	switch {
+	case !change.IsVisibleTo(scopeName) || change.Pin != nil && change.Pin.IsReleased:
+		return false
+	case change.Root != nil: // Definitions.RootClock depends on the earlier ones
+		return true
+	case change.Assignment != nil: // each certificate of the member can have its own
+		return definitions.Assignments[change.Assignment.Member] == scopeName
+	}
+	return definitions.IsInForce(change)
 }

@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/sync/membership"
@@ -89,6 +90,25 @@ func TestCutDownloadResumes(t *testing.T) {
 			laptop.requireScopeOf(servers[0])
 		})
 	}
+}
+
+func TestCutDownloadIsNotResumedAfterScopeIsNarrowed(t *testing.T) {
+	t.Parallel()
+	const payloadBytes = 1000 * 1024
+	fleet, servers := newTestFleet(t, 2)
+	laptop, path := fleet.joinNode("laptop", 1), replicationtest.Path{Delay: 100 * time.Millisecond, BytesPerSecond: 32_000}
+	setValues := func(values ...value.Value) {
+		servers[0].changeScope(scope.Change{Values: &scope.Values{Scope: "1", Values: values}})
+		servers[0].syncWith(servers[1], localPath)
+	}
+	servers[0].insertPatients(2, 1000, 1024)
+	setValues(value.FromInteger(1), value.FromInteger(2))
+	first := laptop.connect(servers[0], path, true)
+	require.True(t, fleet.RunUntil(time.Hour, func() bool { return first.Peer.SentBytes > payloadBytes/4 }))
+	first.Cut()
+	setValues(value.FromInteger(1))
+	require.Less(t, laptop.syncWith(servers[0], path).Peer.SentBytes, payloadBytes/10)
+	laptop.requireScopeOf(servers[0])
 }
 
 func TestDamagedStagedDownloadIsRequestedAgain(t *testing.T) {

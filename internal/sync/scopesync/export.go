@@ -180,13 +180,14 @@ func (d *Download) addSettings(request Request, selectSettings SettingSelector) 
 	for _, setting := range settings {
 		digests.addSetting(setting.Key, setting.Dot, setting.Value)
 	}
+	isReplaced := func(bucket int) bool { return request.NeedsAllSettings || digests[bucket] != request.settings[bucket] }
 	for bucket := range digests {
-		if digests[bucket] != request.settings[bucket] {
+		if isReplaced(bucket) {
 			d.header.replacedBuckets = append(d.header.replacedBuckets, byte(bucket))
 		}
 	}
 	for _, setting := range settings {
-		if bucket := getSettingBucket(setting.Key); isDownloaded(setting.Key) && digests[bucket] != request.settings[bucket] {
+		if isDownloaded(setting.Key) && isReplaced(getSettingBucket(setting.Key)) {
 			d.addNodeName(d.header.names, setting.Dot)
 			d.header.manifest.Settings = append(d.header.manifest.Settings, setting)
 		}

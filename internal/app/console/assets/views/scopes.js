@@ -94,6 +94,7 @@ export async function renderScopesView({ signal }) {
     renderHeader('Scopes', 'A scope limits a laptop to a part of the data, such as one clinic’s patients.',
       scope && root && canCall('mesh_fetch_row') && renderButton(`Fetch a row of ${root.table_name}…`, () => confirmPinChange(root, scope.name, 'fetch'), 'primary')),
     renderOwnScope(scope),
+    description.warnings?.map((warning) => renderNotice('warning', `Warning: ${warning}.`)),
     root && account.reader && renderDefinitions(root, description, !scope),
     forms.length > 0 && createElement('section', 'stack', createElement('h2', '', 'Change the scopes'),
       forms.filter(({ operation }) => root || operation === 'set-root').map(renderChangeForm)),

@@ -1,0 +1,15 @@
+# A migration makes a table follow another foreign key
+
+**Found by** the scopes tester, a model, and a reviewer. After a copy of a parent, a dropped owner column, a `full_only` parent, a key to a `UNIQUE` column or two concurrent `ADD FOREIGN KEY`, laptops got other clinics' rows.
+
+**Cause.** The owner key was chosen from the keys that could be followed at that moment, so the next one took over.
+
+**Fix.** Every key that has ever led to the root is a candidate, grouped by its referring columns, and a new table inherits those of the table whose name it took. Only the first candidate can own rows. An added key records the keys that its author saw, so two concurrent ones tie.
+
+**Failed attempt.** Withholding every table that ever had two keys evicts a table when a migration adds its second one.
+
+**Cost.** A table with a tied key to a `UNIQUE` column, or to a `shared` or `full_only` table that leads to the root, is `full_only` until an administrator names its owner key.
+
+**Open.** Concurrency is recorded only among one table's keys. A key whose parent gets its own key to the root concurrently still ranks by clock.
+
+**Test.** `TestMigrationNeverSelectsAnotherOwnerKey`, `TestRandomMigrationsNeverFollowSecondForeignKey`, `TestConcurrentForeignKeysWithholdTable`.
