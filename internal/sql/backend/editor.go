@@ -61,7 +61,7 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	getTransaction(ctx).recordEditedTable(e.table.definition.ID)
 	statement := &getTransaction(ctx).Statement
 	return rowWriter{
-		rowLocker: rowLocker{ctx, getTransaction(ctx), source}, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
+		rowLocker: newRowLocker(ctx, source), target: e.table, checksForeignKeys: checksForeignKeys(ctx),
 		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows, isReplace: e.isReplace,
 	}, err
 }

@@ -85,6 +85,7 @@ func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (
 	for _, part := range u.parts {
 		rows, index := template, part.Index.(*Index)
 		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, part)
+		rows.locks = rows.chooseLocks(ctx)
 		for {
 			key, values, err := rows.readNext(ctx)
 			if errors.Is(err, io.EOF) {

@@ -41,6 +41,10 @@ type statementAttempt struct {
 	checksStaleness, isStale bool
 	// hasFailedWait is true after a timeout or deadlock, which no restart may hide.
 	hasFailedWait bool
+	// hasOlderSnapshot is true if the snapshot can be older than the statement, or than one of its locks on existing rows.
+	hasOlderSnapshot bool
+	// isPlainRead is true after StartPlainRead, and checksPlainRead if that could not move the snapshots.
+	isPlainRead, checksPlainRead bool
 	// scannedTable and scannedKey name the row that a scan has last locked exclusively, which the statement usually writes next.
 	scannedTable          *table
 	scannedKey            []byte
@@ -55,7 +59,8 @@ func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) e
 		for _, read := range opened.statementReads {
 			opened.reads = opened.reads.AddRead(read)
 		}
-		opened.statementReads = opened.statementReads[:0]
+		opened.statementReads, opened.unlockedReads = opened.statementReads[:0], nil
+		t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || isolation == RepeatableRead && !opened.HasLatestSnapshot()
 		opened.isPinned, opened.isPinnedByStatement = opened.isPinned || opened.isPinnedByStatement, false
 	}
 	if isolation == ReadCommitted {
@@ -75,13 +80,12 @@ func (t *Transaction) StartAutocommitAttempt(lossCount int) {
 
 // IsStale reports whether the caller must discard the result of the statement's attempt, which has ended with err, and
 // call RestartStatement.
-func (t *Transaction) IsStale(err error) bool {
+func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 	if t.Statement.WaitPolicy != IgnoreRowLocks {
-		for open := range t.cursors {
-			if abandoned, isCursor := open.(*cursor); isCursor && abandoned.tracked != nil {
-				abandoned.endRange()
-			}
-		}
+		t.endRanges()
+	}
+	if attempt := &t.attempt; t.Statement.WaitPolicy == WaitForRowLocks && attempt.hasOlderSnapshot && !attempt.isStale && attempt.restartCost < maxRestartCost {
+		attempt.isStale = t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
 	}
 	return t.attempt.isStale && (err == nil || !t.attempt.hasFailedWait)
 }
@@ -97,7 +101,7 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	}
 	t.attempt = statementAttempt{checksStaleness: true, restartCost: t.attempt.restartCost + cost}
 	for _, opened := range t.sources {
-		opened.statementReads, opened.isPinnedByStatement = opened.statementReads[:0], false
+		opened.statementReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, false
 	}
 	return cmp.Or(t.advanceSnapshots(ctx), ctx.Err())
 }
@@ -118,7 +122,7 @@ func (t *Transaction) advanceSnapshots(ctx context.Context) error {
 
 // recordRead makes a later move of the snapshot of opened depend on read.
 func (t *Transaction) recordRead(opened *source, read store.Read) {
-	if t.isolation == RepeatableRead {
+	if t.notePlainRead(); t.isolation == RepeatableRead {
 		opened.statementReads = opened.statementReads.AddRead(read)
 	}
 }
@@ -131,7 +135,9 @@ func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
 	}
 	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
 	if err == nil {
-		getTransaction(ctx).recordRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})
+		read := store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}}
+		getTransaction(ctx).recordRead(opened, read)
+		getTransaction(ctx).addUnlockedRead(opened, read)
 	}
 	return err
 }
@@ -152,6 +158,7 @@ func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.Vi
 	if err != nil {
 		return nil, err
 	}
+	t.notePlainRead()
 	opened.isPinnedByStatement = t.isolation == RepeatableRead
 	return t.TakeSnapshot(ctx, branchName)
 }

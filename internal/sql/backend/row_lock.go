@@ -60,6 +60,14 @@ type rowLocker struct {
 	ctx         *sql.Context
 	transaction *Transaction
 	source      *source
+	// clause is that of a locking read, or else zero.
+	clause ReadLock
+	// isForNewEntry is true for the keys and references that a write adds. They protect no read.
+	isForNewEntry bool
+}
+
+func newRowLocker(ctx *sql.Context, locked *source) rowLocker {
+	return rowLocker{ctx: ctx, transaction: getTransaction(ctx), source: locked}
 }
 
 // kindReference is the kind of the space, for each foreign key, in which new children share the value that they refer to.
@@ -78,7 +86,7 @@ func (l rowLocker) getSpace(table *schema.Table, index *schema.Index) rowlock.Sp
 }
 
 func (l rowLocker) acquireLock(request rowlock.Request) error {
-	if !l.isEnabled() || l.transaction.rowLocks.TryAcquire(request) {
+	if !l.isEnabled() || l.tryLock(request) {
 		return nil
 	}
 	err := l.waitForLock(request)
@@ -86,19 +94,27 @@ func (l rowLocker) acquireLock(request rowlock.Request) error {
 	return err
 }
 
+// tryLock takes the lock unless that needs a wait.
+func (l rowLocker) tryLock(request rowlock.Request) (isGranted bool) {
+	t, extensionCount := l.transaction, l.transaction.rowLocks.CountExtensions()
+	isGranted = t.rowLocks.TryAcquire(request)
+	t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || !l.isForNewEntry && t.rowLocks.CountExtensions() != extensionCount
+	return isGranted
+}
+
 func (l rowLocker) waitForLock(request rowlock.Request) error {
 	t := l.transaction
 	switch {
 	case t.attempt.isStale && t.attempt.rowCount < minLongAttemptRowCount: // the next attempt can need other locks
 		return errStaleSnapshot
-	case t.Statement.ReadLock.IsNoWait:
+	case l.clause.IsNoWait:
 		return errNoWait
 	case t.Statement.WaitPolicy == ReturnOnRowLock:
 		return ErrRowLocked
 	}
 	seconds, _ := l.ctx.GetSessionVariable(l.ctx, RowLockTimeoutVariable)
 	timeoutName := RowLockTimeoutVariable
-	if override := t.Statement.ReadLock.TimeoutSeconds; override != nil {
+	if override := l.clause.TimeoutSeconds; override != nil {
 		timeoutName, seconds = "WAIT", *override
 	}
 	limited, cancel := context.WithTimeout(l.ctx, time.Duration(seconds.(int64))*time.Second)
@@ -112,6 +128,7 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 	case errors.Is(err, rowlock.ErrDeadlock):
 		return ErrDeadlock
 	case err == nil || l.ctx.Err() != nil:
+		t.attempt.hasOlderSnapshot, t.isSnapshotFixed = true, false
 		return l.ctx.Err()
 	default:
 		return mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "Lock wait timeout exceeded; another transaction held a row lock for %s = %d seconds",
@@ -168,7 +185,7 @@ func isUniqueKey(index *schema.Index, prefix []byte) bool {
 
 // lockNewEntries locks the keys that a row takes by changing from before, which is nil for an insert, to after.
 func (l rowLocker) lockNewEntries(table *schema.Table, before, after []value.Value, hasNewKey bool) (err error) {
-	if !l.isEnabled() {
+	if l.isForNewEntry = true; !l.isEnabled() {
 		return nil
 	}
 	key := table.AppendKey(nil, table.Primary, after)
@@ -198,7 +215,7 @@ func (l rowLocker) newReferenceRequest(key *schema.ForeignKey, reference []byte,
 
 // lockParent excludes the removal of the parent of a new child. It first waits for a writer of the parent, which can still remove it.
 func (l rowLocker) lockParent(key *schema.ForeignKey, reference []byte, parents [][]value.Value) error {
-	if !l.isEnabled() {
+	if l.isForNewEntry = true; !l.isEnabled() {
 		return nil
 	} else if err := l.waitForWriters(key.Parent, key.ParentIndex, reference, parents); err != nil {
 		return err
@@ -224,7 +241,7 @@ func (l rowLocker) lockRemovedReferences(table *schema.Table, before, after []va
 
 func (l rowLocker) checksStaleness() bool {
 	attempt, statement := &l.transaction.attempt, &l.transaction.Statement
-	return (attempt.checksStaleness || statement.LocksRows) && !attempt.isStale && attempt.restartCost < maxRestartCost &&
+	return (attempt.checksStaleness || statement.LocksRows || statement.IsNested) && !attempt.isStale && attempt.restartCost < maxRestartCost &&
 		statement.WaitPolicy == WaitForRowLocks && !isTemporary(l.source.branchName)
 }
 

@@ -20,7 +20,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err := scan.transaction.checkInScope(t); err != nil {
 		return nil, err
 	}
-	if scan.transaction.Statement.LocksRows && t.past == nil {
+	if scan.isLockingRead() {
 		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
 	} else {
 		scan.source, err = scan.transaction.open(ctx, t.branchName)
@@ -48,9 +48,8 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
-	if scan.startSkipScan(lookup.IsEmpty()); t.past == nil {
-		scan.locks = scan.chooseLocks(ctx)
-	}
+	scan.startSkipScan(lookup.IsEmpty())
+	scan.locks = scan.chooseLocks(ctx)
 	return scan, nil
 }
 

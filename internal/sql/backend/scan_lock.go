@@ -2,7 +2,6 @@ package backend
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,13 +12,36 @@ import (
 
 // This file locks and records the ranges that a Scan reads.
 
-// ReadLock describes the locking clauses of a statement.
+// ReadLock describes a locking clause.
 type ReadLock struct {
 	IsShared, IsNoWait, SkipsLocked bool
 	// TimeoutSeconds is the n of WAIT n, or nil.
 	TimeoutSeconds *int64
-	// TableNames lists the tables after OF. It is nil if the statement locks all.
-	TableNames []string
+}
+
+// WithReadLock returns a table whose scans take lock, or nil unless original is a stored table that other sessions can write.
+// The clause of an inner query stays, unless lock is stronger.
+func WithReadLock(original sql.Table, lock ReadLock) sql.Table {
+	stored, isStored := original.(*table)
+	if !isStored || stored.past != nil || stored.IsTemporary() {
+		return nil
+	}
+	locked := *stored
+	if inner := stored.readLock; inner != nil {
+		isShared := lock.IsShared && inner.IsShared
+		lock, lock.IsShared = *inner, isShared
+	}
+	locked.readLock = &lock
+	return &locked
+}
+
+// isLockingRead is false for the clause of a view, and for a shared lock in a transaction that cannot write.
+func (s *Scan) isLockingRead() bool {
+	return s.table.readLock != nil && s.transaction.Statement.LocksRows
+}
+
+func (s *Scan) isSearch() bool {
+	return strings.EqualFold(s.transaction.Statement.SearchedTable, s.table.Name())
 }
 
 // scanLocks says what a Scan locks.
@@ -38,20 +60,32 @@ const maxUnheldRestartCost = 8
 
 // chooseLocks returns nil if s, whose ranges are set, locks nothing.
 func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
-	t, statement := s.transaction, &s.transaction.Statement
-	hasName := func(name string) bool { return strings.EqualFold(name, s.table.Name()) }
-	isRead := statement.LocksRows && (statement.ReadLock.TableNames == nil || slices.ContainsFunc(statement.ReadLock.TableNames, hasName))
+	t, isRead := s.transaction, s.isLockingRead()
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
-	if s.table.IsTemporary() || !isRead && (!hasName(statement.SearchedTable) || isWholeTable && (t.isolation != RepeatableRead || statement.HasSubquery)) {
+	if s.table.IsTemporary() || s.table.past != nil || !isRead && (!s.isSearch() || isWholeTable && (t.isolation != RepeatableRead || t.Statement.HasSubquery)) {
 		return nil
 	}
-	locks := &scanLocks{rowLocker: rowLocker{ctx, t, s.source}, mode: rowlock.Exclusive, isRead: isRead, waitsForRanges: !statement.ReadLock.SkipsLocked}
+	locks := &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, isRead: isRead}
+	if isRead {
+		locks.clause = *s.table.readLock
+	}
+	locks.waitsForRanges = !locks.clause.SkipsLocked
 	locks.holdsRanges = locks.waitsForRanges && (t.isolation != ReadCommitted || t.attempt.restartCost >= maxUnheldRestartCost)
-	if statement.ReadLock.IsShared && !hasName(statement.SearchedTable) {
+	if locks.clause.IsShared && !s.isSearch() {
 		locks.mode = rowlock.Shared
 	}
 	return locks
+}
+
+// isCheckedAtEnd reports whether no lock keeps the ranges of s current, so that the statement must check them when it ends. That excludes
+// the only scan of a client's UPDATE or DELETE: its snapshot is the statement's own, and it checks each row that it writes.
+func (s *Scan) isCheckedAtEnd() bool {
+	if s.locks != nil {
+		return !s.locks.waitsForRanges
+	}
+	statement := &s.transaction.Statement
+	return s.table.past == nil && s.transaction.checksUnlockedReads() && (!s.isSearch() || statement.HasSubquery || statement.IsNested)
 }
 
 // trackedRange is the part of a cursor's range that its scan has read.
@@ -65,7 +99,7 @@ type trackedRange struct {
 
 // startTracking precedes the first read of s.current.
 func (s *Scan) startTracking(isRowKey bool) {
-	if s.locks == nil && s.transaction.isolation != RepeatableRead || s.locks != nil && !s.locks.waitsForRanges {
+	if s.locks == nil && s.transaction.isolation != RepeatableRead && !s.isCheckedAtEnd() {
 		return
 	}
 	keys := store.KeyRange{Lower: bytes.Clone(s.current.Lower), Upper: bytes.Clone(s.current.Upper), Reverse: s.current.Reverse}
@@ -87,7 +121,7 @@ func (r *trackedRange) extendRange(entryKey []byte, isOneRow bool) error {
 	}
 	r.lastEntryKey, r.isComplete = append(r.lastEntryKey[:0], entryKey...), entryKey == nil
 	locks := r.scan.locks
-	if locks == nil {
+	if locks == nil || !locks.waitsForRanges {
 		return nil
 	}
 	space, keys := locks.getSpace(r.read.Table, r.read.Index), r.getKeys()
@@ -117,10 +151,15 @@ func (r *trackedRange) finishRange() {
 		return
 	}
 	r.read.Keys = r.getKeys()
-	if locks := r.scan.locks; locks != nil && locks.checkRead(&r.read) != nil {
-		locks.transaction.attempt.isStale = true // after a read error too, which the next attempt returns
+	s, locks := r.scan, r.scan.locks
+	if s.isCheckedAtEnd() {
+		s.transaction.addUnlockedRead(s.source, r.read)
+	} else if locks != nil && locks.checkRead(&r.read) != nil {
+		s.transaction.attempt.isStale = true // after a read error too, which the next attempt returns
 	}
-	r.scan.transaction.recordRead(r.scan.source, r.read)
+	if locks == nil || locks.waitsForRanges { // the rows that SKIP LOCKED omits are about to change
+		s.transaction.recordRead(s.source, r.read)
+	}
 }
 
 // lockScannedRow locks the row at key. It returns false if SKIP LOCKED omits the row.
@@ -131,7 +170,7 @@ func (s *Scan) lockScannedRow(key []byte) (isLocked bool, err error) {
 		err = locks.checkRow(table, key)
 	case locks.waitsForRanges || !locks.isEnabled():
 		err = locks.lockRow(table, key, locks.mode)
-	case s.transaction.rowLocks.TryAcquire(rowlock.NewKeyRequest(locks.getSpace(table, table.Primary), locks.mode, key)):
+	case locks.tryLock(rowlock.NewKeyRequest(locks.getSpace(table, table.Primary), locks.mode, key)):
 		err = locks.checkRow(table, key)
 	default:
 		return false, nil

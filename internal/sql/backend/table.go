@@ -41,6 +41,8 @@ type table struct {
 	showsUnfitKeys bool
 	// distinctPrefix has no index unless a scan can leave out duplicates; see WithDistinctColumns.
 	distinctPrefix indexPrefix
+	// readLock is nil unless a locking clause covers this reference to the table.
+	readLock *ReadLock
 }
 
 var (

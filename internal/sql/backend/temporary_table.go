@@ -268,7 +268,7 @@ func (t *Transaction) copyTemporaryTable(ctx *sql.Context, copied *temporaryTabl
 		return err
 	}
 	target := &source{Transaction: t.provider.store.BeginDetached(catalog), branchName: copied.branchName}
-	writer := rowWriter{rowLocker: rowLocker{ctx, t, target}, target: newTable(after, copied.branchName, false, 0, nil)}
+	writer := rowWriter{rowLocker: newRowLocker(ctx, target), target: newTable(after, copied.branchName, false, 0, nil)}
 	for err == nil && rows.Next() {
 		values := make([]value.Value, len(after.Columns))
 		for position := 0; position < len(values) && err == nil; position++ {

@@ -60,7 +60,6 @@ type Statement struct {
 	AllowsInvalidRows bool
 	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
 	LocksRows  bool
-	ReadLock   ReadLock
 	WaitPolicy WaitPolicy
 	// SearchedTable names the table of an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
 	SearchedTable string
@@ -156,7 +155,8 @@ type Transaction struct {
 	provider *Provider
 	sources  []*source
 	// hasUsedTable is false while only database names were resolved, which fixes no snapshot.
-	hasUsedTable bool
+	hasUsedTable    bool
+	isSnapshotFixed bool
 	// cursors holds the open cursors. go-mysql-server abandons some, and each pins a snapshot.
 	cursors map[sql.Closer]struct{}
 	// idleCursors lists those that no scan uses, least recently used first.
@@ -212,6 +212,8 @@ type source struct {
 	// reads is what the earlier statements have read. If isPinned, that can be anything.
 	reads, statementReads         store.ReadSet
 	isPinned, isPinnedByStatement bool
+	// unlockedReads has the reads of the running attempt that no lock keeps current.
+	unlockedReads store.ReadSet
 }
 
 // NewTransaction returns a transaction that holds nothing yet.
@@ -387,7 +389,7 @@ func (t *Transaction) Rollback() {
 	t.rowLocks.ReleaseAll()
 	t.restoreTemporaryTables(nil)
 	clear(t.sources)
-	t.sources, t.hasUsedTable, t.hasSeenPartialWork = t.sources[:0], false, false
+	t.sources, t.hasUsedTable, t.isSnapshotFixed, t.hasSeenPartialWork = t.sources[:0], false, false, false
 }
 
 // CommitResult describes a finished transaction.

@@ -132,7 +132,7 @@ func (t TriggerTable) LockRow(ctx *sql.Context, key []byte) error {
 	if err != nil || t.stored.IsTemporary() {
 		return err
 	}
-	if err := (rowLocker{ctx, getTransaction(ctx), source}).lockRow(t.stored.definition, key, rowlock.Exclusive); err != nil {
+	if err := newRowLocker(ctx, source).lockRow(t.stored.definition, key, rowlock.Exclusive); err != nil {
 		return err
 	}
 	return source.Lock(t.stored.definition.ID, key)

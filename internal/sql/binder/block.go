@@ -49,6 +49,8 @@ func (b *statementBuilder) buildNode(node sql.Node) sql.Node {
 	switch typed := node.(type) {
 	case nil:
 		return nil
+	case *plan.Filter:
+		return b.attachLockingClauses(b.mapNode(node, b.buildNode, b.buildExpression).(*plan.Filter))
 	case *plan.InsertInto: // its source is not among its children
 		typed = b.resolveUpsertColumns(typed)
 		node = typed

@@ -53,16 +53,21 @@ func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
 	if definition, isDefinition := statement.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
 		viewDatabase = definition.ViewSpec.ViewName.DbQualifier
 	}
-	hasMatch := false
+	hasMatch, hasLock := false, false
 	statement = typing.RewriteSyntax(typing.CorrectSyntax(statement), func(node any) any {
 		switch node = rewriteNode(node); node := node.(type) {
 		case *sqlparser.MatchExpr:
 			hasMatch = true
+		case *sqlparser.Lock:
+			hasLock = hasLock || node.Type != ""
 		case *sqlparser.FuncExpr:
 			syntax.QualifyStoredCall(node, viewDatabase)
 		}
 		return node
 	})
+	if hasLock {
+		hideLockingClauses(statement)
+	}
 	if hasMatch {
 		return hideMatches(statement, viewDatabase.String())
 	}

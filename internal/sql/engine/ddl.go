@@ -30,6 +30,8 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	}
 	if definition != nil && definition.Temporary {
 		return s.createTemporaryTable(ctx, statement, definition, properties)
+	} else if err := checkNoLockingClause(definition); err != nil {
+		return resultSet{}, err
 	} else if err := s.commitImplicitly(ctx); err != nil {
 		return resultSet{}, err
 	}

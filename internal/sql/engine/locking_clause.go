@@ -6,10 +6,13 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/binder"
 	"meshdb/internal/sql/syntax"
 )
 
@@ -24,70 +27,88 @@ func withRowLocks(properties backend.Statement, tree sqlparser.SQLNode) backend.
 		searched = tree.TableExprs
 	}
 	if len(searched) == 1 {
-		properties.SearchedTable, _ = getTableNames(searched[0])
+		properties.SearchedTable = getTableName(searched[0])
 	}
 	var clauses []*sqlparser.Lock
 	clauses, properties.HasSubquery = listLockingClauses(tree)
 	properties.LocksRows = len(clauses) > 0
-	lock, locksAllTables := backend.ReadLock{IsShared: len(clauses) > 0}, false
-	for _, clause := range clauses {
-		lock.IsShared = lock.IsShared && !strings.HasPrefix(clause.Type, sqlparser.ForUpdateStr)
-		lock.IsNoWait = lock.IsNoWait || strings.HasSuffix(clause.Type, syntax.NoWaitSuffix)
-		lock.SkipsLocked = lock.SkipsLocked || strings.HasSuffix(clause.Type, syntax.SkipLockedSuffix)
-		if seconds, hasTimeout := syntax.GetLockTimeout(clause); hasTimeout {
-			lock.TimeoutSeconds = new(seconds)
-		}
-		locksAllTables = locksAllTables || len(clause.Tables) == 0
-		for _, alias := range clause.Tables {
-			lock.TableNames = append(lock.TableNames, resolveAlias(tree, alias.Name.String())...)
-		}
-	}
-	if locksAllTables {
-		lock.TableNames = nil
-	}
-	properties.ReadLock = lock
 	return properties
 }
 
-// getTableNames returns empty names unless node names a table.
-func getTableNames(node sqlparser.SQLNode) (name, alias string) {
-	if aliased, isAliased := node.(*sqlparser.AliasedTableExpr); isAliased && aliased != nil {
+// getTableName returns an empty name unless source names a table.
+func getTableName(source sqlparser.TableExpr) string {
+	if aliased, isAliased := source.(*sqlparser.AliasedTableExpr); isAliased {
 		if table, isTable := aliased.Expr.(sqlparser.TableName); isTable {
-			return table.Name.String(), cmp.Or(aliased.As.String(), table.Name.String())
+			return table.Name.String()
 		}
 	}
-	return "", ""
+	return ""
 }
 
-func resolveAlias(tree sqlparser.SQLNode, expectedAlias string) (tableNames []string) {
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		if name, alias := getTableNames(node); strings.EqualFold(alias, expectedAlias) {
-			tableNames = append(tableNames, name)
-		}
-		return true, nil
-	}, tree)
-	return tableNames
-}
-
-// listLockingClauses also searches the clauses that the binder has moved to DistinctOn.
 func listLockingClauses(tree sqlparser.SQLNode) (clauses []*sqlparser.Lock, hasQuery bool) {
-	addClause := func(clause *sqlparser.Lock) {
-		if hasQuery = true; clause != nil && clause.Type != "" {
-			clauses = append(clauses, clause)
+	if insert, isInsert := tree.(*sqlparser.Insert); isInsert && hasOnlyLiterals(insert) {
+		return nil, false
+	}
+	typing.RewriteSyntax(tree, func(node any) any {
+		switch node := node.(type) {
+		case *sqlparser.Select:
+			hasQuery = true
+		case *sqlparser.Lock:
+			if node.Type != "" {
+				clauses = append(clauses, node)
+			}
+		}
+		return node
+	})
+	return clauses, hasQuery
+}
+
+// hasOnlyLiterals spares a bulk insert the search by reflection.
+func hasOnlyLiterals(insert *sqlparser.Insert) bool {
+	rows, isValues := insert.Rows.(*sqlparser.AliasedValues)
+	return isValues && len(insert.OnDup) == 0 && len(insert.Returning) == 0 && !slices.ContainsFunc(rows.Values, func(row sqlparser.ValTuple) bool {
+		return slices.ContainsFunc(row, func(inserted sqlparser.Expr) bool {
+			_, isLiteral := inserted.(*sqlparser.SQLVal)
+			_, isNull := inserted.(*sqlparser.NullVal)
+			return !isLiteral && !isNull
+		})
+	})
+}
+
+// evaluateQueryArguments replaces by its value each argument of a CALL that can lock rows or start the snapshot, and so must run as a query.
+func (s *Session) evaluateQueryArguments(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (parsedStatement, error) {
+	needsQuery := func(argument sqlparser.Expr) bool {
+		clauses, _ := listLockingClauses(argument)
+		return len(clauses) > 0 || !s.transaction.IsSnapshotFixed() && canReadTable(argument)
+	}
+	if !slices.ContainsFunc(call.Params, needsQuery) {
+		return statement, nil
+	}
+	var err error
+	if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
+		if statement.bindings, err = bindVariables(ctx, execute.VarList); err != nil {
+			return statement, err
 		}
 	}
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		if query, _ := node.(*sqlparser.Select); query != nil {
-			if addClause(query.Lock); len(query.QueryOpts.DistinctOn) > 0 {
-				moved, _ := listLockingClauses(query.QueryOpts.DistinctOn)
-				clauses = append(clauses, moved...)
-			}
-		} else if operation, _ := node.(*sqlparser.SetOp); operation != nil {
-			addClause(operation.Lock)
+	call = syntax.CopyTree(call, nil)
+	for index, argument := range call.Params {
+		if !needsQuery(argument) {
+			continue
 		}
-		return true, nil
-	}, tree)
-	return clauses, hasQuery
+		query := binder.RewriteStatement(&sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: argument, As: sqlparser.NewColIdent("argument")}}})
+		result, err := s.runQuery(ctx, parsedStatement{text: statement.text, tree: query, bindings: selectBindings(query, statement.bindings)}, query)
+		if err != nil {
+			return statement, err
+		}
+		rows, err := result.readRows(ctx)
+		if err != nil {
+			return statement, err
+		}
+		call.Params[index] = typing.InjectCall("argument", func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+			return expression.NewLiteral(rows[0][0], result.columns[0].Type), nil
+		})
+	}
+	return parsedStatement{text: statement.text, tree: call, bindings: selectBindings(call, statement.bindings)}, nil
 }
 
 // getQueryProperties returns the properties of a statement that writes nothing. It refuses FOR UPDATE in a transaction that cannot write.
@@ -106,4 +127,14 @@ func (s *Session) getQueryProperties(ctx *sql.Context, tree sqlparser.SQLNode) (
 	default:
 		return backend.Statement{}, sql.ErrReadOnlyTransaction.New()
 	}
+}
+
+// checkNoLockingClause takes a schema change, which can be nil and takes no row locks.
+func checkNoLockingClause(definition *sqlparser.DDL) error {
+	if definition != nil && definition.OptSelect != nil {
+		if clauses, _ := listLockingClauses(definition.OptSelect.Select); len(clauses) > 0 {
+			return backend.NewUnsupportedError("a locking read in CREATE TABLE ... AS SELECT", "create the table first, and use INSERT ... SELECT")
+		}
+	}
+	return nil
 }

@@ -35,6 +35,10 @@ func (s *Session) checkRoutine(ctx *sql.Context, text string) error {
 
 // runCall runs a procedure, whose statements come back through routineRunner.
 func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
+	statement, err := s.evaluateQueryArguments(ctx, statement, call)
+	if err != nil {
+		return resultSet{}, err
+	}
 	s.calledDatabase = call.ProcName.Qualifier.String()
 	s.transaction.Statement = backend.Statement{}
 	return s.collectResult(ctx, statement)

@@ -210,6 +210,10 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 	} else if properties.LocksRows {
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
+	needsCheck, err := s.startPlainRead(ctx, tree)
+	if err != nil {
+		return resultSet{}, err
+	}
 	s.transaction.Statement = properties
 	hadSnapshot := s.transaction.HasSnapshot()
 	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
@@ -221,6 +225,9 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 		s.releaseUnreadSnapshot(hadSnapshot)
 	} else if _, isQuery := tree.(sqlparser.SelectStatement); isQuery {
 		s.consumeAccessMode(ctx)
+	}
+	if needsCheck {
+		result.rows = &checkedRows{RowIter: result.rows, session: s}
 	}
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }
@@ -271,6 +278,12 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 	if err != nil {
 		return resultSet{}, err
 	}
+	needsCheck := false
+	if !properties.LocksRows {
+		if needsCheck, err = s.startPlainRead(ctx, tree); err != nil {
+			return resultSet{}, err
+		}
+	}
 	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
 	restoreSession, restoreGlobals := s.state.saveStatementEffects(ctx), saveGlobalVariables(ctx, tree)
 	defer func() {
@@ -284,6 +297,8 @@ func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlp
 	if s.transaction.Statement.CallsWritingFunction {
 		restoreSession()
 		result, err = s.runWritingQuery(ctx, statement, tree)
+	} else if needsCheck && err == nil {
+		err = s.rollbackIfLost(s.transaction.CheckPlainRead(ctx))
 	}
 	if err == nil && !s.hasOpenTransaction() && slices.ContainsFunc(tree.Exprs, setsSessionAccessMode) {
 		s.explicit.accessMode = ""

@@ -38,6 +38,7 @@ func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *
 		s.unlockWrittenTables, err = s.transaction.LockTables(ctx, names, writtenNames)
 	} else if err = s.transaction.WaitForTables(ctx, names); err == nil {
 		s.explicit = explicitTransaction{isBegun: true, isReadLock: true}
+		s.transaction.FixSnapshot()
 	}
 	return err
 }
@@ -70,7 +71,7 @@ func (s *Session) runAfterTableLocks(ctx *sql.Context, execute func() (resultSet
 		s.transaction.Statement = properties
 		result, err := execute()
 		locked, isLocked := errors.AsType[*backend.TableLockedError](sql.UnwrapError(err))
-		if !isLocked && s.transaction.IsStale(err) {
+		if !isLocked && s.transaction.IsStale(ctx, err) {
 			if err = s.transaction.RestartStatement(ctx, savepoint); err == nil {
 				continue
 			}

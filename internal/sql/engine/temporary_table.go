@@ -28,14 +28,11 @@ func (s *Session) createTemporaryTable(ctx *sql.Context, statement parsedStateme
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
 	// The query can read a permanent table of the same name, so the rows are inserted under a provisional one.
-	return s.runWrite(ctx, properties, func() (result resultSet, err error) {
+	result, err := s.runWrite(ctx, withRowLocks(properties, definition.OptSelect.Select), func() (result resultSet, err error) {
+		s.transaction.DropTemporaryTable(name) // that of an earlier attempt
 		provisional := *definition
 		provisional.Table.Name, provisional.IfNotExists = sqlparser.NewTableIdent(backend.ProvisionalTableName), false
-		defer func() {
-			if s.transaction.NameProvisionalTable(); err != nil {
-				s.transaction.DropTemporaryTable(name)
-			}
-		}()
+		defer s.transaction.NameProvisionalTable()
 		s.transaction.Statement.DefinesColumns = true
 		_, err = s.collectResult(ctx, statement)
 		if s.transaction.Statement.DefinesColumns = false; err == nil {
@@ -43,6 +40,10 @@ func (s *Session) createTemporaryTable(ctx *sql.Context, statement parsedStateme
 		}
 		return result, cmp.Or(err, ctx.Err())
 	})
+	if err != nil {
+		s.transaction.DropTemporaryTable(name)
+	}
+	return result, err
 }
 
 // dropTables runs DROP TABLE, which prefers a temporary table to a permanent one. With TEMPORARY, it leaves the open transaction open.

@@ -161,6 +161,7 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	s.releaseTableLocks()
 	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode, isolation: isolation}
 	if takesSnapshot {
+		s.transaction.FixSnapshot()
 		_, err := s.transaction.TakeSnapshot(ctx, "")
 		return err
 	}

@@ -74,6 +74,11 @@ func (s *keySet) overlaps(request *Request) bool {
 	return isLocked
 }
 
+// covers reports whether the set has all keys of request.
+func (s *keySet) covers(request *Request) bool {
+	return s.ranges.contains(request.keys) || request.kind != kindRange && s.keys.contains(request.keys) && s.overlaps(request)
+}
+
 func (s *keySet) addRequest(request *Request) {
 	if request.kind == kindRange {
 		s.ranges = s.ranges.addInterval(request.keys).limitLength()

@@ -39,6 +39,8 @@ type Owner struct {
 	manager    *Manager
 	spaces     []Space
 	grantCount int
+	// extensionCount never decreases.
+	extensionCount uint64
 	// result is not nil while the owner waits for awaited.
 	result  chan error
 	awaited Request
@@ -88,6 +90,9 @@ func (o *Owner) Acquire(ctx context.Context, request Request) error {
 // HasLocks reports whether the owner holds a lock.
 func (o *Owner) HasLocks() bool { return len(o.spaces) > 0 }
 
+// CountExtensions returns the number of granted requests for keys that the owner did not hold in their mode.
+func (o *Owner) CountExtensions() uint64 { return o.extensionCount }
+
 // ReleaseAll releases the owner's locks.
 func (o *Owner) ReleaseAll() {
 	if len(o.spaces) == 0 {
@@ -133,7 +138,11 @@ func (o *Owner) tryGrantLocked(request *Request, earlierWaiters []*Owner) (isGra
 		return false
 	}
 	if !request.IsInstant {
-		o.getHoldingLocked(request.space).byMode[request.mode].addRequest(request)
+		held := &o.getHoldingLocked(request.space).byMode[request.mode]
+		if !held.covers(request) {
+			o.extensionCount++
+		}
+		held.addRequest(request)
 		o.grantCount++
 	}
 	return true

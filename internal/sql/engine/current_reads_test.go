@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const wardSchema = `CREATE TABLE setting (id INT PRIMARY KEY); CREATE TABLE ward (id INT PRIMARY KEY, n INT); INSERT INTO ward VALUES (1, 0), (2, 0);
+	CREATE TABLE bed (id INT PRIMARY KEY, ward_id INT, room INT, n INT, KEY (ward_id), KEY (room)); CREATE TABLE log (id INT PRIMARY KEY, n INT);
+	INSERT INTO bed WITH RECURSIVE s (id) AS (SELECT 100 UNION ALL SELECT id + 1 FROM s WHERE id < 150) SELECT id, id, id, 0 FROM s;
+	CREATE FUNCTION count_beds() RETURNS INT RETURN (SELECT COUNT(*) FROM bed WHERE ward_id = 1); CREATE VIEW ward_view AS SELECT * FROM ward WHERE n < 9;
+	CREATE VIEW ward_total AS SELECT COUNT(*) AS total FROM ward; CREATE PROCEDURE remember(a INT, b INT) SET @n = a + b`
+
+const lockWard, addBed, countBeds = "SELECT n FROM ward WHERE id = 1 FOR UPDATE;", "INSERT INTO bed VALUES (1, 1, 1, 0);", "SELECT COUNT(*) FROM bed WHERE ward_id = 1"
+
+func TestQueryAfterLockSeesCommitOfPreviousHolder(t *testing.T) {
+	for _, earlier := range []string{"", "INSERT INTO log VALUES (1, 0);", "SELECT n FROM ward WHERE id = 2 FOR UPDATE; SELECT 1;", "SELECT id FROM setting;"} {
+		for _, count := range []string{countBeds, "SELECT count_beds()", "SET @n = (" + countBeds + "); SELECT @n", "CALL remember((" + countBeds + "), 0); SELECT @n"} {
+			holder, waiter := newSessionPair(t, wardSchema)
+			holder.execute("BEGIN;" + lockWard + addBed)
+			finish := waiter.startWaiting("BEGIN;" + earlier + lockWard + count)
+			holder.execute("COMMIT")
+			require.Equal(t, []string{"1"}, finish(), earlier+count)
+			holder.execute("INSERT INTO bed VALUES (2, 1, 1, 0)")
+			waiter.requireRows(count, "1")
+		}
+	}
+}
+
+func TestSnapshotStartsAtFirstPlainRead(t *testing.T) {
+	for begin, expected := range map[string]string{
+		"BEGIN; INSERT INTO log VALUES (1, 0)": "1", "BEGIN; UPDATE ward SET n = 1 WHERE id = 2; SET @a = 1; SELECT 2": "1",
+		"BEGIN; SELECT id FROM setting": "0", "START TRANSACTION WITH CONSISTENT SNAPSHOT": "0", "BEGIN; SELECT COUNT(*) FROM log": "0",
+	} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute(begin)
+		second.execute("BEGIN;" + lockWard + addBed + "COMMIT")
+		first.requireRows(lockWard+countBeds, expected)
+	}
+}
+
+func TestPlainReadFailsIfSnapshotCannotMove(t *testing.T) {
+	for _, count := range []string{countBeds, "SET @n = (" + countBeds + ")", "CALL remember((" + countBeds + "), 0)"} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute("BEGIN; INSERT INTO log SELECT 1, COUNT(*) FROM bed")
+		second.execute(addBed)
+		first.requireRows("SELECT COUNT(*) FROM log", "1")
+		first.requireError(count, 1213)
+		first.requireRows("COMMIT; SELECT COUNT(*) FROM log", "0")
+	}
+}
+
+func TestWriteReadsLatestRows(t *testing.T) {
+	const storedCount = "SELECT n FROM ward WHERE id = 1"
+	for write, check := range map[string]string{
+		"UPDATE bed SET n = 1 WHERE ward_id IN (SELECT id FROM ward)":                                            "SELECT SUM(n) FROM bed",
+		"UPDATE bed JOIN ward ON ward.id = bed.ward_id SET bed.n = 1":                                            "SELECT SUM(n) FROM bed",
+		"UPDATE bed SET n = 1 WHERE ward_id = 1 OR room = 2":                                                     "SELECT SUM(n) FROM bed",
+		"UPDATE ward SET n = (" + countBeds + ") WHERE id = 1":                                                   storedCount,
+		"UPDATE ward_view SET n = count_beds() WHERE id = 1":                                                     storedCount,
+		"INSERT INTO ward VALUES (1, 0) ON DUPLICATE KEY UPDATE n = (" + countBeds + ")":                         storedCount,
+		"INSERT INTO log SELECT 1, COUNT(*) - 51 FROM bed":                                                       "SELECT n FROM log",
+		"CREATE TEMPORARY TABLE copied AS SELECT id FROM bed WHERE id < 9":                                       "SELECT id FROM copied",
+		"SET @n = (SELECT id FROM bed WHERE ward_id = 1 FOR UPDATE SKIP LOCKED)":                                 "SELECT @n",
+		"SELECT id INTO @n FROM ward WHERE EXISTS (SELECT 1 FROM bed WHERE ward_id = ward.id) LIMIT 1 FOR SHARE": "SELECT @n",
+	} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute("BEGIN; SELECT id FROM setting")
+		second.execute(addBed)
+		first.requireRows(write+";"+check, "1")
+
+		first, second = newSessionPair(t, wardSchema)
+		first.execute("BEGIN;" + countBeds)
+		second.execute(addBed)
+		first.requireError(write, 1213)
+		first.requireError("SELECT id FROM copied", 1146)
+	}
+}
+
+func TestStatementReadsLatestRowsAfterWait(t *testing.T) {
+	for _, begin := range []string{"", "BEGIN;", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN;"} {
+		for _, write := range []string{
+			"INSERT INTO setting VALUES (1)", "UPDATE ward SET n = (" + countBeds + ") WHERE id = 1",
+			"UPDATE ward JOIN (SELECT COUNT(*) AS total FROM bed WHERE ward_id = 1) d SET n = total WHERE id = 1",
+		} {
+			holder, waiter := newSessionPair(t, wardSchema+"; CREATE TRIGGER store_count AFTER INSERT ON setting FOR EACH ROW UPDATE ward SET n = count_beds() WHERE id = 1")
+			holder.execute("UPDATE ward SET n = 5; BEGIN;" + lockWard + addBed)
+			finish := waiter.startWaiting(begin + write + "; SELECT n FROM ward WHERE id = 1")
+			holder.execute("COMMIT")
+			require.Equal(t, []string{"1"}, finish(), begin+write)
+		}
+	}
+}
+
+func TestDisjunctionLocksItsRanges(t *testing.T) {
+	for _, search := range []string{"SELECT id FROM bed WHERE ward_id = 1 OR room = 2 FOR UPDATE", "DELETE FROM bed WHERE ward_id = 1 OR room = 2"} {
+		holder, other := newSessionPair(t, wardSchema)
+		holder.execute("BEGIN;" + search)
+		other.execute("SET innodb_lock_wait_timeout = 0; INSERT INTO bed VALUES (3, 3, 3, 0)")
+		other.requireError("INSERT INTO bed VALUES (1, 1, 9, 0)", 1205)
+		other.requireError("INSERT INTO bed VALUES (1, 9, 2, 0)", 1205)
+	}
+}
+
+func TestLockingClauseCoversItsOwnTables(t *testing.T) {
+	for statement, locksWard := range map[string]bool{
+		"SELECT n FROM ward_view FOR UPDATE OF ward_view": true, "SELECT n FROM ward_view v FOR UPDATE SKIP LOCKED": true,
+		"WITH c AS (SELECT * FROM ward) SELECT n FROM c FOR UPDATE OF c": true, "SELECT total FROM ward_total FOR SHARE": true,
+		"SELECT n FROM (SELECT * FROM ward) d FOR UPDATE OF d SKIP LOCKED": true, "SELECT n FROM ward UNION SELECT n FROM log FOR UPDATE": true,
+		"SELECT SUBSTRING('abc', (SELECT n FROM ward WHERE id = 1 FOR UPDATE))":                                               true,
+		"CREATE TEMPORARY TABLE copied AS SELECT * FROM ward FOR UPDATE":                                                      true,
+		"CALL remember((SELECT n FROM ward WHERE id = 1 FOR UPDATE), 1)":                                                      true,
+		"PREPARE p FROM 'CALL remember((SELECT n FROM ward WHERE id = ? FOR UPDATE), ?)'; SET @a = 1; EXECUTE p USING @a, @a": true,
+		"SELECT b.n FROM ward a JOIN ward b ON a.id = 1 AND b.id = 2 FOR UPDATE OF b":                                         false,
+		"SELECT n FROM bed WHERE id = 100 AND EXISTS (SELECT 1 FROM ward) FOR UPDATE":                                         false,
+		"SELECT n FROM ward WHERE id < (SELECT id FROM bed WHERE id = 100 FOR UPDATE)":                                        false,
+	} {
+		holder, other := newSessionPair(t, wardSchema)
+		holder.execute("BEGIN;" + statement)
+		_, err := other.run("SELECT n FROM ward WHERE id = 1 FOR UPDATE NOWAIT")
+		require.Equal(t, locksWard, err != nil, "%s: %v", statement, err)
+	}
+}
+
+func TestSkipLockedOmitsOnlyRowsOfItsOwnTables(t *testing.T) {
+	holder, other := newSessionPair(t, wardSchema)
+	holder.execute("BEGIN;" + lockWard)
+	for _, query := range []string{
+		"SELECT (SELECT COUNT(*) FROM ward) FROM bed WHERE id = 100", "SELECT total FROM bed JOIN ward_total WHERE id = 100",
+		"SELECT COUNT(*) FROM bed JOIN (SELECT id FROM ward) d WHERE bed.id = 100", "SELECT 2 FROM bed WHERE id = 100 AND id - 99 IN (SELECT id FROM ward)",
+		"WITH c AS (SELECT id FROM ward) SELECT COUNT(*) FROM bed, c WHERE bed.id = 100", "SELECT id FROM ward WHERE id > (SELECT MIN(id) FROM ward)",
+		"SELECT id FROM ward_view", "SELECT COUNT(*) FROM ward UNION SELECT id FROM ward",
+	} {
+		other.requireRows(query+" FOR UPDATE SKIP LOCKED", "2")
+	}
+	other.requireError("SELECT total FROM ward_total FOR UPDATE SKIP LOCKED", 1235)
+	other.requireError("SELECT n FROM (SELECT * FROM ward) d FOR UPDATE SKIP LOCKED", 1235)
+	other.requireError("CREATE TABLE copied AS SELECT * FROM ward FOR UPDATE", 1235)
+	other.execute("SET innodb_lock_wait_timeout = 0")
+	for _, option := range []string{"SKIP LOCKED", "NOWAIT"} {
+		other.requireError("UPDATE ward SET n = 1 WHERE id = (SELECT id - 99 FROM bed WHERE id = 100 FOR UPDATE "+option+")", 1205)
+	}
+}

@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/syntax"
+)
+
+// startPlainRead precedes a statement that neither writes nor locks. As in InnoDB, the snapshot of a transaction's queries dates from
+// the first of them, so that a query after a lock sees what the lock's previous holder has committed.
+func (s *Session) startPlainRead(ctx *sql.Context, tree sqlparser.SQLNode) (needsCheck bool, _ error) {
+	if s.transaction.IsSnapshotFixed() || s.transaction.HasSnapshot() && !canReadTable(tree) {
+		return false, nil
+	}
+	return s.transaction.StartPlainRead(ctx)
+}
+
+func canReadTable(tree sqlparser.SQLNode) (canRead bool) {
+	typing.RewriteSyntax(tree, func(node any) any {
+		switch node := node.(type) {
+		case *sqlparser.AliasedTableExpr:
+			canRead = true
+		case *sqlparser.FuncExpr:
+			canRead = canRead || syntax.CallsStoredFunction(node) || node.Name.EqualString(changeCursorFunctionName)
+		}
+		return node
+	})
+	return canRead
+}
+
+// checkedRows ends with error 1213, instead of io.EOF, if its rows are not the latest.
+type checkedRows struct {
+	sql.RowIter
+	session *Session
+	err     error
+}
+
+func (r *checkedRows) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if errors.Is(err, io.EOF) {
+		r.err = r.session.transaction.CheckPlainRead(ctx)
+	}
+	return row, cmp.Or(r.err, err)
+}
+
+func (r *checkedRows) Close(ctx *sql.Context) error {
+	err := r.RowIter.Close(ctx)
+	return cmp.Or(r.session.rollbackIfLost(r.err), err)
+}
