@@ -105,7 +105,7 @@ const (
 	availabilityInterval = 50 * time.Millisecond
 	reassignmentInterval = 250 * time.Millisecond
 	cacheTrimInterval    = time.Second
-	// A block is requested from a second neighbour after blockTimeout and two round trips.
+	// A block is requested from a second neighbour after blockTimeout, two round trips, and the time that the fastest link needs for the blocks up to it.
 	blockTimeout = 2 * time.Second
 	// A segment of which no neighbour has a missing block for stallTimeout is requested from a log that has it.
 	stallTimeout = time.Second

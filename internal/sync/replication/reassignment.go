@@ -142,6 +142,21 @@ func (m *Machine) moveSlowTransfers(link *Link) {
 			return
 		}
 	}
+	if len(link.requester.unanswered) > 0 && link.requester.isOverdue(link.requester.unanswered[0].sentAt) {
+		m.importClaimedCommits(func(other *Link) bool {
+			return other.options.Member != link.options.Member && (link.liveness.isUnresponsive || other.requester.mayBeFaster(rate))
+		})
+	}
+}
+
+// importClaimedCommits starts a state sync from a suitable peer that has pruned commits which this node has requested elsewhere. No request can move
+// to such a peer. The requests go on, so that a state sync which is no faster loses nothing.
+func (m *Machine) importClaimedCommits(isSuitable func(*Link) bool) {
+	for _, link := range m.links {
+		if m.snapshotImport == nil && len(link.peerSet.expired) > 0 && m.canRequest(link) && !link.scopeExchange.isActive() && isSuitable(link) {
+			m.startImport(link)
+		}
+	}
 }
 
 func (m *Machine) startRelayPeriod(rate uint64) {
@@ -231,6 +246,9 @@ func (m *Machine) reassignRequest(pending *request) bool {
 	}
 	best, hasHolder := m.selectLink(pending)
 	if best == nil {
+		if !hasHolder && pending.relayed != nil {
+			m.importClaimedCommits(func(link *Link) bool { return link.requester.canTakeOver(pending) })
+		}
 		m.mayHaveUnassigned = m.mayHaveUnassigned || hasHolder
 		return hasHolder || pending.relayed != nil && (pending.relayed.isAdvancing || !m.shouldAbandonStalled(pending))
 	}

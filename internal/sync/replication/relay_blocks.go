@@ -24,6 +24,8 @@ type blockExchange struct {
 	// blockRequests holds the unanswered requests, oldest first, of which the first overdueCount may be repeated elsewhere.
 	blockRequests                     []blockRequest
 	overdueCount, requestedBlockBytes int
+	// blockDuration is how long the last block took, from its request or from lastBlockAt. It is zero before the first.
+	lastBlockAt, blockDuration time.Duration
 	// hasSentUnusableBlock is set once the peer has substituted a block that this node did not need.
 	hasSentUnusableBlock bool
 	// awaitedRebuilds holds the unanswered RebuildRequests that this node sent, and rebuildTaskCount counts the peer's.
@@ -35,6 +37,8 @@ type blockRequest struct {
 	peer   *segmentPeer
 	index  int
 	sentAt time.Duration
+	// queueLength is the number of the link's unanswered requests at sentAt, with this one.
+	queueLength int
 }
 
 func (s *relayedSegment) getBlockCount() int {
@@ -112,11 +116,22 @@ func (b *blockExchange) isBlockWindowFull() bool {
 func (b *blockExchange) releaseOverdueBlocks() {
 	for ; b.overdueCount < len(b.blockRequests); b.overdueCount++ {
 		oldest := b.blockRequests[b.overdueCount]
-		if !b.link.isClosed && !b.link.machine.isDue(oldest.sentAt+blockTimeout+2*b.link.comparison.roundTrip) {
+		m, dueAt := b.link.machine, oldest.sentAt+blockTimeout+2*b.link.comparison.roundTrip
+		if !b.link.isClosed && (!m.isDue(dueAt) || !m.isDue(dueAt+time.Duration(oldest.queueLength)*m.findMinBlockDuration())) {
 			return
 		}
 		oldest.peer.segment.requestedBlocks &^= 1 << oldest.index
 	}
+}
+
+// findMinBlockDuration returns the blockDuration of the fastest link, or zero if none is known.
+func (m *Machine) findMinBlockDuration() (minDuration time.Duration) {
+	for _, link := range m.links {
+		if duration := link.blockExchange.blockDuration; duration > 0 {
+			minDuration = min(duration, cmp.Or(minDuration, duration))
+		}
+	}
+	return minDuration
 }
 
 // requestBlocks fills the link's window.
@@ -132,7 +147,7 @@ func (b *blockExchange) requestBlocks() {
 		segment.requestedBlocks |= 1 << index
 		peer.requestedBlocks |= 1 << index
 		start, end := segment.getBlockBounds(index)
-		b.blockRequests, b.requestedBlockBytes = append(b.blockRequests, blockRequest{peer, index, m.now}), b.requestedBlockBytes+end-start
+		b.blockRequests, b.requestedBlockBytes = append(b.blockRequests, blockRequest{peer, index, m.now, len(b.blockRequests) + 1}), b.requestedBlockBytes+end-start
 		// A node with one link passes nothing on, so it leaves the unsent blocks to others.
 		acceptsOther := !m.hasOnePeer() && !b.hasSentUnusableBlock && m.canAllocate()
 		b.link.send(&BlockRequest{BlockID{segment.Digest, uint64(index)}, acceptsOther})
@@ -245,6 +260,10 @@ func (b *blockExchange) receiveBlock(block *Block) error {
 	start, end := segment.getBlockBounds(answered.index)
 	b.link.window.adjustWindow(block.SentAtMillis, len(block.Bytes), minBlockQueueDelayTarget, b.isBlockWindowFull())
 	b.link.receiver.receivedBacklogBytes += int64(len(block.Bytes))
+	if len(block.Bytes) > 0 {
+		b.blockDuration = max(1, m.now-max(answered.sentAt, b.lastBlockAt))
+	}
+	b.lastBlockAt = m.now
 	if answered.peer.requestedBlocks &^= bit; b.overdueCount == 0 {
 		segment.requestedBlocks &^= bit
 	}
