@@ -59,6 +59,9 @@ func (c *call) readChangePage(view *store.View, request feed.Request, names stri
 	if err != nil {
 		return feed.Page{}, err
 	}
+	if named == nil {
+		request.GrantsDigest = c.privileges.DigestSelectGrants()
+	}
 	// Omitting the changes of a table that the caller could copy would leave that copy stale, so they expire the cursor.
 	var withheldErr error
 	request.IsSelected = func(changed feed.TableName) bool {
@@ -72,7 +75,9 @@ func (c *call) readChangePage(view *store.View, request feed.Request, names stri
 		return isRequested && withheldErr == nil
 	}
 	page, err := feed.ReadPage(c.getContext(), view, request)
-	if err = cmp.Or(err, withheldErr); err != nil {
+	if named == nil && request.GrantsDigest != c.privileges.DigestSelectGrants() { // they changed during the read
+		return c.readChangePage(view, request, names)
+	} else if err = cmp.Or(err, withheldErr); err != nil {
 		return feed.Page{}, err
 	}
 	return page, nil

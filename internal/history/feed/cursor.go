@@ -18,13 +18,13 @@ import (
 
 // A cursor is the position of the next change, in base64url:
 //
-//	cursor = version (1 byte), ordinal, fingerprint (8 bytes), [2 * step + isSecond, key], checksum (4 bytes)
+//	cursor = version (1 byte), [grants digest (8 bytes)], ordinal, fingerprint (8 bytes), [2 * step + isSecond, key], checksum (4 bytes)
 //
 // The fingerprint covers the node's name and the commit sets around the position, so a copy of the store accepts the cursor exactly
-// if it had the same state there.
+// if it had the same state there. A cursor that has passed changes which its reader could not read has the second version, and Request.GrantsDigest.
 const (
-	cursorVersion       = 1
-	cursorChecksumBytes = 4
+	cursorVersion, restrictedCursorVersion = 1, 2
+	cursorChecksumBytes                    = 4
 )
 
 // PresentCursor stands for the cursor of the latest state.
@@ -35,7 +35,7 @@ var ErrCursorExpired = errors.New("the cursor has expired; copy the tables again
 
 // GetCursor returns the cursor after all changes of view.
 func GetCursor(view *store.View) (string, error) {
-	return issueCursor(view, position{Position: past.Position{Ordinal: view.GetOrdinal()}})
+	return issueCursor(view, position{Position: past.Position{Ordinal: view.GetOrdinal()}}, 0)
 }
 
 func computeFingerprint(view *store.View, position past.Position) (uint64, error) {
@@ -60,9 +60,16 @@ func computeFingerprint(view *store.View, position past.Position) (uint64, error
 
 var errOtherHistory = fmt.Errorf("%w: it is of another node, or this one was restored from an earlier copy", ErrCursorExpired)
 
-func issueCursor(view *store.View, next position) (string, error) {
+var errOtherGrants = fmt.Errorf("%w: it has passed changes that the account could not read, and the account's SELECT privileges have changed since", ErrCursorExpired)
+
+// issueCursor returns a cursor that needs grantsDigest, unless that is zero.
+func issueCursor(view *store.View, next position, grantsDigest uint64) (string, error) {
 	fingerprint, err := computeFingerprint(view, next.Position)
-	encoded := binary.BigEndian.AppendUint64(binary.AppendUvarint([]byte{cursorVersion}, next.Ordinal), fingerprint)
+	encoded := []byte{cursorVersion}
+	if grantsDigest != 0 {
+		encoded = binary.BigEndian.AppendUint64([]byte{restrictedCursorVersion}, grantsDigest)
+	}
+	encoded = binary.BigEndian.AppendUint64(binary.AppendUvarint(encoded, next.Ordinal), fingerprint)
 	if next.Key != nil {
 		step := 2 * uint64(next.Step)
 		if next.isSecond {
@@ -73,13 +80,16 @@ func issueCursor(view *store.View, next position) (string, error) {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, uint32(xxhash.Sum64(encoded)))), cmp.Or(err, view.Store.RecordCursorUse())
 }
 
-func decodeCursor(view *store.View, cursor string) (next position, _ error) {
+func decodeCursor(view *store.View, cursor string) (next position, grantsDigest uint64, _ error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
 	end := len(encoded) - cursorChecksumBytes
-	if err != nil || end < 1 || encoded[0] != cursorVersion || binary.BigEndian.Uint32(encoded[end:]) != uint32(xxhash.Sum64(encoded[:end])) {
-		return next, history.NewError(history.ErrInvalidInput, "%.60q is not a cursor; use %s, or one that the feed or mesh_change_cursor() returned", cursor, PresentCursor)
+	if err != nil || end < 1 || encoded[0] != cursorVersion && encoded[0] != restrictedCursorVersion || binary.BigEndian.Uint32(encoded[end:]) != uint32(xxhash.Sum64(encoded[:end])) {
+		return next, 0, history.NewError(history.ErrInvalidInput, "%.60q is not a cursor; use %s, or one that the feed or mesh_change_cursor() returned", cursor, PresentCursor)
 	}
 	reader := wire.NewReader(encoded[1:end])
+	if encoded[0] == restrictedCursorVersion {
+		grantsDigest = reader.ReadUint64()
+	}
 	next.Ordinal = reader.ReadUvarint()
 	expected := reader.ReadUint64()
 	if len(reader.Remaining()) > 0 {
@@ -90,5 +100,5 @@ func decodeCursor(view *store.View, cursor string) (next position, _ error) {
 	if err == nil && fingerprint != expected {
 		err = errOtherHistory
 	}
-	return next, err
+	return next, grantsDigest, err
 }

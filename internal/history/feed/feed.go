@@ -63,6 +63,8 @@ type Request struct {
 	Limit int
 	// IsSelected is nil for all tables.
 	IsSelected func(TableName) bool
+	// GrantsDigest, unless it is zero, identifies the privileges that decide IsSelected. A cursor that has passed an omitted table expires when it changes.
+	GrantsDigest uint64
 }
 
 var errPageIsFull = errors.New("the page is full")
@@ -74,9 +76,13 @@ func ReadPage(ctx context.Context, view *store.View, request Request) (Page, err
 	}
 	end := position{Position: past.Position{Ordinal: view.GetOrdinal()}}
 	builder := pageBuilder{Request: request, page: Page{Changes: []Change{}}, start: end, next: end}
+	var grantsDigest uint64
 	var err error
 	if request.Cursor != PresentCursor {
-		builder.start, err = decodeCursor(view, request.Cursor)
+		builder.start, grantsDigest, err = decodeCursor(view, request.Cursor)
+	}
+	if err == nil && grantsDigest != 0 && request.GrantsDigest != 0 && grantsDigest != request.GrantsDigest {
+		return Page{}, errOtherGrants
 	}
 	if err == nil {
 		err = builder.addChanges(ctx, view)
@@ -89,7 +95,10 @@ func ReadPage(ctx context.Context, view *store.View, request Request) (Page, err
 	if builder.canRepeatCursor(view) {
 		builder.next = builder.start
 	}
-	builder.page.Cursor, err = issueCursor(view, builder.next)
+	if builder.hasOmittedTable {
+		grantsDigest = cmp.Or(grantsDigest, request.GrantsDigest)
+	}
+	builder.page.Cursor, err = issueCursor(view, builder.next, grantsDigest)
 	return builder.page, err
 }
 

@@ -139,6 +139,9 @@ func (s *Session) evaluatePoint(ctx *sql.Context, point sqlparser.Expr, bindings
 func (s *Session) readChangeCursor(ctx *sql.Context) (any, error) {
 	if _, branchName := backend.SplitDatabaseName(ctx.GetCurrentDatabase()); branchName != "" {
 		return nil, syntax.NewUnsupportedError(changeCursorFunctionName+"() on a branch", "use meshdb diff --branch")
+	} else if s.getIsolation(ctx) == backend.ReadCommitted {
+		return nil, syntax.NewUnsupportedError(changeCursorFunctionName+"() under READ COMMITTED",
+			"each statement has its own snapshot there; run SET TRANSACTION ISOLATION LEVEL REPEATABLE READ before the transaction that copies the tables")
 	}
 	view, err := s.transaction.GetView(ctx, "")
 	if err != nil {

@@ -47,8 +47,11 @@ func (r *Reader) DiscardSavedChanges(batch *pebble.Batch) error {
 	if stored, err := r.State.Get(savedChangeSpace, nil); stored == nil {
 		return err
 	}
-	return savedChangeSpace.DeleteAll(batch)
+	return DeleteSavedChanges(batch)
 }
+
+// DeleteSavedChanges is DiscardSavedChanges for a batch that has itself saved some.
+func DeleteSavedChanges(batch *pebble.Batch) error { return savedChangeSpace.DeleteAll(batch) }
 
 func setFirstSaved(batch *pebble.Batch, first uint64) error {
 	lower := savedChangeSpace.GetKey(nil)

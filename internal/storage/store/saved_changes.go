@@ -54,7 +54,7 @@ func (s *Store) saveChangesLocked(batch *pebble.Batch, before *View, after deriv
 		return arrivallog.SaveChange(batch, key, value)
 	})
 	if batch.Len() > limit { // a reader must not prevent a download
-		return log.DiscardSavedChanges(batch)
+		return arrivallog.DeleteSavedChanges(batch)
 	}
 	return err
 }
