@@ -65,8 +65,8 @@ func findHunks(baseLines, lines []string) (hunks []hunk) {
 }
 
 // MergeLines applies to base the changes of left and of right, by line. Different insertions at one position overlap, because their order is unknown.
-// So does the move of a line that the other side deleted, or moved elsewhere.
-func MergeLines(base, left, right []byte) ([]byte, error) {
+// So does the move of a line that the other side deleted, or moved elsewhere. Equal changes are one if joinsEqualChanges is true, and else overlap.
+func MergeLines(base, left, right []byte, joinsEqualChanges bool) ([]byte, error) {
 	baseLines := splitLines(base)
 	hunks := append(findHunks(baseLines, splitLines(left)), findHunks(baseLines, splitLines(right))...)
 	slices.SortStableFunc(hunks, func(a, b hunk) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
@@ -74,10 +74,10 @@ func MergeLines(base, left, right []byte) ([]byte, error) {
 	position, isShared := 0, make([]bool, len(hunks))
 	for index, current := range hunks {
 		hasSameRange := index > 0 && hunks[index-1].start == current.start && hunks[index-1].end == current.end
-		if hasSameRange && slices.Equal(hunks[index-1].lines, current.lines) {
+		if joinsEqualChanges && hasSameRange && slices.Equal(hunks[index-1].lines, current.lines) {
 			isShared[index-1], isShared[index] = true, true
 			continue
-		} else if hasSameRange || current.start < position {
+		} else if hasSameRange || current.start < position || index > 0 && mayBeOneChange(baseLines, hunks[index-1], current) {
 			return nil, ErrOverlap
 		}
 		merged, position = append(append(merged, baseLines[position:current.start]...), current.lines...), current.end
@@ -86,6 +86,16 @@ func MergeLines(base, left, right []byte) ([]byte, error) {
 		return nil, ErrOverlap
 	}
 	return []byte(strings.Join(append(merged, baseLines[position:]...), "\n")), nil
+}
+
+// mayBeOneChange reports whether two successive hunks that do not overlap can be different diffs of one change: they touch and insert an equal
+// line, or each deletes from one run of equal lines.
+func mayBeOneChange(baseLines []string, first, second hunk) bool {
+	if first.end == second.start && slices.ContainsFunc(first.lines, func(line string) bool { return strings.TrimSpace(line) != "" && slices.Contains(second.lines, line) }) {
+		return true
+	}
+	return len(first.lines) < first.end-first.start && len(second.lines) < second.end-second.start &&
+		len(slices.Compact(slices.Clone(baseLines[first.end-1:second.start+1]))) == 1
 }
 
 // reinsertsDeletedLine reports whether one side alone inserts a nonblank line that both removed. isShared is true for the hunks that both sides have.
@@ -106,8 +116,10 @@ func reinsertsDeletedLine(baseLines []string, hunks []hunk, isShared []bool) boo
 }
 
 // MergeJSON is MergeLines by object key, at any depth; an array is one value. Equal values must have equal bytes. Nil is an absent value.
-func MergeJSON(base, left, right []byte) ([]byte, error) {
+func MergeJSON(base, left, right []byte, joinsEqualChanges bool) ([]byte, error) {
 	switch {
+	case !joinsEqualChanges && bytes.Equal(left, right) && !bytes.Equal(base, left):
+		return nil, ErrOverlap
 	case bytes.Equal(left, right), bytes.Equal(base, right):
 		return left, nil
 	case bytes.Equal(base, left):
@@ -123,7 +135,7 @@ func MergeJSON(base, left, right []byte) ([]byte, error) {
 			if merged[key] != nil {
 				continue
 			}
-			if member, err := MergeJSON(baseMembers[key], leftMembers[key], rightMembers[key]); err != nil {
+			if member, err := MergeJSON(baseMembers[key], leftMembers[key], rightMembers[key], joinsEqualChanges); err != nil {
 				return nil, err
 			} else if member != nil {
 				merged[key] = member

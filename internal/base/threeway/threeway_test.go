@@ -10,10 +10,10 @@ import (
 
 const overlap = "overlap"
 
-func checkMerges(t *testing.T, merge func(base, left, right []byte) ([]byte, error), cases [][4]string) {
+func checkMerges(t *testing.T, merge func(base, left, right []byte, joinsEqualChanges bool) ([]byte, error), cases [][4]string) {
 	for _, texts := range cases {
 		for _, sides := range [][2]int{{1, 2}, {2, 1}} {
-			merged, err := merge([]byte(texts[0]), []byte(texts[sides[0]]), []byte(texts[sides[1]]))
+			merged, err := merge([]byte(texts[0]), []byte(texts[sides[0]]), []byte(texts[sides[1]]), true)
 			if texts[3] == overlap {
 				require.ErrorIs(t, err, ErrOverlap, "%.80q", texts)
 			} else {
@@ -35,6 +35,8 @@ func TestMergeLines(t *testing.T) {
 		{"a", "a\nb", "a\nc", overlap},
 		{"a\nb\nc\nd", "a\nd", "a\nb\nx\nc\nd", overlap},
 		{"", "a", "b", overlap},
+		{"a\nb", "a\nb\nx", "a\nB\nx", overlap},
+		{"a\nx\nx\nx\nb", "A\nx\nx\nb", "a\nx\nx\nb", overlap},
 		{"a\nb\nc", "b\nc", "b\nc\na", overlap},
 		{"a\r\nb\r\nc\r\nd", "b\r\nc\r\nd", "b\r\nc\r\nd\r\na", overlap},
 		{"a\nb\nc\nd\ne", "b\nc\nd\na\ne", "b\nc\nd\ne\na", overlap},
@@ -62,4 +64,14 @@ func TestMergeJSON(t *testing.T) {
 		{`{"a":1}`, `{"a":null}`, `{}`, overlap},
 		{`1`, `{"a":1}`, `{"b":1}`, overlap},
 	})
+}
+
+func TestEqualComputedChangesOverlap(t *testing.T) {
+	_, err := MergeLines([]byte("a\n-\nb"), []byte("A\n-\nb\nx"), []byte("a\n-\nb\nx"), false)
+	require.ErrorIs(t, err, ErrOverlap)
+	_, err = MergeJSON([]byte(`{"a":{"n":2},"b":1}`), []byte(`{"a":{"n":1},"b":2}`), []byte(`{"a":{"n":1},"b":1}`), false)
+	require.ErrorIs(t, err, ErrOverlap)
+	merged, err := MergeJSON([]byte(`{"a":1,"b":1,"c":1}`), []byte(`{"a":2,"b":1,"c":1}`), []byte(`{"a":1,"b":2,"c":1}`), false)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"a":2,"b":2,"c":1}`, string(merged))
 }

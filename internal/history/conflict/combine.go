@@ -32,7 +32,8 @@ func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 	if err != nil {
 		return err
 	}
-	err = row.selectDraft().Combine(open.getColumn(), new(merge.NewTimeline(row.record, records)), commitSource{r, row, open.getColumn()})
+	timeline := new(merge.NewTimeline(row.record, records))
+	err = row.selectDraft().Combine(open.getColumn(), timeline, commitSource{r, row, open.getColumn(), timeline})
 	for _, refusal := range []error{threeway.ErrOverlap, merge.ErrContentCollected, merge.ErrNoCommonBase, merge.ErrUnfitCombined} {
 		if errors.Is(err, refusal) {
 			return row.refuse("has values of " + open.getColumn().Name + " that cannot be combined: " + err.Error() + "; use choose, or UPDATE and keep")
@@ -44,8 +45,9 @@ func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 // commitSource is a merge.CommitSource that reads the settings of reverts and merges, which are never pruned.
 type commitSource struct {
 	*resolution
-	row    *draftRow
-	column *schema.Column
+	row      *draftRow
+	column   *schema.Column
+	timeline *merge.Timeline
 }
 
 func (s commitSource) LoadValue(stored value.Value) (value.Value, error) {
@@ -73,7 +75,7 @@ func (s commitSource) SelectAssumed(writer merge.Stamp, earlier []merge.Version)
 	return earlier, err
 }
 
-// selectBranchBase returns the last of earlier that the branch had from its base, or had delivered before the merge dot.
+// selectBranchBase returns the one of earlier that the branch had delivered last before the merge dot, or else the one that its base showed.
 func (s commitSource) selectBranchBase(dot causal.Dot, earlier []merge.Version) (_ []merge.Version, err error) {
 	var record struct {
 		history.MergedOrigins
@@ -95,12 +97,19 @@ func (s commitSource) selectBranchBase(dot causal.Dot, earlier []merge.Version) 
 			}
 		}
 	}
-	earlier = slices.DeleteFunc(earlier, func(version merge.Version) bool {
-		isInBase := slices.ContainsFunc(record.Base, func(head causal.Dot) bool { return s.baseAncestors[head].Covers(version.Dot) })
-		return branchByMerge[version.Dot] != branchByMerge[dot] && (!isInBase || version.Priority == commit.Pending)
-	})
-	if len(earlier) == 0 {
-		return nil, nil
+	var inBase, delivered []merge.Version
+	for _, version := range earlier {
+		if slices.ContainsFunc(record.Base, func(head causal.Dot) bool { return s.baseAncestors[head].Covers(version.Dot) }) {
+			inBase = append(inBase, version)
+		} else if branchByMerge[version.Dot] == branchByMerge[dot] {
+			delivered = append(delivered, version)
+		}
 	}
-	return []merge.Version{slices.MaxFunc(earlier, merge.CompareClocks)}, nil
+	switch {
+	case len(delivered) > 0:
+		return []merge.Version{slices.MaxFunc(delivered, merge.CompareClocks)}, nil
+	case len(inBase) > 0:
+		return []merge.Version{s.timeline.FindShownAmong(inBase)}, nil
+	}
+	return nil, nil
 }

@@ -35,7 +35,7 @@ type CommitSource interface {
 
 // CanCombine reports whether Draft.Combine applies to column.
 func CanCombine(column *schema.Column) bool {
-	return column.IsStored && column.Group == "" && (types.IsJSON(column.Type.GetSQLType()) || types.IsTextOnly(column.Type.GetSQLType()))
+	return column.IsStored && column.Group == "" && column.HasUpdateConflicts() && (types.IsJSON(column.Type.GetSQLType()) || types.IsTextOnly(column.Type.GetSQLType()))
 }
 
 // Combine adds a step that resolves the update conflict of column with a value that has the changes of all its versions.
@@ -87,7 +87,7 @@ func (c *cellHistory) combineVersions(versions []Version) (value.Value, error) {
 		if err == nil && index > 0 {
 			var base value.Value
 			if base, err = c.findBase(merged, own); err == nil {
-				combined, err = c.mergeValues(base, combined, versions[index].Value)
+				combined, err = c.mergeValues(base, combined, versions[index].Value, c.hasComputedChange(merged, own))
 			}
 		}
 		if err != nil {
@@ -96,6 +96,15 @@ func (c *cellHistory) combineVersions(versions []Version) (value.Value, error) {
 		maps.Copy(merged, own)
 	}
 	return combined, nil
+}
+
+// hasComputedChange reports whether a computed version is in only one of two ancestries. Equal changes of the two then are not one change.
+func (c *cellHistory) hasComputedChange(left, right ancestry) bool {
+	return slices.ContainsFunc(c.versions, func(version Version) bool {
+		_, isInLeft := left[version.GetID()]
+		_, isInRight := right[version.GetID()]
+		return version.IsComputed && isInLeft != isInRight && (version.Origin.IsZero() || version.Kind == commit.KindMerge)
+	})
 }
 
 func (c *cellHistory) findAncestry(version Version) (ancestry, error) {
@@ -158,17 +167,17 @@ func (c *cellHistory) listParents(version *Version) ([]Version, error) {
 			}
 		}
 	}
-	if version.Priority == commit.Direct && len(superseded) > 0 {
+	if version.Priority == commit.Direct && version.Origin.IsZero() && len(superseded) > 0 {
 		return superseded, nil
 	} else if version.Kind == commit.KindRevert && len(superseded) > 0 && superseded[0].Kind == commit.KindResolution && !c.isInsert(superseded[0].Dot) {
 		return c.inferParents(version, true)
 	} else if index := slices.IndexFunc(superseded, func(other Version) bool { return version.isCopyOf(&other) }); index >= 0 {
 		return superseded[index : index+1], nil
 	}
-	// A losing version that the commit wrote again is no parent of its other writes.
+	// A losing version that the commit wrote again is no parent of its other writes, and a pending version has replaced none.
 	if superseded = slices.DeleteFunc(superseded, func(loser Version) bool {
 		return slices.ContainsFunc(c.versions, func(other Version) bool { return other.Dot == version.Dot && other.isCopyOf(&loser) })
-	}); len(superseded) > 0 {
+	}); len(superseded) > 0 && version.Priority != commit.Pending {
 		return superseded, nil
 	}
 	return c.inferParents(version, false)
@@ -190,12 +199,24 @@ func (c *cellHistory) inferParents(version *Version, undoesResolution bool) ([]V
 	return nil, nil
 }
 
+// FindShownAmong returns the highest of versions that no writer of another of them has superseded. versions are those of one cell that an earlier
+// state included, and are not empty.
+func (t *Timeline) FindShownAmong(versions []Version) Version {
+	superseded := t.collectReferences(func(by causal.Dot) bool {
+		return slices.ContainsFunc(versions, func(version Version) bool { return version.Dot == by })
+	})
+	return slices.MinFunc(slices.DeleteFunc(slices.Clone(versions), func(version Version) bool { return superseded[version.GetReference()] }),
+		func(left, right Version) int { return compareRanks(&left, &right) })
+}
+
 // CompareClocks orders versions by the clocks of their commits.
 func CompareClocks(left, right Version) int { return cmp.Compare(left.Clock, right.Clock) }
 
 // mergeValues takes NULL for an empty base. An edit to NULL overlaps any other.
-func (c *cellHistory) mergeValues(base, left, right value.Value) (value.Value, error) {
+func (c *cellHistory) mergeValues(base, left, right value.Value, isComputed bool) (value.Value, error) {
 	switch {
+	case isComputed && HaveSameValue(c.column, left, right) && !HaveSameValue(c.column, base, left):
+		return nil, threeway.ErrOverlap
 	case HaveSameValue(c.column, left, right), HaveSameValue(c.column, base, right):
 		return left, nil
 	case HaveSameValue(c.column, base, left):
@@ -217,7 +238,7 @@ func (c *cellHistory) mergeValues(base, left, right value.Value) (value.Value, e
 	if types.IsJSON(c.column.Type.GetSQLType()) {
 		mergeTexts = threeway.MergeJSON
 	}
-	merged, err := mergeTexts(texts[0], texts[1], texts[2])
+	merged, err := mergeTexts(texts[0], texts[1], texts[2], !isComputed)
 	if err != nil {
 		return nil, err
 	}

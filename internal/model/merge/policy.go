@@ -121,7 +121,8 @@ func (v *Version) isUnsettledByPolicy(column *schema.Column, shown *Version) boo
 	switch {
 	case column.OnUpdate.IsSet():
 		return false
-	case v.namesOrigin(undoneSubject, shown), v.isOutcome() && shown.isOutcome(), shown.hasSubject(cascadeSubject):
+	case v.namesOrigin(undoneSubject, shown), v.isOutcome() && shown.isOutcome(),
+		shown.hasSubject(cascadeSubject), shown.hasSubject(keyGroupSubject), v.hasSubject(keyGroupSubject):
 		return true
 	case v.Kind == commit.KindRevert && !v.hasClockMarks() && (v.Priority == commit.Pending || column.Policy == schema.PolicyMax):
 		return false // formats 1 to 4 wrote it beside a later edit

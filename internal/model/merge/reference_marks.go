@@ -44,6 +44,9 @@ const (
 	// the version has replaced; see policy.go.
 	undoneSubject   = math.MaxUint32 - 30
 	replacedSubject = math.MaxUint32 - 29
+	keyGroupSubject = math.MaxUint32 - 28 // see keyGroupMark
+	// computedKeySubject names each column that a computed key version computed from its previous value.
+	computedKeySubject = math.MaxUint32 - 27
 
 	referenceRegisterSubject = math.MaxUint32 - 13 // see markReferenceRegister
 	coveredSubject           = math.MaxUint32 - 12 // see markCovered
@@ -221,7 +224,7 @@ func listEqualReferences(register []Version, shown *Version) []Version {
 func combineEqualReferences(register []Version, shown Version) Version {
 	if len(register) > 1 && hasReferenceMarks(register) {
 		kept := slices.DeleteFunc(slices.Clone(shown.getMarks()), func(mark commit.Mark) bool {
-			return mark.Subject != tagSubject && mark.Subject != seenTermsSubject && !isPolicyMark(mark)
+			return mark.Subject != tagSubject && mark.Subject != seenTermsSubject && mark.Subject != computedKeySubject && !isPolicyMark(mark)
 		})
 		shown.Marks = commit.NewMarks(kept.addAgreedMarks(listEqualReferences(register, &shown)))
 	}

@@ -73,7 +73,7 @@ func compareRanks(left, right *Version) int {
 	}
 	clockOrder := 0
 	if left.Column != commit.PresenceColumn {
-		clockOrder = cmp.Compare(right.getRankClock(), left.getRankClock())
+		clockOrder = cmp.Or(compareKeyGroupMarks(left, right), cmp.Compare(right.getRankClock(), left.getRankClock()))
 	}
 	return cmp.Or(cmp.Compare(right.Priority, left.Priority), clockOrder,
 		right.Dot.Compare(left.Dot), cmp.Compare(left.Ordinal, right.Ordinal))

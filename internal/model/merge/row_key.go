@@ -14,6 +14,23 @@ import (
 // spelling. A row without such a version has its birth key, in the spelling of its presence. Versions that differ are an update
 // conflict of each primary key column in which they do.
 
+// keyGroupMark is on a value that an update wrote together with a primary key column of its group or foreign key.
+var keyGroupMark = commit.Mark{Subject: keyGroupSubject}
+
+// compareKeyGroupMarks ranks a SQL write with keyGroupMark first, because the row shows the key of that write.
+func compareKeyGroupMarks(left, right *Version) int {
+	isFirst := func(version *Version) bool {
+		return version.Kind == commit.KindWrite && version.hasSubject(keyGroupSubject)
+	}
+	switch {
+	case left.Marks.IsEmpty() && right.Marks.IsEmpty() || left.Priority != commit.Direct || isFirst(left) == isFirst(right):
+		return 0
+	case isFirst(left):
+		return -1
+	}
+	return 1
+}
+
 // NewKeyVersion returns an unstamped version that gives a row of table the primary key in values.
 func NewKeyVersion(table *schema.Table, values []value.Value) Version {
 	return Version{Column: commit.KeyColumn, Value: joinKeyValue(table.AppendKey(nil, table.Primary, values), encodeSpelling(table, values))}
@@ -94,15 +111,14 @@ func CompareKeyRanks(left, right *Version) int {
 	return cmp.Or(cmp.Compare(right.Priority, left.Priority), cmp.Compare(right.Clock, left.Clock), right.Dot.Compare(left.Dot))
 }
 
-// listKeyVersions returns the writes of the row's key, highest first. An insert counts as one if the row has no key version, or if the key
-// holds a reference and no author of a key version had seen that insert.
+// listKeyVersions returns the writes of the row's key, highest first. An insert counts as one unless the author of a key version had seen it.
 func (r *Row) listKeyVersions(table *schema.Table, birthKey []byte) []Version {
 	register := r.GetRegister(commit.KeyColumn)
 	versions := slices.Clip(register)
 	for _, insert := range r.GetPresence() {
 		hasSeen := func(version Version) bool { return slices.Contains(r.ListTagsOf(&version), insert.GetInsertTag()) }
 		if r.holdsSpelling(&insert) && !r.isSeparatedInsert(&insert) && (len(register) == 0 ||
-			hasReferenceInKey(table) && !slices.ContainsFunc(register, hasSeen) && !slices.Contains(r.GetSeparatedTags(), insert.GetInsertTag())) {
+			!slices.ContainsFunc(register, hasSeen) && !slices.Contains(r.GetSeparatedTags(), insert.GetInsertTag())) {
 			versions = append(versions, NewBirthKeyVersion(birthKey, &insert))
 		}
 	}
@@ -145,10 +161,15 @@ func (r *Row) listKeyColumnVersions(table *schema.Table, column *schema.Column) 
 		projection := Projection{values: make([]value.Value, len(table.Columns))}
 		if key, spelling := SplitKeyValue(version.Value); projection.decodeKey(table, key, spelling) == nil {
 			version.Column, version.Value = column.ID, projection.values[position]
+			version.IsComputed = version.IsComputed && (!version.hasSubject(computedKeySubject) || slices.Contains(version.getMarks(), markComputedKey(column)))
 			versions = append(versions, version)
 		}
 	}
 	return versions
+}
+
+func markComputedKey(column *schema.Column) commit.Mark {
+	return commit.Mark{Subject: computedKeySubject, Identity: uint32(column.ID)}
 }
 
 // hasMovedDeletion reports whether a row of the record was deleted under another key than its birth key.

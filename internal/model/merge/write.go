@@ -17,6 +17,9 @@ import (
 type Intent struct {
 	// ComputedPositions lists the columns whose new value can depend on their previous one.
 	ComputedPositions []int
+	// BackfilledPositions lists the added columns that the transaction has filled. Where a row has no version of one yet, the value is
+	// written even if it equals the Fill, and as no difference from that.
+	BackfilledPositions []int
 	// Epoch is that of the commit, or zero if it is unknown.
 	Epoch causal.Epoch
 	// Writer is nil if an update under schema.PolicySum replaces the value, instead of adding its difference.
@@ -25,7 +28,7 @@ type Intent struct {
 	MayCollide bool
 	// IsScoped is true if the node lacks rows, and so can insert a UUID that another row has.
 	IsScoped bool
-	// HasGeneratedKey selects FlagGeneratedKey.
+	// HasGeneratedKey is true if the transaction generated the AUTO_INCREMENT column of the primary key.
 	HasGeneratedKey bool
 }
 
@@ -34,17 +37,17 @@ const minUniqueGeneratedKey = 1 << 40
 
 // getInsertFlags returns FlagTagged, unless the primary key in values is one that nobody gives to another entity.
 func (i Intent) getInsertFlags(table *schema.Table, values []value.Value) PresenceFlag {
-	if i.HasGeneratedKey {
-		return FlagTagged | FlagGeneratedKey
-	} else if !i.MayCollide {
-		return 0
-	}
+	isUnique := !i.MayCollide
 	for _, position := range table.Primary.Positions {
 		column, key := table.Columns[position], values[position]
-		if column.Hidden || column.AutoIncrement && (key[0] != value.TagInteger || key.GetInteger() > minUniqueGeneratedKey) ||
-			key[0] == value.TagUUID && !hasReferenceInKey(table) && !i.IsScoped {
-			return 0
+		isGenerated := column.AutoIncrement && i.HasGeneratedKey
+		if isGenerated && key.GetInteger() < minUniqueGeneratedKey {
+			return FlagTagged | FlagGeneratedKey
 		}
+		isUnique = isUnique || isGenerated || column.Hidden || key[0] == value.TagUUID && !hasReferenceInKey(table) && !i.IsScoped
+	}
+	if isUnique {
+		return 0
 	}
 	return FlagTagged
 }

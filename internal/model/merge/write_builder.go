@@ -65,6 +65,13 @@ func (b *writeBuilder) isComputed(position int) bool {
 	return slices.Contains(b.ComputedPositions, position) && b.table.Columns[position].Policy != schema.PolicyMax
 }
 
+// isBackfill reports whether the update gives the column at position its first value, which does not depend on the Fill.
+func (b *writeBuilder) isBackfill(position int) bool {
+	column := b.table.Columns[position]
+	return slices.Contains(b.BackfilledPositions, position) && !slices.Contains(b.ComputedPositions, position) &&
+		len(b.row.GetRegister(column.ID))+len(b.row.GetTerms(column)) == 0
+}
+
 func (b *writeBuilder) addInsertedValues(values []value.Value) {
 	for position, column := range b.table.Columns {
 		if column.IsStored {
@@ -80,11 +87,17 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	if b.row.HasCollision(b.table) {
 		b.requiredTags = b.row.GetTags()
 	}
+	for _, position := range b.BackfilledPositions {
+		if b.isBackfill(position) {
+			before = slices.Clone(before)
+			before[position] = nil // it differs from every value
+		}
+	}
 	if isKeyChanged(b.table, before, after) {
-		b.addKeyUpdate(after)
+		b.addKeyUpdate(before, after)
 	}
 	for position, column := range b.table.Columns {
-		if !column.IsStored || !isChanged(b.table, position, before, after) || b.addDifference(column, after[position]) {
+		if !column.IsStored || !isChanged(b.table, position, before, after) || !b.isBackfill(position) && b.addDifference(column, after[position]) {
 			continue
 		}
 		isAssigned := !bytes.Equal(before[position], after[position])
@@ -97,8 +110,13 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			if b.markSeenInsert(column); !isAssigned {
 				b.inheritAnnotation(write, column, before, after)
 			}
-			b.row.markBase(column, write)
+			if !b.isBackfill(position) {
+				b.row.markBase(column, write)
+			}
 			b.markReplacedValues(column, write)
+			if hasChangeAt(column.KeyPositions, before, after) {
+				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).addMarks(keyGroupMark))
+			}
 		}
 	}
 	if tags := b.row.markSeenTags(tagSubject, b.Epoch); tags != nil {
@@ -125,15 +143,20 @@ func (b *writeBuilder) inheritAnnotation(write *commit.Write, column *schema.Col
 	shown := b.row.FindShown(b.table, column)
 	if shown != nil && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) &&
 		(shown.IsComputed || shown.isDetachment() && !slices.ContainsFunc(b.table.ForeignKeys, isAssigned)) {
-		write.IsComputed, write.Origin, write.Marks = shown.IsComputed, shown.GetOrigin(), shown.Marks
+		write.IsComputed, write.Origin, write.Marks = shown.IsComputed, shown.GetOrigin(), commit.NewMarks(shown.getMarks().ReplaceSubject(keyGroupMark.Subject))
 	}
 }
 
 // addKeyUpdate writes the key in after. An insert whose key has lost, and that the new version would hide, becomes a pending one.
-func (b *writeBuilder) addKeyUpdate(after []value.Value) {
+func (b *writeBuilder) addKeyUpdate(before, after []value.Value) {
 	written, versions := NewKeyVersion(b.table, after).Value, b.row.listKeyVersions(b.table, b.row.BirthKey)
 	b.supersedeKey(written)
-	b.addWrite(commit.KeyColumn, written)
+	write := b.addWrite(commit.KeyColumn, written)
+	for _, position := range b.table.Primary.Positions {
+		if b.isComputed(position) && !bytes.Equal(before[position], after[position]) {
+			write.IsComputed, write.Marks = true, commit.NewMarks(append(write.Marks.GetList(), markComputedKey(b.table.Columns[position])))
+		}
+	}
 	for _, implied := range versions[len(b.row.GetRegister(commit.KeyColumn)):] {
 		if !bytes.Equal(implied.Value, versions[0].Value) && !bytes.Equal(implied.Value, written) {
 			b.repeatVersion(&implied).Priority = commit.Pending
@@ -141,11 +164,11 @@ func (b *writeBuilder) addKeyUpdate(after []value.Value) {
 	}
 }
 
-// supersedeKey adds references to the key versions with the shown value, and with written.
+// supersedeKey adds references to the key versions with the shown value, unless they compete with it, and to those with written.
 func (b *writeBuilder) supersedeKey(written value.Value) {
 	register := b.row.GetRegister(commit.KeyColumn)
 	for index := range register {
-		if bytes.Equal(register[index].Value, register[0].Value) || bytes.Equal(register[index].Value, written) && b.mayDiscard(&register[index]) {
+		if !register[index].competesWith(keyRegister, &register[0]) || bytes.Equal(register[index].Value, written) && b.mayDiscard(&register[index]) {
 			b.supersede(&register[index])
 		}
 	}
@@ -159,10 +182,12 @@ func hasChangeAt(positions []int, before, after []value.Value) bool {
 	return slices.ContainsFunc(positions, func(position int) bool { return !bytes.Equal(before[position], after[position]) })
 }
 
-// isChanged reports whether the column at position, or another column of its group, changed.
+// isChanged reports whether the column at position, or another column of its group, changed. That can be in the primary key.
 func isChanged(table *schema.Table, position int, before, after []value.Value) bool {
 	group := table.Columns[position].Group
-	if group == "" {
+	if hasChangeAt(table.Columns[position].KeyPositions, before, after) {
+		return true
+	} else if group == "" {
 		return !bytes.Equal(before[position], after[position])
 	}
 	for member, column := range table.Columns {

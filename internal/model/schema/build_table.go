@@ -116,6 +116,7 @@ func (b *builtTable) buildColumns() {
 		b.Columns = append(b.Columns, column)
 	}
 	b.groupReferenceColumns()
+	b.linkKeyColumns()
 	b.setPolicies()
 	inProgress := make([]bool, len(b.Columns))
 	for position, column := range b.Columns {

@@ -131,6 +131,9 @@ type Column struct {
 	Drop              *Drop
 	// GroupMembers lists the live columns of Group, also for a dropped column.
 	GroupMembers []*Column
+	// KeyPositions lists the primary key columns that share a group's comment or a foreign key with the column, or with a member of Group.
+	// An update of one of them writes the column too.
+	KeyPositions []int
 
 	generator boundProgram
 }

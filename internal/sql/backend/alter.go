@@ -231,6 +231,7 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 		return err
 	}
 	a.keepKeyCollation(column, &definition)
+	definition.InheritGroup(&column.ColumnDefinition)
 	if removed := definition.InheritPolicy(&column.ColumnDefinition); removed != "" {
 		a.ctx.Warn(mysql.ERUnknownError, "column %s loses the policy %s, which does not fit the type %s", column.Name, removed, definition.Type)
 	}

@@ -92,7 +92,7 @@ func (a keyAllocator) generateKeys(ctx *sql.Context, count uint64, continuesStat
 	if keys.Warning != "" {
 		ctx.Warn(mysql.ERUnknownError, "table %s: %s", table.Name, keys.Warning)
 	}
-	if err == nil && keys.First < autoincrement.MinBigintKey && slices.Contains(table.Primary.Positions, position) {
+	if err == nil && slices.Contains(table.Primary.Positions, position) {
 		a.written.transaction.MarkGenerated(table.ID, position, int64(keys.First), int64(keys.First+(count-1)*interleaving.GetStep()))
 	}
 	return keys.First, err

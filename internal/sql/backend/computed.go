@@ -67,6 +67,7 @@ func (s *Scan) recordRead() {
 
 // markComputed marks the computed cells of a row that the running statement has changed from before, which can be nil, to after.
 func (t *Transaction) markComputed(target *source, table *schema.Table, before, after []value.Value) {
+	t.markBackfilled(target, table, after)
 	if t.Statement.computedColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
 		return
 	}
@@ -85,9 +86,7 @@ func (t *Transaction) markComputed(target *source, table *schema.Table, before, 
 			positions = append(positions, position)
 		}
 	}
-	if positions != nil {
-		target.MarkComputed(table.ID, key, positions)
-	}
+	target.MarkComputed(table.ID, key, positions)
 }
 
 // TraceValues records which columns node, which is about to execute, computes from their previous values.
@@ -101,6 +100,7 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 			tracer.traceVariableWrite(node)
 		}
 		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
+		tracer.traceBackfills(node.UpdateExprs.ExplicitUpdateExprs())
 		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
 		if tracer.traceInsert(node); tracer.hasPrivateTable(node.Destination) {
@@ -142,6 +142,8 @@ type assignmentTracer struct {
 	root sql.Node
 	// bindsVariables is true in a trigger, a stored procedure or EXECUTE ... USING, whose variables can be constants in the plan.
 	bindsVariables bool
+	// enteredSources names the tables whose fields readsThroughOuterField is following, since an inner table can have the name of an outer one.
+	enteredSources []string
 }
 
 func (t assignmentTracer) addColumn(table *schema.Table, column *schema.Column) {
@@ -260,7 +262,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 		case *expression.UserVar:
 			return isInVariable
 		case *plan.Subquery:
-			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name) ||
+			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name) || t.readsThroughOuterField(inspected.Query, table, column) ||
 				isInVariable && t.containsVariable(inspected.Query) || t.totalsEditedRows(inspected.Query)
 		case *expression.GetField:
 			for index, assignment := range earlier {
@@ -269,11 +271,33 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 				}
 			}
 			source := t.findSource(inspected)
-			_, isDerived := source.(*plan.SubqueryAlias)
-			return source != nil && isInVariable && t.containsVariable(source) ||
+			isDerived := source != nil && !isTableScan(source)
+			return source != nil && isInVariable && t.containsVariable(source) || isDerived && t.readsThroughOuterField(source, table, column) ||
 				(isDerived || isComputedFrom(table, table.GetColumn(inspected.Name()), column)) && t.listReadColumns(source).contains(table, column)
 		}
 		return false
+	})
+}
+
+// isTableScan reports whether source, a result of findSource, has the columns of a stored table. Any other source can compute its own from them.
+func isTableScan(source sql.Node) bool {
+	if alias, isAlias := source.(*plan.TableAlias); isAlias {
+		source = alias.Child
+	}
+	_, isTable := source.(sql.TableNode)
+	return isTable
+}
+
+// readsThroughOuterField is dependsOn for the columns of other tables that query, a subquery, a LATERAL table or a JSON_TABLE, refers to.
+func (t assignmentTracer) readsThroughOuterField(query sql.Node, table *schema.Table, column *schema.Column) bool {
+	return t.queryContains(query, func(inspected sql.Expression) bool {
+		field, isField := inspected.(*expression.GetField)
+		if !isField || t.findSource(field) == nil || slices.Contains(t.enteredSources, strings.ToLower(field.Table())) {
+			return false
+		}
+		nested := t
+		nested.enteredSources = append(slices.Clip(t.enteredSources), strings.ToLower(field.Table()))
+		return nested.dependsOn(field, nil, table, column)
 	})
 }
 
@@ -343,18 +367,23 @@ func (t assignmentTracer) findSource(field *expression.GetField) (source sql.Nod
 	return source
 }
 
-// listTables returns the stored tables that root, which can be nil, and its subqueries read.
-func (t assignmentTracer) listTables(root sql.Node) (tables []*table) {
+// listTables returns the stored tables that root, which can be nil, and its subqueries read in their present state.
+func (t assignmentTracer) listTables(root sql.Node) []*table {
+	return slices.DeleteFunc(t.listScannedTables(root), func(scanned *table) bool { return scanned.past != nil })
+}
+
+// listScannedTables is listTables with those of AS OF.
+func (t assignmentTracer) listScannedTables(root sql.Node) (tables []*table) {
 	if root == nil {
 		return nil
 	}
 	if scanned, ok := root.(sql.TableNode); ok {
-		if stored, ok := scanned.UnderlyingTable().(*table); ok && stored.past == nil {
+		if stored, ok := scanned.UnderlyingTable().(*table); ok {
 			tables = append(tables, stored)
 		}
 	}
 	if lookup, ok := root.(*plan.TableCountLookup); ok {
-		if stored, ok := sql.GetUnderlyingTable(lookup.Table()).(*table); ok && stored.past == nil {
+		if stored, ok := sql.GetUnderlyingTable(lookup.Table()).(*table); ok {
 			tables = append(tables, stored)
 		}
 	}
@@ -362,20 +391,20 @@ func (t assignmentTracer) listTables(root sql.Node) (tables []*table) {
 		for _, operand := range holder.Expressions() {
 			t.containsExpression(operand, func(inspected sql.Expression) bool {
 				if subquery, ok := inspected.(*plan.Subquery); ok {
-					tables = append(tables, t.listTables(subquery.Query)...)
+					tables = append(tables, t.listScannedTables(subquery.Query)...)
 				}
 				return false
 			})
 		}
 	}
 	for _, child := range root.Children() {
-		tables = append(tables, t.listTables(child)...)
+		tables = append(tables, t.listScannedTables(child)...)
 	}
 	return tables
 }
 
 func (t assignmentTracer) listReadColumns(root sql.Node) (read columnSet) {
-	for _, scanned := range t.listTables(root) {
+	for _, scanned := range t.listScannedTables(root) {
 		read.addReadColumns(scanned)
 	}
 	return read

@@ -117,8 +117,9 @@ type Statement struct {
 	// unionViewQueries has the query of each view that the statement has resolved, if its text contains UNION.
 	unionViewQueries []string
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
-	computedColumns  columnSet
-	assignsVariables bool
+	computedColumns   columnSet
+	assignsVariables  bool
+	backfilledColumns columnSet // see traceBackfills
 	// functionColumns holds the columns that are assigned the result of a stored function.
 	functionColumns columnSet
 	// hasFunctionTotal is true once a stored function of the statement has counted or summed rows of editedTables.

@@ -11,8 +11,8 @@ type generatedKeys struct {
 	first, last int64
 }
 
-// MarkGenerated records that the keys from first to last, of the primary key column at position, are generated ones that a disk image can
-// repeat. The transaction's insert of such a key conflicts with a concurrent insert of it, even if their values are equal.
+// MarkGenerated records that the keys from first to last, of the primary key column at position, are generated ones. A disk image can
+// repeat one below 2^40, so the transaction's insert of that conflicts with a concurrent insert of it, even if their values are equal.
 func (t *Transaction) MarkGenerated(table commit.TableID, position int, first, last int64) {
 	if earlier, isFound := t.generatedKeys[table]; isFound {
 		first, last = min(first, earlier.first), max(last, earlier.last)

@@ -173,10 +173,10 @@ func (b *operationBuilder) getIntent(key []byte) merge.Intent {
 		b.mayCollide = new(b.transaction.store.mayCollide())
 	}
 	b.local.terms.view = b.local.base
-	b.computedPositions = appendComputedPositions(b.computedPositions[:0], b.transaction.pending.writes, b.table.ID, key)
+	b.computedPositions = b.transaction.appendPositions(b.computedPositions[:0], getComputedSpace(b.table.ID), key)
 	return merge.Intent{
 		ComputedPositions: b.computedPositions, Writer: &b.local.terms, Epoch: b.transaction.predictEpoch(), MayCollide: *b.mayCollide,
-		IsScoped: b.transaction.store.options.IsScoped,
+		IsScoped: b.transaction.store.options.IsScoped, BackfilledPositions: b.transaction.appendPositions(nil, getBackfilledSpace(b.table.ID), key),
 	}
 }
 

@@ -61,9 +61,16 @@ func getComputedSpace(table commit.TableID) kv.Space {
 	return kv.Space{Kind: kindComputed, ID: uint64(table)}
 }
 
-// appendComputedPositions appends the positions that MarkComputed has recorded in writes for the row at key.
-func appendComputedPositions(positions []int, writes *kv.SpillingMap, table commit.TableID, key []byte) []int {
-	encoded, _ := writes.Get(getComputedSpace(table), key)
+// kindBackfilled is kindComputed for MarkBackfilled.
+const kindBackfilled = 'w'
+
+func getBackfilledSpace(table commit.TableID) kv.Space {
+	return kv.Space{Kind: kindBackfilled, ID: uint64(table)}
+}
+
+// appendPositions appends the positions that addPositions has recorded in space for the row at key.
+func (t *Transaction) appendPositions(positions []int, space kv.Space, key []byte) []int {
+	encoded, _ := t.pending.writes.Get(space, key)
 	for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
 		positions = append(positions, int(reader.ReadUvarint()))
 	}
@@ -77,7 +84,7 @@ func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
 		intents.update(table, origin, func(vacated *keyIntent) { vacated.movedTo = nil })
 		intents.update(table, key, func(deleted *keyIntent) { deleted.movedFrom = nil })
 	}
-	for _, space := range [...]kv.Space{getComputedSpace(table), getCopiedSpace(table)} {
+	for _, space := range [...]kv.Space{getComputedSpace(table), getBackfilledSpace(table), getCopiedSpace(table)} {
 		if _, found := t.pending.writes.Get(space, key); found {
 			t.pending.writes.Set(space, key, nil)
 		}
@@ -88,7 +95,8 @@ func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
 func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Value) error {
 	intents := &t.pending.intents
 	previous, newKey := intents.get(table.ID, oldKey), table.AppendKey(nil, table.Primary, values)
-	origin, computedPositions := previous.movedFrom, appendComputedPositions(nil, t.pending.writes, table.ID, oldKey)
+	origin := previous.movedFrom
+	computedPositions, backfilledPositions := t.appendPositions(nil, getComputedSpace(table.ID), oldKey), t.appendPositions(nil, getBackfilledSpace(table.ID), oldKey)
 	if origin == nil && !previous.isRemoved {
 		origin = bytes.Clone(oldKey)
 	}
@@ -103,9 +111,8 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 	if err := t.putRow(table, values); err != nil {
 		return err
 	}
-	if computedPositions != nil {
-		t.MarkComputed(table.ID, newKey, computedPositions)
-	}
+	t.MarkComputed(table.ID, newKey, computedPositions)
+	t.MarkBackfilled(table.ID, newKey, backfilledPositions)
 	hasReturned := bytes.Equal(origin, newKey)
 	intents.update(table.ID, newKey, func(moved *keyIntent) {
 		if hasReturned {
@@ -123,13 +130,25 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 // MarkComputed records that the values which the transaction has put at positions of the row at key were computed from
 // the previous values of those cells. Such a value conflicts with a concurrent one even if they are equal.
 func (t *Transaction) MarkComputed(table commit.TableID, key []byte, positions []int) {
-	combined := append(appendComputedPositions(make([]int, 0, 8), t.pending.writes, table, key), positions...)
+	t.addPositions(getComputedSpace(table), key, positions)
+}
+
+// MarkBackfilled records merge.Intent.BackfilledPositions for the row that the transaction has put at key.
+func (t *Transaction) MarkBackfilled(table commit.TableID, key []byte, positions []int) {
+	t.addPositions(getBackfilledSpace(table), key, positions)
+}
+
+func (t *Transaction) addPositions(space kv.Space, key []byte, positions []int) {
+	if len(positions) == 0 {
+		return
+	}
+	combined := append(t.appendPositions(make([]int, 0, 8), space, key), positions...)
 	slices.Sort(combined)
 	var encoded []byte
 	for _, position := range slices.Compact(combined) {
 		encoded = binary.AppendUvarint(encoded, uint64(position))
 	}
-	t.pending.writes.Set(getComputedSpace(table), key, encoded)
+	t.pending.writes.Set(space, key, encoded)
 }
 
 // HasLocked reports whether the transaction has locked the row at key.

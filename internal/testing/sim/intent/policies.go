@@ -28,7 +28,7 @@ func (o *Oracle) isSettled(written Value, shown *Observation, knows Knowledge) b
 	own := o.facts[ownIndex]
 	for index, other := range o.facts {
 		if other.kind != factValue || other.Column != own.Column || o.getRow(other.Tag) != o.getRow(own.Tag) || index != o.findFirstWrite(other.Value) ||
-			index == ownIndex || !knows(other.author) || !shown.ShowsValue(other.Value) && slices.ContainsFunc(other.author.revertedBy, knows) {
+			index == ownIndex || !knows(other.author) || !shown.ShowsValue(other.Value) && !shown.HoldsValue(other.Value) && slices.ContainsFunc(other.author.revertedBy, knows) {
 			continue
 		}
 		isConcurrent := !own.author.hasSeen(other.author) || !own.author.step.Before.ShowsValue(other.Value) && shown.ShowsValue(other.Value) && other.isRevived(own)
@@ -51,7 +51,8 @@ func (s Step) replaceSettledFacts() {
 		return
 	}
 	s.replaceFacts(func(known *fact) bool {
-		return known.kind == factValue && s.Before.countHeld(known.Value)+s.Before.countShown(known.Value) == 0 && s.isSettled(known.Value, s.Before, s.Knows) &&
+		isContested := slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool { return open.Kind == "update" && slices.Contains(open.Values, known.Value) })
+		return known.kind == factValue && !isContested && !s.Before.ShowsValue(known.Value) && s.isSettled(known.Value, s.Before, s.Knows) &&
 			!slices.ContainsFunc(s.After.Cells, func(cell Cell) bool {
 				return cell.Column == known.Column && s.getRow(cell.Tag) == s.getRow(known.Tag) && s.Before.ShowsValue(cell.Value)
 			})

@@ -17,7 +17,8 @@ func (s Step) CheckUndo(target *Request) (losses []Loss) {
 		}
 	}
 	for _, cell := range after.Cells {
-		if !slices.Contains(before.Cells, cell) && !isInConflict(cell) {
+		isPreferred := !isExact && s.Policies[cell.Column] != "" && before.HoldsValue(cell.Value) // and has settled that conflict
+		if !slices.Contains(before.Cells, cell) && !isInConflict(cell) && !isPreferred {
 			losses = append(losses, newLoss(InexactUndo, "%s of row %d was not shown before", cell.Value, cell.Tag))
 		}
 	}

@@ -155,7 +155,10 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 		register, keys := row[column.ID], row.listKeys(table, id.Key)
 		hasOtherKey := slices.Contains(table.Primary.Positions, position) &&
 			slices.ContainsFunc(keys, func(key Version) bool {
-				return !haveSameValue(column, decodeKey(table, key)[position], values[position])
+				isComputed := func(version Version) bool {
+					return slices.Contains(listIdentities(version, computedKeySubject), uint32(column.ID))
+				}
+				return !haveSameValue(column, decodeKey(table, key)[position], values[position]) || (isComputed(key) || isComputed(keys[0])) && key.getOrigin() != keys[0].getOrigin()
 			})
 		if competes, _ := row.findImpliedFill(table, column); competes || hasOtherKey || row.hasLateEditIn(table, position) ||
 			row.addTerms(column, row.FindShown(table, column)).isInDoubt ||

@@ -161,7 +161,8 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 		}
 	}
 	for position, column := range b.table.Columns {
-		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) && !b.addDifference(column, after[position]) {
+		hasNewKey := slices.ContainsFunc(column.KeyPositions, func(other int) bool { return !slices.Equal(before[other], after[other]) })
+		if column.IsStored && (hasNewKey || changedGroups[column.Group] || !slices.Equal(before[position], after[position])) && !b.addDifference(column, after[position]) {
 			b.supersede(column.ID, func(version Version) bool {
 				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)

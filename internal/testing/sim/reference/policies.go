@@ -71,7 +71,7 @@ func escapesPolicy(column *schema.Column, hidden, shown Version) bool {
 		return false
 	}
 	if slices.Contains(listIdentities(hidden, undoneSubject), shown.hashOrigin()) || hidden.isOutcome() && shown.isOutcome() ||
-		len(listIdentities(shown, cascadeSubject)) > 0 {
+		len(listIdentities(shown, cascadeSubject))+len(listIdentities(shown, keyGroupSubject))+len(listIdentities(hidden, keyGroupSubject)) > 0 {
 		return true
 	}
 	hiddenClock, isRecorded := hidden.getWriteClock()

@@ -21,6 +21,7 @@ const (
 	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
 	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
 	coveredSubject, referenceRegisterSubject  = 1<<32 - 13, 1<<32 - 14
+	keyGroupSubject, computedKeySubject       = 1<<32 - 29, 1<<32 - 28
 	minReservedSubject                        = 1<<32 - 32
 )
 
@@ -137,10 +138,9 @@ func encodeKeyValue(key string, spelling []byte) value.Value {
 // listKeys returns the key register, and then a version for each insert that competes for the key.
 func (r Row) listKeys(table *schema.Table, birthKey string) []Version {
 	keys := slices.Clone(r[commit.KeyColumn])
-	hasReference := slices.ContainsFunc(table.ForeignKeys, isInPrimaryKey)
 	for _, insert := range r[commit.PresenceColumn] {
 		isSeen := slices.ContainsFunc(r[commit.KeyColumn], func(key Version) bool { return slices.Contains(r.listSeenTags(key, tagSubject), getInsertTag(insert)) })
-		if _, spelling := decodePresence(insert.Value); r.isRemainingInsert(insert) && (len(r[commit.KeyColumn]) == 0 || hasReference && !isSeen && slices.Contains(r.listTags(), getInsertTag(insert))) {
+		if _, spelling := decodePresence(insert.Value); r.isRemainingInsert(insert) && (len(r[commit.KeyColumn]) == 0 || !isSeen && slices.Contains(r.listTags(), getInsertTag(insert))) {
 			insert.Column, insert.Value = commit.KeyColumn, encodeKeyValue(birthKey, spelling)
 			keys = append(keys, insert)
 		}

@@ -137,12 +137,15 @@ func (r Row) addWrites(origin *commit.Header, writes []commit.Write) {
 	}
 }
 
-// compareRanks orders versions by generation, priority, clock and dot. A revert's prior value is the lowest of its priority, and of
+// compareRanks orders versions by generation, priority, clock and dot. A revert's prior value is the lowest of its priority, and a
+// value that was written with a key column the highest. Of
 // one operation's writes the first is highest.
 func compareRanks(left, right Version) int {
 	getLevel := func(version Version) int {
 		if version.IsPriorValue {
 			return 2 * int(version.Priority)
+		} else if version.Priority == commit.Direct && version.Writer.Kind == commit.KindWrite && len(listIdentities(version, keyGroupSubject)) > 0 {
+			return 2*int(version.Priority) + 2
 		}
 		return 2*int(version.Priority) + 1
 	}

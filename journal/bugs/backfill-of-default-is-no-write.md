@@ -1,0 +1,13 @@
+# A backfill that assigned the default competed with nothing
+
+The migrations and identity testers, both models, found it. Two nodes added `is_active` and filled it from a status that differed, and the stale 1 was shown without a conflict. Under `sum`, one backfill on two nodes doubled each value.
+
+**Cause.** An assignment of the shown value wrote no version, and under `sum` each node's first value was a difference from the default.
+
+**Fix.** `traceBackfills` finds the added columns that an `UPDATE` derives from the row, or assigns alone. A row without a version of one gets a plain version, even of the default.
+
+**Rejected.** Counting every assignment: an ORM that saves a whole row would overwrite a concurrent edit with the unchanged default. So a backfill by such saves is still not seen, nor one whose `WHERE` omits the row.
+
+**Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
+
+**Test.** `testdata/backfills`.
