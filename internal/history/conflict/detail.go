@@ -346,9 +346,9 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 	}
 }
 
-// hidePrivateOrigin returns version without an origin that is a commit of a branch, which the detail must not name.
+// hidePrivateOrigin returns version without an origin that is a commit of a branch, which the detail must not name, or a lost commit that a repair has rewritten.
 func (b *detailBuilder) hidePrivateOrigin(version merge.Version) *merge.Version {
-	if !version.Origin.IsZero() && b.view.GetNodeName(version.Origin) == "" {
+	if origin := version.Origin; !origin.IsZero() && (b.view.GetNodeName(origin) == "" || !b.view.Store.GetGraph().Covers(origin) && !b.view.IsOutsideCommit(origin)) {
 		version.Origin = causal.Dot{}
 	}
 	return &version

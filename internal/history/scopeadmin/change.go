@@ -107,8 +107,14 @@ func (o Operation) ApplyChange(ctx context.Context, target *store.Store, authori
 	if err := authority.CheckScopeChange(p.change); err != nil {
 		return result, err
 	}
-	if result, err = p.describeResult(ctx); err == nil && !request.DryRun {
-		result.Commit, err = authority.CommitScopeChange(ctx, p.change, request.Author, cmp.Or(request.Message, p.defaultMessage))
+	changes := []scope.Change{p.change}
+	for _, pin := range p.otherReleases {
+		pin.IsReleased = true
+		changes = append(changes, scope.Change{Clock: p.change.Clock, Pin: &pin})
+	}
+	result, err = p.describeResult(ctx)
+	for index := 0; index < len(changes) && err == nil && !request.DryRun; index++ {
+		result.Commit, err = authority.CommitScopeChange(ctx, changes[index], request.Author, cmp.Or(request.Message, p.defaultMessage))
 	}
 	return result, err
 }

@@ -74,7 +74,7 @@ func DescribeScopes(source *store.Store, authority scope.Authority) (Description
 		description.Root = &Root{root.Table.DatabaseName, root.Table.Name, root.Table.Columns[root.Positions[0]].Name}
 	}
 	for _, name := range slices.Sorted(maps.Keys(definitions.Scopes)) {
-		described, err := describeScope(view, definitions, rules.Root, name)
+		described, err := describeScope(view, rules, name)
 		if err != nil {
 			return Description{}, err
 		}
@@ -83,9 +83,8 @@ func DescribeScopes(source *store.Store, authority scope.Authority) (Description
 	return description, nil
 }
 
-// describeScope accepts a nil root.
-func describeScope(view *store.View, definitions *scope.Definitions, root *scope.Rule, name string) (Scope, error) {
-	values := []any{}
+func describeScope(view *store.View, rules *scope.Rules, name string) (Scope, error) {
+	definitions, root, values := rules.Definitions, rules.Root, []any{}
 	for _, stored := range definitions.Scopes[name] {
 		converted := stored.ToJSON()
 		if root != nil {
@@ -104,8 +103,12 @@ func describeScope(view *store.View, definitions *scope.Definitions, root *scope
 	}
 	slices.Sort(described.Members)
 	for _, pin := range definitions.Pins {
-		if pin.Scope == name && root != nil && pin.Table == root.Table.ID {
-			key, err := history.ReadKeyName(view, root.Table, pin.Key)
+		if pin.Scope != name {
+			continue
+		} else if id, _, isFound, err := scoping.ResolvePin(view, rules, pin); err != nil {
+			return Scope{}, err
+		} else if isFound {
+			key, err := history.ReadKeyName(view, root.Table, []byte(id.Key))
 			if err != nil {
 				return Scope{}, err
 			}

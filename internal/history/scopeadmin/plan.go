@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 
 	"meshdb/internal/history"
@@ -22,6 +21,8 @@ type planner struct {
 	definitions    *scope.Definitions
 	change         scope.Change
 	defaultMessage string
+	// otherReleases has the further pins that a release names: those of a row's original, or of an earlier row with its key.
+	otherReleases []scope.Pin
 }
 
 func newArgumentError(format string, arguments ...any) error {
@@ -136,14 +137,14 @@ func (p *planner) planPin() error {
 }
 
 func (p *planner) planRelease() error {
-	if err := p.planPin(); err != nil {
+	databaseName, tableName := p.SplitTableName()
+	pins, err := scoping.ListPinsOfValue(p.view, p.definitions, p.Scope, databaseName, tableName, p.Column, p.Value)
+	if err != nil {
 		return err
-	}
-	index := slices.IndexFunc(p.definitions.Pins, func(pin scope.Pin) bool { return scope.Change{Pin: &pin}.GetKey() == p.change.GetKey() })
-	if index < 0 {
+	} else if len(pins) == 0 {
 		return newArgumentError("scope %s has no pin of that row of table %s", p.Scope, p.Table)
 	}
-	p.change.Pin, p.defaultMessage = new(p.definitions.Pins[index]), "Release a pin of scope "+p.Scope
+	p.change.Pin, p.otherReleases, p.defaultMessage = &pins[0], pins[1:], "Release a pin of scope "+p.Scope
 	p.change.Pin.IsReleased = true
 	return nil
 }

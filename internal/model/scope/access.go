@@ -21,9 +21,10 @@ type Access struct {
 	// isLimited is true if tags lists the inserts that the scope may read.
 	isLimited bool
 	tags      merge.Tags
-	// IsAuthorOnly is true if no owner of the row is in the scope, which then reads none of foreign, the values that others wrote.
+	// IsAuthorOnly is true if no owner of the row is in the scope, which then reads no value that others wrote.
 	IsAuthorOnly bool
-	foreign      []commit.Reference
+	// foreign has those values, and the arguments of Withhold.
+	foreign []commit.Reference
 }
 
 // FullAccess opens every version.
@@ -79,6 +80,31 @@ func (a *Access) LimitToAuthor(row *merge.Row, isAuthor func(*merge.Version) boo
 	}
 	return a.foreign != nil
 }
+
+// ListEditsOfEarlierRow returns the edits in row, of table, that are concurrent with its only insert, if that has no tag. Formats 1 to 3 stored the
+// rows of a reused key as one, so these were written for a deleted row.
+func ListEditsOfEarlierRow(table *schema.Table, row *merge.Row) (edits []commit.Reference) {
+	presence := row.GetPresence()
+	isOriginal := func(version *merge.Version) bool { return version.Kind == commit.KindWrite && version.Origin.IsZero() }
+	if len(presence) != 1 || !isOriginal(&presence[0]) || len(listUntaggedInserts(row)) != 1 {
+		return nil
+	}
+	for index := 1; index < len(row.Versions); index++ {
+		edit := &row.Versions[index]
+		if edit.Dot == presence[0].Dot || !isOriginal(edit) ||
+			!slices.ContainsFunc(row.GetRegister(edit.Column), func(other merge.Version) bool { return other.Dot == presence[0].Dot }) {
+			continue
+		}
+		// An edit does not supersede a value of another type that its author could not see.
+		if position := table.GetPosition(edit.Column); position >= 0 && !table.Columns[position].MayHoldOtherTypes {
+			edits = append(edits, edit.GetReference())
+		}
+	}
+	return edits
+}
+
+// Withhold keeps the scope from reading versions.
+func (a *Access) Withhold(versions []commit.Reference) { a.foreign = append(a.foreign, versions...) }
 
 // ListInserts returns the tags of the inserts of row, with those that its deletions have superseded and those that were separated.
 func ListInserts(row *merge.Row) merge.Tags {

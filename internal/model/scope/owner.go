@@ -20,6 +20,8 @@ type Owner struct {
 	ParentIdentity uint32
 	// KeyHash identifies the owner key that ParentKey is a value of. It is zero in format 4.
 	KeyHash uint32
+	// MovedRow is set, in place of a parent, in the guard under the last key of a deleted row that had another birth key.
+	MovedRow merge.RowID
 	// RootValues has the values in the scope column of the row's root ancestors, as the deletion's author saw them.
 	RootValues []RootValue
 	// FormerRootValues has the other RootValues of the deletions that this one replaces. Their scopes keep the marker, but get no values.
@@ -31,6 +33,9 @@ const typedOwnerPrefix = "\x80\x00"
 
 // Encode returns nil for the zero value.
 func (o Owner) Encode() []byte {
+	if o.MovedRow.Key != "" {
+		o.KeyHash, o.ParentIdentity, o.ParentKey = movedRowHash, o.MovedRow.Generation, []byte(o.MovedRow.Key)
+	}
 	if len(o.ParentKey)+len(o.RootValues)+len(o.FormerRootValues) == 0 {
 		return nil
 	}
@@ -75,6 +80,9 @@ func decodeOwner(encoded []byte) (owner Owner) {
 	}
 	if owner.ParentKey = reader.Remaining(); reader.Err() != nil {
 		return Owner{}
+	} else if owner.KeyHash == movedRowHash {
+		owner.MovedRow = merge.RowID{Key: string(owner.ParentKey), Generation: owner.ParentIdentity}
+		owner.KeyHash, owner.ParentIdentity, owner.ParentKey = 0, 0, nil
 	}
 	return owner
 }
@@ -89,7 +97,7 @@ func (r *Rule) hashOwnerKey() (hash uint32, isRetyped bool) {
 	hash = r.hashPositions()
 	for _, position := range r.Positions {
 		if column := r.Table.Columns[position]; r.Rules.Catalog.MayHaveOtherKeys(r.Table, column) {
-			hash, isRetyped = (hash+uint32(xxhash.Sum64String(column.Type.String())))|1, true
+			hash, isRetyped = (hash+uint32(xxhash.Sum64String(column.Type.String())))|(movedRowHash+1), true
 		}
 	}
 	return hash, isRetyped

@@ -1,9 +1,12 @@
 package scope
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
 )
@@ -57,14 +60,14 @@ func (r *Rule) listImpliedReferences(row *merge.Row, written []Reference) (impli
 	return implied
 }
 
-// IsAmbiguous reports whether the author of reference saw several inserts of a collision to which references, those of row, give different owners.
-// It can then be meant for either entity.
+// IsAmbiguous reports whether reference, one of the references of row, can be meant for either entity of a collision.
 func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Reference) bool {
-	if row.IsDeleted() { // the deletions have superseded the evidence of a collision, and some references
-		references = append(r.listDeletedReferences(row), references...)
-	} else if len(references) < 2 || !row.HasCollision(r.Table) {
-		return false
+	if !row.IsDeleted() {
+		return hasUntaggedCollision(row, references) ||
+			row.HasCollision(r.Table) && len(subtractTags(listSeenTags(row, reference.Version), row.GetSeparatedTags())) > 1 && !r.IsInPrimaryKey()
 	}
+	// The deletions have superseded the evidence of a collision, and some references. What remains must give the inserts one owner.
+	references = append(r.listDeletedReferences(row), references...)
 	seen, tagsByOwner := listSeenTags(row, reference.Version), map[string]merge.Tags{}
 	for _, other := range references {
 		if tags := listSeenTags(row, other.Version); len(tags) < len(seen) && seen.Includes(tags) {
@@ -77,6 +80,47 @@ func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Ref
 		}
 	}
 	return len(tagsByOwner) > 0
+}
+
+// hasUntaggedCollision reports whether references differ, and row has different values from two inserts without a tag, as in formats 1 to 3.
+// Nothing tells their later edits and children apart.
+func hasUntaggedCollision(row *merge.Row, references []Reference) bool {
+	if !slices.ContainsFunc(references, func(other Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
+		return false
+	}
+	inserts := listUntaggedInserts(row)
+	for index := range row.Versions {
+		version := &row.Versions[index]
+		if version.Column != commit.PresenceColumn && slices.Contains(inserts, version.GetOrigin()) && slices.ContainsFunc(row.GetRegister(version.Column), func(other merge.Version) bool {
+			return other.GetOrigin() != version.GetOrigin() && slices.Contains(inserts, other.GetOrigin()) && !bytes.Equal(other.Value, version.Value)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func listUntaggedInserts(row *merge.Row) (origins []causal.Dot) {
+	for _, version := range row.GetPresence() {
+		if !version.IsDeletion() && !version.HasFlag(merge.FlagAffirmation) && !version.HasFlag(merge.FlagTagged) {
+			origins = append(origins, version.GetOrigin())
+		}
+	}
+	return origins
+}
+
+// IsOutdated reports whether reference was only put back by undoing a deletion of row, whose author had not seen another of references for the same
+// insert. Nobody has given the row to its owner since that other one was written.
+func IsOutdated(row *merge.Row, reference Reference, references []Reference) bool {
+	isPutBack := func(version *merge.Version) bool {
+		return version.Kind != commit.KindWrite && !version.Origin.IsZero() && version.Column != commit.PresenceColumn &&
+			slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool {
+				return presence.Dot == version.Dot && !presence.IsDeletion() && !presence.HasFlag(merge.FlagAffirmation)
+			})
+	}
+	return isPutBack(reference.Version) && slices.ContainsFunc(references, func(other Reference) bool {
+		return !isPutBack(other.Version) && listSeenTags(row, other.Version).Intersects(listSeenTags(row, reference.Version))
+	})
 }
 
 // encodeReference returns the reference that the author of written left in row, whose primary key is primaryKey, or nil.

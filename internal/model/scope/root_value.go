@@ -25,19 +25,21 @@ const (
 	rootValueHeaderLength = 5
 	// unknownColumnHash stands for the columns of an Owner of format 4, which did not record them.
 	unknownColumnHash = 0
+	// movedRowHash precedes the encoding of Owner.MovedRow.
+	movedRowHash = 1
 )
 
 func newRootValue(kind byte, columnHash uint32, payload []byte) RootValue {
 	return append(binary.BigEndian.AppendUint32([]byte{kind}, columnHash), payload...)
 }
 
-// hashColumns identifies columns of table in an Owner. The result is not unknownColumnHash.
+// hashColumns identifies columns of table in an Owner. The result is above movedRowHash.
 func hashColumns(table commit.TableID, columns ...*schema.Column) uint32 {
 	encoded := binary.BigEndian.AppendUint64(nil, uint64(table))
 	for _, column := range columns {
 		encoded = binary.AppendUvarint(encoded, uint64(column.ID))
 	}
-	return max(uint32(xxhash.Sum64(encoded)), unknownColumnHash+1)
+	return max(uint32(xxhash.Sum64(encoded)), movedRowHash+1)
 }
 
 func (r *Rule) hashPositions() uint32 {

@@ -83,6 +83,7 @@ type Rules struct {
 	// Ordered has each rule after its Parent.
 	Ordered []*Rule
 
+	rootTables []*schema.Table
 	// rootColumns has, by hashColumns, each column whose recorded values mean those of the root's column.
 	rootColumns map[uint32]rootColumn
 }
@@ -146,9 +147,15 @@ func (r *Rules) bindRoot(history lineage) []binding {
 		r.Root = r.ByTable[last.table.ID]
 		r.Root.Kind, r.Root.Positions = KindRoot, positions
 		r.bindRootColumns(chain)
+		for _, root := range chain {
+			r.rootTables = append(r.rootTables, root.table)
+		}
 	}
 	return chain
 }
+
+// ListRootTables returns the tables that migrations by copy have replaced, oldest first, and last that of Root. It is nil without a Root.
+func (r *Rules) ListRootTables() []*schema.Table { return r.rootTables }
 
 // addOwnedTables adds the root and its descendants to Ordered. A table whose owner keys lead elsewhere, or in a cycle, stays full_only.
 func (r *Rules) addOwnedTables(all []*Rule, owners map[*Rule]*schema.ForeignKey) {

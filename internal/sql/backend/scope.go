@@ -1,18 +1,22 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 )
@@ -24,26 +28,63 @@ type heldScope struct {
 	*scope.Rules
 	name   string
 	values map[string]bool
+	// changedAt has, for each table whose kind of rule a definition has changed, the commit count of a base with that definition.
+	changedAt map[commit.TableID]uint64
 }
 
-// SetScopeAuthority gives the provider of a scoped node its definitions. It precedes the first statement.
+// newHeldScope returns the scope of view under the latest definitions. previous can be nil.
+func (p *Provider) newHeldScope(view *store.View, definitions *scope.Definitions, previous *heldScope) *heldScope {
+	latest := p.store.AcquireView()
+	defer latest.Release()
+	rules := scope.NewRules(view.GetCatalog(), definitions)
+	held := &heldScope{Rules: rules, name: getScopeName(view), changedAt: map[commit.TableID]uint64{}}
+	held.values = rules.EncodeValues(definitions.Scopes[held.name])
+	if previous == nil || latest.GetScope() == nil {
+		return held
+	}
+	maps.Copy(held.changedAt, previous.changedAt)
+	for id, earlier := range previous.ByTable {
+		if rule := rules.ByTable[id]; previous.Definitions != definitions && rule != nil && rule.Kind != earlier.Kind {
+			held.changedAt[id] = latest.GetScope().CommitCount
+		}
+	}
+	return held
+}
+
+func getScopeName(view *store.View) string {
+	if base := view.GetScope(); base != nil {
+		return base.Name
+	}
+	return ""
+}
+
+// loadHeldScope returns the rules for the catalog of view. On a full node they have no values.
+func (p *Provider) loadHeldScope(view *store.View) (*heldScope, error) {
+	definitions, err := p.scopeAuthority.GetScopeDefinitions()
+	if err != nil {
+		return nil, err
+	}
+	held := p.heldScope.Load()
+	if held == nil || held.Catalog != view.GetCatalog() || held.Definitions != definitions || held.name != getScopeName(view) {
+		held = p.newHeldScope(view, definitions, held)
+		p.heldScope.Store(held)
+	}
+	return held, nil
+}
+
+// SetScopeAuthority gives the provider the scopes' definitions. It precedes the first statement.
 func (p *Provider) SetScopeAuthority(authority scope.Authority) { p.scopeAuthority = authority }
 
 // findScopeRule returns nil if the node holds every row of table.
 func (p *Provider) findScopeRule(view *store.View, table *schema.Table) (*heldScope, *scope.Rule, error) {
-	base := view.GetScope()
-	if base == nil {
+	if view.GetScope() == nil {
 		return nil, nil, nil
 	}
-	definitions, err := p.scopeAuthority.GetScopeDefinitions()
+	held, err := p.loadHeldScope(view)
 	if err != nil {
 		return nil, nil, err
-	}
-	held := p.heldScope.Load()
-	if held == nil || held.Catalog != view.GetCatalog() || held.Definitions != definitions || held.name != base.Name {
-		rules := scope.NewRules(view.GetCatalog(), definitions)
-		held = &heldScope{rules, base.Name, rules.EncodeValues(definitions.Scopes[base.Name])}
-		p.heldScope.Store(held)
+	} else if view.GetScope().CommitCount < held.changedAt[table.ID] {
+		return nil, nil, store.ErrSerialization // view has the rows of an earlier rule
 	}
 	if rule := held.ByTable[table.ID]; rule != nil && rule.Kind != scope.KindShared && rule.Kind != scope.KindLocal {
 		return held, rule, nil
@@ -58,6 +99,11 @@ func (t *Transaction) checkInScope(read *table) error {
 	}
 	view := t.provider.store.AcquireView()
 	defer view.Release()
+	if index := slices.IndexFunc(t.sources, func(opened *source) bool { return opened.branchName == "" }); index >= 0 {
+		if _, _, err := t.provider.findScopeRule(t.sources[index].GetView(), read.definition); err != nil {
+			return err
+		}
+	}
 	_, rule, err := t.provider.findScopeRule(view, read.definition)
 	if rule == nil || rule.Kind != scope.KindFullOnly {
 		return err
@@ -112,20 +158,24 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 	return fmt.Sprintf("a row of table %s is outside the scope %s; unless it is pinned, it leaves this node once a server has it", table.Name, held.name), nil
 }
 
-// checkOutsideDuplicate refuses the insert of values if the node has the presence of a live outside row with that primary key. The insert would
+// checkOutsideDuplicate refuses the insert of values if the node has the presence or an edit of a live outside row with that primary key. The insert would
 // take the next generation, and hide that row.
 func checkOutsideDuplicate(view *store.View, table *schema.Table, values []value.Value) error {
 	if hasNull(values, table.Primary.Positions) {
 		return nil
 	}
-	var record merge.Record
-	if err := view.GetState().ReadPresence(&record, table.ID, table.AppendKey(nil, table.Primary, values)); err != nil {
+	record, state, key := new(merge.Record), view.GetState(), table.AppendKey(nil, table.Primary, values)
+	stored, err := state.Get(kv.GetRowSpace(table.ID), key)
+	if stored == nil {
+		return err
+	} else if err := derive.DecodeRow(record, &state, table.ID, key, stored, derive.SelectNoValues); err != nil {
 		return err
 	}
-	for _, generation := range record.ListVerdictGenerations(merge.VerdictOutside) {
-		if record.SelectRow(generation).IsShown() {
-			return view.CheckFullNode(fmt.Sprintf("inserting a primary key of table %s that a row outside the scope has taken", table.Name))
-		}
+	isLive := func(generation uint32) bool { return record.SelectRow(generation).IsShown() }
+	if slices.ContainsFunc(record.ListVerdictGenerations(merge.VerdictOutside), isLive) || slices.ContainsFunc(record.ListGenerations(), func(generation uint32) bool {
+		return len(record.SelectRow(generation).GetPresence()) == 0 // the tail has edited an evicted row
+	}) {
+		return view.CheckFullNode(fmt.Sprintf("inserting a primary key of table %s that a row outside the scope has taken", table.Name))
 	}
 	return nil
 }
@@ -137,14 +187,45 @@ func hasRandomKey(table *schema.Table, values []value.Value) bool {
 	})
 }
 
+// checkTransfer refuses to give another owner to all the concurrent inserts that a row stands for. The write could mean any one of them, so no
+// scope would get the row.
+func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Value) error {
+	provider := getTransaction(w.ctx).provider
+	if before == nil || w.path.Depth > 0 || provider.scopeAuthority == nil || isTemporary(w.source.branchName) || !w.source.HasConflicts(table.ID) {
+		return nil
+	}
+	held, err := provider.loadHeldScope(w.source.GetView())
+	if err != nil {
+		return err
+	}
+	rule := held.ByTable[table.ID]
+	if rule == nil || rule.Positions == nil || rule.IsInPrimaryKey() || hasSameKey(table, &schema.Index{Positions: rule.Positions}, before, after) {
+		return nil
+	}
+	readers := w.source.GetView().NewRowReaders()
+	defer readers.Close()
+	id, record, err := readers.GetShownRow(table.ID, table.AppendKey(nil, table.Primary, before))
+	if err != nil || record == nil {
+		return err
+	}
+	row := record.SelectRow(id.Generation)
+	references := rule.AppendReferences(nil, row)
+	// A reference to another owner outlasts the write, and keeps its insert in that owner's scopes.
+	if !row.HasCollision(table) || slices.ContainsFunc(references, func(other scope.Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
+		return nil
+	}
+	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "", "cannot change %s.%s, which assigns the row to scopes, while that row stands for several "+
+		"concurrent inserts; first resolve its conflicts, with separate if they are different entities", table.Name, table.Columns[rule.Positions[0]].Name)
+}
+
 // generatesUnusedKeys is false under auto_increment_increment, whose keys follow the highest one that the node holds.
 func generatesUnusedKeys(ctx *sql.Context) bool { return getInterleaving(ctx).Increment == 0 }
 
 // checkScope is checkScopedWrite for a row of the writer's statement, or of a cascade.
 func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) error {
 	transaction, write := getTransaction(w.ctx), scopedWrite{table: table, before: before, after: after}
-	if !transaction.provider.isScoped {
-		return nil
+	if err := w.checkTransfer(table, before, after); err != nil || !transaction.provider.isScoped {
+		return err
 	}
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
 		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next && generatesUnusedKeys(w.ctx)

@@ -143,6 +143,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		nested.IsQuery = true
 	case *sqlparser.Insert:
 		nested.InsertedTable, execute = tree.Table.Name.String(), s.executeInsert
+		nested.ActsOnDuplicates = actsOnDuplicates(tree)
 	case *sqlparser.Update:
 		nested.IsUpdate = true
 		execute = func(ctx *sql.Context, statement parsedStatement) (resultSet, error) {

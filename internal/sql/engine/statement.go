@@ -136,11 +136,14 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 }
 
+func actsOnDuplicates(tree *sqlparser.Insert) bool {
+	return tree.Action != sqlparser.InsertStr || tree.Ignore != "" || len(tree.OnDup) > 0
+}
+
 func getInsertProperties(ctx *sql.Context, tree *sqlparser.Insert) backend.Statement {
-	actsOnDuplicates := tree.Action != sqlparser.InsertStr || tree.Ignore != "" || len(tree.OnDup) > 0
-	allowsDuplicates := !actsOnDuplicates && getVariable[int8](ctx, "unique_checks") == 0
+	allowsDuplicates := !actsOnDuplicates(tree) && getVariable[int8](ctx, "unique_checks") == 0
 	return backend.Statement{
-		InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns, ActsOnDuplicates: actsOnDuplicates,
+		InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns, ActsOnDuplicates: actsOnDuplicates(tree),
 		AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
 	}
 }

@@ -119,7 +119,9 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			if err := updater.operation.Read(&reader); err != nil {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
-			if !updater.Table.IsLocal {
+			if updater.base.IsScoped && !updater.Table.IsLocal {
+				applyInScope(row, &updater.operation, pending[0].stamp)
+			} else if !updater.Table.IsLocal {
 				row.Apply(&updater.operation, pending[0].stamp)
 			} else if err := updater.replaceLocalRow(row, pending[0]); err != nil {
 				return err

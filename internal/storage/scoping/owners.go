@@ -113,14 +113,23 @@ func (s *Selector) removeOutsideOwners(selection *Selection) {
 	}
 }
 
-// listFormerParents returns the rows of the scope that were inserted under key in the table of rule, and are no longer shown there.
+// listFormerParents returns the rows of the scope that were inserted or deleted under key in the table of rule, and are no longer shown there.
 func (s *Selector) listFormerParents(rule *scope.Rule, key []byte) []*scope.Parent {
 	id := derive.RowID{Table: rule.Table.ID, Key: string(key)}
 	parents, isCached := s.formerParents[id]
 	if isCached {
 		return parents
 	}
-	for row := range s.loadRecord(rule.Table, id.Key).IterateRows() {
+	record := s.loadRecord(rule.Table, id.Key)
+	rows := slices.Collect(record.IterateRows())
+	for index := range record.GetPresence() {
+		if moved := scope.ReadOwner(&record.Versions[index]).MovedRow; moved.Key != "" {
+			if row := s.loadRow(rule.Table, moved); row.IsDeleted() && bytes.Equal(row.GetKey(row.BirthKey), key) {
+				rows = append(rows, row)
+			}
+		}
+	}
+	for _, row := range rows {
 		if parent := s.findFormerParent(rule, row); parent != nil {
 			parents = append(parents, parent)
 		}

@@ -302,7 +302,9 @@ func (p *pass) addDecision(rule *scope.Rule, key string, result *decision) {
 		p.tables[id.Table].hasChangedOwner = true
 	}
 	if result.hasRewrittenMarker {
-		p.addChildren(rule, key, true)
+		for _, parentKey := range append([]string{key}, result.linkedKeys...) {
+			p.addChildren(rule, parentKey, true)
+		}
 	}
 	if p.isWhole || !slices.Equal(before.parents, after.parents) {
 		// Every write of a row without an index entry is marked, so a new parent needs no search for those.

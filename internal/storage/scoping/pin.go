@@ -1,11 +1,14 @@
 package scoping
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
@@ -58,4 +61,60 @@ func FindPin(view *store.View, definitions *scope.Definitions, scopeName, databa
 	inserts := loader.loadRow(table, id).GetTags()
 	expiresAt := view.Store.GetOptions().Now().Add(scope.PinDuration).UTC()
 	return scope.Pin{Scope: scopeName, Table: table.ID, Key: []byte(id.Key), Generation: id.Generation, Inserts: inserts, ExpiresAt: expiresAt}, cmp.Or(err, loader.err)
+}
+
+// ResolvePin returns the row of the root that pin means, and the inserts of it that the pin opens. After a migration by copy, that is the copy of
+// the pinned row. isFound is false if there is none.
+func ResolvePin(view *store.View, rules *scope.Rules, pin scope.Pin) (id merge.RowID, inserts merge.Tags, isFound bool, _ error) {
+	id, inserts = merge.RowID{Key: string(pin.Key), Generation: pin.Generation}, merge.Tags{}.Add(pin.Inserts...)
+	loader, tables := &Selector{state: view.GetState()}, rules.ListRootTables()
+	start := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.ID == pin.Table })
+	if isFound = start >= 0; !isFound {
+		return id, nil, false, nil
+	}
+	for index := start; index+1 < len(tables) && isFound; index++ {
+		source, original := tables[index], loader.loadRow(tables[index], id)
+		if isFound = false; !original.IsVisible() || original.HasCollision(source) || !inserts.Intersects(original.GetTags()) {
+			break
+		}
+		marks := merge.ListInsertMarks(source.ID, original, false)
+		for row := range loader.loadRecord(tables[index+1], string(original.GetKey(original.BirthKey))).IterateRows() {
+			for _, insert := range row.GetPresence() {
+				if !insert.IsDeletion() && !slices.ContainsFunc(marks, func(mark commit.Mark) bool { return !slices.Contains(insert.Marks.GetList(), mark) }) {
+					id, inserts, isFound = row.GetID(), merge.Tags{insert.GetInsertTag()}, true
+				}
+			}
+		}
+	}
+	return id, inserts, isFound, loader.err
+}
+
+// ListPinsOfValue returns the pins of the named scope that FindPin's arguments name. With a primary key, they include those of deleted rows.
+func ListPinsOfValue(view *store.View, definitions *scope.Definitions, scopeName, databaseName, tableName, columnName, text string) (pins []scope.Pin, _ error) {
+	shown, findErr := FindPin(view, definitions, scopeName, databaseName, tableName, columnName, text)
+	if findErr != nil && !errors.Is(findErr, ErrRowNotFound) {
+		return nil, findErr
+	}
+	rules, loader := scope.NewRules(view.GetCatalog(), definitions), &Selector{state: view.GetState()}
+	table := rules.Root.Table
+	var key []byte
+	if column := table.GetColumn(columnName); len(table.Primary.Positions) == 1 && table.Columns[table.Primary.Positions[0]] == column {
+		parsed, _ := column.Type.ParseKeyValue(text) // FindPin has parsed it
+		key = column.Type.AppendKey(nil, parsed)
+	}
+	for _, pin := range definitions.Pins {
+		id, _, isFound, err := ResolvePin(view, rules, pin)
+		if err != nil {
+			return nil, err
+		} else if !isFound || pin.Scope != scopeName {
+			continue
+		}
+		if findErr == nil && id == (merge.RowID{Key: string(shown.Key), Generation: shown.Generation}) || key != nil && bytes.Equal(loader.loadRow(table, id).GetKey([]byte(id.Key)), key) {
+			pins = append(pins, pin)
+		}
+	}
+	if pins == nil {
+		return nil, cmp.Or(loader.err, findErr)
+	}
+	return pins, loader.err
 }

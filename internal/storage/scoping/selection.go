@@ -42,7 +42,7 @@ type parentKey struct {
 	fingerprint uint64
 }
 
-// formerParentFlag is set in the fingerprint of a result of Selector.findFormerParent, whose key is the birth key.
+// formerParentFlag is set in the fingerprint of a result of Selector.findFormerParent, whose key is the birth key or that of its deletion.
 const formerParentFlag = 1 << 33
 
 // SelectRecord decides the record that table stores at key. The result aliases both.
@@ -74,6 +74,9 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		if len(rule.Children) > 0 {
 			if former := s.findFormerParent(rule, row); former != nil {
 				selection.parents = append(selection.parents, parentKey{string(key), former.GetFingerprint() | formerParentFlag})
+				if row.IsDeleted() && !bytes.Equal(presentKey, key) {
+					selection.parents = append(selection.parents, parentKey{string(presentKey), former.GetFingerprint() | formerParentFlag})
+				}
 			}
 		}
 		if selection.Members = append(selection.Members, row.GetGeneration()); len(hidden) > 0 {

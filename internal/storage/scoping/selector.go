@@ -46,8 +46,12 @@ func newMembership(view *store.View, rules *scope.Rules, definitions *scope.Defi
 	}
 	m = &Membership{View: view, Rules: rules, Name: name, assignments: definitions.Assignments, values: rules.EncodeValues(definitions.Scopes[name]), pins: map[merge.RowID]merge.Tags{}}
 	for _, pin := range definitions.Pins {
-		if pin.Scope == name && rules.Root != nil && pin.Table == rules.Root.Table.ID {
-			m.pins[merge.RowID{Key: string(pin.Key), Generation: pin.Generation}] = merge.Tags{}.Add(pin.Inserts...)
+		if pin.Scope != name {
+			continue
+		} else if id, inserts, isFound, err := ResolvePin(view, rules, pin); err != nil {
+			return nil, err
+		} else if isFound {
+			m.pins[id] = merge.Tags{}.Add(m.pins[id]...).Add(inserts...)
 		}
 	}
 	if previous != nil && previous.authors.settingsGeneration == view.GetSettingsGeneration() {
@@ -161,11 +165,15 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] != nil {
 		access = scope.GetPinnedAccess(rule.Table, row, s.pins[row.GetID()])
 	}
-	references := s.listEffectiveReferences(rule, row)
+	references, earlierEdits := s.listEffectiveReferences(rule, row), scope.ListEditsOfEarlierRow(rule.Table, row)
 	for _, reference := range references {
-		if !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {
+		isOutdated := len(references) > 1 && row.IsVisible() && scope.IsOutdated(row, reference, references) && !s.isShownReference(rule, row, reference)
+		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {
 			access.AddGrant(row, reference.Version)
 		}
+	}
+	if access.IsMember {
+		access.Withhold(earlierEdits)
 	}
 	return access
 }

@@ -59,6 +59,9 @@ func (c *localCommit) recordOwners() error {
 				if err != nil {
 					return nil, err
 				}
+				if !scope.NeedsOwner(&deletion) && owner.RootValues != nil {
+					owner.MovedRow = id
+				}
 				write.Value = merge.ReplaceOwner(write.Value, owner.Encode())
 			}
 			rewritten = commit.AppendOperation(rewritten, operation)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// outsideEpochPrefix starts the key of an outsideEpoch in kv.LocalSpace.
 	outsideEpochPrefix = "scope/epoch/"
+	// lateCommitsPrefix starts the key of a lateCommits there.
+	lateCommitsPrefix = "scope/late/"
 	// maxRecentEpochCount bounds ScopeState.recentCommits.
 	maxRecentEpochCount = 32
 )
@@ -55,6 +58,32 @@ func (r BaseReplacement) AddOutsideCommit(dot causal.Dot, node string) {
 	state.recentCommits = append(recent[max(0, len(recent)+1-maxRecentEpochCount):], dot)
 }
 
+// lateCommits bounds the commits of one epoch of which a download has brought versions although an earlier base had included them, as after a
+// transfer. baseCommitCount is that of the last such download.
+type lateCommits struct{ first, last, baseCommitCount uint64 }
+
+func getLateCommitsKey(epoch causal.Epoch) string {
+	return lateCommitsPrefix + string(kv.EncodeNumbers(uint64(epoch)))
+}
+
+func (v *View) findLateCommits(epoch causal.Epoch) (lateCommits, error) {
+	encoded, err := v.state.Get(kv.LocalSpace, []byte(getLateCommitsKey(epoch)))
+	reader := wire.NewReader(encoded)
+	return lateCommits{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}, err
+}
+
+// AddArrivedCommits takes bounds of the commits of one epoch whose versions the download adds to a record.
+func (r BaseReplacement) AddArrivedCommits(arrived causal.Range) error {
+	arrived.Last = min(arrived.Last, max(r.view.findOutsideEpoch(arrived.Epoch).last, r.view.SelectCommits().GetLast(arrived.Epoch)))
+	if arrived.First > arrived.Last {
+		return nil
+	}
+	late, err := r.view.findLateCommits(arrived.Epoch)
+	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, min(arrived.First, cmp.Or(late.first, arrived.First))), max(arrived.Last, late.last))
+	r.SetLocal(getLateCommitsKey(arrived.Epoch), binary.AppendUvarint(encoded, r.change.state.CommitCount))
+	return err
+}
+
 // DescribeShownCommits returns the argument with which ExpandShownCommits, on a later view, selects the versions that this one could show. On
 // a full node it is the version vector.
 func (v *View) DescribeShownCommits() []causal.Dot {
@@ -65,7 +94,8 @@ func (v *View) DescribeShownCommits() []causal.Dot {
 	return slices.Concat(v.GetVector(), base.recentCommits, []causal.Dot{{Sequence: base.CommitCount}}) // no epoch is zero
 }
 
-// ExpandShownCommits is the inverse of DescribeShownCommits. On a scoped node, it omits an epoch that was idle then and has grown since.
+// ExpandShownCommits is the inverse of DescribeShownCommits. On a scoped node, it omits an epoch that was idle then and has grown since, and the
+// commits of which a download can have brought more versions since.
 func (v *View) ExpandShownCommits(description []causal.Dot) causal.Coverer {
 	return shownCommits{v, v.Store.graph.Expand(description)}
 }
@@ -77,6 +107,11 @@ type shownCommits struct {
 
 // Covers implements causal.Coverer.
 func (s shownCommits) Covers(dot causal.Dot) bool {
+	if s.view.state.IsScoped {
+		if late, err := s.view.findLateCommits(dot.Epoch); err != nil || late.first <= dot.Sequence && dot.Sequence <= late.last && late.baseCommitCount > s.described.GetLast(0) {
+			return false
+		}
+	}
 	if s.described.Covers(dot) {
 		return true
 	}

@@ -30,11 +30,12 @@ func FindSnapshotHeads(header *commit.Header) (heads []causal.Dot, isFound bool)
 	return nil, false
 }
 
-// recordSnapshot gives the commit a NewSnapshotSetting if a revert was applied, or is in admitted, since its snapshot.
+// recordSnapshot gives the commit a NewSnapshotSetting if a revert was applied, or is in admitted, since its snapshot. A download does not
+// say whether it has the effect of one.
 func (c *localCommit) recordSnapshot(admitted *admission, current *View) {
 	header := &c.commit.Header
 	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(header.Settings) == 0 &&
-		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0) {
+		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0 || c.precedesDownload(current)) {
 		header.Settings = []commit.Setting{NewSnapshotSetting(c.base.GetHeads())}
 	}
 }

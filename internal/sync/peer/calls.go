@@ -41,14 +41,14 @@ func (n *Network) callPeer(ctx context.Context, c *connection, procedure string,
 	})
 	err := n.waitUntil(ctx, func() bool { return c.callResults[id] != nil || c.isEnded() })
 	n.mutex.Lock()
-	result := c.callResults[id]
+	result, linkErr := c.callResults[id], c.link.GetError()
 	delete(c.callResults, id)
 	n.mutex.Unlock()
 	switch {
 	case err != nil:
 		return nil, err
 	case result == nil:
-		return nil, fmt.Errorf("the link to %s has ended", c.member)
+		return nil, fmt.Errorf("the link to %s has ended: %w", c.member, cmp.Or(linkErr, errLinkReplaced))
 	case result.Error != "":
 		return nil, fmt.Errorf("%s answers: %s", c.member, result.Error)
 	}

@@ -37,7 +37,7 @@ func (n *Network) applyReadinessEventLocked(event readiness.Event) {
 	} else if before.Loss != nil && after.Loss == nil {
 		// A peer that waits for a witness learns of the end from the greeting of a new link.
 		for link, c := range n.connections {
-			if c.hasPeerLostCommits && !c.isOneShot {
+			if c.hasPeerLostCommits && !c.isOneShot && !c.isPeerTemporary {
 				n.machine.Abort(link, errLinkReplaced)
 			}
 		}

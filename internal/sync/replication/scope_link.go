@@ -160,6 +160,9 @@ func (s *scopeExchange) sendBase() {
 	base, isSatisfied, isWithoutDownloads := s.link.machine.scopes.base, s.wasSatisfied || s.isSatisfied(), s.link.IsWithoutDownloads()
 	if base != s.sentBase || isSatisfied != s.wasSatisfied || isWithoutDownloads != s.wasWithoutDownloads {
 		sent := *base
+		if !s.link.options.IsPeerScoped {
+			sent.EarlierCursors = nil // a full node compares the heads
+		}
 		sent.IsSatisfied, sent.IsWithoutDownloads = isSatisfied, isWithoutDownloads
 		s.sentBase, s.wasSatisfied, s.wasWithoutDownloads = base, isSatisfied, isWithoutDownloads
 		s.link.send(&sent)

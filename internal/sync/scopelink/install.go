@@ -111,10 +111,15 @@ func (r *Replica) installTransfer(ctx context.Context, member string, received *
 	}
 	r.installMutex.Lock()
 	defer r.installMutex.Unlock()
+	definitions, err := r.Authority.GetScopeDefinitions()
+	if err != nil {
+		return 0, err
+	}
 	var next *receipt
 	knownCount := int64(r.GetScopeBase().CommitCount)
 	var coveredCount int64
 	_, err = scopesync.Install(ctx, r.Store, bufio.NewReaderSize(received.rows, chunkBytes), scopesync.InstallOptions{
+		Definitions: definitions,
 		PrepareLocalValues: func(before *store.View, covered []causal.Range) (values map[string][]byte, err error) {
 			coveredCount = causal.CountCommits(covered)
 			next, values, err = r.prepareReceipt(before, member, received)

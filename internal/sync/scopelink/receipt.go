@@ -119,9 +119,9 @@ func (r *Replica) prepareReceipt(before *store.View, source string, received *tr
 	return &next, values, err
 }
 
-// combineCursors keeps the latest cursor of each of the last few processes.
+// combineCursors keeps the latest cursor of each of the last processes.
 func combineCursors(older, newer []scope.Cursor) []scope.Cursor {
-	const maxCursorCount = 8
+	const maxCursorCount = 256
 	combined := slices.Clone(older)
 	for _, added := range newer {
 		if combined = slices.DeleteFunc(combined, added.Includes); !slices.ContainsFunc(combined, func(kept scope.Cursor) bool { return kept.Includes(added) }) {

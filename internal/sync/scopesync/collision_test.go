@@ -3,6 +3,7 @@ package scopesync_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,13 +24,36 @@ func TestUpdateOfCollidedScopeColumnDisclosesNothing(t *testing.T) {
 	assert.Equal(t, []string{"Ada", "cough", "latex"}, laptop.Run(listNotes))
 }
 
-func TestCollisionWithinOneScopeCanBeTransferred(t *testing.T) {
-	server, laptop := newClinic(t)
-	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nINSERT INTO visits VALUES (30, 3, 1, 'fever')")
-	server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
-	laptop.Sync(server)
-	server.Run("UPDATE patients SET clinic = 2 WHERE id = 3")
-	assert.Contains(t, scopetest.NewLaptop(server, "second", "south").Run(listNotes), "fever")
+func TestCollisionIsTransferredOnlyAfterItsResolution(t *testing.T) {
+	for action, expected := range map[string][]string{"'keep'": {"Cem", "fever"}, "'separate', 'COMMIT', '[4]'": {"Cem"}} {
+		server, laptop := newClinic(t)
+		laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nINSERT INTO visits VALUES (30, 3, 1, 'fever')")
+		inserted := laptop.Run("SELECT id FROM mesh_commits ORDER BY time DESC, id DESC LIMIT 1 OFFSET 1")[0]
+		server.Run("UPDATE drugs SET name = 'later'")
+		laptop.Download(server)
+		server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
+		laptop.Sync(server)
+		for _, node := range []*scopetest.Node{server, laptop} {
+			_, err := node.TryRun("UPDATE patients SET clinic = 2 WHERE id = 3")
+			require.ErrorContains(t, err, "first resolve its conflicts")
+		}
+		id := server.Run("SELECT id FROM mesh_conflicts WHERE column_name = 'name'")[0]
+		server.Run("CALL mesh_resolve('" + id + "', " + strings.Replace(action, "COMMIT", inserted, 1) + ");\nUPDATE patients SET clinic = 2 WHERE id = 3")
+		notes := scopetest.NewLaptop(server, "second", "south").Run(listNotes)
+		assert.Equal(t, expected, slices.DeleteFunc(notes, func(note string) bool { return strings.HasPrefix(note, "secret") }), action)
+	}
+}
+
+// A node without the scopes' definitions, or of format 4, does not refuse the transfer.
+func TestTransferOfCollisionOpensNeitherPatient(t *testing.T) {
+	server, other := scopetest.NewServer(t, "server"), scopetest.NewServer(t, "other")
+	server.Run(clinicSchema[:strings.Index(clinicSchema, ";\nCALL")])
+	other.CatchUp(server.Node)
+	other.Run("INSERT INTO patients VALUES (3, 2, NULL, 'secret twin');\nINSERT INTO visits VALUES (30, 3, NULL, 'secret note')")
+	server.Run("INSERT INTO patients VALUES (3, 2, NULL, 'Cem')")
+	server.CatchUp(other.Node)
+	server.Run("UPDATE patients SET clinic = 1;\nCALL mesh_set_scope_root('patients', 'clinic');\nCALL mesh_set_scope('north', '[1]')")
+	requireNoSecret(t, scopetest.NewLaptop(server, "laptop", "north"))
 }
 
 func TestChildOfCollisionDoesNotReturnToItsAuthor(t *testing.T) {
@@ -127,6 +151,10 @@ func TestUpsertOfFullOnlyTableIsRefused(t *testing.T) {
 		_, err := laptop.TryRun(statement)
 		require.ErrorContains(t, err, "full_only table counters", statement)
 	}
+	server.Run("CREATE TRIGGER count_allergy AFTER INSERT ON allergies FOR EACH ROW REPLACE INTO counters VALUES (UUID(), 1)")
+	laptop.Sync(server)
+	_, err := laptop.TryRun("INSERT INTO allergies VALUES (1, 'nuts')")
+	require.ErrorContains(t, err, "full_only table counters")
 	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'new') ON DUPLICATE KEY UPDATE note = 'old'")
 	laptop.Sync(server)
 	assert.Equal(t, []string{"1"}, server.Run("SELECT total FROM counters"))

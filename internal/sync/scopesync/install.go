@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"meshdb/internal/model/causal"
@@ -38,6 +39,8 @@ type InstallOptions struct {
 	// PrepareLocalValues, if set, returns values for store.Store.SetLocal that are written atomically with the download. covered has the commits of
 	// the tail of before that the new base includes.
 	PrepareLocalValues func(before *store.View, covered []causal.Range) (map[string][]byte, error)
+	// Definitions, if set, are the node's own. With them, a download cannot evict a row to which the tail gives another owner.
+	Definitions *scope.Definitions
 }
 
 // InstallResult describes an installed download.
@@ -54,7 +57,7 @@ func Install(ctx context.Context, target *store.Store, source io.Reader, options
 	if !target.GetOptions().IsScoped {
 		return InstallResult{}, fmt.Errorf("%w: this node is a full node", ErrInvalidDownload)
 	}
-	job := installation{frames: frameReader{source: source}, options: options}
+	job := installation{frames: frameReader{source: source}, options: options, arrived: map[causal.Epoch]causal.Range{}}
 	encoded, err := job.frames.readFrame()
 	if err == nil {
 		job.header, err = decodeHeader(encoded)
@@ -86,10 +89,15 @@ type installation struct {
 	// tail is what remains of it, and tailOperations its operations in causal order.
 	tail           commitlog.RangeSet
 	tailOperations map[derive.RowID][]tailOperation
+	// rules is nil without a tail or InstallOptions.Definitions.
+	rules *scope.Rules
 	// coveredKeys has, for each table, the sorted keys that the commits of result.Covered wrote.
 	coveredKeys map[commit.TableID][]string
 	// keptChecksum is to equal omittedChecksum.
 	keptChecksum atomic.Uint64
+	// arrived bounds, by epoch, the commits of the received versions that their records lacked.
+	arrived      map[causal.Epoch]causal.Range
+	arrivedMutex sync.Mutex
 }
 
 // AddTo implements store.Source.
@@ -111,10 +119,13 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 		return err
 	}
 	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
+	if len(tail) > 0 && j.options.Definitions != nil {
+		j.rules = scope.NewRules(j.view.GetCatalog(), j.options.Definitions)
+	}
 	if j.replacement, err = ingestion.ReplaceBase(j.base, j.manifest.Clock, tail); errors.Is(err, causal.ErrInvalidAncestry) {
 		return fmt.Errorf("%w: %w", ErrInvalidDownload, err)
 	}
-	for _, step := range []func() error{j.readCoveredCommits, j.replaceSettings, j.addLocalValues, j.addSchema, j.replaceRecords} {
+	for _, step := range []func() error{j.readCoveredCommits, j.replaceSettings, j.addLocalValues, j.addSchema, j.replaceRecords, j.saveArrivals} {
 		if err == nil {
 			err = step()
 		}
@@ -226,6 +237,13 @@ func (j *installation) replaceSettings() error {
 		if setting.IsEffective() && !isOfTail[setting.Key] {
 			j.replacement.ReplaceSetting(setting.Key, &store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})
 		}
+	}
+	return err
+}
+
+func (j *installation) saveArrivals() (err error) {
+	for _, arrived := range j.arrived {
+		err = cmp.Or(err, j.replacement.AddArrivedCommits(arrived))
 	}
 	return err
 }

@@ -8,9 +8,11 @@ import (
 	"slices"
 
 	"meshdb/internal/base/wire"
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/scoping"
@@ -220,7 +222,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 		operations := i.tailOperations[id]
 		if received == nil {
 			i.replacement.RecordEviction(id, record)
+		} else if i.view.GetScope() != nil {
+			i.addArrivals(record, received)
 		}
+		wasShown := record.SelectLastRow().IsVisible()
 		if record.History.HasArchive {
 			if err := updater.DeleteArchive(key); err != nil {
 				return err
@@ -239,13 +244,42 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			if err := operation.Read(new(wire.NewReader(replayed.encoded))); err != nil {
 				return kv.MarkCorrupt(err)
 			}
-			record.Apply(&operation, replayed.stamp)
+			if record.Apply(&operation, replayed.stamp); received == nil && wasShown && i.writesOwnerKey(&operation) {
+				return fmt.Errorf("%w, and it evicts a row of table %s that they have moved", ErrUploadFirst, i.table.Name)
+			}
 		}
 		if len(operations) == 0 {
 			return nil
 		}
 		return i.checkReplayedRows(record)
 	})
+}
+
+// writesOwnerKey reports whether operation updates the reference that decides whether its row is in the scope.
+func (i *interval) writesOwnerKey(operation *commit.Operation) bool {
+	if i.rules == nil || i.rules.ByTable[i.table.ID] == nil || len(operation.Writes) == 0 || operation.Writes[0].Column == commit.PresenceColumn {
+		return false
+	}
+	rule := i.rules.ByTable[i.table.ID]
+	return rule.Kind == scope.KindOwned && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
+		return slices.Contains(rule.Positions, rule.Table.GetPosition(write.Column))
+	})
+}
+
+// addArrivals adds to arrived the versions of received that held lacks.
+func (i *interval) addArrivals(held, received *merge.Record) {
+	var previous causal.Dot
+	for index := range received.Versions {
+		version := &received.Versions[index]
+		if version.Dot == previous || slices.ContainsFunc(held.GetRegister(version.Column), func(other merge.Version) bool { return other.Dot == version.Dot }) {
+			continue
+		}
+		previous = version.Dot
+		i.arrivedMutex.Lock()
+		bounds := cmp.Or(i.arrived[previous.Epoch], causal.Range{Epoch: previous.Epoch, First: previous.Sequence})
+		i.arrived[previous.Epoch] = causal.Range{Epoch: previous.Epoch, First: min(bounds.First, previous.Sequence), Last: max(bounds.Last, previous.Sequence)}
+		i.arrivedMutex.Unlock()
+	}
 }
 
 // checkReplayedRows fails if record, the result of replaceRecord, shows a row that only the tail makes live, unless the tail has inserted it and the node
@@ -265,7 +299,8 @@ func (i *interval) checkReplayedRows(record *merge.Record) error {
 		if err := errors.Join(err, derive.DecodeRow(&before, &state, i.table.ID, record.BirthKey, stored, derive.SelectNoValues)); err != nil {
 			return err
 		}
-		if !before.SelectRow(row.GetGeneration()).IsShown() || earlier != nil && slices.Contains(earlier.ListGenerations(), row.GetGeneration()) {
+		if earlierRow := before.SelectRow(row.GetGeneration()); !earlierRow.IsShown() || earlierRow.HasVerdict(merge.VerdictOutside) ||
+			earlier != nil && slices.Contains(earlier.ListGenerations(), row.GetGeneration()) {
 			return fmt.Errorf("%w, and it evicts a row of table %s that they need", ErrUploadFirst, i.table.Name)
 		}
 	}

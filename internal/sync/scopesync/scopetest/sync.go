@@ -56,7 +56,9 @@ func (n *Node) Export(request scopesync.Request) ([]byte, error) {
 
 // Install installs a result of Export.
 func (n *Node) Install(download []byte) (scopesync.InstallResult, error) {
-	return scopesync.Install(context.Background(), n.Store, bytes.NewReader(download), scopesync.InstallOptions{})
+	definitions, err := n.GetScopeDefinitions()
+	require.NoError(n.t, err)
+	return scopesync.Install(context.Background(), n.Store, bytes.NewReader(download), scopesync.InstallOptions{Definitions: definitions})
 }
 
 // Download installs a download from source, and returns its size.
