@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -111,11 +112,20 @@ func (s *Server) writeBundle(c *call) error {
 	if err == nil {
 		c.setTrailer(resultTrailer, report)
 	}
-	return err
+	return classifyBundleError(err)
 }
 
 func (s *Server) applyBundle(c *call) (bundle.Report, error) {
-	return s.node.Network.ApplyBundle(c.getContext(), c)
+	report, err := s.node.Network.ApplyBundle(c.getContext(), c)
+	return report, classifyBundleError(err)
+}
+
+// classifyBundleError is not part of classifyError, because refused credentials of a link have classSyncFailed.
+func classifyBundleError(err error) error {
+	if errors.Is(err, membership.ErrRefused) {
+		return classifyError(err, classRefused)
+	}
+	return err
 }
 
 // AcceptedLoss is the response of POST /accept-loss. Loss is nil if the node knew of none.

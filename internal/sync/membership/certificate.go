@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"meshdb/internal/base/wire"
@@ -22,6 +23,9 @@ const scopedSuffix = "/scoped"
 
 // assignedSuffix follows scopedSuffix if NeedsOwnAssignment is true.
 const assignedSuffix = "/assigned"
+
+// conversionSeparator and the conversionCount in decimal end the encoded name, unless that count is zero.
+const conversionSeparator = "/conversion-"
 
 const (
 	MaxNameBytes = 64
@@ -42,7 +46,9 @@ const (
 type Certificate struct {
 	Name string
 	// generation is the number of revocations of name that the certificate is newer than.
-	generation      uint64
+	generation uint64
+	// conversionCount is the number of times that name has changed between full and scoped, as far as the issuer knew.
+	conversionCount uint64
 	IsAdministrator bool
 	// IsScoped means that the member holds only the rows of the scope that an administrator assigns to it.
 	IsScoped bool
@@ -126,6 +132,9 @@ func (c *Certificate) appendGrant(buffer []byte) []byte {
 	if c.NeedsOwnAssignment {
 		name += assignedSuffix
 	}
+	if c.conversionCount != 0 {
+		name += conversionSeparator + strconv.FormatUint(c.conversionCount, 10)
+	}
 	buffer = binary.AppendVarint(binary.AppendUvarint(wire.AppendBytes(buffer, name), flags), c.ExpiryUnix)
 	return wire.AppendBytes(buffer, c.InvitationKey)
 }
@@ -197,12 +206,13 @@ func DecodeChain(encoded []byte) (*Chain, error) {
 	decoded := &Chain{founderName: reader.ReadString(), founderKey: reader.ReadBytes(), endorsementKey: reader.ReadBytes()}
 	err := ValidateName(decoded.founderName)
 	for err == nil && len(reader.Remaining()) > 0 && len(decoded.certificates) < maxChainLength {
-		name, needsOwnAssignment := strings.CutSuffix(reader.ReadString(), assignedSuffix)
+		name, conversionCount := cutConversionCount(reader.ReadString())
+		name, needsOwnAssignment := strings.CutSuffix(name, assignedSuffix)
 		name, isScoped := strings.CutSuffix(name, scopedSuffix)
 		flags := reader.ReadUvarint()
 		decoded.certificates = append(decoded.certificates, Certificate{
 			Name: name, generation: flags >> 1, IsAdministrator: flags&1 == 1, IsScoped: isScoped, NeedsOwnAssignment: needsOwnAssignment,
-			ExpiryUnix:    reader.ReadVarint(),
+			conversionCount: conversionCount, ExpiryUnix: reader.ReadVarint(),
 			InvitationKey: reader.ReadBytes(), grantSignature: reader.ReadBytes(), NodeKey: reader.ReadBytes(),
 			acceptanceSignature: reader.ReadBytes(), endorsementSignature: reader.ReadBytes(),
 		})
@@ -212,4 +222,13 @@ func DecodeChain(encoded []byte) (*Chain, error) {
 		return nil, errors.New("the certificate chain is malformed")
 	}
 	return decoded, nil
+}
+
+// cutConversionCount splits an encoded name. It leaves a count that appendGrant would not write, which makes the name invalid.
+func cutConversionCount(encodedName string) (name string, count uint64) {
+	name, digits, _ := strings.Cut(encodedName, conversionSeparator)
+	if count, _ = strconv.ParseUint(digits, 10, 64); count == 0 || strconv.FormatUint(count, 10) != digits {
+		return encodedName, 0
+	}
+	return name, count
 }

@@ -59,7 +59,7 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 	}
 	granted := r.identity.chain.extend(Certificate{
 		Name: options.Name, generation: members.getGeneration(options.Name), IsAdministrator: options.IsAdministrator,
-		IsScoped: options.IsScoped, NeedsOwnAssignment: options.IsScoped,
+		IsScoped: options.IsScoped, NeedsOwnAssignment: options.IsScoped, conversionCount: members.countConversions(options.Name, options.IsScoped),
 		ExpiryUnix: r.store.GetOptions().Now().Add(cmp.Or(options.Lifetime, DefaultInvitationLifetime)).Unix(), InvitationKey: getPublicKey(key),
 	})
 	granted.GetLeaf().grantSignature = ed25519.Sign(r.identity.key, granted.getSignedText(granted.GetLeaf(), stageGranted))

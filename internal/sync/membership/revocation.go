@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -25,6 +26,11 @@ type revocation struct {
 	KeptKeys [][]byte `json:"kept_keys,omitempty"`
 	// KeptRecords is the sorted IDs of the records that Name had signed as far as the revoker knew.
 	KeptRecords []string `json:"kept_account_changes,omitempty"`
+}
+
+// IsRevocation reports whether setting has the key of a revocation. It checks no signature.
+func IsRevocation(setting commit.Setting) bool {
+	return strings.HasPrefix(setting.Key, revocationPrefix) || strings.HasPrefix(setting.Key, commit.GetImmutablePrefix(CategoryRevocation))
 }
 
 // verifyRevocation decodes a signed record. A revocation outlasts that of its signer.
@@ -116,7 +122,7 @@ func (r *Registry) Revoke(ctx context.Context, name, author string, listKeptReco
 		ID: rand.Text(), Name: name, MinGeneration: members.getGeneration(name) + 1,
 		KeptKeys: members.listIssuedKeys(name), KeptRecords: listKeptRecords(members),
 	})
-	if newest := members.Newest[name]; newest != nil && !newest.GetLeaf().IsAdministrator {
+	if newest := members.Newest[name]; newest != nil && !newest.GetLeaf().IsAdministrator && !members.hasValidAdministratorEnrolment(name) {
 		return r.CommitSettings(ctx, author, "Revoke "+name, setting)
 	}
 	transaction, err := r.store.BeginSerial(ctx)
@@ -137,4 +143,14 @@ func (m *Roster) CountRevocations() (count int) {
 		count += len(revocations)
 	}
 	return count
+}
+
+// hasValidAdministratorEnrolment also considers the enrolments of name that a conversion has outranked.
+func (m *Roster) hasValidAdministratorEnrolment(name string) bool {
+	for _, enrolled := range m.enrolments {
+		if leaf := enrolled.GetLeaf(); leaf.Name == name && leaf.IsAdministrator && m.CheckRevocations(enrolled) == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -83,7 +83,7 @@ func verifySetting(verifier recordVerifier, key string, value []byte) (record me
 		if copied, record.err = DecodeChain(value); record.err == nil {
 			record.copiedKey = GetEnrolmentKey(copied.GetLeaf())
 		}
-	case strings.HasPrefix(key, revocationPrefix), strings.HasPrefix(key, commit.GetImmutablePrefix(CategoryRevocation)):
+	case IsRevocation(commit.Setting{Key: key}):
 		record.revocation, record.err = verifyRevocation(verifier, value)
 	case categoryIndex >= 0:
 		record.signed, record.err = verifier.decodeRecord(recordCategories[categoryIndex], key, value)
@@ -127,18 +127,18 @@ func verifyEnrolment(verifier recordVerifier, key string, value []byte) (*Chain,
 	return accepted, nil
 }
 
-// compareEnrolments ranks two enrolments of one name: by not being revoked, then by generation, then by role. A scoped
-// one outranks an ordinary one, so that a bundle for the name discloses less.
+// compareEnrolments ranks two enrolments of one name: by not being revoked, then by generation, then by conversionCount, then by role.
+// A scoped one outranks an ordinary one, so that a bundle for the name discloses less.
 func (m *Roster) compareEnrolments(left, right *Chain) int {
 	getRank := func(enrolled *Chain) []uint64 {
-		rank := []uint64{0, enrolled.GetLeaf().generation, 0}
+		rank := []uint64{0, enrolled.GetLeaf().generation, enrolled.GetLeaf().conversionCount, 0}
 		if m.CheckRevocations(enrolled) == nil {
 			rank[0] = 1
 		}
 		if enrolled.GetLeaf().IsAdministrator {
-			rank[2] = 2
+			rank[3] = 2
 		} else if enrolled.GetLeaf().IsScoped {
-			rank[2] = 1
+			rank[3] = 1
 		}
 		return rank
 	}
@@ -151,6 +151,18 @@ func (m *Roster) getGeneration(name string) uint64 {
 		return m.getMinGeneration(name)
 	}
 	return m.Newest[name].GetLeaf().generation
+}
+
+// countConversions returns the conversionCount of a new invitation for name.
+func (m *Roster) countConversions(name string, isScoped bool) uint64 {
+	if m.Newest[name] == nil {
+		return 0
+	}
+	newest := m.Newest[name].GetLeaf()
+	if newest.IsScoped == isScoped {
+		return newest.conversionCount
+	}
+	return newest.conversionCount + 1
 }
 
 // IsRevoked reports whether every known enrolment of name is revoked.

@@ -14,7 +14,7 @@ import (
 // withdrawConfirmations marks the commits of this node and of revoked members as unconfirmed unless the last contact with some member that is not
 // revoked shows them. It is called when a member has lost commits or is revoked, and after commits have come from a copy of this
 // node. A failure is logged.
-func (n *Network) withdrawConfirmations() {
+func (n *Network) withdrawConfirmations() (hasSucceeded bool) {
 	members, err := n.members.GetRoster()
 	var onlyHere []causal.Range
 	if err == nil {
@@ -26,6 +26,7 @@ func (n *Network) withdrawConfirmations() {
 	if err != nil {
 		n.logger.Warn("withdrawing the confirmations of a member failed", "error", err)
 	}
+	return err == nil
 }
 
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.

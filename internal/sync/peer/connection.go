@@ -128,6 +128,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
+	c.sentRelayStatus.FallbackMillis = uint64(sent.Site.FallbackMillis)
 	sent.ValueGeneration = n.values.GetGeneration()
 	n.mutex.Lock()
 	sent.HasLostCommits = n.hasLostCommitsLocked()
@@ -167,7 +168,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection, options 
 		var halves sync.WaitGroup
 		halves.Go(func() {
 			// After a reset the reader ends the link, once it has delivered the messages that had already arrived.
-			if err := c.writeMessages(); !oserror.IsConnectionReset(err) {
+			if err := n.writeMessages(c); !oserror.IsConnectionReset(err) {
 				n.disconnect(c, err)
 			}
 		})
@@ -268,7 +269,7 @@ func (n *Network) receiveNoticeLocked(c *connection, notice replication.Notice) 
 	case *replication.Referral:
 		n.receiveReferralLocked(c, notice)
 	case *replication.RelayStatus:
-		c.peerRelayStatus = *notice
+		c.receiveRelayStatusLocked(notice)
 		n.updateDialersLocked()
 	}
 }
@@ -286,7 +287,7 @@ func (c *connection) enqueue(message replication.Message) {
 }
 
 // writeMessages sends the queue until the link has ended and its last messages are out.
-func (c *connection) writeMessages() error {
+func (n *Network) writeMessages(c *connection) error {
 	for isLast := false; !isLast; {
 		select {
 		case <-c.wakeup:
@@ -297,7 +298,7 @@ func (c *connection) writeMessages() error {
 		messages := c.queue
 		c.queue = nil
 		c.queueMutex.Unlock()
-		for group := range slices.Chunk(messages, maxGroupedMessageCount) {
+		for group := range slices.Chunk(n.authorizeMessages(c, messages), maxGroupedMessageCount) {
 			if err := c.writeGroup(group); err != nil {
 				return err
 			}

@@ -30,11 +30,16 @@ type dialer struct {
 	redial chan struct{}
 }
 
-func (d *dialer) isWorking() bool {
+// observeLink updates d from the state of its link.
+func (d *dialer) observeLink() {
 	if d.connection != nil && d.connection.link.IsCompared() && !d.connection.isEnded() {
 		d.isFailing, d.isRevoked = !d.connection.isRelaying(), false
 		d.startupAttempts.isResolved, d.lossAttempts.isResolved = true, true
 	}
+}
+
+func (d *dialer) isWorking() bool {
+	d.observeLink()
 	return !d.isFailing
 }
 

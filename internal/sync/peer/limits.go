@@ -51,6 +51,9 @@ const (
 	valueGracePeriod = 250 * time.Millisecond
 	// referralLifetime is how long a laptop syncs through another before it asks a server again.
 	referralLifetime = 5 * time.Minute
+	// A referred laptop waits up to valueLinkDialTimeout for a link to a server for lazy values, and closes it after valueLinkIdleTimeout without one.
+	valueLinkDialTimeout = 10 * time.Second
+	valueLinkIdleTimeout = time.Minute
 	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer
 	// catch-up costs more than the state sync that replaces it.
 	deliveryTimeout = 10 * time.Second

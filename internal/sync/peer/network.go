@@ -91,6 +91,8 @@ type Network struct {
 	// readiness changes under mutex.
 	readiness atomic.Pointer[readiness.State]
 
+	rosterLoadMutex sync.Mutex // see loadCurrentRoster
+
 	// saveMutex orders the writes of local state, and guards the record of what they wrote.
 	saveMutex         sync.Mutex
 	savedLoss         atomic.Pointer[readiness.Loss]
@@ -151,6 +153,7 @@ func Start(options Options) (*Network, error) {
 	n.accounts = accounts.NewRegistry(options.Store, n.members)
 	n.awaited = map[string][]causal.Dot{}
 	n.machine.AllowBlockingTasks()
+	n.machine.SetRevocationDetector(membership.IsRevocation)
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = transport.NewTLSConfig(n.identity.GetPrivateKey(), n.identity.GetChain())
 	stateErr = errors.Join(n.loadState(options.Restore), n.loadFirstCopy())
@@ -165,6 +168,7 @@ func Start(options Options) (*Network, error) {
 	}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.startValueExchange(members)
+	n.withdrawAfterRevocations(members)
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
 	n.workers.Go(func() { n.watchCommits(members, options.RosterChanged) })
@@ -286,9 +290,7 @@ func (n *Network) watchCommits(members *membership.Roster, rosterChanged chan st
 		if latest, err := n.members.GetRoster(); err != nil {
 			n.logger.Error("membership changes are not enforced", "error", err)
 		} else if latest != members {
-			if latest.CountRevocations() != members.CountRevocations() {
-				n.withdrawConfirmations()
-			}
+			n.withdrawAfterRevocations(latest)
 			concurrent.Signal(rosterChanged)
 			members = latest
 		}

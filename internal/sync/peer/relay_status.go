@@ -31,12 +31,12 @@ func (c *connection) isRelaying() bool {
 
 // sendRelayStatusLocked sends this node's status on the lasting links on which it has changed.
 func (n *Network) sendRelayStatusLocked(diskFault string) {
-	status := replication.RelayStatus{Fault: diskFault, LacksServer: n.site != ""}
+	status := replication.RelayStatus{Fault: diskFault, LacksServer: n.site != "", FallbackMillis: uint64(n.fallbackMillis.Load())}
 	for address, d := range n.dialers {
 		if d.isRevoked {
 			status.Fault = "it is revoked"
 		}
-		if c := d.connection; c != nil && c.isRelaying() && (!c.peerRelayStatus.LacksServer || slices.Contains(n.peerAddresses, address)) {
+		if c := d.connection; c != nil && c.isRelaying() && (address != n.referral.address || n.isUpstreamLocked(c) || slices.Contains(n.peerAddresses, address)) {
 			status.LacksServer = false
 		}
 	}
@@ -46,6 +46,12 @@ func (n *Network) sendRelayStatusLocked(diskFault string) {
 			c.sentRelayStatus = status
 			link.SendNotice(&status)
 		}
+	}
+}
+
+func (c *connection) receiveRelayStatusLocked(status *replication.RelayStatus) {
+	if c.peerRelayStatus = *status; c.isOutbound {
+		c.site.FallbackMillis = int64(status.FallbackMillis)
 	}
 }
 

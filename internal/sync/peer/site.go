@@ -111,6 +111,11 @@ func (n *Network) followReferralLocked(kept map[string]bool) bool {
 	}
 	kept[n.referral.address] = true
 	c := n.getDialerLocked(n.referral.address).connection
-	return c != nil && c.isRelaying() && !c.peerRelayStatus.LacksServer && time.Since(n.referral.receivedAt) < referralLifetime &&
-		c.site.FallbackMillis != 0 && compareFallbacks(c.site, c.member, siteMember{FallbackMillis: n.fallbackMillis.Load()}, n.identity.GetName()) < 0
+	return c != nil && n.isUpstreamLocked(c) && time.Since(n.referral.receivedAt) < referralLifetime && !n.needsServerForValuesLocked()
+}
+
+// isUpstreamLocked reports whether the laptop of c has a path to a server, and precedes this one, so that the path is not through this one.
+func (n *Network) isUpstreamLocked(c *connection) bool {
+	return c.isRelaying() && !c.peerRelayStatus.LacksServer && c.site.FallbackMillis != 0 &&
+		compareFallbacks(c.site, c.member, siteMember{FallbackMillis: n.fallbackMillis.Load()}, n.identity.GetName()) < 0
 }

@@ -23,6 +23,7 @@ type topology struct {
 	site           string
 	referral       referral
 	fallbackMillis atomic.Int64 // see siteMember
+	valueDemand    valueDemand
 	// ringOrder and randomOrder hold the other advertising members, in this node's order of preference.
 	ringOrder, randomOrder []string
 	dialers                map[string]*dialer // by address
@@ -48,6 +49,9 @@ func (t *topology) rankServers(self string, members *membership.Roster) {
 func (n *Network) updateDialersLocked() {
 	if n.listener == nil || n.isClosed {
 		return
+	}
+	for _, d := range n.dialers {
+		d.observeLink()
 	}
 	kept, hasWorkingPeer := map[string]bool{}, false
 	for _, address := range n.peerAddresses {

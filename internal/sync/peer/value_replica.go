@@ -147,6 +147,9 @@ func (n *Network) waitForValueHolders(ctx context.Context, dot causal.Dot, serve
 	if err != nil {
 		return err
 	}
+	if len(keys) > 0 {
+		defer n.demandServer()()
+	}
 	return n.values.WaitForHolders(ctx, keys, serverCount)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"meshdb/internal/storage/store"
@@ -71,23 +70,16 @@ func (n *Network) getValueStateLocked() string {
 	if len(n.ringOrder) == 0 || n.store.GetValues().GetUnconfirmed().Count == 0 {
 		return ""
 	}
-	if slices.ContainsFunc(n.listFullPeersLocked(), func(c *connection) bool { return n.enforced.Addresses[c.member] != "" }) {
+	if n.hasServerLinkLocked() {
 		return StateSyncing
 	}
 	return StateInterrupted
 }
 
-// waitForValueLink waits for a link that is being dialled, if there is no other.
-func (n *Network) waitForValueLink(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, dialGracePeriod)
-	defer cancel()
-	_ = n.waitUntil(ctx, func() bool { return len(n.dialers) == 0 || len(n.findWorkingLinksLocked(true)) > 0 })
-}
-
 // fetchValue gets a value that a statement awaits. After a failure, the next bundles request it.
 func (n *Network) fetchValue(ctx context.Context, lazy store.LazyValue) error {
 	reference := convertLazyValue(lazy)
-	n.waitForValueLink(ctx)
+	defer n.acquireValueLink(ctx)()
 	err := n.values.Fetch(ctx, reference)
 	if errors.Is(err, valuesync.ErrUnavailable) {
 		err = errors.Join(err, n.recordFailedRead(reference))
@@ -98,8 +90,7 @@ func (n *Network) fetchValue(ctx context.Context, lazy store.LazyValue) error {
 // connectForValues adds a link to address, unless that is empty, until disconnect is called.
 func (n *Network) connectForValues(ctx context.Context, address string) (disconnect func(), _ error) {
 	if address == "" {
-		n.waitForValueLink(ctx)
-		return func() {}, nil
+		return n.acquireValueLink(ctx), nil
 	}
 	c, err := n.dialForCalls(ctx, address)
 	return func() { n.disconnect(c, errLinkReplaced) }, err
@@ -122,6 +113,6 @@ func (n *Network) PrefetchValues(ctx context.Context, address string, maxBytes i
 
 // EvictValues is valuesync.Exchange.EvictValues, after a wait for the links that are being dialled.
 func (n *Network) EvictValues(ctx context.Context) (valuesync.Eviction, error) {
-	n.waitForValueLink(ctx)
+	defer n.acquireValueLink(ctx)()
 	return n.values.EvictValues(ctx)
 }

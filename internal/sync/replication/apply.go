@@ -125,6 +125,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 	m.waiting.Add(segment.size, len(segment.item))
 	m.decodingCount++
 	var err error
+	var hasRevocation bool
 	m.startTask(func(context.Context) {
 		if segment.size.CommitCount >= minBulkCommitCount {
 			defer concurrent.AcquireTransferCore(bulkReadTimeout)()
@@ -132,7 +133,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 		m.replica.ExpectMerge()
 		var headers []commit.Header
 		if headers, err = commit.DecodeHeaders(segment.batch.Segment.Headers); err == nil {
-			segment.dependencies = listDependencies(headers, segment.ranges)
+			segment.dependencies, hasRevocation = listDependencies(headers, segment.ranges), m.containsRevocation(headers)
 		}
 	}, func() {
 		m.decodingCount--
@@ -146,6 +147,9 @@ func (m *Machine) decode(segment *pendingSegment) {
 		if err := cmp.Or(err, checkDependencies(segment, m.isClaimed)); err != nil {
 			m.refuseSegment(segment, err)
 			return
+		}
+		if hasRevocation {
+			m.suspendRelaying(segment)
 		}
 		m.relayLogSegment(segment)
 		if m.applying != nil && m.applying.size.isLarge() && !m.applying.isIsolated {

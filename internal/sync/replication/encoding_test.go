@@ -43,7 +43,7 @@ var (
 		&PendingHistory{[]causal.Range{{Epoch: 3, First: 1, Last: 4}}},
 		&AbbreviationRequest{1, 5, true},
 		&RebuildRequest{Offer{7, 100_000, 3, []causal.Range{{Epoch: 9, First: 2, Last: 5}}, []causal.Dot{{Epoch: 9, Sequence: 1}}}},
-		&RelayStatus{"its disk is full", true},
+		&RelayStatus{"its disk is full", true, 1_800_000_000_000},
 		&ExpiredCommits{[]causal.Dot{exampleTip.Dot}},
 		&ScopeBase{Scope: "east", Heads: []causal.Dot{exampleTip.Dot}, CommitCount: 3, Digest: causal.Hash{1}, Cursor: scope.Cursor{Run: 1, Sequence: 2}, HasSealedCopies: true},
 		&ScopeStatus{[]causal.Dot{exampleTip.Dot}, "fault", true},

@@ -57,6 +57,7 @@ type Machine struct {
 	reassigner
 	splitter
 	relay
+	revocationGuard
 	random *rand.Rand
 
 	abbreviations abbreviationCache
@@ -279,6 +280,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 		m.moveSlowTransfers(link)
 		link.blockExchange.releaseOverdueBlocks()
 	}
+	m.pruneRevocationSegments()
 	m.reassignRequests()
 	m.releaseStagedSegments()
 	m.scheduleApply()

@@ -58,6 +58,8 @@ type RelayStatus struct {
 	Fault string
 	// LacksServer is set by a laptop of a site that has no path to a server.
 	LacksServer bool
+	// FallbackMillis is the sender's current fallback time, in Unix milliseconds. Initially it is that of the greeting.
+	FallbackMillis uint64
 }
 
 func (*RelayStatus) markNotice() {}
@@ -65,4 +67,5 @@ func (*RelayStatus) markNotice() {}
 func (m *RelayStatus) code(c *coder) {
 	c.codeText(&m.Fault, maxTextBytes)
 	c.codeFlag(&m.LacksServer)
+	c.codeNumber(&m.FallbackMillis)
 }

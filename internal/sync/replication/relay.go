@@ -91,7 +91,7 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	offer := Offer{Digest: arrived.digest, Length: uint64(len(arrived.item)), Rank: m.lastRank + 1, Ranges: arrived.ranges, Dependencies: arrived.dependencies}
 	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes || len(arrived.request.missing)+len(arrived.request.segments) > 1
 	arrived.request.hasLargeSegment = isLarge
-	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) ||
+	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) || m.hasUnmergedRevocation() ||
 		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.peerSet.lacksAll(offer.Ranges) }) {
 		return
 	}
@@ -108,7 +108,8 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 }
 
 func (b *blockExchange) offerSegment(segment *relayedSegment) {
-	if segment != nil && !segment.isWithdrawn && !b.link.options.IsOneShot && b.link.peerSet.lacksAll(segment.Ranges) && segment.findPeer(b.link) == nil {
+	if segment != nil && !segment.isWithdrawn && !b.link.options.IsOneShot && !b.link.machine.hasUnmergedRevocation() &&
+		b.link.peerSet.lacksAll(segment.Ranges) && segment.findPeer(b.link) == nil {
 		b.link.send(&segment.Offer)
 		segment.addPeer(b.link)
 	}
