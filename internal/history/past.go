@@ -37,8 +37,22 @@ func FindState(view *store.View, point string) (uint64, error) {
 }
 
 // CanReadPast reports whether an account may read the rows that a table had under an earlier name. Privileges belong to names, so it
-// needs SELECT on that one and on the table's present or last name.
+// needs SELECT on that one and on the result of getGrantedName. canSelect takes an empty table for the whole database.
 func CanReadPast(present *schema.Catalog, id commit.TableID, databaseName, name string, canSelect func(database, table string) bool) bool {
 	table := present.Tables[id]
-	return canSelect(databaseName, name) && (table == nil || canSelect(table.DatabaseName, table.Name))
+	if table == nil {
+		table = &schema.Table{ID: id, DatabaseName: databaseName, Name: name}
+	}
+	return canSelect(databaseName, name) && canSelect(table.DatabaseName, getGrantedName(present, table))
+}
+
+// getGrantedName returns the name whose privileges cover table: its present or last one. It is empty, for the whole database, if
+// another table or a view has taken that name.
+func getGrantedName(present *schema.Catalog, table *schema.Table) string {
+	if database := present.GetDatabase(table.DatabaseName); database != nil {
+		if holder := database.GetTable(table.Name); holder != nil && holder.ID != table.ID || database.GetObject(schema.ObjectView, table.Name) != nil {
+			return ""
+		}
+	}
+	return table.Name
 }

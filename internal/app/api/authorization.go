@@ -26,6 +26,9 @@ func (s *Server) allowReader(c *call) error {
 	return s.allowReaderOf(c, cmp.Or(c.request.PathValue("name"), c.readParameters().getText("branch")))
 }
 
+// allowNodeReader is allowReader for a request that reads the node, whatever its parameters.
+func (s *Server) allowNodeReader(c *call) error { return s.allowReaderOf(c, "") }
+
 // allowReaderOf is allowReader for branchName, which is empty for main.
 func (s *Server) allowReaderOf(c *call, branchName string) error {
 	if c.privileges.HasPrivilege(sql.PrivilegeType_Select, "", "") {

@@ -68,6 +68,6 @@ func (s *Server) mergeBranch(c *call, options history.CommitOptions) (history.Co
 		return history.CommitResult{}, err
 	}
 	// The details hold values of both the branch and main.
-	options.Author, options.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil && s.allowReaderOf(c, "") == nil
+	options.Author, options.IncludesDetails = c.getAuthor(), s.allowReader(c) == nil && s.allowNodeReader(c) == nil
 	return s.node.Branches.Merge(c.getContext(), c.request.PathValue("name"), options)
 }

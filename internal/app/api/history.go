@@ -150,6 +150,6 @@ func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertRe
 	if len(request.Commits) == 0 {
 		return history.RevertResult{}, classInvalidInput.newError(`the request needs "commit" or "commits"`)
 	}
-	request.Author, request.IncludesDetails = c.getAuthor(), s.allowReaderOf(c, "") == nil
+	request.Author, request.IncludesDetails = c.getAuthor(), s.allowNodeReader(c) == nil
 	return history.Revert(c.getContext(), s.node.Store, request.Commits, request.CommitOptions)
 }

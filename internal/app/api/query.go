@@ -3,10 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/app/node"
 	"meshdb/internal/app/tabular"
@@ -16,6 +19,8 @@ import (
 
 // maxQueryResultBytes bounds the rows that POST /query holds in memory. POST /session streams any number.
 const maxQueryResultBytes = 64 << 20
+
+const errorReadOnlyTransaction = 1792
 
 // Target names the database of a SQL request. Its zero value is the default database on the node.
 type Target struct {
@@ -32,7 +37,7 @@ type QueryRequest struct {
 	Limit int `json:"limit,omitzero"`
 	// IsReadOnly refuses the request, before any statement runs, unless all of them only read.
 	IsReadOnly bool `json:"read_only,omitzero"`
-	// IsBranchOnly fails a statement that would change anything but Branch.
+	// IsBranchOnly refuses a request without Branch. One with it can change nothing else.
 	IsBranchOnly bool `json:"branch_only,omitzero"`
 	// ShowsHiddenKeys adds the column mesh_row_id to each table without a primary key. It needs IsReadOnly.
 	ShowsHiddenKeys bool `json:"hidden_keys,omitzero"`
@@ -98,6 +103,9 @@ func (t Target) getSQLName() string {
 
 func (s *Server) openSession(c *call, target Target) (*engine.Session, error) {
 	session, err := s.node.Engine.NewSession(c.account.Name, target.getSQLName())
+	if err == nil && target.Branch != "" {
+		session.ConfineToBranch(target.Branch)
+	}
 	if err == nil && c.user != "" {
 		if err = session.SetUser(c.getContext(), c.user); err != nil {
 			session.Close()
@@ -129,8 +137,8 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 		return response, err
 	}
 	defer session.Close()
-	if request.IsBranchOnly {
-		session.ConfineToBranch(request.Branch)
+	if request.IsReadOnly {
+		session.RefuseFunctionWrites()
 	}
 	if request.ShowsHiddenKeys {
 		session.ShowHiddenKeys()
@@ -143,7 +151,9 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 	for index, statement := range statements {
 		result, err := collector.runStatement(c.getContext(), session, statement.Text)
 		progress.recordStatement(session, index+1, err)
-		if err != nil {
+		if refusal, isSQL := errors.AsType[*mysql.SQLError](err); isSQL && request.IsReadOnly && refusal.Num == errorReadOnlyTransaction {
+			return response, classRefused.newError(`a function of the statement on line %d changes data, and the request is "read_only"`, statement.Line)
+		} else if err != nil {
 			failure := classifyError(err, classInternal)
 			if index > 0 || progress.committedNumber > 0 {
 				failure.Message += fmt.Sprintf(" (statement %d, line %d). %s", index+1, statement.Line, progress.describeOutcome())

@@ -44,7 +44,7 @@ func classifyScopeError(err error) error {
 
 // describeScopes gives an account that is no reader only the root, which a fetch must name.
 func (s *Server) describeScopes(c *call) (scopeadmin.Description, error) {
-	refusal := s.allowReader(c)
+	refusal := s.allowNodeReader(c)
 	if refusal != nil && !c.privileges.CanCall(node.DefaultDatabase, fetchProcedure) {
 		return scopeadmin.Description{}, refusal
 	}

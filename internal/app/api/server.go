@@ -78,7 +78,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/export", allowAccount, s.requireReady(s.exportRows)},
 
 		{"GET", "/changes", allowAccount, s.requireReady(respond(s.listChanges))}, // it checks the privileges of each table
-		{"GET", "/digest", s.allowReader, s.requireStore(respond(s.computeDigest))},
+		{"GET", "/digest", s.allowNodeReader, s.requireStore(respond(s.computeDigest))},
 		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
 		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},
 		{"GET", "/commit-summaries", s.allowReader, s.requireReady(respond(s.summarizeCommits))},

@@ -136,6 +136,7 @@ func (s *Server) writeResultSet(c *call, request ExportRequest, writer tabular.W
 		return 0, err
 	}
 	defer session.Close()
+	session.RefuseFunctionWrites()
 	result, err := session.Execute(c.getContext(), statement, engine.RowHandler{
 		HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow, Disconnect: c.abortWrites,
 	})

@@ -18,6 +18,8 @@ import (
 	"meshdb/internal/base/wire"
 	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
 
@@ -36,6 +38,13 @@ type Conflict struct {
 	Commits []history.Commit `json:"commits,omitempty"`
 	// Revision changes whenever Detail or the row does; see Request.Revisions. Only List and Get set it.
 	Revision string `json:"revision,omitempty"`
+
+	tableID commit.TableID
+}
+
+// IsReadable reports whether canSelect, which is that of history.CanReadPast, covers the conflict's table.
+func (c *Conflict) IsReadable(catalog *schema.Catalog, canSelect func(database, table string) bool) bool {
+	return history.CanReadPast(catalog, c.tableID, c.Database, c.Table, canSelect)
 }
 
 // computeRevision returns a digest of the detail, revisionSeparator, and a digest of the versions of the row.

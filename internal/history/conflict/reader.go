@@ -42,7 +42,7 @@ func (c *openConflict) getColumn() *schema.Column {
 func (c *openConflict) describeHeading() Conflict {
 	described := Conflict{ID: c.getID(), Kind: c.Kind.String(), Actions: c.listActions()}
 	if c.Table != nil {
-		described.Database, described.Table = c.Table.DatabaseName, c.Table.Name
+		described.Database, described.Table, described.tableID = c.Table.DatabaseName, c.Table.Name, c.Table.ID
 	}
 	if c.Kind == merge.ConflictUpdate {
 		described.Column = c.getColumn().Name

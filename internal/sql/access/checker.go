@@ -51,6 +51,11 @@ func CheckStatement(ctx *sql.Context, request Request, tree sqlparser.Statement)
 	return scope{checker: &checker{ctx, request, map[viewKey]bool{}}, databaseName: request.DatabaseName}.checkValue(reflect.ValueOf(tree))
 }
 
+// CheckViews is CheckStatement for only the definitions of the views that tree uses. A name can have become that of a view since tree was authorized.
+func CheckViews(ctx *sql.Context, request Request, tree sqlparser.Statement) error {
+	return scope{checker: &checker{ctx, request, map[viewKey]bool{}}, databaseName: request.DatabaseName, checksOnlyViews: true}.checkValue(reflect.ValueOf(tree))
+}
+
 type checker struct {
 	ctx *sql.Context
 	Request
@@ -79,6 +84,8 @@ type scope struct {
 	definer viewDefiner
 	// hidesTemporaryTables is true in a view, and for the parent of a foreign key.
 	hidesTemporaryTables bool
+	// checksOnlyViews is true outside the views of a statement of CheckViews.
+	checksOnlyViews bool
 	// expressionNames lists the visible common table expressions, and recursiveNames those whose definition is being visited.
 	expressionNames, recursiveNames []string
 	// writtenTables lists the targets of the enclosing write, and innerTables the tables of the queries that hide their columns.
@@ -108,8 +115,12 @@ func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (
 		}
 	}
 	database, err := backend.FindDatabaseDefinition(s.ctx, found.databaseName)
-	if err == nil {
-		found.definition, found.view = database.GetTable(found.name), database.GetObject(schema.ObjectView, found.name)
+	if err == nil && database.Name == "" {
+		database, err = backend.FindDatabaseDefinition(s.ctx, strings.ToLower(found.databaseName))
+	}
+	if lowercase := strings.ToLower(found.name); err == nil { // the plan builder can look for either spelling
+		found.definition = cmp.Or(database.GetTable(found.name), database.GetTable(lowercase))
+		found.view = cmp.Or(database.GetObject(schema.ObjectView, found.name), database.GetObject(schema.ObjectView, lowercase))
 	}
 	return found, err
 }
@@ -118,6 +129,11 @@ func (s scope) findTable(name sqlparser.TableName, alias sqlparser.TableIdent) (
 func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType) error {
 	if checked.isTemporary || checked.databaseName == "" || strings.EqualFold(checked.databaseName, sql.InformationSchemaDatabaseName) {
 		return nil
+	}
+	if s.checksOnlyViews {
+		return nil
+	} else if checked.definition == nil && checked.view == nil && backend.IsSystemTable(checked.name) {
+		checked.databaseName = backend.GetGoverningDatabase(checked.databaseName, checked.name)
 	}
 	for _, privilege := range privileges {
 		if !s.isAllowed(Account.HasPrivilege, privilege, checked) {
@@ -216,6 +232,11 @@ func (s scope) checkNode(pointer reflect.Value) (err error) {
 		return s.checkUpdate(node)
 	case *sqlparser.Delete:
 		return s.checkDelete(node)
+	}
+	if s.checksOnlyViews {
+		return s.checkFields(pointer.Elem())
+	}
+	switch node := pointer.Interface().(type) {
 	case *sqlparser.DDL:
 		err = s.checkDefinition(node)
 	case *sqlparser.DBDDL:
@@ -284,7 +305,7 @@ func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
 		return nil
 	}
 	s.visitedViews[key] = true
-	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
+	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.databaseName, read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
 	if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
 		if query, isSelect := definition.ViewSpec.ViewExpr.(*sqlparser.Select); isSelect && privilege != sql.PrivilegeType_Select {
 			var targets []table

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/syntax"
 )
 
@@ -45,18 +46,31 @@ func (s scope) findSource(part sqlparser.TableExpr) (_ table, isNamed bool, err 
 	return table{}, false, nil
 }
 
+// mayHaveAlias ignores the database of name, as parts of the plan builder do.
+func (t table) mayHaveAlias(name sqlparser.TableName) bool {
+	return syntax.MayBeSameName(t.alias, name.Name.String())
+}
+
+// hasAlias reports whether name certainly means t.
 func (t table) hasAlias(name sqlparser.TableName) bool {
-	return strings.EqualFold(t.alias, name.Name.String())
+	return syntax.IsSameName(t.alias, name.Name.String()) && (name.DbQualifier.IsEmpty() || syntax.IsSameName(t.databaseName, name.DbQualifier.String()))
+}
+
+func (t table) findColumn(column *sqlparser.ColName, isMatch func(left, right string) bool) (isFound bool) {
+	return t.definition != nil && slices.ContainsFunc(t.definition.Columns, func(stored *schema.Column) bool { return isMatch(stored.Name, column.Name.String()) })
 }
 
 // hasColumn reports whether column certainly exists in t.
 func (t table) hasColumn(column *sqlparser.ColName) bool {
-	return (column.Qualifier.IsEmpty() || t.hasAlias(column.Qualifier)) && t.definition != nil && t.definition.GetColumn(column.Name.String()) != nil
+	return (column.Qualifier.IsEmpty() || t.hasAlias(column.Qualifier)) && t.findColumn(column, syntax.IsSameName)
 }
 
 // mayHaveColumn is also true for a view, and for a table that does not exist yet, which a trigger can name.
 func (t table) mayHaveColumn(column *sqlparser.ColName) bool {
-	return t.hasAlias(column.Qualifier) || t.hasColumn(column) || column.Qualifier.IsEmpty() && t.definition == nil && !strings.HasPrefix(column.Name.String(), "@")
+	if !column.Qualifier.IsEmpty() {
+		return t.mayHaveAlias(column.Qualifier)
+	}
+	return t.findColumn(column, syntax.MayBeSameName) || t.definition == nil && !strings.HasPrefix(column.Name.String(), "@")
 }
 
 // checkColumn checks the read of a column that can be one of a target.
@@ -104,7 +118,8 @@ func (s scope) checkInsert(insert *sqlparser.Insert) error {
 func (s scope) checkUpdate(update *sqlparser.Update) error {
 	sources, err := s.listSources(update.TableExprs)
 	for _, assignment := range update.Exprs {
-		isStored := slices.ContainsFunc(sources, func(source table) bool { return source.hasColumn(assignment.Name) }) // it is ambiguous if a view has it too
+		// A name without a qualifier is ambiguous if a view has it too.
+		isStored := assignment.Name.Qualifier.IsEmpty() && slices.ContainsFunc(sources, func(source table) bool { return source.hasColumn(assignment.Name) })
 		targets := slices.DeleteFunc(slices.Clone(sources), func(source table) bool {
 			return !source.mayHaveColumn(assignment.Name) || isStored && source.view != nil
 		})
@@ -118,9 +133,10 @@ func (s scope) checkUpdate(update *sqlparser.Update) error {
 
 func (s scope) checkDelete(deletion *sqlparser.Delete) error {
 	sources, err := s.listSources(deletion.TableExprs)
-	s.writtenTables = slices.DeleteFunc(sources, func(source table) bool {
-		return len(deletion.Targets) > 0 && !slices.ContainsFunc(deletion.Targets, source.hasAlias)
-	})
+	s.writtenTables = slices.DeleteFunc(slices.Clone(sources), func(source table) bool { return !slices.ContainsFunc(deletion.Targets, source.mayHaveAlias) })
+	if len(s.writtenTables) == 0 {
+		s.writtenTables = sources
+	}
 	return cmp.Or(err, s.checkJoinedWrite(deletion, deletion.TableExprs, deletion.Returning, sql.PrivilegeType_Delete))
 }
 

@@ -145,7 +145,7 @@ func (s scope) rewriteSource(source *sqlparser.AliasedTableExpr, ownNames []stri
 	case table.IsLocal:
 		return syntax.NewUnsupportedError("AS OF on the node-local table "+name, "it keeps no history")
 	case !history.CanReadPast(s.state.presentCatalog, table.ID, databaseName, name, canSelect):
-		return s.newDenial(qualifier, name, " under its present name")
+		return s.newDenial(qualifier, name, " under its present name or, if another object has taken that, on its database")
 	default:
 		alias, remove := backend.AddPastTable(s.Context, &backend.PastTable{Definition: table, BranchName: branchName, Store: s.state.store, Ordinal: s.state.ordinal})
 		if s.removals = append(s.removals, remove); s.state.presentCatalog.GetDatabase(databaseName) == nil {
@@ -187,7 +187,7 @@ func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlpars
 		s.definer = s.FindDefiner(present.Definer)
 	}
 	options := sql.NewSqlModeFromString(view.SQLMode).ParserOptions()
-	tree, _, _, err := binder.Parse(s.Context, syntax.ReadDefinition(backend.GetViewStatement(view), options).QualifyName(qualifier).String(), ';', false, options)
+	tree, _, _, err := binder.Parse(s.Context, backend.GetViewStatement(qualifier, view), ';', false, options)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (s conflictAuthorSearch) readRows(ctx *sql.Context, view *store.View, branc
 			if err != nil {
 				yield(nil, err)
 				return
-			} else if !ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(open.Database, branchName), open.Table) {
+			} else if !canReadConflict(ctx, view, branchName, open) {
 				continue
 			}
 			for _, commit := range open.Commits {

@@ -26,6 +26,8 @@ type ObjectSession interface {
 	// CanSeeTable reports whether the account has any privilege on a table or view.
 	CanSeeTable(databaseName, tableName string) bool
 	CanSeeTriggers(databaseName, tableName string) bool
+	// CanSeeDatabase reports whether the account has any privilege in a database.
+	CanSeeDatabase(databaseName string) bool
 }
 
 var (
@@ -228,8 +230,8 @@ func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDef
 	view, found, err := findObject(ctx, d, schema.ObjectView, name, func(object *schema.StoredObject) sql.ViewDefinition {
 		statement := &getTransaction(ctx).Statement
 		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
-		view := convertView(object) // the binder finds the view's database in its name
-		view.CreateViewStatement = syntax.ReadDefinition(view.CreateViewStatement, getParserOptions(object)).QualifyName(d.Name()).String()
+		view := convertView(object)
+		view.CreateViewStatement = GetViewStatement(d.Name(), object)
 		if strings.Contains(strings.ToLower(view.TextDefinition), "union") {
 			statement.unionViewQueries = append(statement.unionViewQueries, view.TextDefinition)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/syntax"
 )
 
 // FindDatabaseDefinition returns a database as the session's transaction sees it, whatever the account's privileges. It is
@@ -28,8 +29,10 @@ func IsSystemTable(name string) bool {
 	return exists
 }
 
-// GetViewStatement returns the CREATE VIEW that go-mysql-server binds for view.
-func GetViewStatement(view *schema.StoredObject) string { return convertView(view).CreateViewStatement }
+// GetViewStatement returns the CREATE VIEW that go-mysql-server binds for a view of databaseName. The binder finds that database in the view's name.
+func GetViewStatement(databaseName string, view *schema.StoredObject) string {
+	return syntax.ReadDefinition(convertView(view).CreateViewStatement, getParserOptions(view)).QualifyName(databaseName).String()
+}
 
 // GetDatabaseCollation returns the default collation of a database.
 func GetDatabaseCollation(ctx *sql.Context, name string) sql.CollationID {

@@ -62,11 +62,11 @@ func newLostParentError(key *schema.ForeignKey, childValues []value.Value) error
 		key.Child.Name, formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount]), key.Name, key.ParentTable)
 }
 
-func newSharedParentError(key *schema.ForeignKey, parentValues []value.Value) error {
-	return mysql.NewSQLError(mysql.ERRowIsReferenced2, mysql.SSDupKey, "cannot update a parent row: several rows of table %s have the value [%s], and foreign key %s "+
+func newSharedParentError(key *schema.ForeignKey, referenced string) error {
+	return mysql.NewSQLError(mysql.ERRowIsReferenced2, mysql.SSDupKey, "cannot update a parent row: several rows of table %s have the value %s, and foreign key %s "+
 		"cannot cascade to the rows of table %s that were written for this one; repeat the update under foreign_key_checks=0, "+
 		"then correct the rows that mesh_conflicts lists",
-		key.ParentTable, formatValues(parentValues, key.ParentIndex.Positions[:key.ColumnCount]), key.Name, key.Child.Name)
+		key.ParentTable, referenced, key.Name, key.Child.Name)
 }
 
 func newGeneratedValueError(table *schema.Table, column *schema.Column) error {

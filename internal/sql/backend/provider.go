@@ -124,7 +124,9 @@ func (*Provider) AllDatabases(ctx *sql.Context) (databases []sql.Database) {
 			continue // the branch was deleted
 		}
 		for _, definition := range source.GetCatalog().Databases {
-			databases = append(databases, &database{name: definition.Name, branchName: branchName, showsDeclarations: true})
+			if listed := (&database{name: definition.Name, branchName: branchName, showsDeclarations: true}); ctx.Session.(ObjectSession).CanSeeDatabase(listed.Name()) {
+				databases = append(databases, listed)
+			}
 		}
 	}
 	return databases

@@ -267,10 +267,14 @@ func (w rowWriter) ChangeChild(table *schema.Table, before, after []value.Value,
 
 func (w rowWriter) GetCommittedRows() cascade.CommittedRows { return w.source.Transaction }
 
-func (rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error {
-	if isShared {
-		return newSharedParentError(key, parent)
+// RefuseChange quotes the referenced value only to an account that can read it: a view or a cascade can reach a parent that it cannot.
+func (w rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error {
+	referenced := "[key requires SELECT]"
+	if w.ctx.Session.(Session).CanSelect(w.ctx, joinDatabaseName(key.Parent.DatabaseName, w.source.branchName), key.Parent.Name) {
+		referenced = "[" + formatValues(parent, key.ParentIndex.Positions[:key.ColumnCount]) + "]"
 	}
-	return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable,
-		"["+formatValues(parent, key.ParentIndex.Positions[:key.ColumnCount])+"]")
+	if isShared {
+		return newSharedParentError(key, referenced)
+	}
+	return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable, referenced)
 }

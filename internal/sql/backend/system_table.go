@@ -62,6 +62,15 @@ var systemTables = map[string]systemTableDefinition{
 	},
 }
 
+// GetGoverningDatabase returns the database whose privileges cover the system table tableName of databaseName. The other tables omit the
+// rows that an account cannot read, but mesh_commits has the messages of every database.
+func GetGoverningDatabase(databaseName, tableName string) string {
+	if _, branchName := SplitDatabaseName(databaseName); strings.ToLower(tableName) == commitsTableName {
+		return joinDatabaseName(history.DefaultDatabase, branchName)
+	}
+	return databaseName
+}
+
 // yieldOne returns the result of a lookup by ID as a sequence, which is empty if there is no such ID.
 func yieldOne[T any](found T, err error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
@@ -124,7 +133,7 @@ func readPolicies(ctx *sql.Context, view *store.View, branchName string, id *str
 
 // readLocalConflicts scans even for one id, because the index of IDs omits node-local tables.
 func readLocalConflicts(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
-	return convertRows(convertConflicts(ctx, branchName, conflict.Read(ctx, view, conflict.Filter{IsLocal: true})), func(row sql.Row) (sql.Row, error) {
+	return convertRows(convertConflicts(ctx, view, branchName, conflict.Read(ctx, view, conflict.Filter{IsLocal: true})), func(row sql.Row) (sql.Row, error) {
 		if id != nil && row[0] != *id {
 			return nil, nil
 		}
@@ -142,11 +151,11 @@ type conflictSearch struct {
 func (s conflictSearch) readRows(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
 	switch {
 	case id != nil:
-		return convertConflicts(ctx, branchName, yieldOne(conflict.GetDetail(view, *id)))
+		return convertConflicts(ctx, view, branchName, yieldOne(conflict.GetDetail(view, *id)))
 	case s.skipsDetails:
-		return convertConflicts(ctx, branchName, conflict.ReadHeadings(ctx, view, s.filter))
+		return convertConflicts(ctx, view, branchName, conflict.ReadHeadings(ctx, view, s.filter))
 	default:
-		return convertConflicts(ctx, branchName, conflict.Read(ctx, view, s.filter))
+		return convertConflicts(ctx, view, branchName, conflict.Read(ctx, view, s.filter))
 	}
 }
 
@@ -163,9 +172,9 @@ func (t *systemTable) withConflictConditions(conditions []sql.Expression) *syste
 }
 
 // convertConflicts leaves out the tables that the account cannot read, since a detail holds their values.
-func convertConflicts(ctx *sql.Context, branchName string, conflicts iter.Seq2[conflict.Conflict, error]) iter.Seq2[sql.Row, error] {
+func convertConflicts(ctx *sql.Context, view *store.View, branchName string, conflicts iter.Seq2[conflict.Conflict, error]) iter.Seq2[sql.Row, error] {
 	return convertRows(conflicts, func(open conflict.Conflict) (sql.Row, error) {
-		if !ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(open.Database, branchName), open.Table) {
+		if !canReadConflict(ctx, view, branchName, open) {
 			return nil, nil
 		}
 		column := convertEmptyToNull(open.Column)
@@ -174,6 +183,12 @@ func convertConflicts(ctx *sql.Context, branchName string, conflicts iter.Seq2[c
 		}
 		key, err := value.ParseJSON(open.Key)
 		return sql.Row{open.ID, open.Kind, open.Table, key, column, lazyJSON(open.Detail)}, err
+	})
+}
+
+func canReadConflict(ctx *sql.Context, view *store.View, branchName string, open conflict.Conflict) bool {
+	return open.IsReadable(view.GetCatalog(), func(database, table string) bool {
+		return ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(database, branchName), table)
 	})
 }
 

@@ -46,13 +46,14 @@ var Parse typing.ParseFunc = func(
 
 // RewriteStatement prepares a statement of syntax.Parse for the library's plan builder and BuildBlocks.
 func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
-	prepareDefinitions(statement)
-	deferUpsertColumns(statement)
-	deferInsertedColumns(statement)
 	var viewDatabase sqlparser.TableIdent // the builder resolves only the tables of a view there
 	if definition, isDefinition := statement.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
 		viewDatabase = definition.ViewSpec.ViewName.DbQualifier
+		syntax.QualifyWithBranch(&definition.ViewSpec.ViewExpr, viewDatabase.String())
 	}
+	prepareDefinitions(statement)
+	deferUpsertColumns(statement)
+	deferInsertedColumns(statement)
 	hasMatch, hasLock := false, false
 	statement = typing.RewriteSyntax(typing.CorrectSyntax(statement), func(node any) any {
 		switch node = rewriteNode(node); node := node.(type) {

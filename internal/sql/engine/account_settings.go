@@ -211,6 +211,17 @@ func (s *serializedGrants) Persist(_ *sql.Context, data []byte) error {
 	return nil
 }
 
+// encodeAccount returns the value of the setting of user, which has no privileges.
+func encodeAccount(user *mysql_db.User) ([]byte, error) {
+	single, output := mysql_db.CreateEmptyMySQLDb(), new(serializedGrants)
+	single.SetPersister(output)
+	editor := single.Editor()
+	defer editor.Close()
+	editor.PutUser(user)
+	err := single.Persist(nil, editor)
+	return *output, err
+}
+
 // loadCredentials returns the account of name without its privileges, or nothing if it does not exist.
 func (s accountSettings) loadCredentials(name accountName) (_ []*mysql_db.User, err error) {
 	loaded := mysql_db.CreateEmptyMySQLDb()
@@ -230,16 +241,11 @@ func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 		e.writeRandomValue(generationKeyPrefix + key) // another administrator can have used the name
 		e.writeSetting(droppedKeyPrefix+key, nil)
 	}
-	single, output := mysql_db.CreateEmptyMySQLDb(), new(serializedGrants)
-	single.SetPersister(output)
-	editor := single.Editor()
-	defer editor.Close()
-	editor.PutUser(user)
-	err := single.Persist(nil, editor)
-	e.writeSetting(e.getCredentialsKey(name), *output)
+	output, err := encodeAccount(user)
+	e.writeSetting(e.getCredentialsKey(name), output)
 	var encodedState []byte
 	if state, hasKey := e.passwordStates[user.AuthString]; hasKey {
-		state.CredentialsDigest = password.ComputeDigest(*output)
+		state.CredentialsDigest = password.ComputeDigest(output)
 		encodedState = state.Encode()
 	}
 	e.writeSetting(password.KeyPrefix+e.getCredentialsKey(name), encodedState)

@@ -66,6 +66,10 @@ func (s *Session) commitAccountStatement(ctx *sql.Context, text string, tree sql
 			return s.engine.replacePassword(ctx, alteration, currentPassword, options)
 		}
 	}
+	if privileges := s.state.getActivePrivileges(); isAlter && getAlteredAccount(alteration) == getClientAccount(ctx.Client()) && !privileges.canResetPasswords() {
+		return store.CommitResult{}, mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000",
+			"a reset of a password needs CREATE USER. To change your own password, add REPLACE 'current password'")
+	}
 	tree, states, err := hashNewPasswords(tree)
 	if err != nil {
 		return store.CommitResult{}, err

@@ -90,7 +90,8 @@ func TestAccountStatementsNameOneHost(t *testing.T) {
 	node.root.execute("CREATE USER j")
 	local := node.openSession("j", "")
 	local.requireError("ALTER USER j IDENTIFIED BY 'taken'", 1142)
-	local.execute("ALTER USER j@localhost IDENTIFIED WITH mysql_native_password BY 'own'")
+	node.root.execute("ALTER USER j@localhost IDENTIFIED WITH mysql_native_password BY 'first'")
+	local.execute("ALTER USER j@localhost IDENTIFIED WITH mysql_native_password BY 'own' REPLACE 'first'")
 	node.root.execute("DROP USER j@localhost")
 	local.requireError("SELECT 1", 1045)
 }

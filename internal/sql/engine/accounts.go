@@ -41,6 +41,7 @@ type accounts struct {
 	rootPassword string
 	passwords    passwordVerifier
 	nodeName     string
+	isScoped     bool
 	// afterLoad is called, with mutex held, after each change of the grant tables.
 	afterLoad func()
 
@@ -62,6 +63,7 @@ func newAccounts(options Options, grants *mysql_db.MySQLDb, afterLoad func()) *a
 	grants.SetPersister(&mysql_db.NoopPersister{})
 	return &accounts{
 		registry: options.Accounts, grants: grants, rootPassword: options.RootPassword, nodeName: options.Store.GetOptions().Node,
+		isScoped:  options.Store.GetOptions().IsScoped,
 		afterLoad: afterLoad, parsedGrants: grantCache{}, changeLock: semaphore.NewWeighted(1),
 	}
 }
@@ -85,7 +87,13 @@ func (a *accounts) loadLocked() error {
 	if err != nil {
 		return err
 	}
-	loaded, err := accountSettings(settings).loadAccounts(a.parsedGrants)
+	completed := accountSettings(settings)
+	if a.isScoped {
+		if completed, err = completed.addWithheldAccounts(a.parsedGrants); err != nil {
+			return err
+		}
+	}
+	loaded, err := completed.loadAccounts(a.parsedGrants)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (a *accounts) findUser(name, host string) (mysql_db.User, error) {
 	}
 	reader := a.grants.Reader()
 	defer reader.Close()
-	if user := a.grants.GetUser(reader, name, host, false); user != nil {
+	if user := a.grants.GetUser(reader, name, host, false); user != nil && !a.isWithheld(accountName{user.User, user.Host}) {
 		return *user, nil
 	}
 	return mysql_db.User{}, ErrAccessDenied

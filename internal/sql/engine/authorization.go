@@ -38,6 +38,10 @@ func (s *Session) newAccessRequest(ctx *sql.Context, privileges Privileges) acce
 func (s *accountSession) getActivePrivileges() Privileges {
 	if definer, exists := s.findDefiner(s.triggerDefiner); exists {
 		return definer
+	} else if s.triggerDefiner != "" {
+		missing := s.findPrivileges(parseDefiner(s.triggerDefiner))
+		missing.isMissing = true
+		return missing
 	}
 	return s.findPrivileges(getClientAccount(s.Client()))
 }
@@ -98,7 +102,7 @@ type sessionAccount struct {
 }
 
 func (a *accounts) isCurrent(account *sessionAccount) bool {
-	return a.isResolvable(account.name) && a.loadedSettings.Load().getGeneration(account.name) == account.generation
+	return a.isResolvable(account.name) && !a.isWithheld(account.name) && a.loadedSettings.Load().getGeneration(account.name) == account.generation
 }
 
 // sessionLogin has the last grant tables in which a session's account was current.
@@ -151,6 +155,11 @@ func (s *sessionState) CanSeeTriggers(databaseName, tableName string) bool {
 // CanSeeTable implements backend.ObjectSession.
 func (s *sessionState) CanSeeTable(databaseName, tableName string) bool {
 	return s.isInTrigger && len(s.owner.triggers.activeFunctions) == 0 || s.getActivePrivileges().HasAnyPrivilege(databaseName, tableName)
+}
+
+// CanSeeDatabase implements backend.ObjectSession. go-mysql-server's own filter passes every database while tables are made visible.
+func (s *sessionState) CanSeeDatabase(databaseName string) bool {
+	return s.getActivePrivileges().HasAnyPrivilege(databaseName, "")
 }
 
 var _ backend.ObjectSession = (*sessionState)(nil)

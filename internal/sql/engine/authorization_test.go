@@ -173,8 +173,10 @@ func TestViewIsAuthorizedInItsOwnDatabaseAndBranch(t *testing.T) {
 	node.root.execute("CREATE USER bob; GRANT ALL ON `main@study`.* TO bob")
 	bob := node.openSession("bob", "main@study")
 	bob.requireRows("SELECT * FROM v", "1")
-	bob.requireError("SELECT * FROM qualified", 1044)
-	bob.requireError("CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM qualified)", 1044)
+	node.root.execute("INSERT INTO main.t (id) VALUES (7); CALL mesh_branch('second'); CREATE VIEW `main@study`.outside AS SELECT id FROM `main@second`.t")
+	bob.requireRows("SELECT * FROM qualified", "1")
+	bob.requireError("SELECT * FROM outside", 1044)
+	bob.requireError("CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM outside)", 1044)
 }
 
 func TestViewIsIndependentOfTheCurrentDatabase(t *testing.T) {

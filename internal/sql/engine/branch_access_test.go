@@ -18,7 +18,7 @@ func TestConfinedSessionChangesOnlyItsBranch(t *testing.T) {
 	for _, script := range []string{
 		"UPDATE main.patients SET id = 5", "DELETE FROM `main@other`.patients", "TRUNCATE main.patients", "DROP TABLE main.patients",
 		"ALTER TABLE main.patients ADD age INT", "CREATE VIEW main.everyone AS SELECT 1", "CREATE DATABASE study", "DROP DATABASE main",
-		"CREATE USER eve", "ALTER USER ada IDENTIFIED BY 'one'", "GRANT SELECT ON main.* TO ada", "CALL empty_main()",
+		"CREATE USER eve", "ALTER USER ada IDENTIFIED BY 'one'", "GRANT SELECT ON main.* TO ada", "CALL main.empty_main()",
 		"CALL mesh_merge('trial')", "CALL mesh_branch_delete('other')", "CALL main.mesh_revert('" + insertion + "')",
 		"PREPARE deletion FROM 'DELETE FROM main.patients'; EXECUTE deletion", "USE main; DELETE FROM patients",
 	} {
@@ -60,11 +60,11 @@ func TestNewAccountGetsNoBranchOfItsDroppedNamesake(t *testing.T) {
 
 func TestTriggerOnBranchLendsNoPrivileges(t *testing.T) {
 	node := newTestNode(t)
-	node.root.execute(`CREATE TABLE visits (id INT PRIMARY KEY); CREATE PROCEDURE note_visit() SET @count = 0;
+	node.root.execute(`CREATE TABLE visits (id INT PRIMARY KEY); CREATE PROCEDURE note_visit() SET @count = 0; CREATE DATABASE lab; CREATE TABLE lab.samples (id INT);
 		CREATE TRIGGER noted AFTER INSERT ON visits FOR EACH ROW CALL note_visit(); CALL mesh_branch('trial');
 		CREATE USER analyst IDENTIFIED BY 'password'; GRANT ALL ON ` + "`main@trial`.* TO analyst")
 	analyst := node.openSession("analyst", "main@trial")
-	analyst.execute("INSERT INTO visits VALUES (1); DROP PROCEDURE note_visit; CREATE PROCEDURE note_visit() SET @count = (SELECT COUNT(*) FROM main.visits)")
+	analyst.execute("INSERT INTO visits VALUES (1); DROP PROCEDURE note_visit; CREATE PROCEDURE note_visit() SET @count = (SELECT COUNT(*) FROM lab.samples)")
 	analyst.requireError("INSERT INTO visits VALUES (2)", 1044)
 }
 

@@ -46,7 +46,7 @@ func (s *Session) findStoredFunction(ctx *sql.Context, databaseName, name string
 	} else if !syntax.IsFunction(program.Definition) {
 		return nil, fmt.Errorf("the stored statement of the function %s is no CREATE FUNCTION", name)
 	}
-	found := &storedFunction{routineRunner: routineRunner{s, program, map[sqlparser.Statement]triggerPlan{}}, object: object, databaseName: databaseName}
+	found := &storedFunction{routineRunner: routineRunner{session: s, program: program, plans: map[sqlparser.Statement]triggerPlan{}}, object: object, databaseName: databaseName}
 	_, found.resultType = program.GetSignature()
 	return found, nil
 }
@@ -164,6 +164,10 @@ func (c *functionCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	s.triggers.activeFunctions, s.triggers.activeTables = append(s.triggers.activeFunctions, c.object), append(s.triggers.activeTables, c.callerTables...)
 	defer ctx.GetLastQueryInfo().LastInsertId.Store(ctx.GetLastQueryInfo().LastInsertId.Load())
 	defer s.restrictToBranch(c.databaseName)()
+	if statement := &s.transaction.Statement; s.refusesFunctionWrites && !statement.IsReadOnly {
+		statement.IsReadOnly = true
+		defer func() { statement.IsReadOnly = false }()
+	}
 	return c.program.CallFunction(ctx, c.databaseName, columns, arguments, c.routineRunner)
 }
 

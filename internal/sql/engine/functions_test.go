@@ -2,8 +2,6 @@ package engine
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 const feeFunction = `CREATE TABLE fees (id INT PRIMARY KEY, fee INT); INSERT INTO fees VALUES (1, 10);
@@ -32,9 +30,8 @@ func TestFunctionOnBranchUsesOnlyThatBranch(t *testing.T) {
 	root := newTestNode(t).root
 	root.execute(feeFunction + ";" + countingFunction + "CALL mesh_branch('trial'); USE `main@trial`; UPDATE fees SET fee = 20")
 	root.requireRows("CREATE FUNCTION get_double() RETURNS INT RETURN 2 * get_fee(1); SELECT get_double(), main.get_fee(1)", "40 10")
-	_, err := root.run("SELECT raise_fee()")
-	require.Error(t, err)
-	root.requireRows("USE main; CALL mesh_merge('trial'); SELECT raise_fee(), get_double()", "1 42")
+	root.requireRows("SELECT raise_fee(); SELECT get_fee(1), main.get_fee(1)", "21 10")
+	root.requireRows("USE main; CALL mesh_merge('trial'); SELECT raise_fee(), get_double()", "1 44")
 }
 
 func TestFunctionPrivileges(t *testing.T) {

@@ -20,7 +20,7 @@ func (n *testNode) requirePassword(account, current, replaced string) {
 func TestOwnPasswordSyntax(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t)
-	node.root.execute("CREATE USER ada IDENTIFIED BY 'it''s; 0'")
+	node.root.execute("CREATE USER ada IDENTIFIED BY 'it''s; 0'; GRANT CREATE USER ON *.* TO ada")
 	ada := node.openSession("ada", "")
 	for index, format := range []string{
 		`ALTER USER USER() IDENTIFIED BY 'it''s; NEW' REPLACE 'it\'s; OLD'`,

@@ -13,6 +13,8 @@ import (
 type Privileges struct {
 	accounts *accounts
 	ctx      *sql.Context
+	// isMissing is true for a definer that does not exist. The library could give it the privileges of another host's account.
+	isMissing bool
 }
 
 // GetPrivileges returns the privileges that NewSession gives account. It fails with ErrAccessDenied.
@@ -24,7 +26,7 @@ func (e *Engine) GetPrivileges(account string) (Privileges, error) {
 func (e *Engine) newPrivileges(name accountName) Privileges {
 	ctx := sql.NewEmptyContext()
 	ctx.Session = e.newAccountSession(sql.Client{User: name.user, Address: name.host}, 0)
-	return Privileges{e.accounts, ctx}
+	return Privileges{accounts: e.accounts, ctx: ctx}
 }
 
 // GetName returns the account's user name and host.
@@ -36,6 +38,9 @@ func (p Privileges) GetCredentialVersion() string {
 }
 
 func (p Privileges) getPrivilegeSet() mysql_db.PrivilegeSet {
+	if p.isMissing {
+		return mysql_db.NewPrivilegeSet()
+	}
 	return p.accounts.grants.UserActivePrivilegeSet(p.ctx)
 }
 
@@ -111,6 +116,11 @@ func (p Privileges) checkGrantor(grants []grant) error {
 	return nil
 }
 
+// canResetPasswords follows the library's rule for ALTER USER of another account.
+func (p Privileges) canResetPasswords() bool {
+	return p.HasPrivilege(sql.PrivilegeType_CreateUser, "", "") || p.HasPrivilege(sql.PrivilegeType_Update, "mysql", "")
+}
+
 // CanExecute is CanCall for a built-in or a stored procedure.
 func (p Privileges) CanExecute(database, procedure string) bool {
 	_, isBuiltIn := procedures[strings.ToLower(procedure)]
@@ -125,7 +135,7 @@ func (p Privileges) HasFunctionPrivilege(privilege sql.PrivilegeType, database, 
 // CanCall reports whether the account can call a built-in procedure in database.
 func (p Privileges) CanCall(database, procedure string) bool {
 	subject := sql.PrivilegeCheckSubject{Database: database, Routine: procedure, IsProcedure: true}
-	return p.accounts.grants.RoutineAdminCheck(p.ctx, sql.NewPrivilegedOperation(subject, sql.PrivilegeType_Execute))
+	return !p.isMissing && p.accounts.grants.RoutineAdminCheck(p.ctx, sql.NewPrivilegedOperation(subject, sql.PrivilegeType_Execute))
 }
 
 // ListProcedures returns the sorted names of the built-in procedures that the account can call in database.

@@ -7,8 +7,15 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
+// RefuseFunctionWrites makes each write of a stored function fail with error 1792.
+func (s *Session) RefuseFunctionWrites() {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	s.refusesFunctionWrites = true
+}
+
 // IsReadStatement reports, without running it, whether statement is a query, SHOW, DESCRIBE or EXPLAIN. Those
-// cannot write. Its error is a *mysql.SQLError.
+// cannot write after RefuseFunctionWrites. Its error is a *mysql.SQLError.
 func (s *Session) IsReadStatement(ctx context.Context, statement string) (isRead bool, _ error) {
 	err := s.runCommand(ctx, statement, func(ctx *sql.Context) error {
 		parsed, _, err := s.parseText(ctx, statement, false)

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/access"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/plancache"
 	"meshdb/internal/sql/planner"
@@ -58,7 +59,7 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 		return nil, err
 	}
 	defer s.restrictToBranch(call.Database().Name())()
-	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{s, program, nil})
+	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{session: s, program: program})
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 	return sql.RowsToRowIter(result.Rows...), nil
 }
 
-// restrictToBranch lets a routine of a branch write only that, until restore. It was copied from the node, whose tables it can name.
+// restrictToBranch lets a routine of a branch write only that, until restore. It can name another branch, or change an account or a database.
 func (s *Session) restrictToBranch(databaseName string) (restore func()) {
 	_, branchName := backend.SplitDatabaseName(databaseName)
 	enclosing := s.transaction.WritableBranch
@@ -86,6 +87,8 @@ type routineRunner struct {
 	program *routine.Program
 	// plans is nil for a procedure, whose statements are authorized and planned for each execution.
 	plans map[sqlparser.Statement]triggerPlan
+	// isTrigger is true for the body of a trigger, which was authorized when it was created.
+	isTrigger bool
 }
 
 // GetCondition hides from handlers the errors for which the triggering statement runs again.
@@ -165,7 +168,9 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	runStrictly := func(run func() (resultSet, error)) (resultSet, error) {
 		return s.checkStrictWarnings(ctx, !nested.FailsWithAnyRow, run)
 	}
-	if r.plans != nil && !viewwrite.CanWriteView(ctx, tree) {
+	if err := r.authorizeViews(ctx, tree); err != nil {
+		return result, err
+	} else if r.plans != nil && !viewwrite.CanWriteView(ctx, tree) {
 		if statement.plan, err = r.findTriggerPlan(ctx, tree); err != nil {
 			return result, err
 		} else if selection := statement.plan.GetTablelessQuery(); selection != nil {
@@ -195,9 +200,27 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 // triggerPlan is what the triggering statement keeps for one statement of a trigger.
 type triggerPlan struct {
 	executionCount uint
+	// hasAuthorizedViews is true after authorizeViews.
+	hasAuthorizedViews bool
 	// shared is nil until the second execution, and if the statement must be planned for each row.
 	shared        *plancache.Executable
 	userVariables planner.UserVariables
+}
+
+// authorizeViews checks the definitions of the views that a statement of a trigger uses, once for each triggering statement.
+func (r routineRunner) authorizeViews(ctx *sql.Context, tree sqlparser.Statement) error {
+	kept := r.plans[tree]
+	if !r.isTrigger || kept.hasAuthorizedViews {
+		return nil
+	}
+	if privileges := r.session.state.getActivePrivileges(); !privileges.hasAllPrivileges() {
+		if err := access.CheckViews(ctx, r.session.newAccessRequest(ctx, privileges), tree); err != nil {
+			return err
+		}
+	}
+	kept.hasAuthorizedViews = true
+	r.plans[tree] = kept
+	return nil
 }
 
 // findTriggerPlan plans tree for the current values of the variables. From the second row of the triggering statement,

@@ -45,6 +45,8 @@ type Session struct {
 	unlockWrittenTables func()
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
 	isInStatement bool
+	// refusesFunctionWrites is true after RefuseFunctionWrites.
+	refusesFunctionWrites bool
 	// requestFile is set while a text query of a MySQL client runs.
 	requestFile func(name string, destination io.Writer) error
 	// calledDatabase is the database that the running CALL names.

@@ -133,7 +133,7 @@ func (s *Session) fireTrigger(ctx *sql.Context, trigger compiledTrigger, target 
 	}
 	defer s.enterProgram(ctx, trigger.definer, target.GetDatabaseName())()
 	s.triggers.activeTables = append(s.triggers.activeTables, target)
-	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{s, trigger.Program, s.triggers.plans})
+	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{session: s, program: trigger.Program, plans: s.triggers.plans, isTrigger: true})
 }
 
 // enterProgram prepares the session for a trigger or function of databaseName, and restores the running statement's state in leave.
@@ -164,7 +164,7 @@ func (s *Session) lockWarnings(ctx *sql.Context) (unlock func()) {
 }
 
 // checkTrigger refuses a new trigger that names an unknown column or trigger, or whose body the account could not run
-// itself. When it fires, only the procedures that it calls are checked, against its definer.
+// itself. When it fires, only the procedures that it calls and the definitions of its views are checked, against its definer.
 func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error {
 	catalog, name := s.engine.executor.Analyzer.Catalog, program.Definition.Table
 	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())

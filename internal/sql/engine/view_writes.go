@@ -55,7 +55,7 @@ func (s *Session) compileCheckOptions(checks []viewwrite.Check, isForExistingRow
 	}
 	runners := make([]routineRunner, len(checks))
 	for index, check := range checks {
-		runners[index] = routineRunner{s, routine.CompileRowCondition(check.Condition), s.triggers.plans}
+		runners[index] = routineRunner{session: s, program: routine.CompileRowCondition(check.Condition, check.RowName), plans: s.triggers.plans}
 	}
 	return func(ctx *sql.Context, target backend.TriggerTable, row sql.Row) error {
 		defer s.enterProgram(ctx, "", target.GetDatabaseName())()

@@ -57,8 +57,9 @@ func TestViewOfBranchCannotChangeTheNode(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE VIEW q AS SELECT * FROM main.t; CREATE VIEW nested AS SELECT * FROM q;" +
 		"CREATE VIEW plain AS SELECT * FROM t; CALL mesh_branch('b'); USE `main@b`")
-	for _, statement := range []string{"DELETE FROM q", "UPDATE nested SET id = 2", "INSERT INTO q VALUES (3)"} {
-		session.requireError(statement, 1290)
-	}
-	session.requireRows("DELETE FROM plain; SELECT id FROM main.t UNION ALL SELECT id FROM t", "1")
+	const bothTables = "; SELECT id FROM main.t UNION ALL SELECT id FROM t"
+	session.requireRows("UPDATE nested SET id = 2"+bothTables, "1", "2")
+	session.requireRows("DELETE FROM q; INSERT INTO q VALUES (3)"+bothTables, "1", "3")
+	session.requireRows("DELETE FROM plain"+bothTables, "1")
+	session.requireError("CALL mesh_branch('c'); CREATE VIEW outside AS SELECT * FROM `main@c`.t; DELETE FROM outside", 1290)
 }

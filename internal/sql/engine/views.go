@@ -46,6 +46,9 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, defini
 		}
 		statement.text = inheritSecurity(syntax.ReadDefinition(statement.text, options), previous)
 	}
+	if _, branchName := backend.SplitDatabaseName(database); branchName != "" { // the binder then keeps the query on the branch, as at each use
+		statement.text = syntax.ReadDefinition(statement.text, options).Relocate().QualifyName(database).String()
+	}
 	ctx.SetCurrentDatabase(database)
 	defer ctx.SetCurrentDatabase(current)
 	statement, _, err := s.parseText(ctx, s.expandStars(ctx, statement.text, options), false)

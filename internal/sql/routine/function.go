@@ -80,10 +80,10 @@ func (p *Program) CallFunction(ctx *sql.Context, databaseName string, columns sq
 	return nil, err
 }
 
-// CompileRowCondition returns the program for TestRow of a condition on the row NEW.
-func CompileRowCondition(condition sqlparser.Expr) *Program {
+// CompileRowCondition returns the program for TestRow of a condition on the row rowName.
+func CompileRowCondition(condition sqlparser.Expr, rowName string) *Program {
 	trigger := &sqlparser.TriggerSpec{Time: sqlparser.AfterStr, Event: sqlparser.InsertStr}
-	program := &Program{Definition: &sqlparser.DDL{TriggerSpec: trigger}, result: &variable{ValueType: types.Int64}}
+	program := &Program{Definition: &sqlparser.DDL{TriggerSpec: trigger}, result: &variable{ValueType: types.Int64}, rowName: rowName}
 	program.body = newAssignment(newScope(program).bindExpression(&sqlparser.IsExpr{Expr: condition, Operator: sqlparser.IsTrueStr}), program.result)
 	return program
 }

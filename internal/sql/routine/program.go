@@ -50,6 +50,8 @@ type Program struct {
 	body       step
 	parameters []*variable
 	fields     []*field
+	// rowName, unless it is empty, takes the place of NEW in a program without OLD.
+	rowName string
 	// result is nil unless the program has a value.
 	result    *variable
 	hasReturn bool
@@ -86,8 +88,10 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 	root := newScope(program)
 	switch {
 	case definition != nil && definition.TriggerSpec != nil:
+		syntax.QualifyWithBranch(&definition.TriggerSpec.Body, cmp.Or(definition.Table.DbQualifier.String(), databaseName))
 		program.body = root.compileStatement(definition.TriggerSpec.Body)
 	case definition != nil && definition.ProcedureSpec != nil:
+		syntax.QualifyWithBranch(&definition.ProcedureSpec.Body, databaseName)
 		for _, parameter := range definition.ProcedureSpec.Params {
 			program.parameters = append(program.parameters, root.declareVariable(parameter.Name, parameter.Type))
 		}

@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,8 +26,8 @@ type field struct {
 // findField returns nil unless name refers to NEW or OLD in a trigger.
 func (p *Program) findField(name *sqlparser.ColName) *field {
 	trigger, rowName, columnName := p.Definition.TriggerSpec, strings.ToLower(name.Qualifier.Name.String()), name.Name.Lowered()
-	isNew := rowName == "new"
-	if trigger == nil || !isNew && rowName != "old" || !name.Qualifier.DbQualifier.IsEmpty() {
+	isNew := rowName == cmp.Or(p.rowName, "new")
+	if trigger == nil || !isNew && (rowName != "old" || p.rowName != "") || !name.Qualifier.DbQualifier.IsEmpty() {
 		return nil
 	}
 	if isNew && trigger.Event == sqlparser.DeleteStr || !isNew && trigger.Event == sqlparser.InsertStr {

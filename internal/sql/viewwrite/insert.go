@@ -81,7 +81,8 @@ func (r *rewriter) redirectUpsertNode(view *mergedView, written *sqlparser.Alias
 			r.err = errUnsupported
 		}
 	case *sqlparser.ColName:
-		if strings.HasPrefix(node.Name.String(), "@") || !canQualify(view.alias, node) && !canQualify(tableName.Name.String(), node) {
+		isNamed := func(name string) bool { return syntax.MayBeSameName(name, node.Qualifier.Name.String()) }
+		if strings.HasPrefix(node.Name.String(), "@") || !node.Qualifier.IsEmpty() && !isNamed(view.alias) && !isNamed(tableName.Name.String()) {
 			return nil
 		}
 		stored, table, err := r.findWrittenColumn(view, node.Name.String())

@@ -2,7 +2,6 @@ package viewwrite
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -43,13 +42,9 @@ func (n resolver) replaceNode(node any) any {
 	return nil
 }
 
-func canQualify(alias string, name *sqlparser.ColName) bool {
-	return name.Qualifier.IsEmpty() || strings.EqualFold(alias, name.Qualifier.Name.String())
-}
-
 func (n resolver) findValue(name *sqlparser.ColName) sqlparser.Expr {
 	for _, candidate := range n.sources {
-		if found := candidate.findColumn(name.Name.String()); found != nil && canQualify(candidate.alias, name) {
+		if found := candidate.findColumn(name.Name.String()); found != nil && candidate.canQualify(name) {
 			return found
 		}
 	}
@@ -64,14 +59,19 @@ func (n resolver) isHidden(name *sqlparser.ColName) bool {
 			table, isTable := part.(*sqlparser.AliasedTableExpr)
 			if _, isJSONTable := part.(*sqlparser.JSONTableExpr); isJSONTable && name.Qualifier.IsEmpty() {
 				n.err = errAmbiguous
-			} else if !isTable || !canQualify(syntax.GetAlias(table), name) {
+			} else if !isTable || !n.newSource(table).canQualify(name) {
 				continue
 			} else if !name.Qualifier.IsEmpty() {
+				if !syntax.IsSameName(syntax.GetAlias(table), name.Qualifier.Name.String()) {
+					n.err = errAmbiguous
+				}
 				return true
 			} else if inner, err := n.bindSource(table); err != nil {
 				n.err = errAmbiguous
-			} else if inner.findColumn(name.Name.String()) != nil {
+			} else if slices.ContainsFunc(inner.columns, func(listed column) bool { return syntax.IsSameName(listed.name, name.Name.String()) }) {
 				return true
+			} else if inner.findColumn(name.Name.String()) != nil {
+				n.err = errAmbiguous
 			}
 		}
 		for _, selected := range subquery.SelectExprs {
@@ -87,7 +87,7 @@ func (n resolver) isHidden(name *sqlparser.ColName) bool {
 func (r *rewriter) bindSource(table *sqlparser.AliasedTableExpr) (source, error) {
 	table = syntax.CopyTree(table, nil)
 	table.Auth = sqlparser.AuthInformation{AuthType: sqlparser.AuthType_IGNORE}
-	bound := source{alias: syntax.GetAlias(table)}
+	bound := r.newSource(table)
 	query, err := r.bind(binder.RewriteStatement(&sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}}, From: sqlparser.TableExprs{table}}))
 	if err != nil {
 		return bound, err
@@ -125,7 +125,7 @@ func (n resolver) listSelectedValues(list sqlparser.SelectExprs) (values []sqlpa
 		}
 		for _, expanded := range n.sources {
 			for _, listed := range expanded.columns {
-				if canQualify(expanded.alias, &sqlparser.ColName{Qualifier: star.TableName}) {
+				if expanded.canQualify(&sqlparser.ColName{Qualifier: star.TableName}) {
 					values = append(values, listed.value)
 				}
 			}

@@ -19,17 +19,19 @@ type BindFunc func(sqlparser.Statement) (sql.Node, error)
 // Check is the CHECK OPTION of a view for the rows of one table.
 type Check struct {
 	View, Table sqlparser.TableName
-	// Condition must be true. It names the written row NEW, and has not passed the binder.
+	// Condition must be true. It names the written row RowName, and has not passed the binder.
 	Condition sqlparser.Expr
+	RowName   string
 	// IsForExistingRow is true if Condition instead tells whether the view shows the row that REPLACE or ON DUPLICATE KEY UPDATE would change.
 	IsForExistingRow bool
 }
 
 type rewriter struct {
-	ctx        *sql.Context
-	bind       BindFunc
-	aliasCount int
-	checks     []Check
+	ctx  *sql.Context
+	bind BindFunc
+	// expressionNames lists the common table expressions of the statement, and of the views that are being merged.
+	expressionNames []string
+	checks          []Check
 	// err is an error of resolveNames or addRowConditions.
 	err error
 }
@@ -60,6 +62,9 @@ func CanWriteView(ctx *sql.Context, tree sqlparser.Statement) bool {
 // RewriteStatement takes a result of binder.RewriteStatement for which CanWriteView is true. It returns nil if no view is a target.
 func RewriteStatement(ctx *sql.Context, tree sqlparser.Statement, bind BindFunc) (rewritten sqlparser.Statement, _ []Check, err error) {
 	r := &rewriter{ctx: ctx, bind: bind}
+	if _, isInsert := tree.(*sqlparser.Insert); !isInsert { // whose query gets no syntax of the view
+		r.expressionNames = listTableNames(tree).defined
+	}
 	switch tree := tree.(type) {
 	case *sqlparser.Explain:
 		explanation := *tree
@@ -106,12 +111,7 @@ func (r *rewriter) addRowConditions(view *mergedView, written *sqlparser.Aliased
 			SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: sqlparser.BoolVal(true)}}, From: others, Where: sqlparser.NewWhere(sqlparser.WhereStr, condition),
 		}}}
 	}
-	r.checks = append(r.checks, Check{view.name, written.Expr.(sqlparser.TableName), syntax.CopyTree(condition, func(node any) any {
-		if name, isName := node.(*sqlparser.ColName); isName && name.Qualifier.Name == written.As {
-			return &sqlparser.ColName{Qualifier: sqlparser.TableName{Name: sqlparser.NewTableIdent("new")}, Name: name.Name}
-		}
-		return nil
-	}), isForExistingRow})
+	r.checks = append(r.checks, Check{view.name, written.Expr.(sqlparser.TableName), syntax.CopyTree(condition, nil), written.As.String(), isForExistingRow})
 }
 
 // applyBinder returns a copy of v whose columns and conditions have passed the binder, and the join of its tables.

@@ -3,7 +3,6 @@ package viewwrite
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -75,7 +74,7 @@ func newSeveralTablesError(view *mergedView) error {
 func (r *rewriter) rewriteDelete(deletion *sqlparser.Delete) (sqlparser.Statement, error) {
 	search := &sqlparser.Select{With: deletion.With, From: deletion.TableExprs, Where: deletion.Where}
 	findTarget := func(view source) int {
-		return slices.IndexFunc(deletion.Targets, func(target sqlparser.TableName) bool { return strings.EqualFold(target.Name.String(), view.alias) })
+		return slices.IndexFunc(deletion.Targets, func(target sqlparser.TableName) bool { return syntax.MayBeSameName(target.Name.String(), view.alias) })
 	}
 	views, names, err := r.mergeTargets(search, deletion.OrderBy, nil, func(view source) bool { return len(deletion.Targets) == 0 || findTarget(view) >= 0 })
 	if err != nil || len(views) == 0 {
@@ -101,6 +100,9 @@ func (r *rewriter) rewriteDelete(deletion *sqlparser.Delete) (sqlparser.Statemen
 func (r *rewriter) mergeTargets(
 	search *sqlparser.Select, order sqlparser.OrderBy, readValues []sqlparser.Expr, isTarget func(source) bool,
 ) (views []*mergedView, names resolver, err error) {
+	if err := checkAliases(search.From); err != nil {
+		return nil, names, err
+	}
 	names.rewriter = r
 	replacements := map[*sqlparser.AliasedTableExpr]sqlparser.TableExpr{}
 	var boundViews []*mergedView
@@ -117,7 +119,7 @@ func (r *rewriter) mergeTargets(
 			if err = cmp.Or(err, checkJoins(search.From, table)); err != nil {
 				return nil, names, err
 			}
-			view.alias = bound.alias
+			view.alias, view.databaseName = bound.alias, bound.databaseName
 			boundView, tables := view.applyBinder()
 			views, boundViews, replacements[table], bound = append(views, view), append(boundViews, boundView), tables, boundView.source
 		}
@@ -151,7 +153,7 @@ func (r *rewriter) mergeTargets(
 func isDefinedBy(with *sqlparser.With, name sqlparser.TableName) bool {
 	return with != nil && name.DbQualifier.IsEmpty() &&
 		slices.ContainsFunc(with.Ctes, func(definition *sqlparser.CommonTableExpr) bool {
-			return strings.EqualFold(definition.As.String(), name.Name.String())
+			return syntax.MayBeSameName(definition.As.String(), name.Name.String())
 		})
 }
 

@@ -7,8 +7,8 @@ package viewwrite
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -25,8 +25,26 @@ import (
 
 // source is a table or view, as its query sees it.
 type source struct {
-	alias   string
-	columns []column
+	alias string
+	// databaseName is empty for a derived table.
+	databaseName string
+	columns      []column
+}
+
+// newSource returns table without its columns.
+func (r *rewriter) newSource(table *sqlparser.AliasedTableExpr) source {
+	created := source{alias: syntax.GetAlias(table)}
+	if name, isNamed := table.Expr.(sqlparser.TableName); isNamed {
+		created.databaseName = cmp.Or(name.DbQualifier.String(), r.ctx.GetCurrentDatabase())
+	}
+	return created
+}
+
+// canQualify reports whether the qualifier of name, which can be empty, fits s.
+func (s source) canQualify(name *sqlparser.ColName) bool {
+	database := name.Qualifier.DbQualifier
+	return name.Qualifier.IsEmpty() ||
+		syntax.MayBeSameName(s.alias, name.Qualifier.Name.String()) && (database.IsEmpty() || syntax.MayBeSameName(s.databaseName, database.String()))
 }
 
 // column gives a name the value that it has in terms of tables that are no merged views.
@@ -37,7 +55,7 @@ type column struct {
 
 // findColumn returns nil if s has no column with the name.
 func (s source) findColumn(name string) sqlparser.Expr {
-	if index := slices.IndexFunc(s.columns, func(listed column) bool { return strings.EqualFold(listed.name, name) }); index >= 0 {
+	if index := slices.IndexFunc(s.columns, func(listed column) bool { return syntax.MayBeSameName(listed.name, name) }); index >= 0 {
 		return s.columns[index].value
 	}
 	return nil
@@ -47,7 +65,7 @@ func (s source) findColumn(name string) sqlparser.Expr {
 type mergedView struct {
 	source
 	name sqlparser.TableName
-	// Each of tables has an alias that is unique in the statement.
+	// Each of tables has a random alias, which no name of a statement or view can capture.
 	tables sqlparser.TableExprs
 	// conditions has one for each view that filters, after those of the views inside it. innerConditionCounts has their number.
 	conditions           []sqlparser.Expr
@@ -82,6 +100,11 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 	if err != nil {
 		return nil, err
 	}
+	leave, err := r.enterQuery(query)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	isCascaded = isCascaded || view.CheckOption == sqlparser.ViewCheckOptionCascaded
 	merged, names := &mergedView{name: name}, resolver{rewriter: r}
 	var conditions []sqlparser.Expr
@@ -124,7 +147,7 @@ func (r *rewriter) mergeView(name sqlparser.TableName, isCascaded bool) (*merged
 	return merged, nil
 }
 
-// checkSameBranch refuses a write through a branch's view of a table outside that branch. The view was copied from the node, whose tables it can name.
+// checkSameBranch refuses a write through a branch's view of a table outside that branch.
 func checkSameBranch(view sqlparser.TableName, table *sqlparser.AliasedTableExpr) error {
 	name, _ := table.Expr.(sqlparser.TableName)
 	_, viewBranch := backend.SplitDatabaseName(view.DbQualifier.String())
@@ -144,6 +167,7 @@ func (r *rewriter) parseView(name sqlparser.TableName) (*sqlparser.ViewSpec, *sq
 		return nil, nil, err
 	}
 	view := tree.(*sqlparser.DDL).ViewSpec
+	syntax.QualifyWithBranch(&view.ViewExpr, name.DbQualifier.String())
 	query, isSelect := view.ViewExpr.(*sqlparser.Select)
 	if !isSelect || strings.EqualFold(view.Algorithm, "temptable") || !isMergeable(query) {
 		return nil, nil, errNotMergeable
@@ -151,7 +175,8 @@ func (r *rewriter) parseView(name sqlparser.TableName) (*sqlparser.ViewSpec, *sq
 	return view, typing.RewriteSyntax(query, func(node any) any {
 		switch node := node.(type) {
 		case sqlparser.TableName:
-			if node.DbQualifier.IsEmpty() && (database.GetTable(node.Name.String()) != nil || database.GetObject(schema.ObjectView, node.Name.String()) != nil) {
+			if node.DbQualifier.IsEmpty() && (database.GetTable(node.Name.String()) != nil || backend.IsSystemTable(node.Name.String()) ||
+				database.GetObject(schema.ObjectView, node.Name.String()) != nil) {
 				node.DbQualifier = name.DbQualifier
 			}
 			return node
@@ -181,7 +206,7 @@ func isMergeable(query *sqlparser.Select) bool {
 
 // addTable adds an element of the FROM clause of a view to merged.
 func (r *rewriter) addTable(merged *mergedView, table *sqlparser.AliasedTableExpr, isCascaded bool) (source, error) {
-	alias := syntax.GetAlias(table)
+	added := r.newSource(table)
 	if name, isNamed := table.Expr.(sqlparser.TableName); isNamed && findView(r.ctx, name) != nil {
 		inner, err := r.mergeView(name, isCascaded)
 		if err == nil {
@@ -189,16 +214,17 @@ func (r *rewriter) addTable(merged *mergedView, table *sqlparser.AliasedTableExp
 			merged.innerConditionCounts = append(merged.innerConditionCounts, inner.innerConditionCounts...)
 			merged.checkedConditions = append(merged.checkedConditions, inner.checkedConditions...)
 			merged.innerViews, merged.joinErr = append(merged.innerViews, inner), cmp.Or(merged.joinErr, inner.joinErr)
-			return source{alias, inner.columns}, nil
+			added.columns = inner.columns
+			return added, nil
 		} else if !errors.Is(err, errNotMergeable) {
 			return source{}, err
 		}
 	}
-	r.aliasCount++
-	table.As = sqlparser.NewTableIdent(fmt.Sprint(syntax.MergedViewTablePrefix, r.aliasCount))
+	table.As = sqlparser.NewTableIdent(syntax.MergedViewTablePrefix + strings.ToLower(rand.Text()))
 	merged.tables = append(merged.tables, table)
 	bound, err := r.bindSource(table)
-	return source{alias, bound.columns}, err
+	added.columns = bound.columns
+	return added, err
 }
 
 // findWrittenColumn returns the column of a stored table that the column name of the view shows.

@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/require"
+)
+
+const errorTableDenied = 1142
+
+func TestWriteTellsViewFromTableOfSameName(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute(`CREATE TABLE all_patients (id INT PRIMARY KEY, name TEXT); INSERT INTO all_patients VALUES (1, 'a'), (2, 'b');
+		CREATE VIEW patients AS SELECT * FROM all_patients; CREATE DATABASE archive; CREATE TABLE archive.patients LIKE all_patients;
+		INSERT INTO archive.patients VALUES (2, 'archived')`)
+	const join = " archive.patients JOIN main.patients ON archive.patients.id = main.patients.id "
+	root.requireError("UPDATE"+join+"SET archive.patients.name = 'x'", mysql.ERNotSupportedYet)
+	root.requireError("DELETE archive.patients FROM"+join, mysql.ERNotSupportedYet)
+	root.requireRows(`UPDATE main.patients SET name = (SELECT name FROM archive.patients WHERE archive.patients.id = main.patients.id);
+		SELECT name FROM all_patients`, "NULL", "archived")
+	root.requireRows(`DELETE FROM main.patients WHERE EXISTS (SELECT 1 FROM archive.patients WHERE archive.patients.id = main.patients.id);
+		SELECT id FROM all_patients`, "1")
+}
+
+func TestNamesOfStatementDoNotCaptureThoseOfView(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute(`CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0); CREATE TABLE allowed (id INT PRIMARY KEY); INSERT INTO allowed VALUES (1);
+		CREATE VIEW v AS SELECT id, n, (SELECT COUNT(*) FROM allowed old WHERE old.id = t.id) AS total FROM t
+			WHERE EXISTS (SELECT 1 FROM allowed new WHERE new.id = t.id) WITH CHECK OPTION;
+		CREATE VIEW outer_view AS SELECT id, n FROM v WHERE (WITH allowed AS (SELECT 2 AS id) SELECT v.total) = 0`)
+	for _, statement := range []string{
+		"WITH allowed AS (SELECT 2 AS id) DELETE FROM v", "WITH t AS (SELECT 2 AS id, 0 AS n) UPDATE v SET n = 1",
+		"UPDATE v SET n = (WITH allowed AS (SELECT 2 AS id) SELECT v.total)", "DELETE FROM outer_view",
+	} {
+		root.requireError(statement, mysql.ERNotSupportedYet)
+	}
+	root.requireError("INSERT INTO v (id, n) VALUES (3, 0)", errorCheckOptionFailed)
+	root.requireRows(`WITH chosen AS (SELECT 1 AS id) UPDATE v SET n = (SELECT v.total FROM (SELECT 2 AS id) mesh_view_table_1) WHERE id IN (SELECT chosen.id FROM chosen);
+		SELECT n FROM t`, "1", "0")
+}
+
+func TestTriggerChecksViewsThatFollowIt(t *testing.T) {
+	for _, body := range []string{"DELETE FROM staging", "UPDATE staging SET id = id + 1", "INSERT INTO staging VALUES (5)", "INSERT INTO copies SELECT id FROM hidden"} {
+		node := newTestNode(t)
+		node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE u LIKE t; CREATE DATABASE scratch; CREATE USER analyst;
+			GRANT SELECT ON main.t TO analyst; GRANT SELECT ON main.u TO analyst; GRANT ALL ON scratch.* TO analyst`)
+		analyst := node.openSession("analyst", "scratch")
+		analyst.execute(`CREATE TABLE runs (id INT); CREATE TABLE copies (id INT); CREATE TRIGGER run AFTER INSERT ON runs FOR EACH ROW ` + body + `;
+			CREATE VIEW staging AS SELECT * FROM main.t; CREATE SQL SECURITY INVOKER VIEW hidden AS SELECT * FROM main.u`)
+		node.root.execute("REVOKE SELECT ON main.u FROM analyst")
+		analyst.requireError("INSERT INTO runs VALUES (1)", errorTableDenied)
+		node.root.requireError("INSERT INTO scratch.runs VALUES (1)", errorTableDenied)
+		node.root.execute("GRANT ALL ON main.* TO analyst; INSERT INTO scratch.runs VALUES (1)")
+	}
+}
+
+func TestMissingDefinerHasNoPrivileges(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE copies (id INT); CREATE USER owner@localhost, owner; GRANT ALL ON main.* TO owner@localhost, owner;
+		CREATE DEFINER = owner@localhost FUNCTION count_rows() RETURNS INT RETURN (SELECT COUNT(*) FROM t); CREATE PROCEDURE copy_rows() INSERT INTO copies VALUES (1);
+		CREATE DEFINER = owner@localhost TRIGGER called AFTER INSERT ON t FOR EACH ROW CALL copy_rows();
+		CREATE DEFINER = owner@localhost TRIGGER direct AFTER DELETE ON t FOR EACH ROW DELETE FROM copies;
+		INSERT INTO t VALUES (1); SELECT count_rows(); DROP USER owner@localhost`)
+	node.root.requireError("SELECT count_rows()", mysql.ERDBAccessDenied)
+	node.root.requireError("INSERT INTO t VALUES (2)", mysql.ERDBAccessDenied)
+	node.root.requireRows("DELETE FROM t; SELECT COUNT(*) FROM copies", "0")
+}
+
+func TestGrantOnNewHolderOfNameHidesDroppedTable(t *testing.T) {
+	for _, successor := range []string{"CREATE VIEW t AS SELECT 1 AS id", "CREATE TABLE t (id INT PRIMARY KEY)"} {
+		node := newTestNode(t)
+		node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY, diagnosis TEXT); CREATE USER nurse, auditor; GRANT SELECT ON main.t TO nurse;
+			GRANT SELECT ON main.mesh_conflicts TO nurse; GRANT SELECT ON main.mesh_conflict_authors TO nurse; GRANT SELECT ON main.* TO auditor; INSERT INTO t VALUES (1, 'a')`)
+		past, peer := "SELECT diagnosis FROM t AS OF '"+node.root.GetLastCommit().String()+"'", node.newPeer()
+		peer.root.execute("UPDATE t SET diagnosis = 'b'")
+		node.root.execute("DROP TABLE t")
+		node.syncWith(peer)
+		nurse, auditor := node.openSession("nurse", "main"), node.openSession("auditor", "main")
+		nurse.requireRows("SELECT COUNT(*) FROM mesh_conflicts", "1")
+		node.root.execute(successor)
+		nurse.requireError(past, errorTableDenied)
+		nurse.requireRows("SELECT id FROM mesh_conflicts UNION SELECT 1 FROM mesh_conflict_authors")
+		auditor.requireRows(past, "a")
+		auditor.requireRows("SELECT COUNT(*) FROM mesh_conflicts", "1")
+	}
+}
+
+func TestGrantOnOtherDatabaseShowsNothingOfMain(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE PROCEDURE hash_chart(chart TEXT) SELECT 'key'; CREATE DATABASE website; CREATE TABLE website.pages (id INT PRIMARY KEY);
+		CREATE USER editor; GRANT ALL ON website.* TO editor; INSERT INTO website.pages VALUES (1)`)
+	editor, point := node.openSession("editor", "website"), node.root.GetLastCommit().String()
+	editor.requireError("SELECT message FROM mesh_commits", mysql.ERDBAccessDenied)
+	for _, listing := range []string{
+		"routines WHERE routine_schema", "parameters WHERE specific_schema", "schemata WHERE schema_name", "tables WHERE table_schema", "columns WHERE table_schema",
+	} {
+		editor.requireRows("SELECT COUNT(*) FROM pages AS OF '"+point+"', information_schema."+listing+" = 'main'", "0")
+		editor.requireRows("CREATE OR REPLACE FUNCTION count_objects() RETURNS INT RETURN (SELECT COUNT(*) FROM information_schema."+listing+" = 'main'); SELECT count_objects()", "0")
+	}
+	node.root.execute("GRANT SELECT ON main.mesh_commits TO editor")
+	editor.requireRows("SELECT COUNT(*) > 0 FROM mesh_commits", "1")
+}
+
+func TestForeignKeyErrorQuotesOnlyReadableValue(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE); CREATE TABLE u (code VARCHAR(9), FOREIGN KEY (code) REFERENCES t (code));
+		INSERT INTO t VALUES (1, 'secret'); INSERT INTO u VALUES ('secret'); CREATE VIEW v AS SELECT id FROM t;
+		CREATE USER clerk; GRANT SELECT, DELETE ON main.v TO clerk; GRANT DELETE ON main.t TO clerk`)
+	for _, statement := range []string{"DELETE FROM v", "DELETE FROM t"} {
+		require.NotContains(t, node.openSession("clerk", "main").requireError(statement, mysql.ERRowIsReferenced2).Message, "secret")
+		require.Contains(t, node.root.requireError(statement, mysql.ERRowIsReferenced2).Message, "secret")
+	}
+}
+
+func TestOwnPasswordResetNeedsCreateUser(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER nurse IDENTIFIED BY 'first'")
+	nurse := node.openSession("nurse", "")
+	for _, statement := range []string{"SET PASSWORD = 'x'", "SET PASSWORD FOR nurse = 'x'", "ALTER USER USER() IDENTIFIED BY 'x'", "ALTER USER nurse@'%' IDENTIFIED BY 'x'"} {
+		nurse.requireError(statement, mysql.ERSpecifiedAccessDenied)
+	}
+	nurse.execute("SET PASSWORD = 'second' REPLACE 'first'")
+	node.root.execute("GRANT CREATE USER ON *.* TO nurse")
+	nurse.execute("SET PASSWORD = 'third'")
+}
+
+func TestRefusedFunctionWritesChangeNothing(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute(`CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0); CREATE TABLE u LIKE t; INSERT INTO u VALUES (1, 0);
+		CREATE PROCEDURE add_one() UPDATE t SET n = n + 1; CREATE PROCEDURE read_n(OUT result INT) SET result = (SELECT n FROM t);
+		CREATE VIEW v AS SELECT 1`)
+	for _, definition := range []string{
+		"CREATE FUNCTION take() RETURNS INT BEGIN CALL add_one(); RETURN 1; END", "CREATE FUNCTION peek() RETURNS INT BEGIN DECLARE n INT; CALL read_n(n); RETURN n; END",
+		"CREATE FUNCTION add_branch() RETURNS INT BEGIN CALL mesh_branch('b'); RETURN 1; END",
+	} {
+		_, err := root.Execute(t.Context(), definition, RowHandler{})
+		require.NoError(t, err)
+	}
+	root.execute("ALTER VIEW v AS SELECT take()")
+	root.RefuseFunctionWrites()
+	for _, query := range []string{"SELECT take()", "SELECT * FROM v", "SELECT take() FROM u FOR UPDATE"} {
+		root.requireError(query, 1792)
+	}
+	_, err := root.run("SELECT add_branch()")
+	require.Error(t, err)
+	root.requireError("USE `main@b`", mysql.ERBadDb)
+	root.requireRows("SELECT peek() FROM u FOR UPDATE", "0")
+}
