@@ -197,6 +197,7 @@ func (h *randomHistory) syncLaptop(laptop, server *scopetest.Node) {
 	}
 	if download == nil {
 		h.syncServers()
+		h.resolveAssignment(laptop, server)
 		require.NoError(h.t, laptop.Upload(server))
 		download = h.export(server, laptop.NewRequest())
 	}
@@ -219,6 +220,17 @@ func (h *randomHistory) syncLaptop(laptop, server *scopetest.Node) {
 	}
 	for _, match := range verdictPattern.FindAllStringSubmatch(strings.Join(laptop.DescribeStoredRecords(), "\n"), -1) {
 		h.count("verdict of kind " + match[1])
+	}
+}
+
+// resolveAssignment acts as the administrator if concurrent assignments have left laptop without a scope.
+func (h *randomHistory) resolveAssignment(laptop, server *scopetest.Node) {
+	definitions, err := server.GetScopeDefinitions()
+	require.NoError(h.t, err)
+	if member := laptop.GetOptions().Node; definitions.Assignments[member] == "" {
+		_, dispute := definitions.FindAssignment(member, scope.Credential{})
+		require.Contains(h.t, dispute, "set concurrently")
+		server.Run("CALL mesh_assign_scope('" + member + "', 'north')")
 	}
 }
 
