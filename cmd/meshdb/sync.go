@@ -40,7 +40,7 @@ func describePendingHistory(commitCount int64) string {
 
 func syncWithPeer(i *invocation, address string, isRowsOnly bool) error {
 	stopProgress := terminal.ShowProgress(func() string { return describeSync(i, address) })
-	traffic, err := i.client.RequestSync(i.ctx, api.SyncRequest{Peer: address, WaitsForHistory: !isRowsOnly, WaitsForValues: !isRowsOnly})
+	traffic, err := i.client.RequestSync(i.ctx, api.SyncRequest{Peer: address, WaitsForHistory: !isRowsOnly, WaitsForValues: new(!isRowsOnly)})
 	stopProgress()
 	if err != nil {
 		return err

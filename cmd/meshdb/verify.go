@@ -15,7 +15,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --data DIR",
 		Short: "Check files, indexes, conflicts and hash chains",
 		Long: `Verify the checksums of the node's and its branches' files. Recompute the indexes and conflicts from the rows,
-and the hash chains from the log. Exit non-zero if anything is damaged or differs.`,
+and the hash chains from the log. Exit non-zero if anything is damaged or differs, or if a server lacks a lazy value.`,
 		Example: "  meshdb verify --data north",
 	}, func(i *invocation) error {
 		var report api.VerifyResult
@@ -29,16 +29,12 @@ and the hash chains from the log. Exit non-zero if anything is damaged or differ
 			for _, problem := range report.Problems {
 				i.printLine("%s", problem)
 			}
-			if report.DamagedValues.Count > 0 {
-				i.printLine("Damaged, and to be fetched again from another node: %s.", formatValues(report.DamagedValues))
-			}
-			if report.MissingValues.Count > 0 {
-				i.printLine("This server lacks %s; see mesh_missing_values.", formatValues(report.MissingValues))
-			}
 			i.printLine("Checked %d rows, %d index entries, %d conflicts and %d commits: %s.", report.RowCount,
 				report.IndexEntryCount, report.ConflictCount, report.CommitCount, terminal.FormatCount(len(report.Problems), "problem"))
 		})
-		if len(report.Problems) > 0 {
+		if count := len(report.Problems); count > 0 && count == len(report.ListValueProblems()) {
+			return fmt.Errorf("%s is incomplete (%s); sync it with a node that holds the values", i.directory, report.Problems[0])
+		} else if count > 0 {
 			return fmt.Errorf("%s is damaged (%s); stop the node and run `meshdb repair`", i.directory, report.Problems[0])
 		}
 		return err

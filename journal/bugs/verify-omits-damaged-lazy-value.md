@@ -1,7 +1,11 @@
-# `verify` said nothing of a damaged photo
+# `verify` passed with a damaged photo
 
-A tester changed four bytes of a confirmed photo on the only server. `verify` printed "0 problems", renamed the file, and wrote only to the node's log.
+**Found by** a tester, a model, who changed four bytes of a confirmed photo on the only server. `verify` printed "0 problems", renamed the file, and wrote only to the node's log.
 
-**Fix.** It prints the damaged values, and on a server those that are still missing. It still succeeds, because `repair` cannot help and a peer usually has a copy.
+**First attempt.** It printed the damaged and missing values, and still succeeded, because `repair` cannot help and a peer usually has a copy. A scheduled `verify` thus never noticed the loss of the only copy.
+
+**Fix.** Each damaged file is a problem, and on a server so is each missing value that a table or conflict shows. The error names a sync as the remedy.
+
+**Cost.** A server cannot tell a deleted file from a photo that a laptop has yet to upload, so `verify` fails for both. A marker for each held value would tell them apart, but not after the loss of the whole directory.
 
 **Test.** `TestVerifyReportsDamagedAndMissingValues`.

@@ -178,8 +178,12 @@ func TestVerifyReportsDamagedAndMissingValues(t *testing.T) {
 	west.stop()
 	require.NotContains(t, east.runCommand("verify"), "lazy value")
 	require.NoError(t, os.Truncate(east.getValuePath(photo), 1))
-	require.EqualValues(t, 1, runJSON[api.VerifyResult](east, "verify").DamagedValues.Count)
-	require.Contains(t, east.runCommand("verify"), "lacks 1 lazy value")
+	east.requireFailure("to be fetched again from another node: 1 lazy value", "verify")
+	east.requireFailure("lacks 1 lazy value", "verify")
+	laptop.runCommand("sync", east.SyncAddress)
+	east.runCommand("verify")
+	require.NoError(t, os.Remove(east.getValuePath(photo)))
+	east.requireFailure("lacks 1 lazy value", "verify")
 }
 
 func TestValueSyncByBundleBackupAndRepair(t *testing.T) {
@@ -207,7 +211,7 @@ func TestValueSyncByBundleBackupAndRepair(t *testing.T) {
 			require.Contains(t, east.runCommand("members"), "1 lazy value")
 
 			require.NoError(t, os.Truncate(east.getValuePath(photo), 1))
-			east.runCommand("verify")
+			east.requireFailure("to be fetched again", "verify")
 			east.waitForValueFile(photo)
 			restored := c.addNode("restored")
 			require.Contains(t, east.runCommand("backup", restored.Directory), "lacks 1 lazy value")

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"errors"
 	"path/filepath"
 	"time"
 
 	"meshdb/internal/app/node"
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/valuestore"
@@ -43,9 +45,20 @@ type CollectionResult struct {
 // VerifyResult is the response of POST /verify.
 type VerifyResult struct {
 	store.VerifyReport
-	// DamagedValues has the lazy values whose files failed this check, and MissingValues those that a server then references and lacks.
+	// DamagedValues has the lazy values whose files failed this check, and MissingValues those that a server's tables and conflicts then show, and that it lacks.
 	DamagedValues valuestore.Totals `json:"damaged_values,omitzero"`
 	MissingValues valuestore.Totals `json:"missing_values,omitzero"`
+}
+
+// ListValueProblems returns the last of Problems: those that a sync can end, and a repair cannot.
+func (r VerifyResult) ListValueProblems() (problems []string) {
+	if count := r.DamagedValues.Count; count > 0 {
+		problems = append(problems, "damaged, and to be fetched again from another node: "+terminal.FormatCount(count, "lazy value"))
+	}
+	if count := r.MissingValues.Count; count > 0 {
+		problems = append(problems, "this server lacks "+terminal.FormatCount(count, "lazy value")+"; see mesh_missing_values")
+	}
+	return problems
 }
 
 // Backup is the body of POST /backup. Directory is an absolute path on the node's machine.
@@ -109,8 +122,9 @@ func (s *Server) verifyStore(c *call) (VerifyResult, error) {
 	} else if err != nil {
 		problems = append(problems, "checking the files: "+err.Error())
 	}
-	values, err := s.node.Network.GetValues().Verify(c.getContext())
-	if err != nil {
+	values, verifyErr := s.node.Network.GetValues().Verify(c.getContext())
+	missing, err := s.node.Network.GetValues().CountMissingShown(c.getContext())
+	if err = errors.Join(verifyErr, err); err != nil {
 		problems = append(problems, "checking the lazy values: "+err.Error())
 	}
 	for _, finding := range s.node.GetDiskStatus().Damage {
@@ -122,8 +136,9 @@ func (s *Server) verifyStore(c *call) (VerifyResult, error) {
 	report, err := view.Verify(c.getContext(), func(doneRowCount, totalRowCount int64) {
 		s.verification.Store(&Progress{DoneRowCount: doneRowCount, TotalRowCount: totalRowCount})
 	})
-	report.Problems = append(problems, report.Problems...)
-	return VerifyResult{report, values.Damaged, s.node.Network.GetValues().GetStatus().GetMissing()}, err
+	result := VerifyResult{report, values.Damaged, missing}
+	result.Problems = append(append(problems, report.Problems...), result.ListValueProblems()...)
+	return result, err
 }
 
 func (s *Server) writeBackup(c *call, request Backup) (BackupResult, error) {

@@ -18,8 +18,8 @@ type SyncRequest struct {
 	Peer string `json:"peer"`
 	// WaitsForHistory delays the response until the history of rows that were sent first has arrived too.
 	WaitsForHistory bool `json:"wait_for_history,omitzero"`
-	// WaitsForValues delays it until each server of the two holds the lazy values too.
-	WaitsForValues bool `json:"wait_for_values,omitzero"`
+	// WaitsForValues delays it until each server of the two holds the lazy values too. The default is true.
+	WaitsForValues *bool `json:"wait_for_values,omitzero"`
 }
 
 // SyncResult is the response of POST /sync.
@@ -61,7 +61,7 @@ func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult,
 		return SyncResult{}, classInvalidInput.newError("peer %.200q is not a sync address of the form HOST:PORT", request.Peer)
 	}
 	runSync := func() (SyncResult, error) {
-		options := peer.SyncOptions{WaitsForHistory: request.WaitsForHistory, WaitsForValues: request.WaitsForValues}
+		options := peer.SyncOptions{WaitsForHistory: request.WaitsForHistory, WaitsForValues: request.WaitsForValues == nil || *request.WaitsForValues}
 		return s.node.Network.SyncWithOptions(c.getContext(), request.Peer, options)
 	}
 	if traffic, err = runSync(); err == nil && s.node.RevertSalvagedCopies(c.getContext()) {

@@ -21,7 +21,7 @@ func (s *Server) prefetchValues(c *call, request PrefetchRequest) (progress valu
 	if request.Peer != "" {
 		if err := allowAdministrator(c); err != nil {
 			return progress, err
-		} else if _, err := s.syncWithPeer(c, SyncRequest{Peer: request.Peer}); err != nil {
+		} else if _, err := s.syncWithPeer(c, SyncRequest{Peer: request.Peer, WaitsForValues: new(false)}); err != nil {
 			return progress, err
 		}
 	}

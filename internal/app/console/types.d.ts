@@ -19,6 +19,8 @@ interface NodeStatus {
   unconfirmed_commit_count: number;
   unconfirmed_value_count: number;
   unconfirmed_value_bytes: number;
+  missing_value_count: number;
+  missing_value_bytes: number;
   prefetch?: PrefetchProgress;
   pending_history_commit_count: number;
   row_count: number;

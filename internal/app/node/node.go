@@ -130,10 +130,13 @@ func (n *Node) openParts() (err error) {
 	if err := errors.Join(markFormat1Backup(directory), n.recordMissingStore()); err != nil {
 		return err
 	}
-	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
-	waitForDelivery := func(ctx context.Context, expired *causal.CommitSet) { n.Network.WaitForDelivery(ctx, expired) }
+	preparePruning := func(ctx context.Context, expired *causal.CommitSet) {
+		// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
+		n.Network.WaitForDelivery(ctx, expired)
+		n.Network.RecordRepeatedValues(ctx)
+	}
 	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity.GetName())
-	storeOptions.BeforePrune, storeOptions.IsScoped = waitForDelivery, n.Identity.IsScoped()
+	storeOptions.BeforePrune, storeOptions.IsScoped = preparePruning, n.Identity.IsScoped()
 	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
 	n.Store, err = openStore(n.options, storeOptions)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {

@@ -58,6 +58,9 @@ func (t *table) decodeExistingRow(ctx *sql.Context, existing, inserted []value.V
 			existing[position] = inserted[position]
 		}
 	}
+	if err := t.reassignLazyValues(ctx, existing); err != nil {
+		return nil, err
+	}
 	row, err := t.decodeRow(ctx, existing)
 	for _, element := range row {
 		if lazy, isLazy := element.(*lazyValue); isLazy {

@@ -118,7 +118,7 @@ func TestRevertNeedsTheLazyValuesThatItWrites(t *testing.T) {
 func (n *testNode) confirmValues(t *testing.T) {
 	pins, _ := n.node.GetValues().ListPins(0)
 	for _, pin := range pins {
-		require.NoError(t, n.node.GetValues().SetConfirmed(pin, true))
+		require.NoError(t, n.node.GetValues().Confirm(pin, "server"))
 	}
 }
 

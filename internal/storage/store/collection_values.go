@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -47,6 +48,29 @@ func (s *Store) sweepValues(ctx context.Context) error {
 		_, err = sweep.RemoveUnmarked(ctx)
 	}
 	return err
+}
+
+// EvictValues removes the values of keys, except unconfirmed and leased ones and those that a branch references. No server knows of
+// a branch, so none keeps a value for it.
+func (s *Store) EvictValues(ctx context.Context, keys []valuestore.Key) (removed valuestore.Totals, _ error) {
+	sweep, err := s.GetValues().BeginSweep()
+	if sweep == nil {
+		return removed, err
+	}
+	defer sweep.Close()
+	sweep.MarkAllExcept(keys)
+	if err := s.VisitBranches(func(branch *Store) error { return branch.markValues(ctx, sweep) }); err != nil {
+		return removed, fmt.Errorf("no value was evicted, because those of a branch are unknown: %w", err)
+	}
+	return sweep.RemoveUnmarked(ctx)
+}
+
+// VisitBranches calls the BranchVisitor of the node, if it has one.
+func (s *Store) VisitBranches(visit func(*Store) error) error {
+	if visitBranches := s.options.Values.visitBranches.Load(); visitBranches != nil {
+		return (*visitBranches)(visit)
+	}
+	return nil
 }
 
 // markValues reads the log and the earlier views only while the latest view leaves a value unmarked.

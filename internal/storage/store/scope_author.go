@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 )
 
@@ -37,4 +39,16 @@ func (s *Store) addScopeAuthorLocked(header *commit.Header, current *View) error
 	header.Settings = slices.DeleteFunc(slices.Clone(header.Settings), func(setting commit.Setting) bool { return strings.HasPrefix(setting.Key, prefix) })
 	header.Settings = append(header.Settings, commit.Setting{Key: fmt.Sprint(prefix, header.Dot), Value: []byte(name)})
 	return nil
+}
+
+// FindAuthorScope returns the scope in which the commit dot was written, or "" if a full node wrote it.
+func (v *View) FindAuthorScope(dot causal.Dot) (string, error) {
+	var last SettingVersion
+	checkReads, path := v.Store.graph.WatchReads(), v.Store.graph.Expand(causal.Vector{dot})
+	err := v.ScanSettings(ScopeAuthorPrefix+v.GetNodeName(dot)+"/", func(_ string, version SettingVersion) {
+		if path.Covers(version.Dot) && last.isOlderThan(version) {
+			last = version
+		}
+	})
+	return string(last.Value), cmp.Or(err, checkReads())
 }

@@ -16,7 +16,6 @@ import (
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/extsort"
 	"meshdb/internal/storage/kv"
-	"meshdb/internal/storage/valuestore"
 )
 
 // MaxTransactionBytes bounds the keys and values that one transaction writes. Every node holds a commit
@@ -47,7 +46,7 @@ type Transaction struct {
 	writesLocalTables bool
 	generatedKeys     map[commit.TableID]generatedKeys
 	// lease is nil until the transaction writes a lazy value.
-	lease *valuestore.Lease
+	lease *transactionValues
 	// fetches is nil unless SetValueFetches was called.
 	fetches *ValueFetches
 }

@@ -22,9 +22,22 @@ func AllowMissingValues(ctx context.Context, isAllowed bool) context.Context {
 	return context.WithValue(ctx, allowsMissingValuesKey{}, isAllowed)
 }
 
-func (t *Transaction) getLease() *valuestore.Lease {
+// transactionValues is what a transaction holds of the value store.
+type transactionValues struct {
+	*valuestore.Lease
+	// assigned has the cells to which the transaction has given the content of a lazy value, by that value.
+	assigned map[valuestore.Key][]assignedCell
+}
+
+type assignedCell struct {
+	table    *schema.Table
+	rowKey   []byte
+	position int
+}
+
+func (t *Transaction) getLease() *transactionValues {
 	if t.lease == nil {
-		t.lease = t.store.GetValues().NewLease()
+		t.lease = &transactionValues{t.store.GetValues().NewLease(), map[valuestore.Key][]assignedCell{}}
 	}
 	return t.lease
 }
@@ -51,32 +64,68 @@ func (t *Transaction) storeLazyValues(table *schema.Table, previousKey []byte, v
 			continue
 		}
 		if encoded := reference.Encode(); column.Policy == schema.PolicyLazy || previous != nil && bytes.Equal(previous[position], encoded) {
-			if _, err := t.getLease().Put(values[position].GetPayload()); err != nil {
+			key, err := t.getLease().Put(values[position].GetPayload())
+			if err != nil {
 				return nil, err
 			}
+			t.lease.assigned[key] = append(t.lease.assigned[key], assignedCell{table, table.AppendKey(nil, table.Primary, values), position})
 			values[position] = encoded
 		}
 	}
 	return values, nil
 }
 
-// pinLazyValues pins the content of each reference that local writes. A commit that repeats earlier versions fetches their content first.
+// ReassignLazyValues takes a row that a statement leaves as it is, with the content in place of each reference to which it assigned that.
+// Those values count as assigned, and replace a missing or damaged file.
+func (t *Transaction) ReassignLazyValues(table *schema.Table, values []value.Value) error {
+	_, err := t.storeLazyValues(table, table.AppendKey(nil, table.Primary, values), values)
+	return err
+}
+
+// ListAssignedValues returns the lazy values whose content the transaction has given to a row that still has it. Its commit omits those that the row had before.
+func (t *Transaction) ListAssignedValues() (keys []valuestore.Key, _ error) {
+	if t.lease == nil {
+		return nil, nil
+	}
+	for key, cells := range t.lease.assigned {
+		for _, cell := range cells {
+			if t.GetCatalog().Tables[cell.table.ID] != cell.table {
+				continue // a schema change has followed
+			}
+			row, err := t.Get(cell.table, cell.rowKey)
+			if err != nil {
+				return nil, err
+			} else if row != nil && row[cell.position].IsReference() && (LazyValue{Reference: row[cell.position].GetReference()}).GetKey() == key {
+				keys = append(keys, key)
+				break
+			}
+		}
+	}
+	return keys, nil
+}
+
+// pinLazyValues pins each value that the transaction has assigned, and each other that local references and the node holds. A revert, merge
+// or resolution fetches the contents first.
 func (t *Transaction) pinLazyValues(ctx context.Context, local *localCommit) error {
 	isDerived := local.options.Kind != commit.KindWrite && !local.options.IsMarked
-	if t.lease == nil && !isDerived || local.options.DryRun {
+	if local.options.DryRun {
 		return nil
 	}
-	var keys []valuestore.Key
+	keys, err := t.ListAssignedValues()
+	if err != nil {
+		return err
+	}
+	checksTables := t.lease != nil || isDerived
 	var notFetchedErr error
-	err := local.scanBody(func(part *commit.Commit) error {
+	err = local.scanBody(func(part *commit.Commit) error {
 		return scanWrittenReferences(part.Body, func(written LazyValue) error {
 			table := t.GetCatalog().Tables[written.Table]
 			if column := merge.FindColumn(table, written.Column); column == nil {
 				return nil
-			} else if !table.MayHoldReferences {
+			} else if !table.MayHoldReferences && checksTables {
 				return fmt.Errorf("column %s of table %s cannot take a lazy value: give it the policy lazy first", column.Name, table.Name)
 			}
-			if t.getLease().Add(written.GetKey()); !t.store.GetValues().Has(written.GetKey()) {
+			if t.getLease().Add(written.GetKey()); !t.store.GetValues().Has(written.GetKey()) && t.lease.assigned[written.GetKey()] == nil {
 				if !isDerived || ctx.Value(allowsMissingValuesKey{}) == true {
 					return nil
 				} else if err := t.fetchValue(ctx, written); errors.Is(err, ErrValuesNotFetched) {
@@ -91,6 +140,8 @@ func (t *Transaction) pinLazyValues(ctx context.Context, local *localCommit) err
 	})
 	if err = cmp.Or(err, notFetchedErr); err != nil || len(keys) == 0 {
 		return err
+	} else if t.store.options.BranchName != "" {
+		return t.lease.PinForBranch(keys...)
 	}
 	return t.lease.Pin(keys...)
 }

@@ -41,6 +41,19 @@ func (l *Lease) Put(content []byte) (Key, error) {
 // Pin adds keys to the lease, and durably records them as written here and unconfirmed. It fails with ErrMissing, and pins
 // nothing, unless the store has them all.
 func (l *Lease) Pin(keys ...Key) error {
+	return l.pinAll(keys, func(key Key) (err error) {
+		if !l.isPinned[key] {
+			err = l.store.addWriter(key)
+			l.isPinned[key] = err == nil
+		}
+		return err
+	})
+}
+
+// PinForBranch is Pin for a write to a branch, which no server needs to confirm.
+func (l *Lease) PinForBranch(keys ...Key) error { return l.pinAll(keys, l.store.addBranchPin) }
+
+func (l *Lease) pinAll(keys []Key, pin func(Key) error) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -55,11 +68,8 @@ func (l *Lease) Pin(keys ...Key) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, key := range keys {
-		if !l.isPinned[key] {
-			if err := l.store.addWriter(key); err != nil {
-				return err
-			}
-			l.isPinned[key] = true
+		if err := pin(key); err != nil {
+			return err
 		}
 	}
 	return l.store.syncPins()

@@ -19,6 +19,9 @@ type ScanResult struct{ Intact, Damaged Totals }
 
 // scanValues reads every value, and calls visit concurrently for the intact ones.
 func (s *Store) scanValues(ctx context.Context, visit func(Key, []byte) error) (result ScanResult, _ error) {
+	if err := s.recoverDamagedFiles(); err != nil {
+		return result, err
+	}
 	keys, err := s.List()
 	if err != nil {
 		return result, err
@@ -30,7 +33,8 @@ func (s *Store) scanValues(ctx context.Context, visit func(Key, []byte) error) (
 		switch {
 		case err == nil:
 			err = visit(keys[index], content)
-		case errors.Is(err, ErrHashMismatch):
+		case errors.Is(err, ErrHashMismatch), errors.Is(err, ErrUnreadable):
+			s.recordMissing(keys[index])
 			totals, err = &result.Damaged, nil
 		case errors.Is(err, ErrMissing):
 			return nil
@@ -41,6 +45,28 @@ func (s *Store) scanValues(ctx context.Context, visit func(Key, []byte) error) (
 		return err
 	})
 	return result, err
+}
+
+// recoverDamagedFiles returns to its name each renamed file whose hash is right after all. It pins such a value, since it can be the only copy.
+func (s *Store) recoverDamagedFiles() error {
+	keys, err := s.listKeys(damagedSuffix)
+	lease := s.NewLease()
+	defer lease.Release()
+	for _, key := range keys {
+		lease.Add(key)
+		content, readErr := s.readFile(s.getPath(key, damagedSuffix))
+		if readErr != nil || ComputeKey(content) != key || s.hasFile(key) {
+			continue
+		} else if err := s.installFile(s.getPath(key, damagedSuffix), key); err != nil {
+			return ignoreMissing(err) // a concurrent call has renamed it
+		}
+		s.mutex.Lock()
+		_, isPinned := s.pins[key]
+		if s.mutex.Unlock(); !isPinned {
+			err = errors.Join(err, lease.Pin(key))
+		}
+	}
+	return err
 }
 
 // Verify hashes every file, and looks for that of every pin. ListLost has the values that no peer can replace.
@@ -71,20 +97,20 @@ func (s *Store) isMissing(key Key) bool {
 func (s *Store) recordMissing(key Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.cache.remove(key); s.isUnconfirmedLocked(key) {
+	if s.cache.remove(key); s.isOnlyCopyLocked(key) {
 		s.lost[key] = true
 	}
 }
 
-// ListLost returns the unconfirmed values that Read or Verify has found missing or damaged.
+// ListLost returns the pinned values that no server is known to hold, and that Read or Verify has found missing or damaged.
 func (s *Store) ListLost() []Key {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.lost, func(key Key, _ bool) bool { return !s.isUnconfirmedLocked(key) || s.hasFile(key) })
+	maps.DeleteFunc(s.lost, func(key Key, _ bool) bool { return !s.isOnlyCopyLocked(key) || s.hasFile(key) })
 	return slices.SortedFunc(maps.Keys(s.lost), func(left, right Key) int { return slices.Compare(left.Hash[:], right.Hash[:]) })
 }
 
-// RemoveLostPins durably removes the pins of ListLost.
+// RemoveLostPins durably removes the pins of ListLost. An unreadable file is renamed, so that a later Verify can recover it.
 func (s *Store) RemoveLostPins() (err error) {
 	lost := s.ListLost()
 	if len(lost) == 0 {
@@ -93,9 +119,12 @@ func (s *Store) RemoveLostPins() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, key := range lost {
+		if renameErr := ignoreMissing(s.fileSystem.Rename(s.getPath(key, ""), s.getPath(key, damagedSuffix))); renameErr != nil {
+			return errors.Join(err, renameErr)
+		}
 		err = errors.Join(err, s.removeValueLocked(key))
 	}
-	return errors.Join(err, s.syncPins())
+	return err
 }
 
 func (s *Store) syncPins() error { return atomicfile.SyncDirectory(s.fileSystem, s.getPinDirectory()) }

@@ -36,29 +36,19 @@ func (s *Store) isRemovableLocked(key Key) bool {
 // removeValueLocked removes the pin, the file and the suppliers of key.
 func (s *Store) removeValueLocked(key Key) error {
 	if pin, isPinned := s.pins[key]; isPinned {
-		if err := ignoreMissing(s.fileSystem.Remove(s.getPinPath(pin))); err != nil {
+		if err := ignoreMissing(s.fileSystem.Remove(s.getPinPath(key, pin.storedSuffix))); err != nil {
 			return err
 		}
 		s.forgetPinLocked(key)
+		// A pin that a power loss returned would report the value as lost.
+		if pin.State != PinConfirmed {
+			if err := s.syncPins(); err != nil {
+				return err
+			}
+		}
 	}
 	s.cache.remove(key)
 	return errors.Join(ignoreMissing(s.fileSystem.Remove(s.getPath(key, ""))), ignoreMissing(s.fileSystem.Remove(s.getPath(key, suppliersSuffix))))
-}
-
-// Evict removes the values of keys with their pins, except unconfirmed and leased ones.
-func (s *Store) Evict(keys []Key) (removed Totals, _ error) {
-	err := s.runRemoval(func() (err error) {
-		for _, key := range keys {
-			s.mutex.Lock()
-			if s.isRemovableLocked(key) && s.hasFile(key) {
-				err = errors.Join(err, s.removeValueLocked(key))
-				removed.Add(key)
-			}
-			s.mutex.Unlock()
-		}
-		return err
-	})
-	return removed, err
 }
 
 // Sweep is one pass of marking and sweeping. It is safe for concurrent use.
@@ -99,6 +89,19 @@ func (w *Sweep) Mark(key Key) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	delete(w.unmarked, key)
+}
+
+// MarkAllExcept keeps every value but those of keys.
+func (w *Sweep) MarkAllExcept(keys []Key) {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	unmarked := map[Key]bool{}
+	for _, key := range keys {
+		if w.unmarked[key] {
+			unmarked[key] = true
+		}
+	}
+	w.unmarked = unmarked
 }
 
 // HasUnmarked reports whether RemoveUnmarked could remove a value.

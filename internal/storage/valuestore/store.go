@@ -3,6 +3,7 @@
 // Invariants:
 //   - A file gets its final name only once it is complete, verified and durable. Every read verifies it again.
 //   - A value that this node wrote is pinned before its commit. Nothing removes it while its pin is unconfirmed.
+//   - Only a complete read with a wrong hash renames a file. An I/O error leaves it in place.
 //   - Opening reads only the pins, and creates nothing.
 package valuestore
 
@@ -12,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +37,8 @@ var (
 	ErrMissing = errors.New("this node does not hold the value")
 	// ErrHashMismatch reports bytes that do not match their key. For a stored file, the error is an ErrMissing too.
 	ErrHashMismatch = errors.New("the bytes do not match their SHA-256")
+	// ErrUnreadable reports a file whose read has failed. The error is an ErrMissing too, so that a peer's copy is used.
+	ErrUnreadable = errors.New("its file is unreadable")
 )
 
 // Options configures a Store.
@@ -56,6 +60,8 @@ type Store struct {
 	suppliersMutex sync.Mutex
 	creationMutex  sync.Mutex
 	isCreated      bool // guarded by creationMutex
+	// unreadable has the key of each file whose last read gave ErrUnreadable.
+	unreadable sync.Map
 
 	mutex       sync.Mutex
 	pins        map[Key]Pin
@@ -111,7 +117,7 @@ func (s *Store) prepareWrite(byteCount int64) error {
 
 func (s *Store) syncDirectory() error { return atomicfile.SyncDirectory(s.fileSystem, s.directory) }
 
-// Has reports whether the value has a durable file of its length. It does not read the file.
+// Has reports whether the value has a durable file of its length, whose last read has not failed. It does not read the file.
 func (s *Store) Has(key Key) bool {
 	if !s.hasFile(key) {
 		return false
@@ -124,10 +130,11 @@ func (s *Store) Has(key Key) bool {
 
 func (s *Store) hasFile(key Key) bool {
 	info, err := s.fileSystem.Stat(s.getPath(key, ""))
-	return err == nil && info.Size() == key.Length
+	_, isUnreadable := s.unreadable.Load(key)
+	return err == nil && info.Size() == key.Length && !isUnreadable
 }
 
-// Read returns the verified bytes of a value, or ErrMissing. A damaged file is renamed, so that the value counts as missing.
+// Read returns the verified bytes of a value, or ErrMissing. A file with a wrong hash is renamed, so that the value counts as missing.
 func (s *Store) Read(key Key) ([]byte, error) {
 	content, err := s.readFile(s.getPath(key, ""))
 	switch {
@@ -136,7 +143,11 @@ func (s *Store) Read(key Key) ([]byte, error) {
 		return nil, ErrMissing
 	case isTransient(err):
 		return nil, err
-	case err == nil && ComputeKey(content) == key:
+	case err != nil:
+		s.unreadable.Store(key, true)
+		return nil, fmt.Errorf("%w: %w: %w", ErrMissing, ErrUnreadable, err)
+	case ComputeKey(content) == key:
+		s.unreadable.Delete(key)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.cache.recordUse(key)
@@ -144,13 +155,13 @@ func (s *Store) Read(key Key) ([]byte, error) {
 	}
 	renameErr := s.fileSystem.Rename(s.getPath(key, ""), s.getPath(key, damagedSuffix))
 	s.recordMissing(key)
-	return nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, ErrHashMismatch), err, ignoreMissing(renameErr))
+	return nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, ErrHashMismatch), ignoreMissing(renameErr))
 }
 
-// isTransient reports whether err is the process's lack of a permission or of file descriptors, and so says nothing about a file's content.
+// isTransient reports whether err is the process's lack of a permission, memory or file descriptors, and so says nothing about a file's content.
 func isTransient(err error) bool {
 	var temporary interface{ Temporary() bool }
-	return errors.Is(err, fs.ErrPermission) || errors.As(err, &temporary) && temporary.Temporary()
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOMEM) || errors.As(err, &temporary) && temporary.Temporary()
 }
 
 func (s *Store) readFile(path string) ([]byte, error) {
@@ -207,7 +218,11 @@ func (s *Store) installFile(path string, key Key) error {
 	s.mutex.Unlock()
 	err := s.fileSystem.Rename(path, s.getPath(key, ""))
 	if err == nil {
-		err = errors.Join(s.syncDirectory(), ignoreMissing(s.fileSystem.Remove(s.getPath(key, damagedSuffix))))
+		s.unreadable.Delete(key)
+		if err := s.syncDirectory(); err != nil {
+			return err // the count stays, so Has syncs the directory first
+		}
+		err = ignoreMissing(s.fileSystem.Remove(s.getPath(key, damagedSuffix)))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -219,10 +234,12 @@ func (s *Store) installFile(path string, key Key) error {
 }
 
 // List returns the keys of the complete values, in no order.
-func (s *Store) List() (keys []Key, _ error) {
+func (s *Store) List() ([]Key, error) { return s.listKeys("") }
+
+func (s *Store) listKeys(expectedSuffix string) (keys []Key, _ error) {
 	names, err := s.fileSystem.List(s.directory)
 	for _, name := range names {
-		if key, suffix, isValid := parseFileName(name); isValid && suffix == "" {
+		if key, suffix, isValid := parseFileName(name); isValid && suffix == expectedSuffix {
 			keys = append(keys, key)
 		}
 	}

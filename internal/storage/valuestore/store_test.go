@@ -64,10 +64,10 @@ func TestAnswerAboutEarlierWriteConfirmsNothing(t *testing.T) {
 	pins, changed := store.ListPins(0)
 	putValue(t, store, 1, true)
 	<-changed
-	require.NoError(t, store.SetConfirmed(pins[0], true))
+	require.NoError(t, store.Confirm(pins[0], "server"))
 	require.EqualValues(t, 1, store.GetUnconfirmed().Count)
 	pins, _ = store.ListPins(pins[0].Number)
-	require.NoError(t, store.SetConfirmed(pins[0], true))
+	require.NoError(t, store.Confirm(pins[0], "server"))
 	require.Zero(t, openStore(store.fileSystem).GetUnconfirmed())
 }
 

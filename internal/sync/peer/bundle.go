@@ -196,6 +196,9 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)
 	// The writer of a superseded bundle can have lost since what it held then.
 	isCurrent := !isSuperseded && !isOutdated
+	if err == nil && isLatest && !isOutdated && !header.IsScoped && !reader.Writer.GetLeaf().IsScoped {
+		err = n.withdrawLostValues(ctx, report.Writer, header.Vector)
+	}
 	var isNewLoss bool
 	var acceptedErr error
 	if errors.Is(err, bundle.ErrOutOfOrder) && header.Recipient == n.identity.GetName() && (!header.IsScoped || header.ScopeSource == header.Recipient) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/valuesync"
@@ -50,9 +52,35 @@ func (n *Network) applyBundleValues(ctx context.Context, reader *bundle.Reader, 
 	if !reader.Header.HasValues {
 		return n.store.SetLocal(valueManifestKeyPrefix+report.Writer, nil, false)
 	}
-	manifest, valueCount, err := n.values.ApplyBundle(ctx, reader)
+	members, err := n.members.GetRoster()
+	if err != nil {
+		return err
+	}
+	writer := valuesync.Member{Name: report.Writer, IsScoped: reader.Writer.GetLeaf().IsScoped, IsServer: members.Addresses[report.Writer] != ""}
+	manifest, valueCount, err := n.values.ApplyBundle(ctx, writer, reader)
 	if report.ValueCount = valueCount; err != nil {
 		return err
 	}
 	return localstate.Save(n.store, valueManifestKeyPrefix+report.Writer, manifest)
+}
+
+// withdrawLostValues precedes the recording of vector, from the latest bundle of member. If that lacks commits which member had confirmed, it
+// withdraws member's confirmations of the values that the commits outside vector reference.
+func (n *Network) withdrawLostValues(ctx context.Context, member string, vector []causal.Dot) error {
+	if !n.usesLazyValues() {
+		return nil
+	}
+	graph := n.store.GetGraph()
+	confirmed, err := n.loadConfirmed(member)
+	held := graph.Expand(vector)
+	if err != nil || graph.Expand(confirmed).CountMissing(held) == 0 {
+		return err
+	}
+	isLost := map[valuestore.Key]bool{}
+	if err := (valueReplica{n}).ScanReferences(ctx, true, func(reference valuesync.Reference) {
+		isLost[reference.Key] = isLost[reference.Key] || !held.Covers(reference.Commit)
+	}); err != nil {
+		return err
+	}
+	return n.values.WithdrawConfirmations(member, func(key valuestore.Key) bool { return isLost[key] })
 }

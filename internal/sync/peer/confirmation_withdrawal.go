@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/membership"
@@ -18,6 +19,7 @@ func (n *Network) withdrawConfirmations() (hasSucceeded bool) {
 	members, err := n.members.GetRoster()
 	var onlyHere []causal.Range
 	if err == nil {
+		n.forgetRevokedServers(members)
 		onlyHere, err = n.listOnlyHere(members)
 	}
 	for _, commits := range onlyHere {
@@ -27,6 +29,26 @@ func (n *Network) withdrawConfirmations() (hasSucceeded bool) {
 		n.logger.Warn("withdrawing the confirmations of a member failed", "error", err)
 	}
 	return err == nil
+}
+
+// withdrawValueConfirmations makes the lazy values that member has confirmed count as only here, until a server answers for them again.
+func (n *Network) withdrawValueConfirmations(member string) {
+	if err := n.values.WithdrawConfirmations(member, func(valuestore.Key) bool { return true }); err != nil {
+		n.logger.Warn("withdrawing the confirmations of lazy values failed", "member", member, "error", err)
+	}
+}
+
+// forgetRevokedServers withdraws the confirmations of lazy values by revoked members.
+func (n *Network) forgetRevokedServers(members *membership.Roster) {
+	var revoked []string
+	for name := range members.Addresses {
+		if members.IsRevoked(name) {
+			revoked = append(revoked, name)
+		}
+	}
+	if err := n.values.ForgetServers(revoked); err != nil {
+		n.logger.Warn("withdrawing the confirmations of lazy values failed", "error", err)
+	}
 }
 
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.

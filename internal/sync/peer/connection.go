@@ -216,6 +216,9 @@ func (n *Network) readMessages(c *connection) error {
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
 		return err
 	}
+	if received.HasLostCommits && received.ValueGeneration != 0 {
+		n.withdrawValueConfirmations(c.member)
+	}
 	if !c.isOutbound && !received.IsOneShot {
 		n.recordInboundLink()
 	}
@@ -248,6 +251,7 @@ func (n *Network) readMessages(c *connection) error {
 		})
 		// The peer's next messages can confirm the commits again.
 		if hasFoundLoss {
+			n.withdrawValueConfirmations(c.member)
 			n.withdrawConfirmations()
 		}
 		if valueMessage, isValueMessage := message.(replication.ValueMessage); isValueMessage && isOpen {

@@ -3,17 +3,14 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
-	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
-	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/localstate"
@@ -42,7 +39,19 @@ func (n *Network) usesLazyValues() bool {
 }
 
 func (r valueReplica) ScanReferences(ctx context.Context, includesHistory bool, visit func(valuesync.Reference)) error {
-	view := r.store.AcquireView()
+	return scanReferences(ctx, r.store, includesHistory, visit)
+}
+
+func (r valueReplica) ScanBranchReferences(ctx context.Context, visit func(valuesync.Reference)) error {
+	return r.store.VisitBranches(func(branch *store.Store) error { return scanReferences(ctx, branch, false, visit) })
+}
+
+func (r valueReplica) EvictValues(ctx context.Context, keys []valuestore.Key) (valuestore.Totals, error) {
+	return r.store.EvictValues(ctx, keys)
+}
+
+func scanReferences(ctx context.Context, source *store.Store, includesHistory bool, visit func(valuesync.Reference)) error {
+	view := source.AcquireView()
 	defer view.Release()
 	var readErr error
 	err := view.ScanLazyValues(ctx, func(lazy store.LazyValue) {
@@ -84,60 +93,6 @@ func (r valueReplica) GetCacheBytes() int64 {
 	return max(limit, valuestore.DefaultCacheBytes)
 }
 
-// AuthorizeRead requires a version of the value that the member's scope can read. Anybody who knows a hash can write a
-// reference, so a scoped writer's version counts only if that writer has supplied the bytes.
-func (r valueReplica) AuthorizeRead(member string, reference valuesync.Reference) error {
-	roster, err := r.members.GetRoster()
-	if err != nil {
-		return err
-	}
-	scopeName, err := r.GetScopes().FindAssignment(roster, member)
-	if err != nil {
-		return err
-	}
-	refusal := fmt.Errorf("it has no such value in the scope %s", scopeName)
-	if r.identity.IsScoped() && r.scopeReplica.GetStatus().Name == scopeName {
-		return nil
-	} else if r.identity.IsScoped() {
-		return refusal
-	}
-	view, definitions, err := scoping.AcquireDefinitions(r.store, r.GetScopes().GetScopeDefinitions)
-	if err != nil {
-		return err
-	}
-	defer view.Release()
-	versions, err := listReadableVersions(view, definitions, scopeName, reference)
-	if err != nil {
-		return err
-	}
-	derive.LazyValueVisitor(func(lazy store.LazyValue) {
-		if lazy.GetKey() != reference.Key || refusal == nil {
-			return
-		}
-		refusal = valuesync.ErrUnprovedWriter
-		if writer := view.GetNodeName(lazy.Commit); !roster.IsScoped(writer) || slices.Contains(r.store.GetValues().ListSuppliers(reference.Key), writer) {
-			refusal = nil
-		}
-	}).VisitVersions(reference.Table, reference.RowKey, versions)
-	return refusal
-}
-
-func listReadableVersions(view *store.View, definitions *scope.Definitions, scopeName string, reference valuesync.Reference) ([]merge.Version, error) {
-	members, err := scoping.NewMembership(view, definitions, scopeName)
-	if err != nil || members.Rules.ByTable[reference.Table] == nil {
-		return nil, err
-	}
-	stored, err := view.GetState().Get(kv.GetRowSpace(reference.Table), reference.RowKey)
-	if err != nil {
-		return nil, err
-	}
-	selection, err := members.NewSelector().SelectRecord(reference.Table, reference.RowKey, stored)
-	if selection.Record == nil {
-		return nil, err
-	}
-	return selection.Record.Versions, err
-}
-
 // waitForValueHolders returns once serverCount other servers hold the lazy values that the commit dot writes.
 func (n *Network) waitForValueHolders(ctx context.Context, dot causal.Dot, serverCount int) error {
 	if !n.usesLazyValues() {
@@ -161,7 +116,7 @@ func (n *Network) listWrittenValues(dot causal.Dot) (keys []valuestore.Key, _ er
 	if errors.Is(err, commitlog.ErrPruned) || errors.Is(err, commitlog.ErrHistoryPending) || errors.Is(err, commitlog.ErrCommitNotFound) {
 		pins, _ := n.store.GetValues().ListPins(0)
 		for _, pin := range pins {
-			if !pin.IsConfirmed {
+			if pin.State == valuestore.PinUnconfirmed {
 				keys = append(keys, pin.Key)
 			}
 		}

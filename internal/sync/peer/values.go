@@ -23,6 +23,7 @@ func (n *Network) startValueExchange(members *membership.Roster) {
 	self := valuesync.Member{Name: n.identity.GetName(), IsScoped: n.identity.IsScoped()}
 	self.IsServer = !n.isTemporary && (n.advertisedAddress != "" || n.listener == nil && members.Addresses[self.Name] != "")
 	n.values = valuesync.NewExchange(valuesync.Options{Values: n.store.GetValues(), Replica: valueReplica{n}, Logger: n.logger, Self: self})
+	n.forgetRevokedServers(members) // the previous process can have ended between a revocation and this
 	n.store.SetValueFetcher(n.fetchValue)
 	n.store.SetLossDetector(func() bool {
 		n.mutex.Lock()
@@ -65,9 +66,11 @@ func (n *Network) connectValuesLocked(c *connection, received greeting) {
 	c.values = n.values.Connect(peer, received.ValueGeneration, valueTransport{n, c.link})
 }
 
-// getValueStateLocked returns the SyncStatus.State that replaces StateComplete while values are only on this node, or else "".
+// getValueStateLocked returns the SyncStatus.State that replaces StateComplete while values are arriving or are only on this node, or else "".
 func (n *Network) getValueStateLocked() string {
-	if len(n.ringOrder) == 0 || n.store.GetValues().GetUnconfirmed().Count == 0 {
+	if n.values.IsReceiving() {
+		return StateSyncing
+	} else if len(n.ringOrder) == 0 || n.store.GetValues().GetUnconfirmed().Count == 0 {
 		return ""
 	}
 	if n.hasServerLinkLocked() {

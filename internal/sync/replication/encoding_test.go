@@ -51,7 +51,7 @@ var (
 		&Call{1, "procedure", []byte("argument")},
 		&CallResult{1, []byte("result"), "error"},
 		&ValueQuery{ID: 1, Kind: QueryOffer, Keys: []valuestore.Key{{Length: 5}}, Proofs: [][]byte{{1}}, SearchID: 2},
-		&ValueAnswer{ID: 1, States: []ValueState{{true, true, []string{"west"}, []string{"laptop"}}}},
+		&ValueAnswer{ID: 1, States: []ValueState{{true, true, true, []string{"west"}, []string{"laptop"}}}},
 		&ValueArrival{Key: valuestore.Key{Length: 5}, Suppliers: []string{"laptop"}},
 		&ValueRequest{ID: 1, Offset: 2, Key: valuestore.Key{Length: 5}, RowKey: []byte{1}},
 		&ValueResponse{ID: 1, Suppliers: []string{"laptop"}},

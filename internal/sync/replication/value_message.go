@@ -66,6 +66,8 @@ type ValueState struct {
 	IsHeld bool
 	// IsNeeded means that the sender is a server, references the value, and lacks it.
 	IsNeeded bool
+	// NeedsProof answers a QueryOffer of a held value from a scoped node that is no known supplier of it.
+	NeedsProof bool
 	// OtherHolders answers QueryHolders, and Suppliers answers QuerySuppliers.
 	OtherHolders, Suppliers []string
 }
@@ -140,6 +142,7 @@ func (m *ValueAnswer) code(c *coder) {
 	codeBoundedList(c, &m.States, MaxQueriedValueCount, func(state *ValueState) {
 		c.codeFlag(&state.IsHeld)
 		c.codeFlag(&state.IsNeeded)
+		c.codeFlag(&state.NeedsProof)
 		c.codeNames(&state.OtherHolders)
 		c.codeNames(&state.Suppliers)
 	})

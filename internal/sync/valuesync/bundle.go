@@ -22,6 +22,9 @@ type BundleManifest struct {
 	// Unconfirmed has the writer's unconfirmed values, and Confirmed those of the recipient's last bundle that the writer, a server, holds.
 	Unconfirmed []valuestore.Key `json:"unconfirmed,omitempty"`
 	Confirmed   []valuestore.Key `json:"confirmed,omitempty"`
+	// WriteIDs has the valuestore.Pin.GetWriteID of each of Unconfirmed, and ConfirmedWriteIDs repeats those of Confirmed. Format 4 has neither.
+	WriteIDs          map[valuestore.Key]uint64 `json:"write_ids,omitempty"`
+	ConfirmedWriteIDs map[valuestore.Key]uint64 `json:"confirmed_write_ids,omitempty"`
 }
 
 // OutgoingBundle is the values of one bundle.
@@ -37,12 +40,17 @@ type OutgoingBundle struct {
 func (e *Exchange) PrepareBundle(ctx context.Context, recipient Member, last BundleManifest, failedReads []Reference) (*OutgoingBundle, error) {
 	if err := e.scanOnce(ctx); err != nil {
 		return nil, err
+	} else if e.self.IsServer {
+		if err := e.verifyHeld(last.Unconfirmed); err != nil {
+			return nil, err
+		}
 	}
 	b := &OutgoingBundle{exchange: e, recipient: recipient, manifest: BundleManifest{Requested: e.listBundleRequests(recipient, failedReads)}}
+	b.manifest.WriteIDs, b.manifest.ConfirmedWriteIDs = map[valuestore.Key]uint64{}, map[valuestore.Key]uint64{}
 	pins, _ := e.values.ListPins(0)
 	for _, pin := range pins {
-		if !pin.IsConfirmed && !recipient.IsScoped {
-			b.manifest.Unconfirmed = append(b.manifest.Unconfirmed, pin.Key)
+		if !hasAnswer(pin) && !recipient.IsScoped {
+			b.manifest.Unconfirmed, b.manifest.WriteIDs[pin.Key] = append(b.manifest.Unconfirmed, pin.Key), pin.GetWriteID()
 		}
 	}
 	b.keys = slices.Clone(b.manifest.Unconfirmed)
@@ -53,6 +61,9 @@ func (e *Exchange) PrepareBundle(ctx context.Context, recipient Member, last Bun
 	}
 	if e.self.IsServer {
 		b.manifest.Confirmed = slices.DeleteFunc(last.Unconfirmed, func(key valuestore.Key) bool { return !e.values.Has(key) })
+		for _, key := range b.manifest.Confirmed {
+			b.manifest.ConfirmedWriteIDs[key] = last.WriteIDs[key]
+		}
 	}
 	if len(b.keys)+len(b.manifest.Requested)+len(b.manifest.Confirmed) == 0 {
 		return nil, nil
@@ -98,8 +109,8 @@ func (b *OutgoingBundle) Write(ctx context.Context, writeItem func([]byte) error
 }
 
 // ApplyBundle stores the values of a bundle whose commits are applied. It returns its manifest, and the number of new values.
-func (e *Exchange) ApplyBundle(ctx context.Context, reader *bundle.Reader) (manifest BundleManifest, valueCount int64, _ error) {
-	writer, hasManifest := Member{Name: reader.Writer.GetLeaf().Name, IsScoped: reader.Writer.GetLeaf().IsScoped}, false
+func (e *Exchange) ApplyBundle(ctx context.Context, writer Member, reader *bundle.Reader) (manifest BundleManifest, valueCount int64, _ error) {
+	hasManifest := false
 	err := reader.ReadValueItems(func(item []byte) error {
 		if !hasManifest {
 			hasManifest = true
@@ -111,20 +122,47 @@ func (e *Exchange) ApplyBundle(ctx context.Context, reader *bundle.Reader) (mani
 		}
 		return errors.Join(err, ctx.Err())
 	})
-	if err != nil || reader.Header.Recipient != e.self.Name || writer.IsScoped {
+	if reader.Header.Recipient != e.self.Name || writer.IsScoped {
 		return manifest, valueCount, err
 	}
+	if writer.IsServer {
+		err = errors.Join(err, e.withdrawRequested(writer.Name, manifest.Requested))
+	}
+	if err == nil {
+		err = e.confirmByBundle(writer.Name, manifest)
+	}
+	return manifest, valueCount, err
+}
+
+// withdrawRequested takes the requests of a server for values that it therefore lacks and needs.
+func (e *Exchange) withdrawRequested(server string, requests []Reference) error {
+	isRequested := map[valuestore.Key]bool{}
+	for _, requested := range requests {
+		isRequested[requested.Key] = true
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	return e.withdrawPins([]string{server}, func(pin valuestore.Pin) bool {
+		return isRequested[pin.Key] && (pin.State == valuestore.PinUnneeded || pin.IsConfirmedBy(server) || pin.HasUnknownHolder())
+	})
+}
+
+// confirmByBundle ignores the confirmations of earlier writes, whose values the server can have collected or lost since.
+func (e *Exchange) confirmByBundle(server string, manifest BundleManifest) (err error) {
 	isConfirmed := map[valuestore.Key]bool{}
 	for _, key := range manifest.Confirmed {
 		isConfirmed[key] = true
 	}
+	e.confirmationMutex.Lock()
+	defer e.confirmationMutex.Unlock()
 	pins, _ := e.values.ListPins(0)
 	for _, pin := range pins {
-		if isConfirmed[pin.Key] {
-			err = errors.Join(err, e.values.SetConfirmed(pin, true))
+		if isConfirmed[pin.Key] && !hasAnswer(pin) && manifest.ConfirmedWriteIDs[pin.Key] == pin.GetWriteID() {
+			err = errors.Join(err, e.values.Confirm(pin, server))
 		}
 	}
-	return manifest, valueCount, err
+	return err
 }
 
 func (e *Exchange) storeBundleValue(writer Member, item []byte) (isNew bool, _ error) {

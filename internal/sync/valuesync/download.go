@@ -152,8 +152,9 @@ func (d *download) finish(err error) {
 	e.update(func() {
 		delete(e.downloads, key)
 		delete(l.downloads, d.id)
-		if l.supply.requestedBytes -= key.Length; isPeerFault {
+		if l.supply.requestedBytes -= key.Length; isPeerFault && l.supply.held[key] {
 			delete(l.supply.held, key)
+			l.retryLaterLocked(key)
 		} else if isLocalFault {
 			l.supply.pauseErr = fmt.Errorf("%s cannot store a value: %w", e.self.Name, err)
 		}

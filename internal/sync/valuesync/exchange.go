@@ -3,8 +3,8 @@
 //
 // Invariants:
 //   - A node receives a value from one peer at a time, so its bytes cross each link once.
-//   - A server confirms a value only once its file is durable, or once a scan that began after the writer's commits found no
-//     reference to it.
+//   - A server confirms a value only once its file is durable, and it has verified the hash for that write. It answers that it does not
+//     need one only after a scan that began after the writer's commits.
 //   - A scoped node gets only what Replica.AuthorizeRead allows, and learns no key that it has not named itself.
 //   - Exchange.mutex is never held during a call of a Transport or the value store.
 package valuesync
@@ -34,6 +34,10 @@ type Reference struct {
 type Replica interface {
 	// ScanReferences visits the references of the latest view: all, or only those that a table or conflict shows.
 	ScanReferences(ctx context.Context, includesHistory bool, visit func(Reference)) error
+	// ScanBranchReferences visits those that a table or conflict of a branch shows.
+	ScanBranchReferences(ctx context.Context, visit func(Reference)) error
+	// EvictValues is that of the node's store.
+	EvictValues(ctx context.Context, keys []valuestore.Key) (valuestore.Totals, error)
 	// ListOwnTips returns the last commits that this member wrote.
 	ListOwnTips() []causal.Dot
 	// FindWriter returns the member that wrote a commit, and whether that is applied. It can be called under Exchange.mutex.

@@ -11,10 +11,23 @@ import (
 // ErrUnavailable reports a value that no connected peer has sent.
 var ErrUnavailable = errors.New("no connected peer has the value")
 
+// errFetchCycle reports a download that can itself be waiting for the requester.
+var errFetchCycle = errors.New("it is asking another server for the value")
+
+// fetchMode says who needs a value.
+type fetchMode int
+
+const (
+	fetchInBackground fetchMode = iota
+	fetchAwaited
+	// fetchForServer is fetchAwaited, but joins no download from a server that is not known to hold the value.
+	fetchForServer
+)
+
 // Fetch returns once the value store has the value of reference, which a statement awaits. The caller has leased it.
 func (e *Exchange) Fetch(ctx context.Context, reference Reference) error {
 	e.recordLoss(reference)
-	if err := e.fetchFrom(ctx, reference, e.listSources(reference), true); err != nil {
+	if err := e.fetchFrom(ctx, reference, e.listSources(reference), fetchAwaited); err != nil {
 		return err
 	}
 	e.trimCache()
@@ -36,11 +49,12 @@ func (e *Exchange) fetchForPeer(ctx context.Context, reference Reference, reques
 	if e.values.Has(reference.Key) {
 		return nil
 	}
-	sources := e.listSources(reference)
+	sources, mode := e.listSources(reference), fetchAwaited
 	if requester.peer.IsServer {
+		mode = fetchForServer
 		sources = e.listLinks(func(link *Link) bool { return !link.peer.IsServer && link.supply.held[reference.Key] })
 	}
-	return e.fetchFrom(ctx, reference, slices.DeleteFunc(sources, func(link *Link) bool { return link == requester }), true)
+	return e.fetchFrom(ctx, reference, slices.DeleteFunc(sources, func(link *Link) bool { return link == requester }), mode)
 }
 
 // listSources returns the links to ask for a value: known holders, servers and laptops, and within each the newest link first.
@@ -70,7 +84,7 @@ func (e *Exchange) listSources(reference Reference) []*Link {
 }
 
 // fetchFrom asks sources in order, until the value store has the value of reference.
-func (e *Exchange) fetchFrom(ctx context.Context, reference Reference, sources []*Link, isAwaited bool) error {
+func (e *Exchange) fetchFrom(ctx context.Context, reference Reference, sources []*Link, mode fetchMode) error {
 	var firstErr error
 	for !e.values.Has(reference.Key) {
 		if len(sources) == 0 && firstErr == nil {
@@ -78,9 +92,11 @@ func (e *Exchange) fetchFrom(ctx context.Context, reference Reference, sources [
 		} else if len(sources) == 0 {
 			return fmt.Errorf("%w: %w", ErrUnavailable, firstErr)
 		}
-		source, err := e.waitForDownload(ctx, reference, sources[0], isAwaited)
+		source, err := e.waitForDownload(ctx, reference, sources[0], mode)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		} else if errors.Is(err, errFetchCycle) {
+			return err
 		}
 		if wasAbandoned := errors.Is(err, context.Canceled) && e.lifetime.Err() == nil; source == sources[0] && !wasAbandoned {
 			sources, firstErr = sources[1:], cmp.Or(firstErr, err)
@@ -90,7 +106,7 @@ func (e *Exchange) fetchFrom(ctx context.Context, reference Reference, sources [
 }
 
 // waitForDownload waits for the running download of a value, or else for one from link. It returns that download's link and result.
-func (e *Exchange) waitForDownload(ctx context.Context, reference Reference, link *Link, isAwaited bool) (*Link, error) {
+func (e *Exchange) waitForDownload(ctx context.Context, reference Reference, link *Link, mode fetchMode) (*Link, error) {
 	e.mutex.Lock()
 	d := e.downloads[reference.Key]
 	if d == nil && link.lifetime.Err() != nil {
@@ -98,8 +114,11 @@ func (e *Exchange) waitForDownload(ctx context.Context, reference Reference, lin
 		return link, context.Cause(link.lifetime)
 	} else if d == nil {
 		d = link.startDownloadLocked(reference)
+	} else if mode == fetchForServer && d.link.peer.IsServer && !d.link.supply.held[reference.Key] {
+		e.mutex.Unlock()
+		return d.link, errFetchCycle
 	}
-	if d.userCount++; isAwaited {
+	if d.userCount++; mode != fetchInBackground {
 		d.markAwaitedLocked()
 	}
 	e.mutex.Unlock()

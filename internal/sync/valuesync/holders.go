@@ -71,7 +71,7 @@ type Eviction struct {
 	Kept    valuestore.Totals `json:"kept"`
 }
 
-// EvictValues makes a laptop drop the values, pinned or fetched, that minEvictionHolderCount servers answer that they hold.
+// EvictValues makes a laptop drop the values, pinned or fetched, that minEvictionHolderCount servers answer that they hold, and that no branch references.
 func (e *Exchange) EvictValues(ctx context.Context) (result Eviction, _ error) {
 	if e.self.IsServer {
 		return result, ErrServerKeepsValues
@@ -82,7 +82,7 @@ func (e *Exchange) EvictValues(ctx context.Context) (result Eviction, _ error) {
 	}
 	holders := e.findHolders(ctx, replication.QueryHolders, keys)
 	replicated := slices.DeleteFunc(slices.Clone(keys), func(key valuestore.Key) bool { return len(holders[key]) < minEvictionHolderCount })
-	result.Evicted, err = e.values.Evict(replicated)
+	result.Evicted, err = e.replica.EvictValues(ctx, replicated)
 	for _, key := range keys {
 		if e.values.Has(key) {
 			result.Kept.Add(key)

@@ -18,6 +18,9 @@ const (
 
 	// retryDelay follows a failure of either node's disk.
 	retryDelay = 5 * time.Second
+	// Requests for a refused value repeat at intervals that double between these bounds.
+	minRefusalDelay = time.Second
+	maxRefusalDelay = 5 * time.Minute
 	// Queries for holders repeat at intervals that double between these bounds.
 	minHolderQueryInterval = 10 * time.Millisecond
 	maxHolderQueryInterval = 500 * time.Millisecond

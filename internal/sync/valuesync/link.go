@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -54,7 +55,7 @@ func (e *Exchange) Connect(peer Member, peerGeneration uint64, transport Transpo
 		exchange: e, peer: peer, transport: transport,
 		uploadBudgets: map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(maxRequestedBytes), true: semaphore.NewWeighted(maxRequestedBytes)},
 		answers:       map[uint64]chan *replication.ValueAnswer{}, downloads: map[uint64]*download{}, uploads: map[uint64]*upload{},
-		offeredPins: map[valuestore.Key]valuestore.Pin{}, peerOffers: map[valuestore.Key]offer{}, supply: supply{held: map[valuestore.Key]bool{}},
+		offeredPins: map[valuestore.Key]valuestore.Pin{}, peerOffers: map[valuestore.Key]offer{}, supply: supply{held: map[valuestore.Key]bool{}, retryDelays: map[valuestore.Key]time.Duration{}},
 	}
 	l.lifetime, l.stop = context.WithCancelCause(e.lifetime)
 	e.update(func() {
@@ -168,6 +169,10 @@ func (l *Link) isToServer() bool { return l.peer.IsServer }
 func (l *Link) Complete(ctx context.Context) error {
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()
+	if _, err := l.offerNewPins(ctx); err != nil {
+		return err
+	}
+	// The answers can have withdrawn confirmations.
 	pins, _ := l.exchange.values.ListPins(0)
 	if _, err := l.offerNewPins(ctx); err != nil {
 		return err
@@ -178,5 +183,9 @@ func (l *Link) Complete(ctx context.Context) error {
 	if err := l.fetchAllHeld(ctx); err != nil {
 		return err
 	}
-	return l.checkConfirmed(pins)
+	// An answer that an arrival has overtaken can have withdrawn one too.
+	if _, err := l.offerNewPins(ctx); err != nil {
+		return err
+	}
+	return l.checkConfirmed(ctx, pins)
 }

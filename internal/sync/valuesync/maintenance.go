@@ -27,11 +27,21 @@ func (e *Exchange) startGeneration() {
 // readValue is valuestore.Store.Read. A server fetches a damaged value again.
 func (e *Exchange) readValue(key valuestore.Key) ([]byte, error) {
 	content, err := e.values.Read(key)
-	if errors.Is(err, valuestore.ErrHashMismatch) {
-		e.logger.Error("the file of a lazy value is damaged", "error", err)
+	if errors.Is(err, valuestore.ErrHashMismatch) || errors.Is(err, valuestore.ErrUnreadable) {
+		e.logger.Error("the file of a lazy value is damaged or unreadable", "error", err)
 		e.recordLoss(Reference{Key: key})
 	}
 	return content, err
+}
+
+// verifyHeld hashes the files of keys, so that valuestore.Store.Has is true only for intact ones.
+func (e *Exchange) verifyHeld(keys []valuestore.Key) error {
+	for _, key := range keys {
+		if _, err := e.readValue(key); err != nil && !errors.Is(err, valuestore.ErrMissing) {
+			return err
+		}
+	}
+	return nil
 }
 
 // recordLoss takes a referenced value that the node lacks, which a server may have confirmed.
@@ -60,14 +70,23 @@ func (e *Exchange) RefetchLost(ctx context.Context) error {
 	return err
 }
 
-// CountLacking returns the totals of the values that this node's tables and conflicts show, and that values lacks.
+// CountLacking returns the totals of the values that the tables and conflicts of this node and its branches show, and that values lacks.
 func (e *Exchange) CountLacking(ctx context.Context, values *valuestore.Store) (lacking valuestore.Totals, _ error) {
 	isCounted := map[valuestore.Key]bool{}
-	err := e.replica.ScanReferences(ctx, false, func(reference Reference) {
+	count := func(reference Reference) {
 		if !isCounted[reference.Key] && !values.Has(reference.Key) {
 			isCounted[reference.Key] = true
 			lacking.Add(reference.Key)
 		}
-	})
+	}
+	err := errors.Join(e.replica.ScanReferences(ctx, false, count), e.replica.ScanBranchReferences(ctx, count))
 	return lacking, err
+}
+
+// CountMissingShown is CountLacking for the store of a server. A laptop lacks values by design, so for one it returns zero.
+func (e *Exchange) CountMissingShown(ctx context.Context) (valuestore.Totals, error) {
+	if !e.self.IsServer {
+		return valuestore.Totals{}, nil
+	}
+	return e.CountLacking(ctx, e.values)
 }

@@ -100,6 +100,7 @@ func (e *Exchange) removeMissingLocked(key valuestore.Key) {
 		e.missing.totals.Subtract(key)
 		for _, link := range e.links {
 			delete(link.supply.held, key)
+			delete(link.supply.retryDelays, key)
 		}
 	}
 }

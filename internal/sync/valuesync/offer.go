@@ -61,7 +61,7 @@ func (l *Link) offerNewPins(ctx context.Context) (pinsChanged <-chan struct{}, _
 	e.mutex.Lock()
 	for _, pin := range pins {
 		if lastNumber = pin.Number; l.confirmations.pinNumbers[pin.Key] != pin.Number && l.offeredPins[pin.Key].Number <= pin.Number {
-			l.offeredPins[pin.Key], byConfirmation[pin.IsConfirmed] = pin, append(byConfirmation[pin.IsConfirmed], pin)
+			l.offeredPins[pin.Key], byConfirmation[hasAnswer(pin)] = pin, append(byConfirmation[hasAnswer(pin)], pin)
 		}
 	}
 	e.mutex.Unlock()
@@ -87,12 +87,15 @@ func (l *Link) forgetConfirmations() {
 	})
 }
 
-// offerPins sends one offer. All of pins have the same IsConfirmed.
+// hasAnswer reports whether a server has answered that it holds the value of pin, or does not need it.
+func hasAnswer(pin valuestore.Pin) bool { return pin.State != valuestore.PinUnconfirmed }
+
+// offerPins sends one offer. All of pins have the same hasAnswer.
 func (l *Link) offerPins(ctx context.Context, pins []valuestore.Pin) error {
 	e := l.exchange
 	query := &replication.ValueQuery{Kind: replication.QueryOfferUnconfirmed, After: e.replica.ListOwnTips()}
 	for _, pin := range pins {
-		if query.Keys = append(query.Keys, pin.Key); pin.IsConfirmed {
+		if query.Keys = append(query.Keys, pin.Key); hasAnswer(pin) {
 			query.Kind = replication.QueryOffer
 		} else if e.self.IsScoped {
 			content, _ := e.values.Read(pin.Key) // the proof of an unreadable value is wrong
@@ -100,32 +103,90 @@ func (l *Link) offerPins(ctx context.Context, pins []valuestore.Pin) error {
 		}
 	}
 	states, err := l.sendQuery(ctx, query)
-	for index, state := range states {
-		l.recordAnswer(pins[index], state)
-	}
+	l.recordAnswers(pins[:len(states)], states)
 	return err
 }
 
-// recordAnswer takes a server's state of an offered pin, unless a ValueArrival has overtaken it.
-func (l *Link) recordAnswer(pin valuestore.Pin, state replication.ValueState) {
-	e, isConfirmed := l.exchange, state.IsHeld || !state.IsNeeded
+// recordAnswers takes a server's states of offered pins, except those that a ValueArrival has overtaken. A withdrawn pin is offered again.
+func (l *Link) recordAnswers(pins []valuestore.Pin, states []replication.ValueState) {
+	e := l.exchange
 	e.confirmationMutex.Lock()
 	defer e.confirmationMutex.Unlock()
+	var withdrawn []valuestore.Pin
+	for index, pin := range pins {
+		state := states[index]
+		switch holder, isCurrent := l.findHolder(pin, state); {
+		case !isCurrent:
+		case state.NeedsProof && e.values.Has(pin.Key), holder == "" && state.IsNeeded:
+			withdrawn = append(withdrawn, pin)
+		case holder == "":
+			l.logFailure(e.values.MarkUnneeded(pin))
+		default:
+			l.logFailure(e.values.Confirm(pin, holder))
+		}
+	}
+	l.logFailure(e.values.WithdrawAnswers(withdrawn...))
+}
+
+// findHolder remembers state if the offer of pin is current, and returns a connected server that has answered that it holds the value, or "".
+func (l *Link) findHolder(pin valuestore.Pin, state replication.ValueState) (holder string, isCurrent bool) {
+	e := l.exchange
 	e.mutex.Lock()
-	isCurrent, isHeldElsewhere := l.offeredPins[pin.Key].Number == pin.Number, false
-	if isCurrent && isConfirmed {
+	defer e.mutex.Unlock()
+	if l.offeredPins[pin.Key].Number != pin.Number || e.confirmations[l.peer.Name] == nil {
+		return "", false
+	} else if state.IsHeld || !state.IsNeeded {
 		delete(l.offeredPins, pin.Key)
 	}
-	if isCurrent && state.IsHeld {
+	if state.IsHeld {
 		l.confirmations.pinNumbers[pin.Key] = pin.Number
+		return l.peer.Name, true
 	}
-	for _, other := range e.confirmations {
-		isHeldElsewhere = isHeldElsewhere || other.pinNumbers[pin.Key] == pin.Number
+	delete(l.confirmations.pinNumbers, pin.Key)
+	// A server without a link can have lost the value since.
+	for _, other := range e.links {
+		if other.peer.IsServer && other.confirmations == e.confirmations[other.peer.Name] && other.confirmations.pinNumbers[pin.Key] == pin.Number {
+			holder = other.peer.Name
+		}
 	}
-	e.mutex.Unlock()
-	if isCurrent {
-		l.logFailure(e.values.SetConfirmed(pin, isConfirmed || isHeldElsewhere))
+	return holder, true
+}
+
+// WithdrawConfirmations durably withdraws what server has confirmed of the values that isAffected selects, after it has lost commits or was revoked.
+func (e *Exchange) WithdrawConfirmations(server string, isAffected func(valuestore.Key) bool) error {
+	return e.withdrawPins([]string{server}, func(pin valuestore.Pin) bool {
+		return (pin.IsConfirmedBy(server) || pin.HasUnknownHolder()) && isAffected(pin.Key)
+	})
+}
+
+// ForgetServers is WithdrawConfirmations for all values of revoked servers, whose later answers no longer count either.
+func (e *Exchange) ForgetServers(servers []string) error {
+	if len(servers) == 0 {
+		return nil
 	}
+	e.update(func() {
+		for _, server := range servers {
+			delete(e.confirmations, server)
+		}
+	})
+	return e.withdrawPins(nil, func(pin valuestore.Pin) bool {
+		return pin.HasUnknownHolder() || slices.ContainsFunc(servers, pin.IsConfirmedBy)
+	})
+}
+
+// withdrawPins also forgets what servers have answered in this process.
+func (e *Exchange) withdrawPins(servers []string, isWithdrawn func(valuestore.Pin) bool) error {
+	e.confirmationMutex.Lock()
+	defer e.confirmationMutex.Unlock()
+	e.update(func() {
+		for _, server := range servers {
+			if known := e.confirmations[server]; known != nil {
+				clear(known.pinNumbers)
+			}
+		}
+	})
+	pins, _ := e.values.ListPins(0)
+	return e.values.WithdrawAnswers(slices.DeleteFunc(pins, func(pin valuestore.Pin) bool { return !isWithdrawn(pin) })...)
 }
 
 func (l *Link) receiveArrival(key valuestore.Key) {
@@ -139,19 +200,37 @@ func (l *Link) receiveArrival(key valuestore.Key) {
 		l.startDownloadsLocked()
 	})
 	if pin.Number != 0 {
-		l.recordAnswer(pin, replication.ValueState{IsHeld: true})
+		l.recordAnswers([]valuestore.Pin{pin}, []replication.ValueState{{IsHeld: true}})
 	}
 }
 
-// checkConfirmed returns an error if the peer has fetched all it could, and still needs one of pins that was unconfirmed.
-func (l *Link) checkConfirmed(pins []valuestore.Pin) error {
-	l.exchange.mutex.Lock()
-	defer l.exchange.mutex.Unlock()
-	pins = slices.DeleteFunc(pins, func(pin valuestore.Pin) bool { return pin.IsConfirmed || l.offeredPins[pin.Key].Number != pin.Number })
-	if len(pins) > 0 {
+// checkConfirmed returns an error if the peer has fetched all it could, and still needs one of earlier that is unconfirmed.
+func (l *Link) checkConfirmed(ctx context.Context, earlier []valuestore.Pin) error {
+	// The answer to a concurrent offer can have taken the place of an arrival, and still be under way.
+	for batch := range slices.Chunk(l.listOpenOffers(earlier), replication.MaxQueriedValueCount) {
+		if err := l.offerPins(ctx, batch); err != nil {
+			return err
+		}
+	}
+	if pins := l.listOpenOffers(earlier); len(pins) > 0 {
 		return fmt.Errorf("%s could not get %d of the values that were written here, such as %s; run `meshdb verify`", l.peer.Name, len(pins), pins[0].Key)
 	}
 	return nil
+}
+
+// listOpenOffers returns those of earlier, a result of ListPins, that are unconfirmed and offered to the peer.
+func (l *Link) listOpenOffers(earlier []valuestore.Pin) []valuestore.Pin {
+	if len(earlier) == 0 {
+		return nil
+	}
+	l.exchange.confirmationMutex.Lock()
+	defer l.exchange.confirmationMutex.Unlock()
+	pins, _ := l.exchange.values.ListPins(0)
+	l.exchange.mutex.Lock()
+	defer l.exchange.mutex.Unlock()
+	return slices.DeleteFunc(pins, func(pin valuestore.Pin) bool {
+		return pin.Number > earlier[len(earlier)-1].Number || hasAnswer(pin) || l.offeredPins[pin.Key].Number != pin.Number
+	})
 }
 
 // offer is what a server remembers of an offered value that it lacks.
@@ -164,6 +243,11 @@ type offer struct {
 func (l *Link) receiveOffer(query *replication.ValueQuery) error {
 	e, isUnconfirmed := l.exchange, query.Kind == replication.QueryOfferUnconfirmed
 	var err error
+	if isUnconfirmed {
+		if err := e.verifyHeld(query.Keys); err != nil {
+			return err
+		}
+	}
 	e.update(func() {
 		if len(l.peerOffers) >= maxOfferedCount {
 			err = fmt.Errorf("%d offered values are outstanding, which is the limit", maxOfferedCount)

@@ -95,7 +95,7 @@ func (e *Exchange) fetchInOrder(ctx context.Context, references []Reference, pro
 		}
 		group.Go(func() error {
 			defer budget.Release(byteCount)
-			switch err := e.fetchFrom(groupContext, reference, e.listSources(reference), false); {
+			switch err := e.fetchFrom(groupContext, reference, e.listSources(reference), fetchInBackground); {
 			case err == nil:
 				e.update(func() { progress.Fetched.Add(reference.Key) })
 				e.trimCache()

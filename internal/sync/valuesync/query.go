@@ -84,6 +84,9 @@ func (l *Link) runQuery(query *replication.ValueQuery) (states []replication.Val
 	if err == nil {
 		err = e.markAsServer()
 	}
+	if err == nil && (query.Kind == replication.QueryHeld || query.Kind == replication.QueryHolders) {
+		err = e.verifyHeld(query.Keys)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +96,8 @@ func (l *Link) runQuery(query *replication.ValueQuery) (states []replication.Val
 		state := replication.ValueState{IsNeeded: isNeeded, IsHeld: e.values.Has(key), OtherHolders: otherHolders[key]}
 		if query.Kind == replication.QuerySuppliers {
 			state.Suppliers = e.values.ListSuppliers(key)
+		} else if query.Kind == replication.QueryOffer && l.peer.IsScoped && state.IsHeld {
+			state.NeedsProof = !e.hasSuppliers(key, []string{l.peer.Name})
 		}
 		states = append(states, state)
 	}

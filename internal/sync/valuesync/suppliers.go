@@ -46,6 +46,25 @@ func (e *Exchange) searchSuppliers(ctx context.Context, searchID uint64, keys []
 	})
 }
 
+// AddAuthorizedWriters makes each scoped writer of a value that several commits reference its supplier, if that writer may read it.
+func (e *Exchange) AddAuthorizedWriters(ctx context.Context, isScoped func(member string) bool) error {
+	firstReferences, repeated := map[valuestore.Key]Reference{}, []Reference{}
+	err := e.replica.ScanReferences(ctx, true, func(reference Reference) {
+		if first, isKnown := firstReferences[reference.Key]; !isKnown {
+			firstReferences[reference.Key] = reference
+		} else if first.Commit != reference.Commit {
+			repeated = append(repeated, first, reference)
+		}
+	})
+	for _, reference := range repeated {
+		writer, _ := e.replica.FindWriter(reference.Commit)
+		if err == nil && isScoped(writer) && !e.hasSuppliers(reference.Key, []string{writer}) && e.replica.AuthorizeRead(writer, reference) == nil {
+			err = e.addSuppliers(reference.Key, []string{writer})
+		}
+	}
+	return err
+}
+
 func (e *Exchange) hasSuppliers(key valuestore.Key, members []string) bool {
 	return !slices.ContainsFunc(members, func(member string) bool { return !slices.Contains(e.values.ListSuppliers(key), member) })
 }

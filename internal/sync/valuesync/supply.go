@@ -3,7 +3,9 @@ package valuesync
 import (
 	"container/heap"
 	"context"
+	"time"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/replication"
@@ -17,6 +19,8 @@ type supply struct {
 	held           map[valuestore.Key]bool
 	queue          candidateQueue
 	requestedBytes int64
+	// retryDelays has the last delay of retryLaterLocked for each missing value.
+	retryDelays map[valuestore.Key]time.Duration
 	// pauseErr is set for retryDelay after this node failed to store a value.
 	pauseErr error
 }
@@ -46,12 +50,32 @@ func (q *candidateQueue) Pop() (last any) {
 	return last
 }
 
+// IsReceiving reports whether a connected peer holds a value that this server has yet to fetch.
+func (e *Exchange) IsReceiving() bool {
+	return len(e.listLinks(func(link *Link) bool { return len(link.supply.held) > 0 })) > 0
+}
+
 // addHeldLocked records that the peer holds the value of key, if that is missing here.
 func (l *Link) addHeldLocked(key valuestore.Key) {
 	if l.exchange.missing.values[key] != nil && !l.supply.held[key] {
 		l.supply.held[key] = true
 		l.enqueueLocked(key)
 	}
+}
+
+// retryLaterLocked follows the refusal of a value that the peer had said that it holds. Its fault can be temporary.
+func (l *Link) retryLaterLocked(key valuestore.Key) {
+	delay := min(max(2*l.supply.retryDelays[key], minRefusalDelay), maxRefusalDelay)
+	l.supply.retryDelays[key] = delay
+	l.exchange.workers.Go(func() {
+		if concurrent.Sleep(l.lifetime, delay) != nil {
+			return
+		}
+		l.exchange.update(func() {
+			l.addHeldLocked(key)
+			l.startDownloadsLocked()
+		})
+	})
 }
 
 func (l *Link) enqueueLocked(key valuestore.Key) {

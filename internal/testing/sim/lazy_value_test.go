@@ -116,7 +116,7 @@ func (n *node) uploadValues() {
 	pins, _ := n.GetValues().ListPins(0)
 	for _, pin := range pins {
 		require.True(n.t, server.copyValue(n, pin.Key), "the pinned value %s is absent from %s", pin.Key, n.label)
-		require.NoError(n.t, n.GetValues().SetConfirmed(pin, true))
+		require.NoError(n.t, n.GetValues().Confirm(pin, server.label))
 	}
 }
 
@@ -154,7 +154,7 @@ func (n *node) checkRemovedValues(held []valuestore.Key, pins []valuestore.Pin, 
 		require.NotContains(n.t, removed, key, "%s: %s has removed a value of %s", promiseDurability, n.label, user)
 	}
 	for _, pin := range pins {
-		if !pin.IsConfirmed {
+		if pin.State == valuestore.PinUnconfirmed {
 			requireKept(pin.Key, "an unconfirmed pin")
 		}
 	}

@@ -33,6 +33,12 @@ function formatTimeLeft({ done_bytes: doneBytes, total_bytes: totalBytes, second
   return secondsLeft ? `about ${formatDuration(secondsLeft)} left` : 'estimating the time';
 }
 
+/** @param {string} direction @param {number} valueCount @param {number} byteCount */
+function renderValueTransfer(direction, valueCount, byteCount) {
+  return createElement('div', 'transfer',
+    createElement('p', '', createElement('b', '', `${direction}: `), `${formatCount(valueCount, 'large value')} left, ${formatBytes(byteCount)}`));
+}
+
 /** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
 export function renderTransfers(status) {
   const { sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
@@ -52,8 +58,9 @@ export function renderTransfers(status) {
   // The progress of an interrupted sync lacks the commits that were made after its link ended.
   return (state === 'syncing' || state === 'interrupted') && createElement('div', 'transfers',
     valueCount > 0 && sending.remaining_commits === 0
-      ? createElement('div', 'transfer', createElement('p', '', createElement('b', '', 'Sending: '),
-        `${formatCount(valueCount, 'large value')} left, ${formatBytes(status.unconfirmed_value_bytes)}`))
+      ? renderValueTransfer('Sending', valueCount, status.unconfirmed_value_bytes)
       : renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
-    renderTransfer('Receiving', receiving, 'merging'));
+    status.missing_value_count > 0 && receiving.remaining_commits === 0
+      ? renderValueTransfer('Receiving', status.missing_value_count, status.missing_value_bytes)
+      : renderTransfer('Receiving', receiving, 'merging'));
 }

@@ -97,7 +97,7 @@ func (r *run) writePhotos(ctx context.Context, laptop *cluster.Node) error {
 
 // requestSync returns once the sync of laptop with address has ended, and both nodes hold the photos, if the run has any.
 func (r *run) requestSync(ctx context.Context, laptop *cluster.Node, address string) error {
-	_, err := laptop.GetClient().RequestSync(ctx, api.SyncRequest{Peer: address, WaitsForValues: r.PhotoCount > 0})
+	_, err := laptop.GetClient().RequestSync(ctx, api.SyncRequest{Peer: address, WaitsForValues: new(r.PhotoCount > 0)})
 	if err != nil || r.PhotoCount == 0 || !r.ServerWritesPhotos {
 		return err
 	}

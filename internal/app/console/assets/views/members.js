@@ -66,6 +66,8 @@ function confirmRevocation(name, handleRevocation) {
         createElement('p', '', `Each node that learns of this will refuse ${name} and its invitations. It keeps the data that it has. `,
           'With a new invitation, it can join again and deliver its edits.'),
         member.commits_ahead > 0 && renderNotice('warning', `${name} holds ${formatCount(member.commits_ahead, 'commit')} that this node has not received.`),
+        member.missing_value_count > 0
+          && renderNotice('warning', `${name} wrote ${formatCount(member.missing_value_count, 'large value')} that this node has not received.`),
         member.administrator && renderNotice('warning', 'It is an administrator. Its invitations and account changes that this node has not heard of become void.'),
       ];
     },

@@ -17,7 +17,7 @@ const maxListedCommitCount = 5;
 
 /** Returns a notice that lasts until the node's sync is interrupted or fails. @param {string} peer @param {AbortSignal} signal */
 async function syncWithPeer(peer, signal) {
-  const result = await callAPI('POST', '/sync', { body: { peer, wait_for_values: true } });
+  const result = await callAPI('POST', '/sync', { body: { peer } });
   await refreshStatus();
   /** @param {NodeStatus | null} [status] */
   const hasFailure = (status) => Boolean(status?.sync.problem) || status?.sync.state === 'interrupted';
@@ -63,15 +63,16 @@ export function formatClosingAdvice({ sync, ready, unconfirmed_commit_count: com
 function renderSyncState(status, members) {
   const { sync } = status;
   const [variant, title] = summarizeSync(sync);
-  const incomplete = members.filter((member) => member.commits_ahead > 0 && !member.connected && !member.revoked);
+  const incomplete = members.filter((member) => member.commits_ahead + member.missing_value_count > 0 && !member.connected && !member.revoked);
+  const missingItems = incomplete.some((member) => member.commits_ahead > 0) ? 'Commits' : 'Large values';
   // A node that advertises an address is a server, which nobody closes.
   const isServer = members.some((member) => member.self && member.address);
   const isPartial = incomplete.length > 0 && ['success', 'info'].includes(variant);
   return renderSummary(`sync-state ${isPartial ? 'warning' : variant}`,
-    isPartial ? `Commits of ${formatCount(incomplete.length, 'member')} have not arrived` : title,
+    isPartial ? `${missingItems} of ${formatCount(incomplete.length, 'member')} have not arrived` : title,
     !isPartial && !isServer && createElement('p', 'closing-advice', createElement('strong', '', formatClosingAdvice(status))), renderTransfers(status),
     incomplete.length > 0 && createElement('p', '', `Do not erase ${incomplete.map(({ name }) => name).join(', ')} before the next sync: `,
-      'some commits may be saved only there.'),
+      `some ${missingItems.toLowerCase()} may be saved only there.`),
     incomplete.length === 0 && sync.complete_as_of
       && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
 }
