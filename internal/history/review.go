@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
@@ -107,10 +108,46 @@ func listDependents(ctx context.Context, view *store.View, revert *commit.Commit
 		return nil, err
 	}
 	dependents, err := scope.findDependents(ctx)
-	if err == nil {
-		err = changeset.TraceAuthors(view, dependents)
+	if err != nil {
+		return nil, err
 	}
-	origins := NewOriginResolver(view)
+	return scope.selectUnreviewed(ctx, dependents)
+}
+
+// ListUnreviewedRows returns the children by keys, which can be dropped, that the review list of a retained revert has or would have.
+func ListUnreviewedRows(ctx context.Context, view *store.View, keys []*schema.ForeignKey) (rows []merge.RowID, _ error) {
+	writers, err := view.ListSettingCommits(RevertKeyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, dot := range slices.Compact(slices.SortedFunc(maps.Values(writers), causal.Dot.Compare)) {
+		revert, err := view.GetCommit(dot)
+		if errors.Is(err, commitlog.ErrPruned) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		scope, err := loadReviewScope(ctx, view, revert)
+		if err != nil {
+			return nil, err
+		}
+		dependents, err := scope.search.FindUnder(ctx, keys)
+		if err == nil {
+			dependents, err = scope.selectUnreviewed(ctx, dependents)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, dependent := range dependents {
+			rows = append(rows, dependent.Child)
+		}
+	}
+	return rows, nil
+}
+
+// selectUnreviewed returns the review list that the results of s.search give.
+func (s reviewScope) selectUnreviewed(ctx context.Context, dependents []changeset.Dependent) (_ []changeset.Dependent, err error) {
+	view, revert, origins := s.view, s.revert, NewOriginResolver(s.view)
 	for index := 0; index < len(dependents) && err == nil; index++ {
 		dependent := &dependents[index]
 		// A repair can have lost the author's commit, and made it again.
@@ -119,8 +156,11 @@ func listDependents(ctx context.Context, view *store.View, revert *commit.Commit
 		}
 	}
 	if err == nil && len(dependents) > 0 {
-		dependents, err = scope.selectByAuthor(ctx, dependents)
+		dependents, err = s.selectByAuthor(ctx, dependents)
 	}
+	dependents = slices.CompactFunc(dependents, func(left, right changeset.Dependent) bool {
+		return left.ForeignKey == right.ForeignKey && left.Child == right.Child
+	})
 	if err != nil || revert.Dot.IsZero() {
 		return dependents, err
 	}
@@ -170,6 +210,7 @@ type reviewScope struct {
 	// targets is nil if gc has pruned one. Any commit with a clock above oldestClock may then have seen it.
 	targets     []causal.Dot
 	oldestClock causal.Clock
+	search      changeset.DependentSearch
 }
 
 func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commit) (reviewScope, error) {
@@ -184,13 +225,21 @@ func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commi
 			clocks[target] = causal.Clock(clock)
 		}
 	}
-	scope := reviewScope{view, revert, slices.Collect(maps.Keys(clocks)), math.MaxUint64}
+	scope := reviewScope{view: view, revert: revert, targets: slices.Collect(maps.Keys(clocks)), oldestClock: math.MaxUint64}
 	described, err := DescribeCommits(ctx, view, scope.targets)
+	var retained []causal.Range
 	for target, clock := range clocks {
 		if scope.oldestClock = min(scope.oldestClock, clock); described[target].IsPruned {
 			scope.targets = nil
+		} else {
+			retained = append(retained, causal.Range{Epoch: target.Epoch, First: target.Sequence, Last: target.Sequence})
 		}
 	}
+	var targets []commit.Commit
+	if err == nil {
+		targets, err = view.ReadCommits(ctx, retained)
+	}
+	scope.search = changeset.NewDependentSearch(view, *revert, targets, scope.oldestClock)
 	return scope, err
 }
 
@@ -198,7 +247,7 @@ func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commi
 // be most of the database, or the commits since the first target, which for an old one can be most of the log.
 // A later reading always searches the children, and so does one after a state sync has brought rows without their commits.
 func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent, error) {
-	search := changeset.NewDependentSearch(s.view, *s.revert, s.oldestClock)
+	search := s.search
 	maxWeight := min(operationsPerChildLookup*search.EstimateLookupCount(), maxDiffWeight)
 	if maxWeight == 0 {
 		return nil, nil

@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/changeset"
+	"meshdb/internal/history/schemachange"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -142,8 +143,12 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if _, err = plan.AddTo(transaction); err != nil {
 		return nil, err
 	}
+	copies, err := schemachange.ListCopySettings(commits, s.manifest.Base)
+	if err != nil {
+		return nil, err
+	}
 	reverts, err := history.ListRevertSettings(transaction.GetView(), commits, work.state.Base)
-	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, []commit.Setting{store.NewSnapshotSetting(oldestBase)}), err
+	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, copies, []commit.Setting{store.NewSnapshotSetting(oldestBase)}), err
 }
 
 // findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen. hasCarriedWork
@@ -199,7 +204,9 @@ func (w *unmergedWork) extendDrops(changes []schema.Change, kind commit.Kind, ta
 					return err
 				}
 			}
-			isSeen := func(stamp merge.Stamp) bool { return w.state.HasSeen(stamp.Dot) && !reopened[stamp.Dot] }
+			isSeen := func(stamp merge.Stamp) bool {
+				return w.state.HasSeen(stamp.Dot) && !reopened[stamp.Dot] && !slices.Contains(change.Missed, stamp.Dot)
+			}
 			if change.Seen[table], err = target.ExtendDropCoverage(seen, table, change.Column, isSeen); err != nil {
 				return err
 			}

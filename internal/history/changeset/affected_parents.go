@@ -31,11 +31,21 @@ type childReference struct {
 	child      merge.RowID
 }
 
+type referencedValue struct {
+	key       *schema.ForeignKey
+	reference string
+}
+
 // affectedParents holds the rows that a revert changes or moves references away from.
 type affectedParents struct {
 	mutex sync.Mutex
 	// rowIDs maps a reference to the parent's ID, which is nil unless the revert changes the parent.
 	rowIDs map[parentColumns]map[string]*merge.RowID
+	// identities has the same parents, and tables their tables.
+	identities map[parentName]bool
+	tables     map[commit.TableID]bool
+	// leftParents has the identities that the references meant which leave a value.
+	leftParents map[referencedValue][]uint32
 	// plannedRemovals holds the references that a revert which is not applied yet would remove.
 	plannedRemovals map[childReference]bool
 	// plannedAdditions holds those that it would write again.
@@ -48,65 +58,120 @@ type rowTransition struct {
 	before, after []value.Value
 	// written holds the versions of the revert.
 	written *merge.Row
+	// current is the row as it is now, and superseded has the versions that the revert replaces.
+	current, superseded *merge.Row
 }
 
-func findAffectedParents(ctx context.Context, view *store.View, chunks []Chunk) (*affectedParents, error) {
-	affected := &affectedParents{rowIDs: map[parentColumns]map[string]*merge.RowID{}, plannedRemovals: map[childReference]bool{}}
+func (s DependentSearch) findAffectedParents(ctx context.Context) (*affectedParents, error) {
+	affected := &affectedParents{
+		rowIDs: map[parentColumns]map[string]*merge.RowID{}, plannedRemovals: map[childReference]bool{},
+		identities: map[parentName]bool{}, tables: map[commit.TableID]bool{}, leftParents: map[referencedValue][]uint32{},
+	}
 	restoresRows := map[commit.TableID]bool{}
-	err := VisitWrites(chunks, func(table commit.TableID, _ []byte, _ causal.Dot, written *merge.Record) {
+	err := VisitWrites(s.chunks, func(table commit.TableID, _ []byte, _ causal.Dot, written *merge.Record) {
 		restoresRows[table] = restoresRows[table] || written.HasLiveRow()
 	})
 	if err != nil {
 		return affected, err
 	}
+	chunks, catalog := slices.Concat(s.chunks, s.targetChunks), s.view.GetCatalog()
 	return affected, concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error {
-		table := view.GetCatalog().Tables[chunks[index].Table]
-		if len(table.ForeignKeys)+len(table.ReferencedBy) == 0 {
+		table, isTarget := catalog.Tables[chunks[index].Table], index >= len(s.chunks)
+		keys := catalog.ListLastForeignKeys(table)
+		if len(keys) == 0 && (isTarget || !catalog.WasReferenced(table.ID)) {
 			return nil
 		}
-		reader := transitionReader{table: table, rows: view.NewRowReader(table.ID)}
+		reader := transitionReader{table: table, rows: s.view.NewRowReader(table.ID)}
 		defer reader.rows.Close()
 		for _, row := range chunks[index].Rows {
-			err := reader.visitTransitions(&row, func(transition rowTransition) {
-				if affected.addRow(table, &row, transition, restoresRows[table.ID]); row.Operations[0].Header.Dot.IsZero() {
-					affected.addPlannedReferences(table, transition)
+			for _, operation := range row.Operations {
+				err := reader.visitTransitions(row.Key, &operation, func(transition rowTransition) error {
+					if isTarget {
+						affected.addChosenParents(keys, transition)
+						return nil
+					}
+					isPlanned := operation.Header.Dot.IsZero()
+					if affected.addLeftParents(keys, transition, restoresRows[table.ID], isPlanned); isPlanned {
+						affected.addPlannedReferences(table, transition)
+					}
+					current, err := reader.projections[2].GetValues(table, row.Key, transition.current)
+					affected.addRow(table, transition, current)
+					return err
+				})
+				if err != nil {
+					return err
 				}
-			})
-			if err != nil {
-				return err
 			}
 		}
 		return nil
 	})
 }
 
-// addRow adds a changed row and the parents that it leaves. An application can move a row by a deletion and
-// an insertion, so a deleted row leaves its parents if the revert restores rows of the same table.
-func (a *affectedParents) addRow(table *schema.Table, row *Row, transition rowTransition, restoresRows bool) {
+// addRow adds a changed row, which now has the values current.
+func (a *affectedParents) addRow(table *schema.Table, transition rowTransition, current []value.Value) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, values := range [][]value.Value{transition.before, transition.after} {
+	a.identities[parentName{table: table.ID, identity: transition.current.GetIdentity([]byte(transition.id.Key))}], a.tables[table.ID] = true, true
+	for _, values := range [][]value.Value{transition.before, transition.after, current} {
 		for index, key := range table.ReferencedBy {
 			if values != nil && (index == 0 || !haveSameTarget(key, table.ReferencedBy[index-1])) {
 				a.addParent(key, cascade.EncodeReferenced(key, values), &transition.id)
 			}
 		}
 	}
+}
+
+// addLeftParents adds the parents that a changed row leaves. An application can move a row by a deletion and
+// an insertion, so a deleted row leaves its parents if the revert restores rows of the same table.
+func (a *affectedParents) addLeftParents(keys []*schema.ForeignKey, transition rowTransition, restoresRows, isPlanned bool) {
 	if transition.before == nil {
 		return
 	}
-	for _, key := range table.ForeignKeys {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, key := range keys {
 		reference := cascade.EncodeReference(key, transition.before)
 		if transition.after != nil && reference == cascade.EncodeReference(key, transition.after) {
 			continue
 		}
 		if transition.after != nil || restoresRows {
-			a.addParent(key, reference, nil)
+			a.addLeftParent(key, reference, transition.superseded)
 		}
-		if row.Operations[0].Header.Dot.IsZero() {
+		if isPlanned {
 			a.plannedRemovals[childReference{key, transition.id}] = true
 		}
 	}
+}
+
+// addChosenParents adds the parents to which a target, whose effect on a row is transition, has moved it. The revert does not move a row
+// back that has been deleted or moved again since.
+func (a *affectedParents) addChosenParents(keys []*schema.ForeignKey, transition rowTransition) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, key := range keys {
+		if reference := cascade.EncodeReference(key, transition.after); transition.before != nil && reference != cascade.EncodeReference(key, transition.before) {
+			a.addLeftParent(key, reference, transition.written)
+		}
+	}
+}
+
+// addLeftParent adds the parent that has reference, which one of the versions of holder has written.
+func (a *affectedParents) addLeftParent(key *schema.ForeignKey, reference string, holder *merge.Row) {
+	if reference == "" {
+		return
+	}
+	var marks merge.ReferenceMarks
+	for _, version := range holder.Versions {
+		if merge.HoldsReference(key, version.Column) {
+			marks = append(marks, version.Marks.GetList()...)
+		}
+	}
+	identities := marks.ListMeantIdentities(key, []byte(reference))
+	for _, identity := range identities {
+		a.identities[parentName{table: key.Parent.ID, identity: identity}] = true
+	}
+	a.leftParents[referencedValue{key, reference}], a.tables[key.Parent.ID] = identities, true
+	a.addParent(key, reference, nil)
 }
 
 // addPlannedReferences adds the references that a planned revert gives to a row.
@@ -153,30 +218,32 @@ type transitionReader struct {
 	rows        *store.RowReader
 	operation   commit.Operation
 	effect      merge.Effect
-	projections [2]merge.Projection
+	projections [3]merge.Projection
 }
 
-// visitTransitions calls visit with each row of record that the revert changes. Columns that it does not write have their current values.
-func (r *transitionReader) visitTransitions(record *Row, visit func(rowTransition)) error {
-	timeline, err := ReadTimeline(r.rows, record.Key)
+// visitTransitions calls visit with each row at key that operation changes. Columns that it does not write have their current values.
+func (r *transitionReader) visitTransitions(key []byte, operation *EncodedOperation, visit func(rowTransition) error) error {
+	timeline, err := ReadTimeline(r.rows, key)
 	if err == nil {
-		err = record.Operations[0].Decode(&r.operation)
+		err = operation.Decode(&r.operation)
 	}
 	if err != nil {
 		return err
 	}
-	if header := record.Operations[0].Header; header.Dot.IsZero() {
+	if header := operation.Header; header.Dot.IsZero() {
 		r.effect.LoadPlanned(timeline.GetRow(), &r.operation)
 	} else {
 		// The only error is a prior value that this node never held.
 		_ = timeline.LoadEffect(&r.effect, &r.operation, merge.GetStamp(header))
 	}
 	for _, generation := range r.effect.Written.ListGenerations() {
-		transition, err := r.readTransition(&timeline, merge.RowID{Key: string(record.Key), Generation: generation})
+		transition, err := r.readTransition(&timeline, merge.RowID{Key: string(key), Generation: generation})
+		if err == nil {
+			err = visit(transition)
+		}
 		if err != nil {
 			return err
 		}
-		visit(transition)
 	}
 	return nil
 }
@@ -185,8 +252,9 @@ func (r *transitionReader) visitTransitions(record *Row, visit func(rowTransitio
 func (r *transitionReader) readTransition(timeline *merge.Timeline, id merge.RowID) (transition rowTransition, err error) {
 	row, written, superseded := timeline.GetRow().SelectRow(id.Generation), r.effect.Written.SelectRow(id.Generation), r.effect.Superseded.SelectRow(id.Generation)
 	showsRow := written.IsShown() && !written.Versions[0].IsDeletion() && !written.Versions[0].IsAffirmation()
+	transition = rowTransition{id: id, written: written, current: row, superseded: superseded}
 	// The revert has all values of a row that it returns or deletes.
-	if transition.id, transition.written = id, written; row.IsDeleted() && showsRow == superseded.IsShown() {
+	if row.IsDeleted() && showsRow == superseded.IsShown() {
 		tombstone := timeline.GetRowTombstone(r.table, id.Generation)
 		row = tombstone.GetLastRow(row)
 	}

@@ -28,15 +28,16 @@ type Dependent struct {
 
 // DependentSearch finds the dependents of one revert.
 type DependentSearch struct {
-	view   *store.View
-	chunks []Chunk
-	since  causal.Clock
+	view *store.View
+	// chunks has the rows of the revert, and targetChunks those of its retained targets.
+	chunks, targetChunks []Chunk
+	since                causal.Clock
 }
 
 // NewDependentSearch returns a search for the references with a clock above since. If revert has no Dot, it is
 // planned on view and not applied.
-func NewDependentSearch(view *store.View, revert commit.Commit, since causal.Clock) DependentSearch {
-	return DependentSearch{view, GroupByRow([]commit.Commit{revert}), since}
+func NewDependentSearch(view *store.View, revert commit.Commit, targets []commit.Commit, since causal.Clock) DependentSearch {
+	return DependentSearch{view, GroupByRow([]commit.Commit{revert}), GroupByRow(targets), since}
 }
 
 // EstimateLookupCount estimates the index lookups of FindByIndex. It is zero only if there can be no dependent.
@@ -44,13 +45,16 @@ func (s DependentSearch) EstimateLookupCount() (lookupCount int) {
 	for _, chunk := range s.chunks {
 		table := s.view.GetCatalog().Tables[chunk.Table]
 		lookupCount += len(chunk.Rows) * (len(table.ReferencedBy) + len(table.ForeignKeys))
+		if s.view.GetCatalog().WasReferenced(table.ID) || len(s.view.GetCatalog().ListLastForeignKeys(table)) > 0 {
+			lookupCount = max(1, lookupCount)
+		}
 	}
 	return lookupCount
 }
 
 // FindByIndex reads every child of every affected parent.
 func (s DependentSearch) FindByIndex(ctx context.Context) ([]Dependent, error) {
-	affected, err := findAffectedParents(ctx, s.view, s.chunks)
+	affected, err := s.findAffectedParents(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +79,23 @@ func (s DependentSearch) FindByIndex(ctx context.Context) ([]Dependent, error) {
 		found[index], err = s.readChildren(lookups[index].key, lookups[index].references)
 		return err
 	})
-	return affected.selectDependents(slices.Concat(found...)), err
+	if err != nil {
+		return nil, err
+	}
+	return s.selectDependents(ctx, affected, slices.Concat(found...))
+}
+
+// FindUnder returns the dependents by keys, which can be dropped; see schema.Catalog.ListLastForeignKeys.
+func (s DependentSearch) FindUnder(ctx context.Context, keys []*schema.ForeignKey) (dependents []Dependent, _ error) {
+	affected, err := s.findAffectedParents(ctx)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if key := keys[index]; key.HasMoved() || affected.tables[key.Parent.ID] {
+			var found []Dependent
+			found, err = s.findByScan(ctx, key, affected)
+			dependents = append(dependents, found...)
+		}
+	}
+	return dependents, err
 }
 
 func (s DependentSearch) readChildren(key *schema.ForeignKey, references []string) (candidates []Dependent, err error) {
@@ -106,8 +126,11 @@ func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Com
 	if err != nil || len(candidates) == 0 && !s.writesReferences() {
 		return nil, err
 	}
-	affected, err := findAffectedParents(ctx, s.view, s.chunks)
-	return affected.selectDependents(candidates), err
+	affected, err := s.findAffectedParents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.selectDependents(ctx, affected, candidates)
 }
 
 // writesReferences reports whether the revert changes a table that has a foreign key.
@@ -153,8 +176,9 @@ func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.Forei
 	})
 }
 
-// selectDependents returns the candidates that refer to an affected parent after the revert, sorted.
-func (a *affectedParents) selectDependents(candidates []Dependent) (dependents []Dependent) {
+// selectDependents returns the candidates that refer to an affected parent after the revert, and the dependents of displaced parents. The
+// result is sorted, and can have a child once for each author.
+func (s DependentSearch) selectDependents(ctx context.Context, a *affectedParents, candidates []Dependent) (dependents []Dependent, _ error) {
 	candidates = slices.DeleteFunc(candidates, func(candidate Dependent) bool {
 		return a.plannedRemovals[childReference{candidate.ForeignKey, candidate.Child}]
 	})
@@ -164,49 +188,18 @@ func (a *affectedParents) selectDependents(candidates []Dependent) (dependents [
 			dependents = append(dependents, candidate)
 		}
 	}
-	slices.SortFunc(dependents, func(left, right Dependent) int {
+	if err := traceAuthors(s.view, dependents); err != nil {
+		return nil, err
+	}
+	displacedKeys, err := s.listDisplacedKeys(a)
+	for index := 0; index < len(displacedKeys) && err == nil; index++ {
+		var found []Dependent
+		found, err = s.findByScan(ctx, displacedKeys[index], a)
+		dependents = append(dependents, found...)
+	}
+	slices.SortStableFunc(dependents, func(left, right Dependent) int {
 		return cmp.Or(cmp.Compare(left.ForeignKey.Child.Name, right.ForeignKey.Child.Name), cmp.Compare(left.ForeignKey.ID, right.ForeignKey.ID),
 			left.Child.Compare(right.Child))
 	})
-	return dependents
-}
-
-// TraceAuthors sets the Author of each dependent whose reference a key update or a write of its group only repeated, to the commit
-// that wrote it before, if that is retained.
-func TraceAuthors(view *store.View, dependents []Dependent) error {
-	rows := view.NewRowReaders()
-	defer rows.Close()
-	for index := range dependents {
-		key := dependents[index].ForeignKey
-		if !merge.IsInPrimaryKey(key) &&
-			!slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return key.Child.Columns[position].Group != "" }) {
-			continue
-		}
-		timeline, err := ReadTimeline(rows.GetReader(key.Child.ID), []byte(dependents[index].Child.Key))
-		if err == nil {
-			err = traceAuthor(&dependents[index], &timeline)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// traceAuthor reaches an earlier commit with each step.
-func traceAuthor(dependent *Dependent, timeline *merge.Timeline) error {
-	key, id := dependent.ForeignKey, dependent.Child
-	for row := timeline.GetRow().SelectRow(id.Generation); ; {
-		written, superseded := cascade.GetReferenceVersion(key, row), timeline.ReadRemovedRow(dependent.Author)
-		if written.Column == commit.PresenceColumn || written.Column != commit.KeyColumn && len(superseded.GetRegister(written.Column)) == 0 {
-			return nil
-		}
-		row = rewindCells(row, []merge.Version{*written}, superseded.Versions)
-		values, err := new(merge.Projection).GetValues(key.Child, []byte(id.Key), row)
-		author := cascade.GetReferenceVersion(key, row).GetOrigin()
-		if cascade.EncodeReference(key, values) != dependent.Reference || author == dependent.Author {
-			return err
-		}
-		dependent.Author = author
-	}
+	return dependents, err
 }

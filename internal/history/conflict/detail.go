@@ -292,7 +292,11 @@ func (b *detailBuilder) describeUnfitValue(column *schema.Column) {
 }
 
 func describeDropCause(drop *schema.Drop, versions []merge.Version, subject string) string {
-	if slices.ContainsFunc(versions, func(version merge.Version) bool { return !drop.Seen.Covers(version.Dot) }) {
+	unseen := slices.DeleteFunc(slices.Clone(versions), func(version merge.Version) bool { return drop.Seen.Covers(version.Dot) })
+	// A drop contests a row by an affirmation, or by writing a value again.
+	if slices.ContainsFunc(unseen, func(version merge.Version) bool {
+		return version.Kind != commit.KindSchema || !drop.IsOwnCommit(version.Dot)
+	}) {
 		return "by a commit that had not seen " + subject
 	}
 	return "while " + subject + " was in a conflict"

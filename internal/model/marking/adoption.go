@@ -55,7 +55,7 @@ func (m *marker) adoptSeenChildren() error {
 // replaced table pass to its successor only without foreign key checks, as in a dump.
 func (m *marker) isFirstHolder(reference referencedValue) (bool, error) {
 	key := reference.key
-	if m.IsScoped && !key.Parent.IsLocal || !m.AllowsOrphans && (key.Parent.ReplacesParent || key.MayHaveOtherMarks) {
+	if m.IsScoped && !key.Parent.IsLocal || !m.AllowsOrphans && (key.Parent.ReplacesParent || key.MayHaveOtherMarks || key.HasMoved()) {
 		return false, nil
 	}
 	wasUsed, err := m.wasPrimaryKeyUsed(reference)
@@ -140,11 +140,15 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 		if err != nil || reference.acceptsAny(child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey), parents...) {
 			return err
 		}
-		if cascade.GetReferenceVersion(key, child).Clock <= key.PreviousDropClock {
-			if isChanged, err := getChangedReferences(); err != nil || !isChanged[reference.encoded] {
-				m.Orphans = append(m.Orphans, Orphan{key, []byte(reference.encoded), bytes.Clone(child.GetKey(child.BirthKey))})
-				return err
-			}
+		staysOrphan, err := m.meansAnotherParent(reference, child, parents)
+		if err == nil && !staysOrphan && cascade.GetReferenceVersion(key, child).Clock <= key.PreviousDropClock {
+			var isChanged map[string]bool
+			isChanged, err = getChangedReferences()
+			staysOrphan = !isChanged[reference.encoded]
+		}
+		if staysOrphan || err != nil {
+			m.Orphans = append(m.Orphans, Orphan{key, []byte(reference.encoded), bytes.Clone(child.GetKey(child.BirthKey))})
+			return err
 		}
 		isAdopted, err := m.adoptChild(reference, child.GetID(), func(merge.ReferenceMarks, []parent) bool { return true })
 		if isAdopted {
@@ -164,22 +168,9 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 func (m *marker) findChangedReferences(key *schema.ForeignKey) (map[string]bool, error) {
 	changed := map[string]bool{}
 	return changed, m.Snapshot.ScanRows(key.Parent.ID, func(_ []byte, record *merge.Record) error {
-		isLater := map[causal.Dot]bool{}
-		for _, version := range record.Versions {
-			if version.Clock > key.PreviousDropClock {
-				isLater[version.Dot] = true
-			}
-		}
-		if len(isLater) == 0 {
-			return nil
-		}
-		history, isKnown, err := m.Snapshot.GetKnownHistory(key.Parent.ID, record)
-		for _, supersession := range history {
-			isLater[supersession.By.Dot] = supersession.By.Clock > key.PreviousDropClock
-		}
-		var past merge.Record
 		// A change whose prior values this node lacks counts as older than the drop, which leaves the child in a conflict.
-		if !isKnown || new(merge.NewTimeline(record, history)).Rewind(&past, func(dot causal.Dot) bool { return isLater[dot] }) != nil {
+		past, err := m.rewindRecord(key.Parent, record, key.PreviousDropClock)
+		if past == nil || past == record {
 			return err
 		}
 		for _, generation := range append(past.ListGenerations(), record.ListGenerations()...) {
@@ -192,4 +183,26 @@ func (m *marker) findChangedReferences(key *schema.ForeignKey) (map[string]bool,
 		}
 		return err
 	})
+}
+
+// rewindRecord returns record, of table, as it was at clock: itself if it has no later version, and nil if this node lacks the prior values.
+func (m *marker) rewindRecord(table *schema.Table, record *merge.Record, clock causal.Clock) (*merge.Record, error) {
+	isLater := map[causal.Dot]bool{}
+	for _, version := range record.Versions {
+		if version.Clock > clock {
+			isLater[version.Dot] = true
+		}
+	}
+	if len(isLater) == 0 {
+		return record, nil
+	}
+	history, isKnown, err := m.Snapshot.GetKnownHistory(table.ID, record)
+	for _, supersession := range history {
+		isLater[supersession.By.Dot] = supersession.By.Clock > clock
+	}
+	past := new(merge.Record)
+	if !isKnown || new(merge.NewTimeline(record, history)).Rewind(past, func(dot causal.Dot) bool { return isLater[dot] }) != nil {
+		return nil, err
+	}
+	return past, err
 }

@@ -131,7 +131,7 @@ func (c childReference) markMissingParent() error {
 		return nil
 	}
 	wasUsed, err := c.wasPrimaryKeyUsed(c.referencedValue)
-	if wasUsed {
+	if wasUsed || c.key.HasMoved() {
 		c.addMarks(merge.MarkMissingParent(c.key, []byte(c.encoded)))
 	}
 	return err

@@ -40,6 +40,8 @@ type CopyMarker struct {
 	// isRenamed is true if comparedTables, the target and the source of the last copy, have other column names.
 	comparedTables [2]commit.TableID
 	isRenamed      bool
+	// isParent is true if that source has had children, whose foreign key can move to the target.
+	isParent bool
 }
 
 func (m *CopyMarker) selectSource(id commit.TableID) {
@@ -86,8 +88,14 @@ func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.
 	if tables := [2]commit.TableID{operation.Table, source}; m.comparedTables != tables {
 		catalog := m.State.GetCatalog()
 		m.comparedTables, m.isRenamed = tables, !catalog.ResemblesSource(catalog.Tables[operation.Table], catalog.Tables[source])
+		m.isParent = catalog.WasReferenced(source)
 	}
-	return merge.ListInsertMarks(source, cmp.Or(originals, new(merge.Record)).SelectRow(id.Generation), m.isRenamed), nil
+	original := cmp.Or(originals, new(merge.Record)).SelectRow(id.Generation)
+	marks := merge.ListInsertMarks(source, original, m.isRenamed)
+	if m.isParent && originals != nil {
+		marks = append(marks, commit.Mark{Identity: merge.GetCopyIdentity(original.GetIdentity(original.BirthKey), source)})
+	}
+	return marks, nil
 }
 
 // listDeletionMarks applies to a deletion of the row that had key.

@@ -29,6 +29,7 @@ type Snapshot interface {
 	GetKnownHistory(table commit.TableID, record *merge.Record) (_ []merge.Supersession, isKnown bool, _ error)
 	HasConflicts(table commit.TableID) bool
 	HasTombstones(table commit.TableID) bool
+	IsEmpty(table commit.TableID) bool
 	// HasMarkedRows reports whether a row of table can have a tag, or another identity than the default for its key.
 	HasMarkedRows(table commit.TableID) bool
 }
@@ -42,6 +43,9 @@ type Request struct {
 	Epoch causal.Epoch
 	// AllowsOrphans is true if the commit can break foreign keys, and IsScoped if Snapshot lacks the rows of other scopes.
 	AllowsOrphans, IsScoped bool
+	// IsConcurrentWithMigration, unless it is nil, reports whether writer is concurrent with a step of the migration that the commit
+	// ends by adding key.
+	IsConcurrentWithMigration func(key *schema.ForeignKey, writer causal.Dot) bool
 }
 
 // Result describes what Mark did under the foreign keys that the commit adds.
@@ -274,7 +278,7 @@ func (r Request) mayMarkReference(operation *commit.Operation, key *schema.Forei
 
 // hasMarkedParents reports whether a reference to a row of the snapshot can need a mark.
 func (r Request) hasMarkedParents(key *schema.ForeignKey) bool {
-	return key.RefersToUniqueKey() && (key.ParentIndex != key.Parent.Primary || r.Snapshot.HasMarkedRows(key.Parent.ID))
+	return key.RefersToUniqueKey() && (key.ParentIndex != key.Parent.Primary || key.HasMoved() || r.Snapshot.HasMarkedRows(key.Parent.ID))
 }
 
 // mayAdoptChildren reports whether operation can give a value that key refers to to a row for which its children need a mark.
@@ -283,7 +287,9 @@ func (r Request) mayAdoptChildren(kind commit.Kind, operation *commit.Operation,
 		return false
 	}
 	return key.RefersToUniqueIndex() && !isFirstInsert(kind, operation) || isFirstInsert(kind, operation) && r.hasMarkedParents(key) && r.Snapshot.HasConflicts(key.Child.ID) ||
-		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Generation > 0 || write.Column == commit.KeyColumn })
+		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
+			return write.Generation > 0 || write.Column == commit.KeyColumn || slices.ContainsFunc(write.Marks.GetList(), merge.IsIdentityMark)
+		})
 }
 
 func mayChangeColumns(operation *commit.Operation, table *schema.Table, positions []int) bool {

@@ -165,7 +165,7 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 	})
 }
 
-// ContestDrop adds a step for a commit that changes the draft's table to after. SQL does not show the selected row, a hidden duplicate, so the step
+// ContestDrop adds a step for a commit that changes the draft's table to after. A migration cannot have carried the selected row over, so the step
 // writes to what the commit drops, and a schema conflict holds that.
 func (d *Draft) ContestDrop(after *schema.Table) {
 	if after.Drop != nil {

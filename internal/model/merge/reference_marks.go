@@ -67,9 +67,13 @@ func isReferenceMark(mark commit.Mark) bool { return mark.Subject < minReservedS
 // GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
 // ID of key, so marks still apply after the constraint is dropped and added again.
 func GetSubject(key *schema.ForeignKey, reference []byte) uint32 {
-	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(key.Parent.ID))
+	return getTargetSubject(key, key.Parent.ID, func(ordinal int) commit.ColumnID { return key.ParentColumns[ordinal].ID }, reference)
+}
+
+func getTargetSubject(key *schema.ForeignKey, parent commit.TableID, getParentColumn func(ordinal int) commit.ColumnID, reference []byte) uint32 {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(parent))
 	for ordinal, column := range key.Columns {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(column.ID)<<32|uint64(key.ParentColumns[ordinal].ID))
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(column.ID)<<32|uint64(getParentColumn(ordinal)))
 	}
 	return hashNonzero(append(encoded, reference...))
 }
@@ -95,6 +99,9 @@ func (m ReferenceMarks) SelectSubject(subject uint32) ReferenceMarks {
 func (m ReferenceMarks) SelectMeantParents(key *schema.ForeignKey, reference []byte) ReferenceMarks {
 	subject := GetSubject(key, reference)
 	meant := m.SelectSubject(subject)
+	if len(meant) == 0 && len(key.FormerTargets)+len(key.AbandonedTargets) > 0 {
+		meant = m.convertOtherTargets(key, reference)
+	}
 	if len(meant) == 0 && key.MayHaveOtherMarks {
 		tagSubjects := ListParentTagSubjects(key.Child)
 		for _, mark := range m.ReplaceSubject(ownSubject) {

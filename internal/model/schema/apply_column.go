@@ -113,12 +113,12 @@ func (e Expression) fitsType(columnType *value.Type, valid Expression, validType
 	return err == nil
 }
 
-func (t *tableState) addColumn(change *Change, origin causal.Dot) error {
+func (t *tableState) addColumn(change *Change, origin causal.Dot, clock causal.Clock) error {
 	if existing := t.findColumn(change.Column); existing != nil {
 		return t.compareColumnCreation(existing, change.NewColumn)
 	}
 	column := newColumnState(change.Column, change.NewColumn, change.Fill)
-	column.origin, column.hasRowDefault = origin, change.NewColumn.HasRowDefault()
+	column.origin, column.additionClock, column.hasRowDefault = origin, clock, change.NewColumn.HasRowDefault()
 	err := getFirstError(t.claimAutoIncrement(&column), t.claimColumnName(&column))
 	position := len(t.columns)
 	if t.columns[position-1].isHidden {
@@ -190,7 +190,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 			return newError(ErrInvalidDefinition, "%s is the only column of %s: use DROP TABLE", column.Name, table.name.name)
 		}
 		e.reportUnseenChanges(table, change)
-		column.addDrop(change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
+		column.addDrop(e.dot, change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
 		e.closeConflicts(ErrColumnExists, table.id, column.id)
 	case KindRestoreColumn:
 		if column.drop != nil {

@@ -1,6 +1,10 @@
 package schema
 
-import "slices"
+import (
+	"slices"
+
+	"meshdb/internal/model/causal"
+)
 
 func (e *editor) createDatabase(change *Change) error {
 	collation := change.Options.Collation
@@ -68,7 +72,7 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 		if _, isKnown := change.Seen[id]; isKnown {
 			e.reportUnseenChanges(table, change)
 			edited := e.editTable(id)
-			edited.addDrop(change.getSeenWrites(id, e.dot), edited.collectSeenTypes(change), change.Dependents)
+			edited.addDrop(e.dot, change.getSeenWrites(id, e.dot), edited.collectSeenTypes(change), change.Dependents)
 		} else if table.name.database == change.Database && table.drop == nil {
 			e.editTable(id).dropWithDatabase()
 		} else {
@@ -80,6 +84,6 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 
 // dropWithDatabase drops a table that the author of its database's drop had not seen there.
 func (t *tableState) dropWithDatabase() {
-	t.addDrop(nil, nil, nil)
+	t.addDrop(causal.Dot{}, nil, nil, nil)
 	t.isUnknownToAuthors = true
 }

@@ -6,8 +6,11 @@ import (
 	"meshdb/internal/model/causal"
 )
 
-func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causal.Dot) {
-	t.foreignKeys = addMember(t.foreignKeys, definition.ID, origin, definition)
+func (t *tableState) addForeignKey(definition ForeignKeyDefinition, predecessor ID, origin causal.Dot) {
+	if findMember(t.foreignKeys, definition.ID) == nil {
+		t.foreignKeys = addMember(t.foreignKeys, definition.ID, origin, definition)
+		t.foreignKeys[len(t.foreignKeys)-1].predecessor = predecessor
+	}
 	for _, reference := range definition.Columns {
 		// A node with other records may have widened the column, even if this replay never does.
 		if column := t.findColumn(reference.ID); column != nil && isNarrowInteger(column.Type) {

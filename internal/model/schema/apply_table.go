@@ -51,7 +51,7 @@ func (e *editor) createTable(change *Change) (err error) {
 		table.indexes = addMember(table.indexes, index.ID, e.dot, index)
 	}
 	for _, foreignKey := range definition.ForeignKeys {
-		table.addForeignKey(foreignKey, e.dot)
+		table.addForeignKey(foreignKey, 0, e.dot)
 	}
 	for _, check := range definition.Checks {
 		table.checks = addMember(table.checks, check.ID, e.dot, check)
@@ -97,7 +97,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		table.options.mergeAttributes(&merge, change.Expected.Options, change.Options)
 	case KindDropTable:
 		e.reportUnseenChanges(table, change)
-		table.addDrop(change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
+		table.addDrop(e.dot, change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
 		table.hasLegacyDrop = table.hasLegacyDrop || change.isLegacyDrop()
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
@@ -107,7 +107,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 			return getFirstError(e.restoreDatabase(table.name.database, change), e.claimTableName(table, table.name))
 		}
 	case KindAddColumn:
-		return table.addColumn(change, e.dot)
+		return table.addColumn(change, e.dot, e.clock)
 	case KindModifyColumn, KindDropColumn, KindRestoreColumn:
 		return e.changeColumn(table, change)
 	case KindCreateIndex:
@@ -128,7 +128,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		}
 		return dropMember(table.indexes, change.Object, e.clock)
 	case KindAddForeignKey:
-		table.addForeignKey(*change.NewForeignKey, e.dot)
+		table.addForeignKey(*change.NewForeignKey, change.Predecessor, e.dot)
 	case KindDropForeignKey:
 		return dropMember(table.foreignKeys, change.Object, e.clock)
 	case KindAddCheck:

@@ -125,6 +125,7 @@ func (c *Catalog) buildForeignKey(child *Table, definition ForeignKeyDefinition)
 			}
 		}
 		foreignKey.Parent, foreignKey.ParentIndex = parent, parent.ensureIndex(parentPositions)
+		c.state.setOtherTargets(foreignKey, c.state.tables[child.ID])
 		foreignKey.MayHaveOtherMarks = foreignKey.RefersToUniqueIndex() && (parent.ReplacesParent ||
 			slices.ContainsFunc(definition.ParentColumns, func(reference ColumnReference) bool {
 				return c.state.tables[parent.ID].findColumn(reference.ID).mayHaveOtherKeys
@@ -156,12 +157,9 @@ func (t *Table) findPositions(references []ColumnReference, user string) ([]int,
 // ensureIndex returns an index that starts with the whole values of the columns at positions: a unique one of just those
 // columns, or else the primary key, or else the shortest. It adds a hidden index if there is none.
 func (t *Table) ensureIndex(positions []int) *Index {
-	for _, index := range append([]*Index{t.Primary}, t.Indexes...) {
-		if index.Unique && len(index.Positions) == len(positions) && index.startsWith(positions) {
-			return index
-		}
-	}
-	if t.Primary.startsWith(positions) {
+	if index := t.findUniqueIndex(positions); index != nil {
+		return index
+	} else if t.Primary.startsWith(positions) {
 		return t.Primary
 	}
 	var best *Index
@@ -178,6 +176,16 @@ func (t *Table) ensureIndex(positions []int) *Index {
 		t.Indexes = append(slices.Clip(t.Indexes), best)
 	}
 	return best
+}
+
+// findUniqueIndex returns a unique index of just the columns at positions, or nil.
+func (t *Table) findUniqueIndex(positions []int) *Index {
+	for _, index := range append([]*Index{t.Primary}, t.Indexes...) {
+		if index.Unique && len(index.Positions) == len(positions) && index.startsWith(positions) {
+			return index
+		}
+	}
+	return nil
 }
 
 func (i *Index) startsWith(positions []int) bool {

@@ -10,6 +10,7 @@
 package schema
 
 import (
+	"slices"
 	"strings"
 
 	"meshdb/internal/model/causal"
@@ -88,7 +89,12 @@ type Drop struct {
 	// SeenTypes holds the types under which the authors saw the columns that may hold other types. A value that does not fit one
 	// was hidden from that author, even if a concurrent change has widened the column.
 	SeenTypes []SeenType
+
+	commits []causal.Dot
 }
+
+// IsOwnCommit reports whether dot is one of the commits that dropped the object.
+func (d *Drop) IsOwnCommit(dot causal.Dot) bool { return slices.Contains(d.commits, dot) }
 
 // SeenType is the type of Column on the node of an author of a drop.
 type SeenType struct {
@@ -161,8 +167,13 @@ type ForeignKey struct {
 	// MayHaveOtherMarks is true if a child can have been written for an earlier table with the parent's name, or under
 	// another collation or kind of type of the referenced columns.
 	MayHaveOtherMarks bool
+	// FormerTargets lists, oldest first, the targets from which migrations have moved the foreign key. AbandonedTargets lists those to
+	// which they moved it before it returned.
+	FormerTargets, AbandonedTargets []ReferenceTarget
 	// PreviousDropClock is the clock of the last drop of a foreign key between the same columns, or zero.
 	PreviousDropClock causal.Clock
+	// DropClock is zero, except in a dropped result of Catalog.ListLastForeignKeys.
+	DropClock causal.Clock
 	// Drops lists, in clock order, the commits that dropped a result of Catalog.ListFormerReferences.
 	Drops []Record
 }

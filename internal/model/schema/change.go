@@ -76,10 +76,14 @@ type Change struct {
 
 	// Expected is what the change replaces. If replay finds something else, the change is a Conflict.
 	Expected Expected `json:",omitzero"`
+	// Predecessor is, in an added foreign key, the last one by its columns, if none of those has had its target. Formats 1 to 4 lack it.
+	Predecessor ID `json:",omitzero"`
 	// Reverted is set in a drop of an index, constraint or stored object that Invert made.
 	Reverted Reverted `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
+	// Missed lists, in a drop, the first commit of each epoch that Seen omits because a copy lacks one of its writes. Formats 1 to 4 lack it.
+	Missed []causal.Dot `json:",omitempty"`
 	// SeesOwnCommit lists the tables of Seen in which the author had also seen the writes of the change's own commit, a branch merge.
 	SeesOwnCommit []commit.TableID `json:",omitempty"`
 	// FollowsUpgrade is set in a restore, except in one of format 1 or 2. No drop of those formats has seen such a restore.

@@ -79,3 +79,8 @@ func (t *Table) HasColumnMajority(isSelected func(*Column) bool) bool {
 	}
 	return selectedCount == len(t.Columns) || 2*(selectedCount-selectedKeyCount) > len(t.Columns)-len(t.Primary.Positions)
 }
+
+// HadName reports whether the table id has had the name of other.
+func (c *Catalog) HadName(id commit.TableID, other *Table) bool {
+	return slices.Contains(c.state.tables[id].heldNames, tableName{other.DatabaseID, other.Name}.toLower())
+}

@@ -32,9 +32,7 @@ func (c *Catalog) ListFormerReferences(parent *Table) (keys []*ForeignKey) {
 					slices.Equal(key.ParentIndex.Positions[:key.ColumnCount], parentPositions)
 			}
 			if childErr != nil || parentErr != nil || slices.ContainsFunc(parent.ReferencedBy, isListed) || slices.ContainsFunc(keys, isListed) ||
-				!slices.EqualFunc(childPositions, parentPositions, func(from, to int) bool {
-					return child.Columns[from].Type.HasSameKeys(parent.Columns[to].Type) && child.Columns[from].Type.HasOrderedKey()
-				}) {
+				!child.hasSameKeys(childPositions, parent, parentPositions) {
 				continue
 			}
 			keys = append(keys, &ForeignKey{
@@ -84,4 +82,34 @@ func (c *Catalog) listForeignKeyDrops(table commit.TableID, key ID) (drops []Rec
 		}
 	}
 	return drops
+}
+
+// ListLastForeignKeys returns the foreign keys of child that have a parent and, for columns without one, the last that was dropped, alone or with child, if its
+// parent is live and still has a unique index on the referenced columns. The ChildIndex of a dropped one has only Positions.
+func (c *Catalog) ListLastForeignKeys(child *Table) []*ForeignKey {
+	keys, state := slices.DeleteFunc(slices.Clone(child.ForeignKeys), func(key *ForeignKey) bool { return key.Parent == nil }), c.state.tables[child.ID]
+	for _, declared := range slices.SortedStableFunc(slices.Values(state.foreignKeys), compareLatestDropFirst) {
+		definition, parent := c.state.showForeignKey(state, declared.definition), c.Tables[declared.definition.ParentID]
+		key := &ForeignKey{ForeignKeyDefinition: definition, ColumnCount: len(definition.Columns), Child: child, Parent: parent, DropClock: declared.dropClock}
+		if !declared.isDropped && child.Drop == nil || parent == nil || parent.Drop != nil || slices.ContainsFunc(keys, key.HasSameColumns) {
+			continue
+		}
+		childPositions, childErr := child.findPositions(definition.Columns, definition.Name)
+		parentPositions, parentErr := parent.findPositions(definition.ParentColumns, definition.Name)
+		if childErr != nil || parentErr != nil || !child.hasSameKeys(childPositions, parent, parentPositions) {
+			continue
+		}
+		if key.ChildIndex, key.ParentIndex = (&Index{Positions: childPositions}), parent.findUniqueIndex(parentPositions); key.ParentIndex != nil {
+			c.state.setOtherTargets(key, state)
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// hasSameKeys reports whether the columns at positions can refer to those of parent at parentPositions.
+func (t *Table) hasSameKeys(positions []int, parent *Table, parentPositions []int) bool {
+	return slices.EqualFunc(positions, parentPositions, func(from, to int) bool {
+		return t.Columns[from].Type.HasSameKeys(parent.Columns[to].Type) && t.Columns[from].Type.HasOrderedKey()
+	})
 }

@@ -183,7 +183,7 @@ func (c *Catalog) FindUndoneDrop(restoring causal.Dot, table commit.TableID, col
 			switch isRestore := change.Kind.isRestore() && change.Table == table; {
 			case change.Column != column:
 			case isDrop:
-				dropped.addDrop(change.getSeenWrites(table, record.Dot), nil, nil)
+				dropped.addDrop(record.Dot, change.getSeenWrites(table, record.Dot), nil, nil)
 			case change.Kind == KindAcceptDrop && change.Table == table:
 				dropped.acceptDrop(&change, record.Dot)
 			case isRestore && record.Dot == restoring:

@@ -60,7 +60,7 @@ func (c *Change) getIdentity() Change {
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
 	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
-	identity.SeenForeignKeys = nil
+	identity.SeenForeignKeys, identity.Predecessor, identity.Missed = nil, 0, nil
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}
@@ -69,7 +69,7 @@ func (c *Change) getIdentity() Change {
 
 func (p *planner) completeChange() error {
 	change := p.change
-	change.Seen, change.SeesOwnCommit, change.SeenChanges, change.Dependents = nil, nil, nil, nil
+	change.Seen, change.SeesOwnCommit, change.SeenChanges, change.Dependents, change.Missed = nil, nil, nil, nil, nil
 	change.FollowsUpgrade = change.Kind.isRestore()
 	switch change.Kind {
 	case KindDismissConflict:
@@ -214,6 +214,9 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 		change.NewForeignKey, err = p.completeForeignKey(table, *change.NewForeignKey, func(name string) bool {
 			return shown.GetForeignKey(name) != nil
 		})
+		if err == nil {
+			change.Predecessor = table.findPredecessor(change.NewForeignKey)
+		}
 	case KindAddCheck:
 		change.NewCheck, err = completeCheck(table, *change.NewCheck, func(name string) bool { return shown.GetCheck(name) != nil })
 	case KindRenameIndex, KindDropIndex:

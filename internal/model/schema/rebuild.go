@@ -39,7 +39,7 @@ func (t *Table) getConstraintSet() map[[3]uint64]bool {
 		set[[3]uint64{index.StorageID}] = true
 	}
 	for _, foreignKey := range t.ForeignKeys {
-		identity := [3]uint64{uint64(foreignKey.ID), foreignKey.ChildIndex.StorageID}
+		identity := [3]uint64{uint64(foreignKey.ID) ^ foreignKey.hashOtherTargets(), foreignKey.ChildIndex.StorageID}
 		if foreignKey.Parent != nil {
 			identity[2] = foreignKey.ParentIndex.StorageID
 		}

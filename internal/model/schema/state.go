@@ -69,6 +69,7 @@ type columnState struct {
 	ColumnDefinition
 	id                commit.ColumnID
 	origin            causal.Dot
+	additionClock     causal.Clock      // zero for a column of CREATE TABLE
 	created           *ColumnDefinition // compared with a second creation under the same ID
 	heldNames         []string          // in lowercase
 	fill              value.Value       // under the type that the column was added with
@@ -114,13 +115,13 @@ func (c *Change) getSeenWrites(table commit.TableID, dot causal.Dot) causal.Cove
 
 // addDrop records a drop. Concurrent drops cover only what each of their authors had seen: a stale node that repeats
 // a copy migration has copied rows that were changed or deleted elsewhere.
-func (d *dropState) addDrop(seen causal.Coverage, seenTypes []SeenType, dependents []ID) {
-	drop := &Drop{Seen: causal.Coverage{}, Accepted: causal.Coverage{}, SeenTypes: seenTypes}
+func (d *dropState) addDrop(dot causal.Dot, seen causal.Coverage, seenTypes []SeenType, dependents []ID) {
+	drop := &Drop{Seen: causal.Coverage{}, Accepted: causal.Coverage{}, SeenTypes: seenTypes, commits: []causal.Dot{dot}}
 	if d.drop == nil || d.isUnknownToAuthors {
 		maps.Copy(drop.Seen, seen)
 	} else {
 		drop.Seen, drop.Accepted = maps.Clone(d.drop.Accepted), d.drop.Accepted
-		drop.SeenTypes = slices.Concat(d.drop.SeenTypes, seenTypes)
+		drop.SeenTypes, drop.commits = slices.Concat(d.drop.SeenTypes, seenTypes), append(drop.commits, d.drop.commits...)
 		for epoch, sequence := range seen {
 			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
 		}
@@ -142,7 +143,7 @@ func (d *dropState) acceptDrop(change *Change, dot causal.Dot) {
 	if d.drop == nil || change.SeenDropCount > 0 && change.SeenDropCount < d.dropCount {
 		return
 	}
-	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted), SeenTypes: d.drop.SeenTypes}
+	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted), SeenTypes: d.drop.SeenTypes, commits: d.drop.commits}
 	if d.drop.Seen.Add(dot); change.SeenDropCount == 0 {
 		d.drop.Accepted.Add(dot)
 	}
@@ -161,6 +162,8 @@ type member[T any] struct {
 	dropClock  causal.Clock
 	definition T
 	target     triggerTarget
+	// predecessor is Change.Predecessor.
+	predecessor ID
 }
 
 func findMember[T any](members []member[T], id ID) *member[T] {

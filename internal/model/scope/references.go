@@ -202,7 +202,7 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 	if r.isRecorded(reference) {
 		return []uint32{cmp.Or(ReadOwner(reference.Version).ParentIdentity, merge.GetDefaultIdentity(reference.Key, 0))}
 	}
-	if row.HasReferenceMarks() || !reference.Version.Marks.IsEmpty() {
+	if row.HasReferenceMarks() || !reference.Version.Marks.IsEmpty() || r.OwnerKey.HasMoved() {
 		for _, mark := range row.GetMarksOf(reference.Version).SelectMeantParents(r.OwnerKey, reference.Key) {
 			identities = append(identities, mark.Identity)
 		}

@@ -12,7 +12,6 @@ import (
 	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
-	"meshdb/internal/storage/store"
 )
 
 // alteration is one clause of ALTER TABLE, applied to the table as the earlier clauses left it.
@@ -106,17 +105,10 @@ func (a alteration) requireEmpty(feature, alternative string) error {
 	if err != nil {
 		return err
 	}
-	rows, err := source.Scan(a.table, a.table.Primary, store.KeyRange{})
-	if err != nil {
+	if hasRows, err := source.hasRows(a.table); err != nil || !hasRows {
 		return err
 	}
-	if rows.Next() {
-		err = NewUnsupportedError(fmt.Sprintf("%s, on table %s that has rows,", feature, a.table.Name), alternative)
-	}
-	if closeErr := rows.Close(); closeErr != nil {
-		return closeErr
-	}
-	return err
+	return NewUnsupportedError(fmt.Sprintf("%s, on table %s that has rows,", feature, a.table.Name), alternative)
 }
 
 // replacePrimaryKey recreates the table. Rows on other nodes are identified by the old key, so that is

@@ -19,6 +19,9 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 	sources := tracer.listTables(insert.Source)
 	for _, target := range tracer.listTables(insert.Destination) {
 		for _, source := range sources {
+			if err := tracer.recordRowCopy(insert, origins, source, target); err != nil {
+				return err
+			}
 			showsColumn := func(origin *sql.Column, column *schema.Column) bool {
 				return origin != nil && strings.EqualFold(origin.Name, column.Name) && strings.EqualFold(origin.Source, source.definition.Name)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/history/schemachange"
 	"meshdb/internal/model/schema"
 )
 
@@ -48,7 +49,7 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 	}
 	for _, change := range changes {
 		before := source.GetCatalog()
-		if err := source.ChangeSchema(change); err != nil {
+		if err := schemachange.Apply(ctx, source.Transaction, change, getTransaction(ctx).Statement.droppedTables...); err != nil {
 			return err
 		}
 		planned := source.GetLastChange()
@@ -244,6 +245,7 @@ func dropTables(ctx *sql.Context, node *plan.DropTable) error {
 			return err
 		}
 		dropped, branchNames = append(dropped, definition), append(branchNames, branchName)
+		getTransaction(ctx).Statement.droppedTables = append(getTransaction(ctx).Statement.droppedTables, definition.ID)
 		triggers = &database{name: definition.DatabaseName, branchName: branchName}
 	}
 	for i, definition := range dropped {

@@ -126,6 +126,8 @@ type Statement struct {
 	hasFunctionTotal bool
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
 	copySources map[commit.TableID]commit.TableID
+	// droppedTables lists those of DROP TABLE.
+	droppedTables []commit.TableID
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.

@@ -63,6 +63,9 @@ func (s *Session) runUpdate(ctx *sql.Context, update *plan.Update) (_ sql.RowIte
 		return nil, err
 	}
 	backend.TraceValues(ctx, source)
+	if err := backend.TraceColumnCopies(ctx, source); err != nil {
+		return nil, err
+	}
 	s.transaction.Statement.Write = backend.WritePlan{Plan: update}
 	if execution.RowIter, err = s.engine.executor.Analyzer.ExecBuilder.Build(ctx, source.Child, nil); err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func (p *parentSet) loadShownRow(table *schema.Table, presentKey []byte) *merge.
 
 // checkChild reports the conflict of the child with the given entry in key.ChildIndex, unless it certainly belongs to one of the rows.
 func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, report func(*schema.Table) *conflictChanges) {
-	if p.isFirstRow && !merge.HasMarksEncoding(entry) {
+	if p.isFirstRow && !merge.HasMarksEncoding(entry) && !key.HasMoved() {
 		return
 	} else if p.isFirstRow {
 		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -11,7 +12,7 @@ import (
 
 // addSchemaOperations adds the operations that the transaction's schema changes need; see merge.Draft.ConvertShownValue and
 // merge.Draft.ContestDrop. It reads a table only for the retype of a column that holds values of an earlier type, for a change
-// of how a policy ranks versions, or for a drop beside hidden duplicates.
+// of how a policy ranks versions, or for a drop with contested rows.
 func (t *Transaction) addSchemaOperations() error {
 	var draft merge.Draft
 	var operation commit.Operation
@@ -21,16 +22,16 @@ func (t *Transaction) addSchemaOperations() error {
 			changed := merge.FindColumn(after, column.ID)
 			return (!column.IsStored || !column.MayHoldOtherTypes || changed.Type.Equals(column.Type)) && !merge.MayExposeSettledVersion(column, changed)
 		})
-		duplicates, err := t.findDroppedDuplicates(before, after)
+		contested, err := t.findContestedRows(before, after)
 		if err != nil {
 			return err
-		} else if len(retyped)+len(duplicates) == 0 {
+		} else if len(retyped)+len(contested) == 0 {
 			continue
 		}
 		err = t.view.ScanRows(before.ID, func(key []byte, record *merge.Record) error {
 			draft.Reset(before, record, commit.KindSchema)
 			for _, generation := range record.ListGenerations() {
-				if draft.SelectRow(generation); duplicates[merge.RowID{Key: string(key), Generation: generation}] {
+				if draft.SelectRow(generation); contested[merge.RowID{Key: string(key), Generation: generation}] {
 					draft.ContestDrop(after)
 				}
 				for _, column := range retyped {
@@ -49,15 +50,23 @@ func (t *Transaction) addSchemaOperations() error {
 	return nil
 }
 
-// findDroppedDuplicates returns the hidden duplicates of a table, if its change from before to after drops it or a column.
-func (t *Transaction) findDroppedDuplicates(before, after *schema.Table) (map[merge.RowID]bool, error) {
-	if after.Drop == nil && len(after.DroppedColumns) == len(before.DroppedColumns) || t.view.GetTableCounts(before.ID).Forwarded == 0 {
+// findContestedRows returns the rows of ContestDrop and the hidden duplicates of a table, if its change from before to after drops it or a column.
+func (t *Transaction) findContestedRows(before, after *schema.Table) (map[merge.RowID]bool, error) {
+	if after.Drop == nil && len(after.DroppedColumns) == len(before.DroppedColumns) {
 		return nil, nil
 	}
-	duplicates := map[merge.RowID]bool{}
-	return duplicates, t.view.ScanConflicts(before, func(conflict Conflict) error {
+	rows := map[merge.RowID]bool{}
+	for _, contested := range t.pending.contestedRows {
+		if contested.table == before.ID {
+			maps.Copy(rows, contested.rows)
+		}
+	}
+	if t.view.GetTableCounts(before.ID).Forwarded == 0 {
+		return rows, nil
+	}
+	return rows, t.view.ScanConflicts(before, func(conflict Conflict) error {
 		if conflict.IsHiddenDuplicate() {
-			duplicates[conflict.GetRowID()] = true
+			rows[conflict.GetRowID()] = true
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 
 	"meshdb/internal/base/wire"
@@ -34,9 +35,10 @@ func FindSnapshotHeads(header *commit.Header) (heads []causal.Dot, isFound bool)
 // say whether it has the effect of one.
 func (c *localCommit) recordSnapshot(admitted *admission, current *View) {
 	header := &c.commit.Header
-	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(header.Settings) == 0 &&
+	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(c.options.Settings) == 0 &&
 		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0 || c.precedesDownload(current)) {
-		header.Settings = []commit.Setting{NewSnapshotSetting(c.base.GetHeads())}
+		header.Settings = append(slices.DeleteFunc(header.Settings, func(setting commit.Setting) bool { return setting.Key == snapshotKey }),
+			NewSnapshotSetting(c.base.GetHeads()))
 	}
 }
 

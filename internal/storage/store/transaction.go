@@ -77,6 +77,7 @@ type Savepoint struct {
 	expected      expectedRows
 	spilled       *spilledBody
 	keptConflicts derive.KeptConflicts
+	migrationState
 }
 
 // Kinds of space that exist only in a write set.
@@ -163,8 +164,10 @@ func (t *Transaction) GetView() *View { return t.view }
 // GetCatalog returns the schema, with the transaction's own changes.
 func (t *Transaction) GetCatalog() *schema.Catalog { return t.pending.catalog }
 
-// HasChanges reports whether the transaction has written or locked a row or changed the schema.
-func (t *Transaction) HasChanges() bool { return t.HasRowChanges() || len(t.pending.changes) > 0 }
+// HasChanges reports whether the transaction has written or locked a row or changed the schema or a setting.
+func (t *Transaction) HasChanges() bool {
+	return t.HasRowChanges() || len(t.pending.changes)+len(t.pending.settings) > 0
+}
 
 // HasRowChanges reports whether the transaction has written a row.
 func (t *Transaction) HasRowChanges() bool { return t.pending.byteCount > 0 }

@@ -142,7 +142,7 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 	}
 	local.commit.Header = commit.Header{
 		Kind: options.Kind, Author: options.Author, Message: options.Message,
-		Settings: options.Settings, OperationCount: t.pending.operationCount,
+		Settings: slices.Concat(options.Settings, t.pending.settings), OperationCount: t.pending.operationCount,
 	}
 	// The operations are about as large as the write set, and append would copy a large body five times over.
 	local.commit.Body = slices.Grow(t.pending.operations, min(t.pending.byteCount-len(t.pending.operations), t.store.options.StepBytes))

@@ -27,6 +27,8 @@ func (s markingSnapshot) HasTombstones(table commit.TableID) bool {
 	return s.GetTableCounts(table).Tombstones > 0
 }
 
+func (s markingSnapshot) IsEmpty(table commit.TableID) bool { return s.GetTableCounts(table).Rows == 0 }
+
 func (s markingSnapshot) HasMarkedRows(table commit.TableID) bool {
 	counts := s.GetTableCounts(table)
 	return counts.Marked+counts.Tagged > 0
@@ -47,6 +49,7 @@ func (t *Transaction) markOperations(local *localCommit) error {
 	request := marking.Request{
 		Snapshot: markingSnapshot{readers}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch(),
 		AllowsOrphans: slices.Contains(local.options.AllowedConflicts, merge.ConflictForeignKey), IsScoped: t.view.state.IsScoped,
+		IsConcurrentWithMigration: t.isConcurrentWithMigration,
 	}
 	if table, err := findImportedTable(local, request); err != nil {
 		return err

@@ -57,7 +57,9 @@ func (r Row) getIdentity(key string) (sum uint32) {
 func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (meant []uint32, isMarked bool) {
 	prefix := encodeForeignKey(key)
 	subject := hashMark(prefix, referenced)
-	if meant, isMarked = listMarkedParents(key, child, subject); isMarked || !key.MayHaveOtherMarks {
+	if meant, isMarked = listMarkedParents(key, child, subject); isMarked {
+		return meant, true
+	} else if meant, isMarked = listMovedParents(key, child, referenced); isMarked || !key.MayHaveOtherMarks {
 		return meant, isMarked
 	}
 	// The reference can have been written under any other subject.
@@ -71,6 +73,23 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 		}
 	}
 	return meant, isMarked
+}
+
+// listMovedParents returns the copies of the parents that child means under the latest other target of key for which it has a mark,
+// or else under the first target.
+func listMovedParents(key *schema.ForeignKey, child Row, referenced string) (meant []uint32, isMarked bool) {
+	for _, target := range slices.Backward(slices.Concat(key.FormerTargets, key.AbandonedTargets)) {
+		if meant, isMarked = listMarkedParents(key, child, hashMark(encodeTarget(key, target), referenced)); isMarked {
+			for index := range meant {
+				meant[index] ^= target.IdentityMask
+			}
+			return meant, true
+		}
+	}
+	if len(key.FormerTargets) > 0 && key.FormerTargets[0].IsPrimaryKey {
+		meant = []uint32{getDefaultIdentity(referenced, 0) ^ key.FormerTargets[0].IdentityMask}
+	}
+	return meant, len(key.FormerTargets) > 0
 }
 
 func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant []uint32, isMarked bool) {
@@ -194,10 +213,12 @@ func (s *State) ListParentIdentities(table commit.TableID, keyID schema.ID, refe
 	return identities
 }
 
-func encodeForeignKey(key *schema.ForeignKey) []byte {
-	prefix := binary.BigEndian.AppendUint64(nil, uint64(key.Parent.ID))
+func encodeForeignKey(key *schema.ForeignKey) []byte { return encodeTarget(key, key.GetTarget()) }
+
+func encodeTarget(key *schema.ForeignKey, target schema.ReferenceTarget) []byte {
+	prefix := binary.BigEndian.AppendUint64(nil, uint64(target.Table))
 	for index, column := range key.Columns {
-		prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(column.ID)), uint32(key.ParentColumns[index].ID))
+		prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(column.ID)), uint32(target.Columns[index]))
 	}
 	return prefix
 }

@@ -1,0 +1,124 @@
+// Package schemachange applies the schema changes of SQL statements so that a migration hides nothing that it has not carried over.
+//
+// A drop covers the writes that its node holds, except those that a copy of the dropped table or column has missed. Those become
+// schema conflicts, as if they had arrived after the drop. So do the rows whose conflict or review the drop would end.
+package schemachange
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
+	"meshdb/internal/storage/store"
+)
+
+// Apply is store.Transaction.ChangeSchema for a statement that also drops the tables alsoDropped.
+func Apply(ctx context.Context, transaction *store.Transaction, change schema.Change, alsoDropped ...commit.TableID) error {
+	view, catalog := transaction.GetView(), transaction.GetCatalog()
+	err := transaction.ChangeSchemaExcept(change, func(planned *schema.Table) ([]causal.Dot, error) {
+		table := view.GetCatalog().Tables[planned.ID]
+		if table == nil || table.IsLocal {
+			return nil, nil
+		}
+		d := drop{ctx: ctx, view: view, table: table, missed: map[causal.Dot]bool{}, contested: map[merge.RowID]bool{}}
+		d.isLive = func(other *schema.Table) bool {
+			return catalog.Tables[other.ID].Drop == nil && !slices.Contains(alsoDropped, other.ID) &&
+				(change.Kind != schema.KindDropDatabase || other.DatabaseID != change.Database)
+		}
+		if change.Column != 0 {
+			if d.column = findLiveColumn(table, change.Column); d.column == nil {
+				return nil, nil
+			}
+		}
+		missed, err := d.inspectRows()
+		transaction.ContestDrop(table.ID, d.contested)
+		return missed, err
+	})
+	if err != nil || change.Kind != schema.KindAddForeignKey {
+		return err
+	}
+	return distrustConcurrentChildren(ctx, transaction)
+}
+
+func findLiveColumn(table *schema.Table, id commit.ColumnID) *schema.Column {
+	if position := table.GetPosition(id); position >= 0 {
+		return table.Columns[position]
+	}
+	return nil
+}
+
+// distrustConcurrentChildren follows the addition of a foreign key. If that has moved, the migration cannot have matched to the new
+// parents a reference that is concurrent with the creation of their table, or with the drop of the former foreign key.
+func distrustConcurrentChildren(ctx context.Context, transaction *store.Transaction) error {
+	change, catalog := transaction.GetLastChange(), transaction.GetCatalog()
+	for _, key := range catalog.Tables[change.Table].ForeignKeys {
+		if key.ID != change.NewForeignKey.ID || !key.HasMoved() {
+			continue
+		}
+		creation, _ := catalog.GetCreation(key.Parent.ID, key.ParentColumns[0].ID)
+		for _, step := range []causal.Dot{creation, catalog.FindDrop(key.FormerTargets[len(key.FormerTargets)-1].DropClock)} {
+			order, err := loadCommitOrder(ctx, transaction.GetView(), step)
+			if err != nil {
+				return err
+			} else if order != nil {
+				transaction.DistrustReferences(key.ID, order.isConcurrent)
+			}
+		}
+	}
+	return nil
+}
+
+// commitOrder relates the commits of a view to one of them.
+type commitOrder struct {
+	isAncestor, isDescendant func(causal.Dot) bool
+}
+
+func (o *commitOrder) isConcurrent(dot causal.Dot) bool {
+	return !o.isAncestor(dot) && !o.isDescendant(dot)
+}
+
+// loadCommitOrder returns nil if the log lacks dot. A pruned commit counts as its ancestor. A branch's merge has seen only the branch's base.
+func loadCommitOrder(ctx context.Context, view *store.View, dot causal.Dot) (*commitOrder, error) {
+	header, err := findHeader(view, dot)
+	if header == nil {
+		return nil, err
+	}
+	heads, hasSnapshot := store.FindSnapshotHeads(header)
+	if !hasSnapshot {
+		heads = []causal.Dot{dot}
+	}
+	ancestors := view.Store.GetGraph().Expand(nil)
+	for _, head := range heads {
+		found, err := history.FindAncestors(ctx, view, head)
+		if err != nil {
+			return nil, err
+		}
+		ancestors.Unite(found)
+	}
+	isDescendant, err := history.FindObservers(ctx, view, dot)
+	return &commitOrder{func(other causal.Dot) bool { return other == dot || ancestors.Covers(other) || view.IsPruned(other) }, isDescendant}, err
+}
+
+// findHeader returns nil if the log lacks dot.
+func findHeader(view *store.View, dot causal.Dot) (*commit.Header, error) {
+	if dot.IsZero() {
+		return nil, nil
+	}
+	block, err := view.FindLogBlock(dot)
+	if errors.Is(err, commitlog.ErrPruned) || errors.Is(err, commitlog.ErrHistoryPending) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	headers, err := block.GetHeaders()
+	if index := slices.IndexFunc(headers, func(header commit.Header) bool { return header.Dot == dot }); index >= 0 {
+		return &headers[index], err
+	}
+	return nil, err
+}

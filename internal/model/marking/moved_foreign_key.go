@@ -1,0 +1,113 @@
+package marking
+
+import (
+	"slices"
+
+	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+)
+
+// meansAnotherParent reports whether child must stay a conflict when the commit adds reference.key, which has had another target. None
+// of parents, which hold reference, is the copy of its parent. Any other such child is one that the migration has matched to its row.
+func (m *marker) meansAnotherParent(reference referencedValue, child *merge.Row, parents []parent) (bool, error) {
+	key, encoded := reference.key, []byte(reference.encoded)
+	marks, version := child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey), cascade.GetReferenceVersion(key, child)
+	if len(parents) == 0 {
+		return false, nil
+	} else if key.PreviousDropClock != 0 {
+		return slices.ContainsFunc(key.AbandonedTargets, func(target schema.ReferenceTarget) bool { return len(marks.SelectTarget(key, target, encoded)) > 0 }), nil
+	} else if !key.HasMoved() {
+		return false, nil
+	}
+	// A branch has matched the children that it saw.
+	if m.kind == commit.KindMerge || m.IsConcurrentWithMigration != nil && m.IsConcurrentWithMigration(key, version.Dot) {
+		return true, nil
+	}
+	former := key.FormerTargets[len(key.FormerTargets)-1]
+	if version.Clock <= former.DropClock {
+		if isCopy, err := m.isHeldByCopy(reference, former.Table); isCopy || err != nil {
+			return isCopy, err
+		}
+	}
+	if !former.IsPrimaryKey || m.Snapshot.GetCatalog().Tables[former.Table] == nil {
+		return false, nil
+	}
+	// The migration can have renumbered the reference since.
+	past, err := m.rewindChild(key.Child, child, former.DropClock)
+	if past == nil {
+		return false, err
+	}
+	values, err := projectRow(key.Child, past)
+	if reference.encoded = cascade.EncodeReference(key, values); reference.encoded == "" {
+		return false, err
+	}
+	meant := past.GetReferenceMarks(key.Child, key.ChildIndex, past.BirthKey).ListMeantIdentities(key, []byte(reference.encoded))
+	return m.hadLostFormerParent(reference, meant, former)
+}
+
+// rewindChild returns child as it was at clock, or nil if this node lacks that state.
+func (m *marker) rewindChild(table *schema.Table, child *merge.Row, clock causal.Clock) (*merge.Row, error) {
+	record, err := m.Snapshot.CopyRecord(table.ID, child.BirthKey)
+	if err != nil {
+		return nil, err
+	}
+	past, err := m.rewindRecord(table, record, clock)
+	if past == nil {
+		return nil, err
+	}
+	return past.SelectRow(child.GetGeneration()), nil
+}
+
+// isHeldByCopy reports whether a row with reference has the identity that it got as the copy of a row of source.
+func (m *marker) isHeldByCopy(reference referencedValue, source commit.TableID) (isCopy bool, _ error) {
+	key := reference.key
+	err := m.Snapshot.FindRowIDs(key.Parent, key.ParentIndex, []byte(reference.encoded), func(id merge.RowID) error {
+		record, err := m.Snapshot.CopyRecord(key.Parent.ID, []byte(id.Key))
+		if err == nil {
+			row := record.SelectRow(id.Generation)
+			isCopy = isCopy || row.AsRecord().HasCopyMarkOf(source) && row.GetIdentity(row.BirthKey) != merge.GetDefaultIdentity(row.BirthKey, id.Generation)
+		}
+		return err
+	})
+	return isCopy && key.ParentIndex == key.Parent.Primary && !key.Parent.ReplacesParent, err
+}
+
+// hadLostFormerParent reports whether a child that means the identities meant was in a conflict under its former target, a primary key.
+// So it is if its parent has taken the key of another row since the creation of the present parent table, which can have the copy of that
+// row. A later deletion can be that of the migration.
+func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, former schema.ReferenceTarget) (bool, error) {
+	table, hasHolder, hasParent := m.Catalog.Tables[former.Table], false, false
+	_, creationClock := m.Catalog.GetCreation(reference.key.Parent.ID, reference.key.ParentColumns[0].ID)
+	isMeant := func(row *merge.Row) bool {
+		return slices.Contains(meant, max(1, row.GetIdentity(row.BirthKey)^former.IdentityMask))
+	}
+	err := m.Snapshot.FindRowIDs(table, table.Primary, []byte(reference.encoded), func(id merge.RowID) error {
+		record, err := m.Snapshot.CopyRecord(table.ID, []byte(id.Key))
+		if hasHolder = true; err == nil {
+			holder := record.SelectRow(id.Generation)
+			hasParent = isMeant(holder) && (table == reference.key.Parent || !hasTakenKeySince(holder, creationClock))
+		}
+		return err
+	})
+	if hasHolder || err != nil {
+		return !hasParent, err
+	}
+	record, err := m.Snapshot.CopyRecord(table.ID, []byte(reference.encoded))
+	if err != nil {
+		return false, err
+	}
+	return len(record.Versions) > 0 && !slices.ContainsFunc(slices.Collect(record.IterateRows()), func(row *merge.Row) bool {
+		return isMeant(row) && row.IsDeleted() && row.Versions[0].Clock > creationClock && m.Snapshot.IsEmpty(table.ID)
+	}), nil
+}
+
+// hasTakenKeySince reports whether row got a primary key after clock that another row can have had.
+func hasTakenKeySince(row *merge.Row, clock causal.Clock) bool {
+	if keys := row.GetRegister(commit.KeyColumn); len(keys) > 0 {
+		return keys[0].Clock > clock
+	}
+	return row.GetGeneration() > 0 && row.Versions[0].Clock > clock
+}

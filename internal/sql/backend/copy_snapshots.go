@@ -1,0 +1,215 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/history/schemachange"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
+)
+
+// This file finds the statements by which a migration can copy a table or a column; see schemachange.RecordCopy. A wrong guess only
+// makes a later drop of the source list the rows that have changed since.
+
+// canMigrate reports whether source and target are replicated tables of one store.
+func canMigrate(source, target *table) bool {
+	return source.branchName == target.branchName && !source.IsTemporary() && !source.definition.IsLocal && !target.definition.IsLocal
+}
+
+// isNewer reports whether the column id of table, or table if id is zero, was created after that of other.
+func isNewer(catalog *schema.Catalog, table *schema.Table, id commit.ColumnID, other *schema.Table, otherID commit.ColumnID) bool {
+	_, clock := catalog.GetCreation(table.ID, id)
+	_, otherClock := catalog.GetCreation(other.ID, otherID)
+	return clock > otherClock
+}
+
+// recordRowCopy records insert if it takes most columns of source, or fills a newer, empty table from a scan of source.
+// origins is as in TraceCopies.
+func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.Column, source, target *table) error {
+	from, to := source.definition, target.definition
+	if !canMigrate(source, target) || from.ID == to.ID {
+		return nil
+	}
+	statement := schemachange.Copy{Source: from.ID, Target: to.ID, EqualColumns: map[commit.ColumnID]commit.ColumnID{}}
+	for index, origin := range origins {
+		name := ""
+		if index < len(insert.ColumnNames) {
+			name = insert.ColumnNames[index]
+		} else if index < len(to.Columns) {
+			name = to.Columns[index].Name
+		}
+		if origin != nil && strings.EqualFold(origin.Source, from.Name) && from.GetColumn(origin.Name) != nil && to.GetColumn(name) != nil {
+			statement.EqualColumns[from.GetColumn(origin.Name).ID] = to.GetColumn(name).ID
+		}
+	}
+	read := t.listReadColumns(insert.Source)
+	isUsed := func(column *schema.Column) bool {
+		_, isEqual := statement.EqualColumns[column.ID]
+		return isEqual || read.contains(from, column) && !t.isOnlyCompared(insert.Source.Children()[0], column.Name)
+	}
+	usesValues := false
+	statement.HasAllColumns = true
+	for _, column := range from.Columns {
+		if isUsed(column) {
+			statement.SourceColumns, usesValues = append(statement.SourceColumns, column.ID), usesValues || column.IsStored
+		} else if column.IsStored {
+			statement.HasAllColumns = false
+		}
+	}
+	slices.Sort(statement.SourceColumns)
+	usesMajority := from.HasColumnMajority(func(column *schema.Column) bool { return column.Hidden || isUsed(column) })
+	if !usesValues && !usesMajority || containsNode(t.ctx, insert.Source, isAggregation) {
+		return nil
+	}
+	opened, err := getTransaction(t.ctx).openForWrite(t.ctx, target.branchName)
+	if err != nil {
+		return err
+	}
+	isUnfiltered, isTargetNewer := !containsNode(t.ctx, insert.Source, isFilter), isNewer(opened.GetCatalog(), to, 0, from, 0)
+	if !isTargetNewer && (!usesMajority || !isUnfiltered) {
+		return nil
+	}
+	hasRows, err := opened.hasRows(to)
+	if err != nil || !usesMajority && (hasRows && !isUnfiltered || containsNode(t.ctx, insert.Source, isIndexLookup) && len(t.listTables(insert.Source)) == 1) {
+		return err
+	}
+	statement.IsComplete = isUnfiltered && !hasRows
+	return schemachange.RecordCopy(opened.Transaction, statement)
+}
+
+// hasRows reports whether the transaction sees a row in table.
+func (s *source) hasRows(table *schema.Table) (bool, error) {
+	rows, err := s.Scan(table, table.Primary, store.KeyRange{})
+	if err != nil {
+		return false, err
+	}
+	hasRows := rows.Next()
+	return hasRows, rows.Close()
+}
+
+// TraceColumnCopies records the columns that update, which is about to execute, fills from older ones, or in all rows from any other.
+func TraceColumnCopies(ctx *sql.Context, update *plan.UpdateSource) error {
+	tracer, assignments := assignmentTracer{ctx: ctx, root: update.Child}, update.UpdateExprs.ExplicitUpdateExprs()
+	for index, assignment := range assignments {
+		field, isField := assignment.Children()[0].(*expression.GetField)
+		if !isField || !tracer.hasInput(assignment.Children()[1]) {
+			continue
+		}
+		for _, target := range tracer.listTables(tracer.findSource(field)) {
+			if column := target.definition.GetColumn(field.Name()); column != nil && column.IsStored {
+				if err := tracer.recordColumnCopy(update, assignment.Children()[1], assignments[:index], target, column); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, operand sql.Expression, earlier []sql.Expression, target *table, column *schema.Column) error {
+	for _, source := range t.listTables(update) {
+		from := source.definition
+		statement := schemachange.Copy{Source: from.ID, Target: target.definition.ID, TargetColumn: column.ID}
+		for _, input := range from.Columns {
+			if canMigrate(source, target) && input.IsStored && (input.ID != column.ID || from.ID != target.definition.ID) && t.readsColumn(operand, earlier, from, input) {
+				statement.SourceColumns = append(statement.SourceColumns, input.ID)
+			}
+		}
+		if len(statement.SourceColumns) == 0 {
+			continue
+		}
+		opened, err := getTransaction(t.ctx).openForWrite(t.ctx, target.branchName)
+		if err != nil {
+			return err
+		}
+		slices.Sort(statement.SourceColumns)
+		isUnfiltered := !containsNode(t.ctx, update.Child, isFilter)
+		statement.IsComplete = isUnfiltered && !t.readsColumn(operand, earlier, target.definition, column)
+		if statement.IsComplete || slices.ContainsFunc(statement.SourceColumns, func(id commit.ColumnID) bool {
+			return isNewer(opened.GetCatalog(), target.definition, column.ID, from, id)
+		}) {
+			err = schemachange.RecordCopy(opened.Transaction, statement)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readsColumn reports whether operand, or one of the earlier assignments that it uses, reads column.
+func (t assignmentTracer) readsColumn(operand sql.Expression, earlier []sql.Expression, table *schema.Table, column *schema.Column) bool {
+	return t.containsExpression(operand, func(inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *plan.Subquery:
+			return t.listReadColumns(inspected.Query).contains(table, column) && !t.isOnlyCompared(inspected.Query, column.Name) ||
+				t.containsField(inspected.Query, column.Name) && t.listReadColumns(t.root).contains(table, column)
+		case *expression.GetField:
+			for index, assignment := range earlier {
+				if isFieldNamed(assignment.Children()[0], inspected.Table(), inspected.Name()) && t.readsColumn(assignment.Children()[1], earlier[:index], table, column) {
+					return true
+				}
+			}
+			source := t.findSource(inspected)
+			_, isDerived := source.(*plan.SubqueryAlias)
+			return (isDerived || isComputedFrom(table, table.GetColumn(inspected.Name()), column)) && t.listReadColumns(source).contains(table, column)
+		}
+		return false
+	})
+}
+
+// isOnlyCompared reports whether query has a projection, and none uses a column with the given name.
+func (t assignmentTracer) isOnlyCompared(query sql.Node, name string) bool {
+	hasProjection, isProjected := false, false
+	transform.InspectWithOpaque(t.ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		if projector, isProjector := node.(sql.Projector); isProjector {
+			hasProjection = true
+			isProjected = isProjected || slices.ContainsFunc(projector.ProjectedExprs(), func(projected sql.Expression) bool {
+				return t.operandContains(projected, func(inspected sql.Expression) bool {
+					field, isField := inspected.(*expression.GetField)
+					return isField && strings.EqualFold(field.Name(), name)
+				})
+			})
+		}
+		return true
+	})
+	return hasProjection && !isProjected
+}
+
+func containsNode(ctx *sql.Context, root sql.Node, isMatch func(sql.Node) bool) (found bool) {
+	transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+		found = found || isMatch(node)
+		return !found
+	})
+	return found
+}
+
+func isAggregation(node sql.Node) bool {
+	grouping, isGrouping := node.(*plan.GroupBy)
+	return isGrouping && len(grouping.GroupByExprs) == 0
+}
+
+func isIndexLookup(node sql.Node) bool {
+	_, isLookup := node.(*plan.IndexedTableAccess)
+	return isLookup
+}
+
+// isFilter reports whether node can omit rows of a table.
+func isFilter(node sql.Node) bool {
+	switch node := node.(type) {
+	case *plan.IndexedTableAccess:
+		return true
+	case *plan.JoinNode:
+		return !node.Op.IsLeftOuter()
+	case *plan.Filter, *plan.Having, *plan.Limit, *plan.Offset, *plan.TopN, *plan.EmptyTable:
+		return true
+	}
+	return false
+}

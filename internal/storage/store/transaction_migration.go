@@ -1,0 +1,87 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/kv"
+)
+
+// This file lets package schemachange qualify the steps of a migration.
+
+// CopyKeyPrefix starts the replicated settings that record the snapshot of a copy.
+const CopyKeyPrefix = "copy/"
+
+// migrationState is the part of a Savepoint that this file sets. Its slices are never modified, and have no spare capacity.
+type migrationState struct {
+	settings      []commit.Setting
+	contestedRows []contestedRows
+	distrusted    []distrustedReferences
+}
+
+type contestedRows struct {
+	table commit.TableID
+	rows  map[merge.RowID]bool
+}
+
+type distrustedReferences struct {
+	foreignKey   schema.ID
+	isDistrusted func(writer causal.Dot) bool
+}
+
+// SetSetting adds a replicated setting to the transaction's commit, in place of an earlier one with its key.
+func (t *Transaction) SetSetting(setting commit.Setting) {
+	others := slices.DeleteFunc(slices.Clone(t.pending.settings), func(other commit.Setting) bool { return other.Key == setting.Key })
+	t.pending.settings = slices.Clip(append(others, setting))
+}
+
+// HasSetting reports whether the snapshot or SetSetting has written key.
+func (t *Transaction) HasSetting(key string) (bool, error) {
+	stored, err := t.view.state.Get(kv.SettingSpace, []byte(key))
+	return stored != nil || slices.ContainsFunc(t.pending.settings, func(setting commit.Setting) bool { return setting.Key == key }), err
+}
+
+// ChangeSchemaExcept is ChangeSchema. A drop covers none of the commits that listMissed returns for a table, nor later ones of their epochs.
+func (t *Transaction) ChangeSchemaExcept(change schema.Change, listMissed func(*schema.Table) ([]causal.Dot, error)) error {
+	firstMissed := map[causal.Epoch]causal.Dot{}
+	err := t.changeSchema(change, func(table *schema.Table) (causal.Coverage, error) {
+		seen, err := t.collectDots(table)
+		if err != nil {
+			return nil, err
+		}
+		missed, err := listMissed(table)
+		for _, dot := range missed {
+			if first, exists := firstMissed[dot.Epoch]; !exists || dot.Sequence < first.Sequence {
+				firstMissed[dot.Epoch] = dot
+			}
+			if seen[dot.Epoch] = min(seen[dot.Epoch], dot.Sequence-1); seen[dot.Epoch] == 0 {
+				delete(seen, dot.Epoch)
+			}
+		}
+		return seen, err
+	})
+	if err == nil && len(firstMissed) > 0 {
+		t.pending.changes[len(t.pending.changes)-1].Missed = slices.SortedFunc(maps.Values(firstMissed), causal.Dot.Compare)
+	}
+	return err
+}
+
+// ContestDrop makes a schema conflict hold what the transaction drops of rows, which are of table; see merge.Draft.ContestDrop.
+func (t *Transaction) ContestDrop(table commit.TableID, rows map[merge.RowID]bool) {
+	t.pending.contestedRows = slices.Clip(append(t.pending.contestedRows, contestedRows{table, rows}))
+}
+
+// DistrustReferences keeps foreignKey, which the transaction adds, from adopting a child whose reference a commit wrote that isDistrusted selects.
+func (t *Transaction) DistrustReferences(foreignKey schema.ID, isDistrusted func(writer causal.Dot) bool) {
+	t.pending.distrusted = slices.Clip(append(t.pending.distrusted, distrustedReferences{foreignKey, isDistrusted}))
+}
+
+func (t *Transaction) isConcurrentWithMigration(key *schema.ForeignKey, writer causal.Dot) bool {
+	return slices.ContainsFunc(t.pending.distrusted, func(references distrustedReferences) bool {
+		return references.foreignKey == key.ID && references.isDistrusted(writer)
+	})
+}

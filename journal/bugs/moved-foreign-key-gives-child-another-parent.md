@@ -1,0 +1,20 @@
+# A moved foreign key gave a child another parent
+
+The identity and migrations testers, both models, found it. After the patients were copied to a new table and the foreign key was moved, a laptop's prescription joined whichever patient had its key there:
+a renumbered one, a new one with a deleted patient's key, or the one that the laptop had replaced. No conflict was open.
+
+**Cause.** A mark's subject includes the parent table, so the marks were ignored after the move. A reference without one means the default identity of its key, which is the same in every table.
+
+**Fix.** The copy of a row of a referenced table has its original's identity, XOR a hash of that table. An added foreign key names its predecessor, and converts the identity that a child means along that chain.
+So the children of copies need no write, any other row matches only a child that names it, and the conversion can be undone when the foreign key returns. `ADD FOREIGN KEY` still adopts the children that a
+migration has matched to other rows, but not one that was in a conflict, is concurrent with a step, or means a row that took a used key during the migration. `TestRandomMigrations` found the last.
+
+**Rejected.** Giving a copy its original's identity, and each other row a new one, needs to know at each insert that the table will become a parent. Under a new name nothing says so.
+
+**Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, or by an application, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
+added to the same columns counts as a move.
+
+**Open.** Concurrent inserts of one key share an identity, and a copy has none of their tags. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
+without one. Deriving that needs the children's conflicts to depend on the rows of a dropped table.
+
+**Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`.
