@@ -162,3 +162,44 @@ func hasRewrittenMarker(record *merge.Record) bool {
 			}))
 	})
 }
+
+// addMissingOwners gives each deletion of record that is older than the scopes the owner in its tombstone. Collection keeps a tombstone while
+// a conflict needs it. A child gets only its parent, since the root values can have changed since the deletion.
+func (s *Selector) addMissingOwners(rule *scope.Rule, key []byte, record *merge.Record) {
+	if rule == nil || rule.Positions == nil || rule.Kind == scope.KindOwned && rule.IsInPrimaryKey() {
+		return
+	}
+	for index := range record.GetPresence() {
+		deletion := &record.Versions[index]
+		if !scope.NeedsOwner(deletion) || deletion.GetOwner() != nil {
+			continue
+		}
+		tombstone := &merge.Record{BirthKey: key}
+		s.recordError(derive.ScanRecords(s.state, rule.Table.ID, key, record, func(_ []byte, supersessions []merge.Supersession) error {
+			for _, supersession := range supersessions {
+				for _, version := range supersession.Versions {
+					if supersession.By.Dot == deletion.Dot && version.Value != nil && version.Generation == deletion.Generation {
+						version.Value = bytes.Clone(version.Value)
+						tombstone.AddVersion(version)
+					}
+				}
+			}
+			return nil
+		}))
+		row := tombstone.SelectRow(deletion.Generation)
+		// Without the cell, the reference would be read as the column's default.
+		if !row.IsShown() || slices.ContainsFunc(rule.Positions, func(position int) bool {
+			return rule.Table.Columns[position].IsStored && len(row.GetRegister(rule.Table.Columns[position].ID)) == 0
+		}) {
+			continue
+		}
+		references := rule.AppendReferences(nil, row)
+		owner := rule.DescribeParent(row, references)
+		if rule.Kind == scope.KindRoot && len(references) == 1 {
+			owner.RootValues = rule.DescribeRootValue(references[0])
+		}
+		if encoded := owner.Encode(); encoded != nil {
+			deletion.Value, s.derivedOwnerCount = merge.ReplaceOwner(deletion.Value, encoded), s.derivedOwnerCount+1
+		}
+	}
+}

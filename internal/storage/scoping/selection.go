@@ -24,7 +24,7 @@ type Selection struct {
 	Record *merge.Record
 	// Members lists generations.
 	Members []uint32
-	// isAbridged is true if Record lacks a version.
+	// isAbridged is true if Record lacks a version, or has other owners than are stored.
 	isAbridged bool
 	// hasMovedRow is true if a row has moved to or from the record's key.
 	hasMovedRow bool
@@ -54,8 +54,9 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	if !rule.HasMembers() || stored == nil {
 		return selection, nil
 	}
+	derivedOwnerCount := s.derivedOwnerCount
 	record := s.decodeRecord(rule.Table, key, stored, needsValues)
-	if s.err != nil {
+	if selection.isAbridged = s.derivedOwnerCount > derivedOwnerCount; s.err != nil {
 		return selection, s.err
 	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()

@@ -76,6 +76,7 @@ type Selector struct {
 	constraints          map[*schema.Table][]constraint
 	duplicates           map[derive.RowID]bool // caches holdsAllDuplicates
 	projection           merge.Projection
+	derivedOwnerCount    int // by addMissingOwners
 	checkReads           func() error
 	err                  error // the first
 }
@@ -102,6 +103,9 @@ func (s *Selector) decodeRecord(table *schema.Table, key, stored []byte, needsVa
 	s.recordError(derive.DecodeRow(record, &s.state, table.ID, key, stored, func(version *merge.Version) bool {
 		return needsValues || !record.IsPlain() || len(record.GetRegister(version.Column)) > 1
 	}))
+	if s.Membership != nil && !record.IsPlain() {
+		s.addMissingOwners(s.Rules.ByTable[table.ID], key, record)
+	}
 	return record
 }
 

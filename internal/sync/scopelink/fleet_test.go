@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ type testNode struct {
 	replica     *Replica
 	driver      *replicationtest.Node
 	serverLinks []*replicationtest.End
+	// clockOffset and uptimeOffset advance the store's clocks by that many nanoseconds.
+	clockOffset, uptimeOffset atomic.Int64
 }
 
 // newTestFleet returns servers that have synced and have no link. The first is the administrator.
@@ -69,8 +72,12 @@ func newTestFleet(t *testing.T, serverCount int) (*testFleet, []*testNode) {
 }
 
 func (f *testFleet) addNode(identity *membership.Identity, clinic int) *testNode {
-	node := &testNode{fleet: f, identity: identity, clinic: clinic}
-	node.Node = storetest.NewNode(f.t, identity.GetName(), func(options *store.Options) { options.IsScoped = identity.IsScoped() })
+	node, startedAt := &testNode{fleet: f, identity: identity, clinic: clinic}, time.Now()
+	node.Node = storetest.NewNode(f.t, identity.GetName(), func(options *store.Options) {
+		options.IsScoped = identity.IsScoped()
+		options.Now = func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) }
+		options.GetUptime = func() time.Duration { return time.Since(startedAt) + time.Duration(node.uptimeOffset.Load()) }
+	})
 	f.nodes = append(f.nodes, node)
 	node.start()
 	f.t.Cleanup(node.stop)

@@ -1,9 +1,11 @@
 package scopelink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	fetchKeyPrefix = "scope/fetches/"
 	// foreignPinDelay leaves an expired pin to its signer first, so that one server releases it and not all.
 	foreignPinDelay = time.Hour
+	// pinAgesKey is the local key of the store.Store.GetAge at which this node first saw each pin in force, by the ID of its record.
+	pinAgesKey = "scope/pin-ages"
 )
 
 // FetchRequest names a row of the root table by a unique value.
@@ -70,26 +74,32 @@ func (r *Replica) countFetch(member string) error {
 	return localstate.Save(r.Store, fetchKeyPrefix+member, append(times, now))
 }
 
-// ReleaseExpiredPins releases the expired pins that this node signed and, if isServer, those that their signers have left.
+// ReleaseExpiredPins releases the expired pins that this node signed and, if isServer, those that their signers have left. Only the signer compares
+// its wall clock with a pin's expiry, which that clock has set. Otherwise the time counts that this node has held the pin.
 func (a *Authority) ReleaseExpiredPins(ctx context.Context, isServer bool) error {
 	roster, err := a.members.GetRoster()
-	if err != nil {
+	var savedAges map[string]time.Duration
+	if err := cmp.Or(err, localstate.Load(a.store, pinAgesKey, &savedAges)); err != nil {
 		return err
 	}
-	current, now := a.getDecisions(roster), a.store.GetOptions().Now()
-	for index := range current.changes {
-		pin := current.changes[index].Pin
-		if pin == nil || pin.IsReleased || now.Before(pin.ExpiresAt) || !current.definitions.IsInForce(current.changes[index]) {
+	current, self, ages := a.getDecisions(roster), a.members.GetIdentity().GetName(), map[string]time.Duration{}
+	for index, pinned := range current.changes {
+		if pinned.Pin == nil || pinned.Pin.IsReleased || !current.definitions.IsInForce(pinned) {
 			continue
 		}
-		if current.records[index].Signer.GetLeaf().Name == a.members.GetIdentity().GetName() || isServer && now.Sub(pin.ExpiresAt) > foreignPinDelay {
-			released := *pin
+		record := current.records[index]
+		ages[record.ID] = cmp.Or(savedAges[record.ID], a.store.GetAge())
+		heldFor, isSigner := a.store.GetAge()-ages[record.ID], record.Signer.GetLeaf().Name == self
+		if isSigner && (heldFor >= scope.PinDuration || !a.store.GetOptions().Now().Before(pinned.Pin.ExpiresAt)) || isServer && heldFor > scope.PinDuration+foreignPinDelay {
+			released := *pinned.Pin
 			released.IsReleased = true
 			// With this clock, a concurrent renewal of the pin outranks the release.
-			change := scope.Change{Clock: current.changes[index].Clock + 1, Pin: &released}
-			_, commitErr := a.commitRecord(ctx, membership.CategoryPin, change, a.members.GetIdentity().GetName(), "Release an expired pin of scope "+pin.Scope)
+			_, commitErr := a.commitRecord(ctx, membership.CategoryPin, scope.Change{Clock: pinned.Clock + 1, Pin: &released}, self, "Release an expired pin of scope "+released.Scope)
 			err = errors.Join(err, commitErr)
 		}
 	}
-	return err
+	if maps.Equal(ages, savedAges) {
+		return err
+	}
+	return errors.Join(err, localstate.Save(a.store, pinAgesKey, ages))
 }

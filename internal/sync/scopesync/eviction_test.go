@@ -1,6 +1,7 @@
 package scopesync_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -167,4 +168,26 @@ func TestOrphanFollowsParentThatWasDeletedUnderAnotherKey(t *testing.T) {
 	laptop.Sync(server)
 	requireNoSecret(t, laptop)
 	assert.Equal(t, []string{"late", "late"}, laptop.Run("SELECT note FROM visits UNION ALL SELECT scan FROM results"))
+}
+
+func TestRowThatWasDeletedBeforeTheScopesKeepsItsOrphans(t *testing.T) {
+	server, other := scopetest.NewServer(t, "server"), scopetest.NewServer(t, "other")
+	tables, rest, _ := strings.Cut(clinicSchema, ";\nCALL")
+	definitions, rows, _ := strings.Cut(rest, ";\nINSERT")
+	server.Run(tables + ";\nINSERT" + rows)
+	other.CatchUp(server.Node)
+	other.Run("INSERT INTO visits VALUES (11, 1, 1, 'late'), (21, 2, 1, 'secret');\nINSERT INTO results (visit, scan) VALUES (10, 'late'), (20, 'secret');\n" +
+		"UPDATE patients SET name = IF(id = 1, 'late', 'secret edit')")
+	server.Run("DELETE FROM patients")
+	server.CatchUp(other.Node)
+	server.Run("CALL" + definitions)
+	laptop := scopetest.NewLaptop(server, "laptop", "north")
+	for range 2 {
+		requireNoSecret(t, laptop)
+		assert.Equal(t, []string{"late", "late"}, laptop.Run("SELECT note FROM visits UNION ALL SELECT scan FROM results"))
+		assert.Contains(t, listConflicts(laptop), "delete|patients|[1]|NULL")
+		require.NoError(t, server.Confirm(server.GetCoverage()))
+		server.CollectAll()
+		laptop = scopetest.NewLaptop(server, "second", "north")
+	}
 }
