@@ -6,8 +6,8 @@
 
 **Cause.** The library converts bytes as it does a hexadecimal literal.
 
-**Fix.** A binary value is converted through its text. A LONGBLOB has the type of such a literal, and is not covered.
+**Fix.** A binary value is converted through its text. A LONGBLOB has the type of such a literal, so the expression decides: only a literal is a number, also in `INSERT ... SELECT` and for a routine's variable.
 
-**Test.** `TestBinaryAndTimeValuesConvertLikeText`.
+**Test.** `TestBinaryAndTimeValuesConvertLikeText`, `TestOnlyAHexadecimalLiteralIsAssignedAsANumber`.
 
 **Cost.** None.

@@ -203,6 +203,9 @@ func isKnownRefusal(reference, tested outcome) bool {
 		tested.err != nil && tested.lines[0] == "error 1525"
 }
 
+// bytewisePattern matches the bit operations that MySQL applies to bytes and MariaDB to numbers, which meshdb must refuse.
+var bytewisePattern = regexp.MustCompile(`BIT_COUNT\(x\.bytes\)|~x\.bytes|x\.bytes >>|x\.bytes [&|^] x\.bytes`)
+
 // barrierPattern matches the parts of a generated statement that do not change its meaning, and keep MariaDB from an
 // optimization that can be wrong. Those in single guillemets are valid only if their subquery is uncorrelated.
 var barrierPattern = regexp.MustCompile(`«(.*?)»|‹(.*?)›`)
@@ -222,6 +225,8 @@ func (p sessionPair) compareWithBarriers(form string, generated statement) {
 	}
 	switch description := describeDifference(expected, actual); {
 	case isKnownRefusal(expected, actual):
+	case bytewisePattern.MatchString(plain.text):
+		p.record(form, p.seed, plain, describeDifference(outcome{lines: []string{"error 1235"}}, actual))
 	case description != "" && slices.ContainsFunc(equivalents, hasActualOutcome):
 		p.tested.t.Logf("MariaDB contradicts itself on: %v", plain)
 	default:

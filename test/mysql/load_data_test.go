@@ -25,7 +25,8 @@ func TestLoadDataMatchesMariaDB(t *testing.T) {
 	reference, tested := f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main")
 	for _, side := range []*session{reference, tested} {
 		side.execute("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9), born DATE, fee INT)", "INSERT INTO t VALUES (1, 'old', NULL, 1)",
-			"CREATE VIEW names AS SELECT name, id AS code FROM t")
+			"CREATE VIEW names AS SELECT name, id AS code FROM t",
+			"CREATE FUNCTION get_next_fee() RETURNS INT READS SQL DATA RETURN (SELECT MAX(fee) + 1 FROM t)")
 	}
 	for _, test := range []struct{ content, clauses string }{
 		{"", "INTO TABLE t"},
@@ -42,6 +43,10 @@ func TestLoadDataMatchesMariaDB(t *testing.T) {
 			"2\t29.02.2024\tx\t\tb\n",
 			"INTO TABLE t (id, @born, @unused, @fee, name) SET born = STR_TO_DATE(@born, '%d.%m.%Y'), fee = IFNULL(NULLIF(@fee, ''), id + 1), name = UPPER(name)",
 		},
+		{"2\t100\t2024/1/2\r\n", "INTO TABLE t (id, fee, born) SET name = CONCAT(fee > id, GREATEST(fee, id), born > '2024-01-01')"},
+		{"2\t9.6x\n", "INTO TABLE t (id, fee) SET fee = fee * 10, name = CONCAT(fee, born IS NULL), born = '2024-01-01' + INTERVAL LENGTH(name) DAY"},
+		{"2\n3\n", "INTO TABLE t (id) SET fee = get_next_fee(), name = fee"},
+		{"10\t9\n", "INTO TABLE names (code, @other) SET name = CONCAT(code > 9.5, code > @other)"},
 		{"2\tcaf\xe9\n", "INTO TABLE t CHARACTER SET latin1 (id, name)"},
 		{"é\t2\n", "INTO TABLE names"},
 		{"2\n", "INTO TABLE missing"},

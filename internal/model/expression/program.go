@@ -142,7 +142,7 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	root := sql.Expression(generated)
 	if p.resultType == nil {
 		root = generated.Expr
-	} else if converted := typing.ConvertAssigned(ctx, generated.Expr, result.Type); converted != nil {
+	} else if converted := typing.ConvertStoredResult(ctx, generated.Expr, result.Type); converted != nil {
 		generated.Expr = converted
 	}
 	if p.resultType != nil && types.IsJSON(result.Type) {

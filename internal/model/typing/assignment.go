@@ -18,9 +18,9 @@ import (
 	"meshdb/internal/model/value"
 )
 
-// ConvertAssigned returns assigned in the form in which a column of columnType takes it, or nil if that is its own.
-// go-mysql-server converts a value without its type, so that an ENUM would become its ordinal, and a date its Unix time.
-func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.Type) sql.Expression {
+// ConvertStoredResult is the part of ConvertAssigned that applies to the result of a generated column or default. Those results are
+// replicated, and must not change.
+func ConvertStoredResult(ctx *sql.Context, assigned sql.Expression, columnType sql.Type) sql.Expression {
 	source := assigned.Type(ctx)
 	switch sourceClass, columnClass := getClass(source), getClass(columnType); {
 	case columnClass == classBinary && HasOtherEncoding(GetCollatedType(ctx, assigned)):
@@ -37,12 +37,12 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return ValidateGeometry(assigned, columnType)
 	case sourceClass == classBinary && IsNumeric(columnType) && !types.IsBit(columnType) && !types.LongBlob.Equals(source): // that is the type of 0x41
 		text := Coerce(ctx, assigned, types.LongText)
-		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
+		return cmp.Or(ConvertStoredResult(ctx, text, columnType), text)
 	case sourceClass.isTemporal() && IsNumeric(columnType):
 		return CoerceToNumber(ctx, assigned)
 	case columnClass.isTemporal() && sourceClass == classJSON:
 		text := sql.Expression(&assignedJSONTime{Conversion{assigned, types.LongText}})
-		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
+		return cmp.Or(ConvertStoredResult(ctx, text, columnType), text)
 	case sourceClass == classJSON && IsNumeric(columnType):
 		switch assigned.(type) {
 		case *assignedJSONNumber, *assignedInteger:
@@ -211,7 +211,7 @@ func alignDefault(ctx *sql.Context, declared *sql.ColumnDefaultValue) sql.Expres
 		return nil
 	}
 	aligned := *declared
-	if aligned.Expr = ConvertAssigned(ctx, declared.Expr, declared.OutType); aligned.Expr == nil {
+	if aligned.Expr = ConvertStoredResult(ctx, declared.Expr, declared.OutType); aligned.Expr == nil {
 		return nil
 	}
 	return &aligned

@@ -22,7 +22,7 @@ func injectDecodedChar(syntax *sqlparser.CharExpr) sqlparser.Expr {
 		arguments = append(arguments, argument.Expr)
 	}
 	return InjectCall("char using "+syntax.Type, func(ctx *sql.Context, codes ...sql.Expression) (sql.Expression, error) {
-		collation, err := sql.ParseCollation(syntax.Type, "", true)
+		collation, err := sql.ParseCollation(syntax.Type, "", !isInStatement(ctx)) // a stored expression keeps its results
 		if err != nil {
 			return nil, err
 		} else if collation.CharacterSet().Encoder() == nil {

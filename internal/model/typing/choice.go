@@ -2,6 +2,7 @@ package typing
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -58,10 +59,34 @@ func expandBranches(ctx *sql.Context, original *expression.Case) (branches []exp
 	}
 	group := newComparisonGroup(ctx, operands...)
 	for _, branch := range original.Branches {
-		branch.Cond = group.alignMember(ctx, expression.NewEquals(exposeDigits(original.Expr), exposeDigits(branch.Cond)))
+		left, right := exposeDigits(original.Expr), exposeDigits(branch.Cond)
+		if isInStatement(ctx) && ComparesAsJSON(left.Type(ctx), right.Type(ctx)) {
+			branch.Cond = compareJSONAsScalar(ctx, left, right)
+		} else {
+			branch.Cond = group.alignMember(ctx, expression.NewEquals(left, right))
+		}
 		branches = append(branches, branch)
 	}
 	return branches
+}
+
+// compareJSONAsScalar returns the equality of a simple CASE, which compares a JSON value as a number with a number, and otherwise as its
+// text. A CHECK or generated column compares JSON values instead, because its results are replicated and must not change.
+func compareJSONAsScalar(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+	target := sql.Type(types.LongBlob)
+	if leftClass, rightClass := getClass(left.Type(ctx)), getClass(right.Type(ctx)); leftClass.isNumber() || rightClass.isNumber() {
+		target = getComparisonType(leftClass, rightClass)
+	}
+	return expression.NewEquals(Coerce(ctx, left, target), Coerce(ctx, right, target))
+}
+
+// ComparesJSONWithText reports whether candidate is a simple CASE with both a JSON value and a string among its compared operands.
+func ComparesJSONWithText(ctx *sql.Context, candidate sql.Expression) bool {
+	original, isCase := candidate.(*expression.Case)
+	return isCase && original.Expr != nil && slices.ContainsFunc(original.Branches, func(branch expression.CaseBranch) bool {
+		left, right := original.Expr.Type(ctx), branch.Cond.Type(ctx)
+		return ComparesAsJSON(left, right) && (types.IsText(left) || types.IsText(right))
+	})
 }
 
 // IsChoice reports whether candidate is an aligned CASE, IF or similar function.

@@ -58,7 +58,7 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation va
 		if operand == nil {
 			continue
 		}
-		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
+		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) || types.IsJSON(operandType) && isInStatement(ctx) {
 			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollationAsText(ctx, operandType))
 			resolved, lowest := sql.ResolveCoercibility(collation.CollationID, coercibility, next.CollationID, nextCoercibility)
 			if coercibility == nextCoercibility && collation.CollationID == ctx.GetCollation() &&
@@ -95,12 +95,13 @@ func isDateFormatCall(operand sql.Expression) bool {
 }
 
 // isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions,
-// of DATE_FORMAT, or from a CoercibleText.
+// of DATE_FORMAT, or from a CoercibleText or user variable.
 func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		_, isDerived := part.(*CoercibleText)
 		_, isStoredCall := part.(StoredFunctionCall)
-		return isDerived || isStoredCall || isFormattingCall(part) || isDateFormatCall(part)
+		_, isUserVariable := part.(*expression.UserVar)
+		return isDerived || isStoredCall || isUserVariable || isFormattingCall(part) || isDateFormatCall(part)
 	}) {
 		return false
 	}
@@ -113,7 +114,11 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 		return getNamedCollation(ctx, ctx.GetCollation()), literalCoercibility
 	}
 	arguments := operand.Children()
-	if isDateFormatCall(operand) {
+	if types.IsJSON(operand.Type(ctx)) {
+		return value.DefaultCollation, columnCoercibility
+	} else if isJSONTextCall(operand) && isInStatement(ctx) {
+		return value.DefaultCollation, literalCoercibility
+	} else if isDateFormatCall(operand) {
 		_, coercibility := deriveCollation(ctx, arguments[1])
 		return getNamedCollation(ctx, ctx.GetCollation()), min(coercibility, literalCoercibility)
 	}
@@ -129,16 +134,25 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 		return declared, literalCoercibility
 	case StoredFunctionCall:
 		return declared, derivedCoercibility
+	case *expression.UserVar:
+		if !strings.HasSuffix(declared.Name(), "_bin") { // it yields to a column, where MySQL would refuse the mix
+			return declared, derivedCoercibility
+		}
+		return declared, columnCoercibility
 	case *Variable:
-		if declared == value.DefaultCollation || operand.IsCoercible { // like its constant
+		if operand.IsCoercible { // like its constant
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility
 	case *expression.Convert, *cast:
 		return getNamedCollation(ctx, ctx.GetCollation()), columnCoercibility
 	case *Conversion:
-		_, coercibility := deriveCollation(ctx, arguments...)
-		return declared, min(coercibility, literalCoercibility)
+		if _, coercibility := deriveCollation(ctx, arguments...); coercibility != noCoercibility {
+			return declared, min(coercibility, literalCoercibility)
+		}
+		return getComputedCollation(ctx, declared), literalCoercibility
+	case *expression.SystemVar:
+		return getComputedCollation(ctx, declared), literalCoercibility
 	case *characterSetConversion:
 		return getNamedCollation(ctx, declared.CollationID), columnCoercibility
 	case *plan.Subquery:
@@ -161,7 +175,36 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 	if collation, coercibility := deriveCollation(ctx, arguments...); coercibility != noCoercibility {
 		return collation, coercibility
 	}
-	return declared, literalCoercibility
+	return getComputedCollation(ctx, declared), literalCoercibility
+}
+
+// getComputedCollation returns the collation of a text that is computed from no other. go-mysql-server declares its default for any.
+func getComputedCollation(ctx *sql.Context, declared value.Collation) value.Collation {
+	if declared == value.DefaultCollation && ctx.GetCollation() != sql.Collation_binary {
+		return getNamedCollation(ctx, ctx.GetCollation())
+	}
+	return declared
+}
+
+// isJSONTextCall reports whether operand returns text of a JSON value, which compares by bytes whichever collation its arguments have.
+func isJSONTextCall(operand sql.Expression) bool {
+	switch call := operand.(type) {
+	case *jsonScalar:
+		return true
+	case sql.FunctionExpression:
+		return strings.HasPrefix(strings.ToLower(call.FunctionName()), "json")
+	default:
+		return false
+	}
+}
+
+// collateSearchPattern gives the pattern of JSON_SEARCH the collation of JSON text, unless it has a stronger one than a literal's.
+func collateSearchPattern(ctx *sql.Context, pattern sql.Expression) sql.Expression {
+	collation, coercibility := deriveCollation(ctx, pattern)
+	if coercibility >= literalCoercibility {
+		collation = value.DefaultCollation
+	}
+	return Coerce(ctx, pattern, collation.GetTextType())
 }
 
 // GetCollatedType returns the type of operand, with the collation of the columns or formatting calls that it is computed from.
@@ -184,8 +227,13 @@ func needsCollating(ctx *sql.Context, operands ...sql.Expression) bool {
 		return false
 	}
 	collation, _ := deriveCollation(ctx, operands...)
-	return collation != value.DefaultCollation ||
-		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !IsLiteral(operand) && IsCollated(operand.Type(ctx)) })
+	hasColumn := slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		_, isColumn := operand.(*expression.GetField)
+		return isColumn
+	})
+	return collation != value.DefaultCollation || slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		return IsCollated(operand.Type(ctx)) && (!IsLiteral(operand) || !hasColumn && isInStatement(ctx)) // the library prefers a column to a literal
+	})
 }
 
 // collateOperand gives operand the comparison type of collation. An index remains usable only in its own.
@@ -290,6 +338,9 @@ func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression 
 		case *expression.GetField, *expression.Literal, *Conversion:
 		default:
 			if collated := GetCollatedType(ctx, operand); types.IsTextOnly(collated) {
+				if own, _ := deriveCollation(ctx, operand); isInStatement(ctx) && !IsCollated(collated) {
+					collated = own.GetTextType()
+				}
 				return &Conversion{operand, collated}
 			}
 		}

@@ -119,6 +119,8 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 		return convertChildren(ctx, call, func(index int, argument sql.Expression) sql.Expression {
 			if _, isWrapped := argument.(*mutatedOperand); index == 0 && !isWrapped && slices.Contains(mutatingFunctions, name) {
 				return &mutatedOperand{argument}
+			} else if name == "json_search" && index == 2 && types.IsTextOnly(argument.Type(ctx)) && isInStatement(ctx) {
+				return collateSearchPattern(ctx, argument)
 			} else if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
 				return CoerceToText(ctx, argument)
 			} else if argumentClass == classDouble {
@@ -128,6 +130,8 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 			}
 			return argument
 		})
+	case measurableGeometries[name] != nil && isInStatement(ctx):
+		return checkMeasuredOperands(ctx, call, measurableGeometries[name])
 	case defined == nil:
 		return nil
 	case defined.compute != nil:

@@ -20,13 +20,18 @@ type StatementSession interface {
 	IsInStoredExpression() bool
 }
 
+func isInStatement(ctx *sql.Context) bool {
+	_, isStatement := ctx.Session.(StatementSession)
+	return isStatement
+}
+
 // partialDateFunctions lists the functions whose result in MariaDB is not NULL for a partial date as the first argument.
 var partialDateFunctions = strings.Fields("year month day quarter monthname last_day date date_format hour minute second microsecond time " +
 	"time_format time_to_sec")
 
 // checkWholeDate refuses a partial date in a StatementSession. The zero date is not partial.
 func (f dateFields) checkWholeDate(ctx *sql.Context) error {
-	if _, isStatement := ctx.Session.(StatementSession); isStatement && min(f.month, f.day) == 0 && max(f.year, f.month, f.day) > 0 &&
+	if isInStatement(ctx) && min(f.month, f.day) == 0 && max(f.year, f.month, f.day) > 0 &&
 		ctx.Value(storedExpressionKey{}) == nil {
 		return ErrPartialDate
 	}

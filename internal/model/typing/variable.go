@@ -49,7 +49,7 @@ func (v *Variable) ToConstant() sql.Expression {
 		return literal
 	case v.ColumnType != nil && v.ColumnType.GetFloatScale() != value.UnfixedScale:
 		return v
-	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && (v.IsCoercible || !IsCollated(v.ValueType)),
+	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && v.IsCoercible,
 		valueClass == classBinary && !types.LongBlob.Equals(v.ValueType): // that is the type of 0x41
 		return &protectedLiteral{literal}
 	default:
@@ -59,3 +59,19 @@ func (v *Variable) ToConstant() sql.Expression {
 
 // StoredFunctionCall is an expression whose result has its declared collation, whichever its arguments have.
 type StoredFunctionCall interface{ CallsStoredFunction() }
+
+// GetUserVariableType returns the type of a user variable that holds assigned, the value of source. A text keeps its collation.
+func GetUserVariableType(ctx *sql.Context, assigned any, source sql.Expression) sql.Type {
+	approximate := types.ApproximateTypeFromValue(assigned)
+	if _, isText := assigned.(string); !isText {
+		return approximate
+	}
+	collation, coercibility := deriveCollation(ctx, source)
+	if coercibility == noCoercibility && getClass(source.Type(ctx)) != classBinary {
+		collation = getComputedCollation(ctx, collation)
+	}
+	if collation == value.DefaultCollation || collation == value.BinaryCollation {
+		return approximate
+	}
+	return collation.GetTextType()
+}

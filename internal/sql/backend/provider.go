@@ -167,6 +167,9 @@ func formatCollation(collation sql.CollationID) string {
 	return collation.Name()
 }
 
+// GetTableCollation returns the collation of a new column of table that declares none.
+func GetTableCollation(table *schema.Table) sql.CollationID { return parseCollation(table.Collation) }
+
 func parseCollation(name string) sql.CollationID {
 	if collation, err := sql.ParseCollation("", name, false); err == nil && collation != sql.Collation_Unspecified {
 		return collation

@@ -132,3 +132,18 @@ func hideConcatenation(call *sqlparser.GroupConcatExpr) sqlparser.Expr {
 		return aggregation.NewGroupConcat(call.Distinct, order.toConditions(keys), separator, arguments, int(min(maxLength.(uint64), math.MaxInt32))), nil
 	})
 }
+
+// hasAggregate reports whether the select list of query calls an aggregate or window function, also in a subquery.
+func hasAggregate(query *sqlparser.Select) (isFound bool) {
+	typing.RewriteSyntax(query.SelectExprs, func(node any) any {
+		switch call := node.(type) {
+		case *sqlparser.GroupConcatExpr:
+			isFound = true
+		case *sqlparser.FuncExpr:
+			isAggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, call.Name.Lowered())
+			isFound = isFound || isAggregate || call.Over != nil
+		}
+		return node
+	})
+	return isFound
+}

@@ -2,6 +2,8 @@ package binder
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -65,4 +67,53 @@ func listMatchSources(from sqlparser.TableExprs, databaseName string) (sources [
 		}
 	}
 	return sources
+}
+
+// orderByRelevance adds MySQL's implicit ORDER BY to each query of statement that has a natural-language MATCH as a condition, and whose order
+// has an effect.
+func orderByRelevance(statement sqlparser.Statement) {
+	ordered, _ := statement.(*sqlparser.Select)
+	typing.RewriteSyntax(statement, func(node any) any {
+		query, isSelect := node.(*sqlparser.Select)
+		if !isSelect || query != ordered && query.Limit == nil || query.Where == nil || len(query.OrderBy) > 0 || query.QueryOpts.Distinct {
+			return node
+		}
+		if match := findRequiredMatch(query.Where.Expr); match != nil && len(query.GroupBy) == 0 && query.Having == nil && !hasAggregate(query) {
+			query.OrderBy = sqlparser.OrderBy{{Expr: qualifyMatch(match, query.From), Direction: sqlparser.DescScr}}
+		}
+		return node
+	})
+}
+
+// findRequiredMatch returns the first natural-language MATCH of which condition requires a positive relevance, or nil.
+func findRequiredMatch(condition sqlparser.Expr) *sqlparser.MatchExpr {
+	switch condition := condition.(type) {
+	case *sqlparser.ParenExpr:
+		return findRequiredMatch(condition.Expr)
+	case *sqlparser.AndExpr:
+		return cmp.Or(findRequiredMatch(condition.Left), findRequiredMatch(condition.Right))
+	case *sqlparser.ComparisonExpr:
+		if match, isMatch := condition.Left.(*sqlparser.MatchExpr); isMatch && strings.HasPrefix(condition.Operator, sqlparser.GreaterThanStr) {
+			return findRequiredMatch(match)
+		}
+	case *sqlparser.MatchExpr:
+		if condition.Option != sqlparser.BooleanModeStr {
+			return condition
+		}
+	}
+	return nil
+}
+
+// qualifyMatch returns a copy of match in which no column can be taken for an alias of the select list, if from is one table.
+func qualifyMatch(match *sqlparser.MatchExpr, from sqlparser.TableExprs) *sqlparser.MatchExpr {
+	match = syntax.CopyTree(match, nil)
+	if tables := slices.Collect(syntax.ListTables(from)); len(tables) == 1 {
+		columns, _ := listArguments(match.Columns)
+		for _, column := range columns {
+			if name, isName := column.(*sqlparser.ColName); isName && name.Qualifier.IsEmpty() {
+				name.Qualifier.Name = sqlparser.NewTableIdent(syntax.GetAlias(tables[0]))
+			}
+		}
+	}
+	return match
 }

@@ -54,6 +54,7 @@ func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
 	prepareDefinitions(statement)
 	deferUpsertColumns(statement)
 	deferInsertedColumns(statement)
+	orderByRelevance(statement)
 	hasMatch, hasLock := false, false
 	statement = typing.RewriteSyntax(typing.CorrectSyntax(statement), func(node any) any {
 		switch node = rewriteNode(node); node := node.(type) {

@@ -142,6 +142,9 @@ func (s *Session) alterTableByClause(ctx *sql.Context, text string, alteration s
 		}
 	}
 	s.transaction.Statement.ConvertsColumns, alteration.Statements = syntax.IsConversion(clause), []*sqlparser.DDL{clause}
+	if table != nil {
+		alteration.Statements[0] = resolveBinaryAttributes(clause, backend.GetTableCollation(table))
+	}
 	defer s.lockWarnings(ctx)()
 	_, err := s.collectResult(ctx, parsedStatement{text: text, tree: &alteration})
 	return err

@@ -17,6 +17,7 @@ import (
 // runDDL ends the open transaction and runs a schema change as one commit.
 func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	definition, _ := tree.(*sqlparser.DDL)
+	statement = resolveCreatedColumns(ctx, statement, definition)
 	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
 	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
 	properties := backend.Statement{IsWrite: true, NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}

@@ -52,6 +52,8 @@ var sentinelCodes = map[error]errorCode{
 	autoincrement.ErrNoKeys:           {1467, "HY000"},
 	typing.ErrResultOutOfRange:        {1690, "22003"},
 	typing.ErrIllegalCollationMix:     {1267, "HY000"},
+	typing.ErrUnsupportedMeasurement:  {1235, "42000"},
+	typing.ErrBinaryBitOperand:        {1235, "42000"},
 	typing.ErrPartialDate:             {1235, "42000"},
 	typing.ErrUnsupportedCharacterSet: {1235, "42000"},
 	typing.ErrInvalidDate:             {1525, "HY000"},

@@ -147,7 +147,7 @@ func (c *functionCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	s := c.session
 	columns, arguments := make(sql.Schema, len(c.arguments)), make(sql.Row, len(c.arguments))
 	for index, argument := range c.arguments {
-		columns[index] = &sql.Column{Type: argument.Type(ctx)}
+		columns[index] = &sql.Column{Type: typing.GetAssignedType(argument.Type(ctx), typing.IsLiteral(argument))}
 		if arguments[index], err = argument.Eval(ctx, row); err != nil {
 			return nil, err
 		}

@@ -71,7 +71,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			return nil, errAccountStatementInProgram
 		}
 	case *plan.Into:
-		s.wrapRowsOf(node.Child, func(rows sql.RowIter) sql.RowIter { return &singleRow{RowIter: rows} })
+		return s.buildInto(ctx, node, row)
 	case *plan.Call:
 		return s.buildCall(ctx, node)
 	case *plan.CreateView:
@@ -85,12 +85,14 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	case *plan.CreateProcedure:
 		return nil, s.checkRoutine(ctx, node.StoredProcDetails.CreateStatement)
 	case *plan.Set:
-		return nil, checkVariableScopes(ctx, node)
+		return buildSet(ctx, node, row)
 	case *plan.InsertInto:
 		err := cmp.Or(refuseGrantTables(node.Destination), s.enableInsertTriggers(ctx, node))
 		// The projection generates AUTO_INCREMENT values, which must alternate with the inserts.
 		if projection, ok := node.Source.(*plan.Project); ok {
-			s.bufferIfRereading(ctx, projection.Child)
+			if !dependsOnEarlierRows(ctx, projection.Child) {
+				s.bufferIfRereading(ctx, projection.Child)
+			}
 			if values, ok := projection.Child.(*plan.Values); ok {
 				s.transaction.Statement.InsertIDs.RowCount = len(values.ExpressionTuples)
 			} else {
@@ -98,6 +100,10 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			}
 		}
 		return nil, err
+	case *plan.Values:
+		if len(row) == 0 && dependsOnEarlierRows(ctx, node) {
+			return &valueRows{node.ExpressionTuples}, nil
+		}
 	case *plan.DeleteFrom:
 		s.bufferIfRereading(ctx, node.Child)
 		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node), s.enableDeleteTriggers(ctx, node))
@@ -109,7 +115,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	return backend.ExecuteDDL(ctx, node)
 }
 
-// singleRow fails at its second row. go-mysql-server's SELECT ... INTO would first collect them all.
+// singleRow fails at its second row.
 type singleRow struct {
 	sql.RowIter
 	hasRow bool

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"meshdb/internal/model/value"
@@ -41,7 +42,7 @@ func NewSearch(query string, isBoolean bool, collation value.Collation) (*Search
 	if len(splitWords(query)) > maxQueryWordCount {
 		return nil, fmt.Errorf("the full-text query exceeds the limit of %d words", maxQueryWordCount)
 	}
-	groups, operator := []*term{s.root}, rune(0)
+	groups, operator, isInWord := []*term{s.root}, rune(0), false
 	for query != "" || len(groups) > 1 {
 		character, length := utf8.DecodeRuneInString(query)
 		group := groups[len(groups)-1]
@@ -53,7 +54,7 @@ func NewSearch(query string, isBoolean bool, collation value.Collation) (*Search
 			}
 		case !isBoolean:
 		case strings.ContainsRune("+-~<>", character):
-			operator, query = character, query[length:]
+			operator, query, isInWord = character, query[length:], false
 			continue
 		case character == '(' && len(groups) > maxGroupDepth:
 			return nil, fmt.Errorf("the full-text query exceeds the limit of %d nested parentheses", maxGroupDepth)
@@ -64,9 +65,12 @@ func NewSearch(query string, isBoolean bool, collation value.Collation) (*Search
 				groups[len(groups)-1].children = append(groups[len(groups)-1].children, group)
 			}
 		}
-		if query = query[length:]; character != ' ' {
+		// An operator applies to each word up to the next space, as to both of O'Brien.
+		isSpace := unicode.IsSpace(character)
+		if query = query[length:]; isSpace && isInWord || strings.ContainsRune(`()"*`, character) {
 			operator = 0
 		}
+		isInWord = !isSpace
 	}
 	return s, nil
 }

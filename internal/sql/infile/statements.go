@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/planner"
 	"meshdb/internal/sql/syntax"
 )
 
@@ -115,19 +116,41 @@ func (l *Load) buildRow(fields []sqlparser.Expr) (row sqlparser.ValTuple) {
 			row = append(row, &sqlparser.Default{})
 		}
 	}
+	recorded := map[int]*planner.AssignedColumn{}
 	for _, assignment := range l.assignments {
-		row = append(row, substituteFields(assignment.Expr, false, func(name *sqlparser.ColName) sqlparser.Expr {
-			if index := l.Insert.Columns[:len(row)].FindColumn(name.Name); index >= len(l.Insert.Columns)-len(l.assignments) {
-				return row[index]
-			} else if index = l.fieldNames.FindColumn(name.Name); index >= len(fields) {
-				return &sqlparser.NullVal{}
-			} else if index >= 0 {
-				return fields[index]
-			}
-			return nil
-		}))
+		assigned := substituteFields(assignment.Expr, false, func(name *sqlparser.ColName) sqlparser.Expr {
+			return l.resolveName(name.Name, fields, row, recorded)
+		})
+		row = append(row, assigned)
 	}
 	return row
+}
+
+// resolveName returns the value of a column or user variable in an expression of SET, or nil for an unknown name. row has the earlier
+// values. recorded has an entry for each index of row whose value a later one reads.
+func (l *Load) resolveName(name sqlparser.ColIdent, fields []sqlparser.Expr, row sqlparser.ValTuple, recorded map[int]*planner.AssignedColumn) sqlparser.Expr {
+	fieldIndex, position := l.fieldNames.FindColumn(name), l.columns.IndexOfColName(name.String())
+	switch {
+	case position >= 0:
+	case fieldIndex >= len(fields):
+		return &sqlparser.NullVal{}
+	case fieldIndex >= 0:
+		return fields[fieldIndex]
+	default:
+		return nil
+	}
+	column := &planner.AssignedColumn{Column: l.columns[position], IgnoresErrors: l.Insert.Ignore != ""}
+	if index := l.Insert.Columns[:len(row)].FindColumn(name); index >= len(l.Insert.Columns)-len(l.assignments) {
+		if _, isDefault := row[index].(*sqlparser.Default); isDefault {
+			return column.ReadDefault()
+		} else if recorded[index] == nil {
+			recorded[index], row[index] = column, column.RecordValue(row[index])
+		}
+		return recorded[index].ReadRecordedValue()
+	} else if fieldIndex >= 0 && fieldIndex < len(fields) {
+		return column.ReadConstant(fields[fieldIndex])
+	}
+	return column.ReadDefault()
 }
 
 // decodeField converts a field of a file in a single-byte character set to UTF-8, unless its column is binary.

@@ -154,7 +154,7 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 // ConvertAssignedValue returns assigned, a value of type source, as a column of type target would store it.
 func ConvertAssignedValue(ctx *sql.Context, assigned any, source, target sql.Type) (any, error) {
-	var converted sql.Expression = &typing.Variable{Value: assigned, ValueType: source}
+	converted := typing.NewAssignedConstant(assigned, source)
 	if converted = cmp.Or(typing.ConvertAssigned(ctx, converted, target), converted); types.IsJSON(target) {
 		converted = typing.AddJSONParser(converted)
 	}
@@ -193,7 +193,6 @@ func rewriteColumnProjection(
 // convertSourceColumns finds the type of each value below project, whose fields have the types of the table.
 func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
 	projections, identity := slices.Clone(project.Projections), transform.SameTree
-	values, isValues := project.Child.(*plan.Values)
 	for position, projection := range projections {
 		if declared, isDefault := projection.(*sql.ColumnDefaultValue); isDefault && !declared.IsLiteral() { // added after alignOperands
 			aligned, defaultIdentity, err := transform.Expr(ctx, declared, alignDefault)
@@ -205,6 +204,10 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 		if implicit := getImplicitDefault(ctx, projection, insert.Destination.Schema(ctx)[position]); implicit != nil {
 			projections[position], identity = implicit, transform.NewTree
 		}
+		key, isKey := projection.(*expression.AutoIncrement)
+		if isKey {
+			projection = key.Child
+		}
 		field, isField := projection.(*expression.GetField)
 		if !isField {
 			continue
@@ -213,16 +216,13 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 		if len(insert.ColumnNames) > 0 {
 			sourcePosition = slices.IndexFunc(insert.ColumnNames, func(name string) bool { return strings.EqualFold(name, field.Name()) })
 		}
-		if isValues {
-			for _, tuple := range values.ExpressionTuples { // the plan owns them, and converting twice changes nothing
-				if converted := convertInsertedValue(ctx, insert, tuple[sourcePosition], field.Type(ctx)); converted != nil {
-					tuple[sourcePosition] = converted
-				}
-			}
-			continue
+		converted := convertSourceColumn(ctx, insert, project.Child, sourcePosition, field)
+		if isKey { // the library would generate a key in place of a value that it cannot convert
+			checked := *key
+			checked.Child = &rangeCheck{cmp.Or(converted, projection), field.Type(ctx)}
+			converted = &checked
 		}
-		source := typing.RetypeField(ctx, field, project.Child.Schema(ctx)[sourcePosition].Type)
-		if converted := convertInsertedValue(ctx, insert, source, field.Type(ctx)); converted != nil {
+		if converted != nil {
 			projections[position], identity = converted, transform.NewTree
 		}
 	}
@@ -241,11 +241,33 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 	return rewritten, identity, err
 }
 
+// convertSourceColumn converts the column at position of source for field. It returns the replacement of field, or nil.
+func convertSourceColumn(ctx *sql.Context, insert *plan.InsertInto, source sql.Node, position int, field *expression.GetField) sql.Expression {
+	values, isValues := source.(*plan.Values)
+	if !isValues {
+		if literal := typing.FindSelectedHexadecimal(source, position); literal != nil {
+			return convertInsertedValue(ctx, insert, literal, field.Type(ctx))
+		}
+		return convertInsertedValue(ctx, insert, typing.RetypeField(ctx, field, source.Schema(ctx)[position].Type), field.Type(ctx))
+	}
+	for _, tuple := range values.ExpressionTuples { // the plan owns them, and converting twice changes nothing
+		if converted := convertInsertedValue(ctx, insert, tuple[position], field.Type(ctx)); converted != nil {
+			tuple[position] = converted
+		}
+	}
+	return nil
+}
+
 // convertInsertedValue returns nil if go-mysql-server converts inserted to columnType as MySQL does.
 func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sql.Expression, columnType sql.Type) sql.Expression {
 	switch inserted.(type) {
 	case *rangeCheck, *nearestValue, *expression.Wrapper: // the last is DEFAULT, which the library finds by this type
 		return nil
+	case *valueRecorder:
+		if recorded := inserted.Children()[0]; typing.IsLiteral(recorded) && types.LongBlob.Equals(recorded.Type(ctx)) { // 0x41 is a number only as a literal
+			converted := convertInsertedValue(ctx, insert, recorded, columnType)
+			return &valueRecorder{cmp.Or(converted, recorded), inserted.(*valueRecorder).recorded}
+		}
 	}
 	if insert.Ignore {
 		converted := typing.ConvertAssigned(ctx, inserted, columnType)

@@ -29,8 +29,12 @@ func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) err
 	})
 }
 
-// checkCollationMix refuses an operator that compares an illegal mix of collations. isIgnored is that of typing.CheckCollations.
+// checkCollationMix refuses an operator that compares an illegal mix of collations, or combines the bits of binary strings. isIgnored is
+// that of typing.CheckCollations.
 func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored func(sql.Expression, sql.CollationID) bool) error {
+	if err := typing.CheckBitOperands(ctx, candidate); err != nil {
+		return err
+	}
 	var operands []sql.Expression
 	switch typed := candidate.(type) {
 	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
@@ -58,8 +62,8 @@ func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored fun
 	return typing.CheckCollations(ctx, operands, isIgnored)
 }
 
-// checkDeclaredCollations refuses an illegal mix of collations in each CHECK, generated column and default that a schema
-// statement declares. A dump can declare one, because a table of an earlier format can have it.
+// checkDeclaredCollations refuses an illegal mix of collations, or of JSON and text, in each CHECK, generated column and default that a
+// schema statement declares. A dump can declare one, because a table of an earlier format can have it.
 func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
 	if backend.IsLoadingDump(ctx) {
 		return nil
@@ -67,6 +71,10 @@ func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
 	transform.InspectExpressions(ctx, root, func(ctx *sql.Context, inspected sql.Expression) bool {
 		if err == nil && backend.IsDeclaredExpression(inspected) {
 			_, _, err = transform.Expr(ctx, inspected, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if typing.ComparesJSONWithText(ctx, part) {
+					return nil, transform.SameTree, backend.NewUnsupportedError("CASE of a JSON value WHEN a string, in a CHECK, generated column or default,",
+						"write CASE CAST(value AS CHAR), or CASE WHEN JSON_TYPE(value) = 'NULL'")
+				}
 				return part, transform.SameTree, checkCollationMix(ctx, part, func(operand sql.Expression, collation sql.CollationID) bool {
 					return collation == ctx.GetCollation() && !readsCollatedField(ctx, operand, collation) // a CAST
 				})
@@ -81,7 +89,7 @@ func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
 // collations must not prevent every write.
 func (a aligner) alignAssignments(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	aligned, identity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
-	if errors.Is(err, typing.ErrIllegalCollationMix) && transform.InspectExpr(ctx, expression.Tuple(node.(sql.Expressioner).Expressions()), a.isRefusedDefault) {
+	if (errors.Is(err, typing.ErrIllegalCollationMix) || errors.Is(err, typing.ErrBinaryBitOperand)) && transform.InspectExpr(ctx, expression.Tuple(node.(sql.Expressioner).Expressions()), a.isRefusedDefault) {
 		a.allowsCollationMix = true
 		return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 	}

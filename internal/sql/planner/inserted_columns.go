@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
@@ -64,10 +65,53 @@ func resolveInsertedColumn(ctx *sql.Context, insert *plan.InsertInto, earlierVal
 			return read, nil
 		}
 	}
+	return read, checkConstantDefault(ctx, column)
+}
+
+func checkConstantDefault(ctx *sql.Context, column *sql.Column) error {
 	if column.Default != nil && (readsInput(column.Default) || transform.InspectExpr(ctx, column.Default, isRandomCall)) {
-		return nil, backend.NewUnsupportedError("reading the computed default of column "+column.Name+" in VALUES", "assign the column first")
+		return backend.NewUnsupportedError("reading the computed default of column "+column.Name+" in VALUES", "assign the column first")
 	}
-	return read, nil
+	return nil
+}
+
+// AssignedColumn lets the later values of one row of an INSERT read the value that an earlier one gives to a column, by syntax
+// that does not depend on the column's name.
+type AssignedColumn struct {
+	Column        *sql.Column
+	IgnoresErrors bool
+	recorded      typing.Variable
+}
+
+// RecordValue returns the syntax to insert in place of assigned.
+func (c *AssignedColumn) RecordValue(assigned sqlparser.Expr) sqlparser.Expr {
+	return typing.InjectCall("recorded value", func(_ *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+		return &valueRecorder{operands[0], &c.recorded}, nil
+	}, assigned)
+}
+
+// ReadRecordedValue returns the syntax of what the column stores for the operand of RecordValue.
+func (c *AssignedColumn) ReadRecordedValue() sqlparser.Expr {
+	return typing.InjectCall(c.Column.Name, func(*sql.Context, ...sql.Expression) (sql.Expression, error) { return c.newReader(&c.recorded), nil })
+}
+
+// ReadConstant returns the syntax of what the column stores for literal.
+func (c *AssignedColumn) ReadConstant(literal sqlparser.Expr) sqlparser.Expr {
+	return typing.InjectCall(c.Column.Name, func(ctx *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+		constant, err := operands[0].Eval(ctx, nil)
+		return c.newReader(&typing.Variable{Value: constant, ValueType: operands[0].Type(ctx)}), err
+	}, literal)
+}
+
+// ReadDefault returns the syntax of the column's default.
+func (c *AssignedColumn) ReadDefault() sqlparser.Expr {
+	return typing.InjectCall(c.Column.Name, func(ctx *sql.Context, _ ...sql.Expression) (sql.Expression, error) {
+		return c.newReader(nil), checkConstantDefault(ctx, c.Column)
+	})
+}
+
+func (c *AssignedColumn) newReader(assigned *typing.Variable) sql.Expression {
+	return &insertedColumn{expression.NewLiteral(nil, c.Column.Type), c.Column, assigned, c.IgnoresErrors}
 }
 
 // valueRecorder keeps the last value of its expression.
@@ -84,7 +128,7 @@ func (r *valueRecorder) WithChildren(_ *sql.Context, children ...sql.Expression)
 
 func (r *valueRecorder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	result, err := r.Expression.Eval(ctx, row)
-	r.recorded.Value, r.recorded.ValueType = result, r.Type(ctx)
+	r.recorded.Value, r.recorded.ValueType = result, typing.GetAssignedType(r.Type(ctx), typing.IsLiteral(r.Expression))
 	return result, err
 }
 
@@ -104,7 +148,8 @@ func (c *insertedColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expr
 
 func (c *insertedColumn) Eval(ctx *sql.Context, _ sql.Row) (result any, err error) {
 	if c.assigned != nil && c.ignoresErrors {
-		converted := cmp.Or(typing.ConvertAssigned(ctx, c.assigned, c.column.Type), sql.Expression(c.assigned))
+		converted := typing.NewAssignedConstant(c.assigned.Value, c.assigned.ValueType)
+		converted = cmp.Or(typing.ConvertAssigned(ctx, converted, c.column.Type), converted)
 		if result, err = cmp.Or(useNearestValue(converted, c.column.Type), converted).Eval(ctx, nil); err == nil {
 			result, _, _ = c.column.Type.Convert(ctx, result) // the insertion warns of an error
 		}

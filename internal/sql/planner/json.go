@@ -103,3 +103,29 @@ func wrapChild(ctx *sql.Context, parent sql.Expression, index int) (sql.Expressi
 	rewritten, err := parent.WithChildren(ctx, children...)
 	return rewritten, transform.NewTree, err
 }
+
+// alignJSONTable gives the connection's collation to each text column of table that declares none, and records its type. Such a column yields
+// to one of another collation, where MySQL would refuse the mix.
+func (a aligner) alignJSONTable(ctx *sql.Context, table *plan.JSONTable) sql.Node {
+	id, _ := table.Columns().Next(1)
+	var alignColumns func(columns []plan.JSONTableCol) []plan.JSONTableCol
+	alignColumns = func(columns []plan.JSONTableCol) []plan.JSONTableCol {
+		columns = slices.Clone(columns)
+		for index, column := range columns {
+			if columns[index].NestedCols = alignColumns(column.NestedCols); column.Opts == nil {
+				continue
+			}
+			if text, isText := column.Opts.Type.(sql.TypeWithCollation); isText && text.Collation() == sql.Collation_Unspecified {
+				if collated, err := text.WithNewCollation(ctx.GetCollation()); err == nil && types.IsTextOnly(collated) {
+					columns[index].Opts = new(*column.Opts)
+					columns[index].Opts.Type, a.types[id], a.isLiteral[id] = collated, collated, true
+				}
+			}
+			id++
+		}
+		return columns
+	}
+	aligned := *table
+	aligned.Cols = alignColumns(table.Cols)
+	return &aligned
+}

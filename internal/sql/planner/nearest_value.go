@@ -18,7 +18,7 @@ import (
 const warningOutOfRange, warningTruncated, warningNoDefault = 1264, 1265, 1364
 
 // nearestValue gives an IGNORE statement the value of columnType that is nearest to one that does not fit. go-mysql-server
-// would wrap a negative integer around, store the zero of a DECIMAL, TIME or SET, cut inside a character, and panic for a number as text.
+// would wrap a negative integer around, store the zero of a DECIMAL, date, TIME or SET, cut inside a character, and panic for a number as text.
 type nearestValue struct {
 	sql.Expression
 	columnType sql.Type
@@ -27,7 +27,8 @@ type nearestValue struct {
 // useNearestValue returns nil if assigned needs no change.
 func useNearestValue(assigned sql.Expression, columnType sql.Type) sql.Expression {
 	if _, isWrapped := assigned.(*nearestValue); isWrapped ||
-		!typing.IsNumeric(columnType) && !types.IsText(columnType) && !types.IsSet(columnType) && !types.IsBit(columnType) && columnType.Type() != sqltypes.Time {
+		!typing.IsNumeric(columnType) && !types.IsText(columnType) && !types.IsSet(columnType) && !types.IsBit(columnType) &&
+			!types.IsTime(columnType) && !types.IsYear(columnType) && columnType.Type() != sqltypes.Time {
 		return nil
 	}
 	return &nearestValue{assigned, columnType}
@@ -44,8 +45,20 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil || assigned == nil {
 		return nil, err
 	}
+	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && typing.IsNumeric(n.columnType) {
+		addNote(ctx, sql.ErrInvalidValue.New(text, n.columnType))
+		return n.columnType.Zero(), nil
+	}
 	converted, inRange, err := n.columnType.Convert(ctx, assigned)
-	if err != nil || inRange != sql.InRange {
+	if err != nil && inRange == sql.InRange || sql.ErrTruncatedIncorrect.Is(err) {
+		if leading, readErr := typing.ReadLeadingValue(ctx, assigned, n.columnType); readErr != nil {
+			return nil, readErr
+		} else if leading != nil {
+			assigned = leading
+			converted, inRange, err = n.columnType.Convert(ctx, assigned)
+		}
+	}
+	if (err != nil || inRange != sql.InRange) && !types.IsTime(n.columnType) && !types.IsYear(n.columnType) {
 		if err := refuseGeneratedKey(ctx, assigned, n.columnType); err != nil {
 			return nil, err
 		}
@@ -62,6 +75,8 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case err != nil && types.IsSet(n.columnType):
 		ctx.Warn(warningTruncated, "unknown members were omitted from a value of the type %s", n.columnType)
 		return keepKnownMembers(ctx, assigned, n.columnType.(sql.SetType)), nil
+	case inRange == sql.Overflow && types.IsBit(n.columnType):
+		converted, err = uint64(math.MaxUint64)>>(types.BitTypeMaxBits-n.columnType.(types.BitType).NumberOfBits()), nil
 	case inRange == sql.Overflow && n.columnType.Type() == sqltypes.Time:
 		err = nil
 	case err == nil && inRange != sql.InRange:

@@ -87,6 +87,8 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return a.alignDerivedTable(ctx, node), transform.NewTree, nil
 		case *plan.RecursiveCte:
 			return a.alignRecursion(ctx, node)
+		case *plan.JSONTable:
+			return a.alignJSONTable(ctx, node), transform.NewTree, nil
 		case *plan.ValueDerivedTable:
 			return a.alignValuesTable(ctx, node)
 		case *plan.Filter, *plan.Having, *plan.JoinNode:

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/model/value"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/binder"
 	"meshdb/internal/sql/operator"
@@ -111,13 +112,17 @@ func (a aligner) recordRecursiveTypes(ctx *sql.Context, query sql.Node) {
 		return true
 	})
 	for _, field := range fields {
-		if columns := tables[strings.ToLower(field.Table())]; types.IsTime(field.Type(ctx)) && columns.IndexOfColName(field.Name()) >= 0 {
+		if columns := tables[strings.ToLower(field.Table())]; isMergedInRecursion(field.Type(ctx)) && columns.IndexOfColName(field.Name()) >= 0 {
 			a.types[field.Id()] = columns[columns.IndexOfColName(field.Name())].Type
 		}
 	}
 }
 
-// alignRecursion gives each date or time column of a recursive definition the type of its values. The library's builder
+func isMergedInRecursion(columnType sql.Type) bool {
+	return types.IsTime(columnType) || types.IsTextOnly(columnType)
+}
+
+// alignRecursion gives each date or time column of a recursive definition the type of its values, and each text its collation. The library's builder
 // makes every date a DATETIME(6).
 func (a aligner) alignRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
 	recursive, err := bindWorkingColumns(ctx, recursion)
@@ -134,6 +139,9 @@ func (a aligner) alignRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) 
 		for i := range min(len(columns), len(added)) {
 			if merged := typing.MergeTypes(ctx, initial[i], added[i]); types.IsTime(merged) && !merged.Equals(columns[i].Type) {
 				columns[i].Type, isChanged = merged, true // the working table shares columns
+			} else if first := initial[i].Type(ctx); types.IsTextOnly(first) && types.IsTextOnly(columns[i].Type) &&
+				value.GetCollation(first) != value.GetCollation(columns[i].Type) {
+				columns[i].Type, isChanged = value.GetCollation(first).GetTextType(), true
 			}
 		}
 		if !isChanged {

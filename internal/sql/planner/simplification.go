@@ -100,6 +100,9 @@ func (p filterProtector) protectExpression(ctx *sql.Context, candidate sql.Expre
 	} else if !isRange && readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
+	if err := typing.CheckBitOperands(ctx, candidate); err != nil {
+		return nil, transform.SameTree, err
+	}
 	aligned, identity, err := typing.Align(ctx, candidate)
 	if marked := typing.MarkComputedBinary(ctx, aligned); marked != nil {
 		return marked, transform.NewTree, err

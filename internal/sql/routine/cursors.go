@@ -86,7 +86,7 @@ func (s scope) compileFetch(fetch *sqlparser.FetchCursor) step {
 		default:
 			row := remaining.Rows[0]
 			remaining.Rows = remaining.Rows[1:]
-			return assignRow(running.ctx, targets, remaining.Columns, row)
+			return assignRow(running.ctx, targets, nil, remaining.Columns, row)
 		}
 	}
 }

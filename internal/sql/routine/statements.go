@@ -131,14 +131,24 @@ func newAssignment(query sqlparser.Statement, targets ...target) step {
 		case len(result.Rows) > 1:
 			return errTooManyRows
 		default:
-			return assignRow(running.ctx, targets, result.Columns, result.Rows[0])
+			return assignRow(running.ctx, targets, query, result.Columns, result.Rows[0])
 		}
 	}
 }
 
-func assignRow(ctx *sql.Context, targets []target, columns sql.Schema, row sql.Row) error {
+// selectsLiteral reports whether the column at index of query, which can be nil, is a literal.
+func selectsLiteral(query sqlparser.Statement, index int) (isLiteral bool) {
+	if selection, isSelect := query.(*sqlparser.Select); isSelect && index < len(selection.SelectExprs) {
+		if selected, isExpression := selection.SelectExprs[index].(*sqlparser.AliasedExpr); isExpression {
+			_, isLiteral = selected.Expr.(*sqlparser.SQLVal)
+		}
+	}
+	return isLiteral
+}
+
+func assignRow(ctx *sql.Context, targets []target, query sqlparser.Statement, columns sql.Schema, row sql.Row) error {
 	for index, assigned := range targets {
-		if err := assigned.assignValue(ctx, row[index], columns[index].Type); err != nil {
+		if err := assigned.assignValue(ctx, row[index], typing.GetAssignedType(columns[index].Type, selectsLiteral(query, index))); err != nil {
 			return err
 		}
 	}

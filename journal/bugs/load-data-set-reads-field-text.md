@@ -1,0 +1,15 @@
+# `LOAD DATA ... SET` read a column as its field's text
+
+**Found by** the statements and operations testers, both models.
+
+**Symptom.** `given > allowed` was true for 90 against 100, and `SET id = UUID(), link = id` stored two UUIDs.
+
+**Cause.** A column's name was replaced by the field's literal, or by the earlier expression.
+
+**Fix.** It is replaced by the value that the column stores (`planner.AssignedColumn`), as in `VALUES`. An earlier assignment is evaluated once.
+
+**Rejected.** Leaving the name to the resolver of `VALUES`: `SET name = UPPER(name)` needs a field that is not inserted, and a view can rename the column.
+
+**Test.** `TestLoadDataMatchesMariaDB`.
+
+**Cost.** None.
