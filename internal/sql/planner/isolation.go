@@ -48,6 +48,9 @@ func (s *subqueryIsolation) isolateSubquery(ctx *sql.Context, candidate sql.Expr
 	isolated := &operator.IsolatedQuery{IsSealed: &s.isSealed}
 	query, _, err := replaceOuterColumns(ctx, subquery.Query, subquery.Correlated(), isolated)
 	if err == nil {
+		query, _, err = transform.NodeWithOpaque(ctx, query, extendLateralScope)
+	}
+	if err == nil {
 		query, _, err = transform.NodeWithOpaque(ctx, query, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 			if join, isJoin := node.(*plan.JoinNode); isJoin {
 				node = join.WithScopeLen(0)

@@ -85,3 +85,20 @@ func setLateralJoinType(ctx *sql.Context, root sql.Node, joinType plan.JoinType)
 		return node, transform.SameTree, nil
 	})
 }
+
+// extendLateralScope marks the derived tables inside a lateral one as lateral, so that their columns are numbered after those of the joined
+// row that they receive. The library does that only outside subqueries.
+func extendLateralScope(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if table, isDerived := node.(*plan.SubqueryAlias); !isDerived || !table.IsLateral {
+		return node, transform.SameTree, nil
+	}
+	return transform.NodeWithOpaque(ctx, node, func(_ *sql.Context, inner sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		derived, isDerived := inner.(*plan.SubqueryAlias)
+		if !isDerived || derived.IsLateral {
+			return inner, transform.SameTree, nil
+		}
+		derived = new(*derived)
+		derived.IsLateral = true
+		return derived, transform.NewTree, nil
+	})
+}
