@@ -42,9 +42,12 @@ until a flag settles it. The file - is standard input.`,
 			if result.HeaderLine > 1 {
 				i.printLine("Skipped %s above the header.", terminal.FormatCount(result.HeaderLine-1, "line"))
 			}
-			if result.Commit.IsZero() {
+			switch {
+			case result.RowCount == 0:
 				i.printLine("The file has no rows; nothing was committed.")
-			} else {
+			case result.Commit.IsZero():
+				i.printLine("Imported %s into the node-local table %s.", terminal.FormatCount(result.RowCount, "row"), request.Table)
+			default:
 				i.printLine("Imported %s into %s in commit %s.", terminal.FormatCount(result.RowCount, "row"), request.Table, result.Commit)
 			}
 		})

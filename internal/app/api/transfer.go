@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/app/tabular"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/sql/syntax"
 )
@@ -25,7 +26,7 @@ type ImportRequest struct {
 
 // ImportResult is the response of POST /import.
 type ImportResult struct {
-	// Commit is absent if the file has no rows.
+	// Commit is absent if the file has no rows, or the table is node-local.
 	Commit   causal.Dot `json:"commit,omitzero"`
 	RowCount int        `json:"row_count"`
 	// HeaderLine is above 1 if a title was skipped.
@@ -74,11 +75,13 @@ func (s *Server) importCSV(c *call) (ImportResult, error) {
 	if err != nil {
 		return ImportResult{}, err
 	}
-	result, err := session.LoadRows(c.getContext(), table.Name, reader.GetColumns(), reader.ReadRecords())
+	file := &importedFile{CSVReader: reader, table: table}
+	records := file.readRecords(func() (*schema.Table, error) { return s.findTable(query) })
+	result, err := session.LoadRows(c.getContext(), table.Name, reader.GetColumns(), records)
 	if err != nil {
 		return ImportResult{}, classifyError(err, classInvalidInput)
 	}
-	return ImportResult{Commit: result.Commit, RowCount: result.RowCount, HeaderLine: reader.GetHeaderLine()}, nil
+	return ImportResult{Commit: result.Commit, RowCount: file.recordCount, HeaderLine: reader.GetHeaderLine()}, nil
 }
 
 // GetStatement returns the query whose result set is exported. It refuses a statement that could write.

@@ -92,30 +92,51 @@ func (h *header) validate(table *schema.Table) error {
 // checkPreceding refuses data above the header. Sorting a sheet together with its header moves rows there, and skipping
 // them as a title would lose them.
 func (h *header) checkPreceding(options ReadOptions) error {
-	for _, record := range h.preceding {
-		if record.matchCount > 1 || len(record.fields) == len(h.names) &&
-			(countValues(record.fields) > max(1, h.matchCount/2) || h.isSparseRow(record.fields, options)) {
+	for index, record := range h.preceding {
+		hasAllFields, fitCount, hasTypedValue := len(record.fields) == len(h.names), 0, false
+		if len(record.fields) <= len(h.names) {
+			fitCount, hasTypedValue = h.convertPreceding(record.fields, options)
+		}
+		if record.matchCount > 1 || hasAllFields && (countValues(record.fields) > max(1, h.matchCount/2) || hasTypedValue) ||
+			fitCount > 1 && (hasAllFields || hasTypedValue) {
 			return &Error{Number: record.line, Err: errors.New("a row of data precedes the header; move the header to the top")}
+		}
+		// Sorting moves blank rows to the end, so one above the header ends a title.
+		endsAtBlankRow := slices.ContainsFunc(h.preceding[index:], func(later precedingRecord) bool { return countValues(later.fields) == 0 })
+		if hasAllFields && fitCount == 1 && !endsAtBlankRow && h.fillsRequiredColumns(record.fields) {
+			return &Error{Number: record.line, Err: errors.New(
+				"this line precedes the header, and can be a row or a title; move the header to the top, or put a blank line below the title")}
 		}
 	}
 	return nil
 }
 
-// isSparseRow reports whether each value of fields fits its column, and they are more than the one text of a title.
-func (h *header) isSparseRow(fields []field, options ReadOptions) bool {
-	isRow := countValues(fields) > 1
-	for index, column := range h.columns {
+// convertPreceding returns the number of values of fields, or 0 unless each fits its column. hasTypedValue is true if one is no string.
+func (h *header) convertPreceding(fields []field, options ReadOptions) (fitCount int, hasTypedValue bool) {
+	for index, input := range fields {
+		column := h.columns[index]
 		if countValues(fields[index:index+1]) == 0 {
 			continue
 		} else if column == nil {
-			return false
+			return 0, false
 		}
-		if _, err := convertField(fields[index], newConverter(column.Type, options, newNumberFormat(h.delimiter))); err != nil {
-			return false
+		input.text = strings.ToValidUTF8(input.text, "?") // a wrong encoding makes no title of a row
+		if _, err := convertField(input, newConverter(column.Type, options, newNumberFormat(h.delimiter))); err != nil {
+			return 0, false
 		}
-		isRow = isRow || !column.Type.IsString()
+		fitCount, hasTypedValue = fitCount+1, hasTypedValue || !column.Type.IsString()
 	}
-	return isRow
+	return fitCount, hasTypedValue
+}
+
+// fillsRequiredColumns reports whether fields, which is parallel to h.columns, has a value for each column that needs one.
+func (h *header) fillsRequiredColumns(fields []field) bool {
+	for index, column := range h.columns {
+		if column != nil && column.NotNull && !column.AutoIncrement && !column.Generated.IsSet() && fields[index].isAbsent() {
+			return false
+		}
+	}
+	return true
 }
 
 func countValues(fields []field) (count int) {

@@ -1,6 +1,7 @@
 package tabular
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -18,6 +19,8 @@ var (
 	pointNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[, '’\x{a0}\x{202f}]\d{3})+)(?:\.(\d+))?([eE][+-]?\d+)?$`)
 	commaNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[. '’\x{a0}\x{202f}]\d{3})+)(?:,(\d+))?([eE][+-]?\d+)?$`)
 	nonDigitPattern    = regexp.MustCompile(`\D`)
+
+	positiveExponentPattern = regexp.MustCompile(`[eE]\+?0*[1-9]`)
 )
 
 // numberFormat is what the number columns of one file share.
@@ -65,7 +68,7 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 		return "0000", nil // MySQL reads the text "0" as the year 2000
 	}
 	if baseType != sqltypes.Year && strings.Trim(text, "0123456789") == "" {
-		return text, p.checkFloat(text)
+		return text, cmp.Or(p.checkFloat(text), p.checkWholeDouble(text))
 	}
 	isInteger := sqltypes.IsIntegral(baseType) || baseType == sqltypes.Bit
 	switch {
@@ -80,7 +83,7 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 		return "", err
 	case sqltypes.IsFloat(baseType):
 		return p.findFloatInput(number)
-	case isInteger && strings.ContainsAny(number, "eE"):
+	case isInteger && strings.ContainsAny(number, "eE"), positiveExponentPattern.MatchString(number):
 		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
 	}
 	return coerceText(p.columnType, number)
@@ -124,6 +127,19 @@ func (p *numberParser) checkFloat(number string) error {
 	}
 	_, err := coerceText(p.columnType, strconv.FormatFloat(nearest, 'g', -1, bitCount))
 	return err
+}
+
+// checkWholeDouble refuses an integer, such as an identifier, that is neither a DOUBLE nor the shortest text of one.
+func (p *numberParser) checkWholeDouble(digits string) error {
+	const maxExactDigitCount = 15
+	if digits = strings.TrimLeft(digits, "0"); len(digits) <= maxExactDigitCount || p.columnType.String() != "double" {
+		return nil
+	}
+	nearest, _ := strconv.ParseFloat(digits, 64) // an overflow gives an infinity, which has other digits
+	if digits != strconv.FormatFloat(nearest, 'f', -1, 64) && digits != strconv.FormatFloat(nearest, 'f', 0, 64) {
+		return fmt.Errorf("%.80q does not fit type double exactly", digits)
+	}
+	return nil
 }
 
 // parseBits returns a number as big-endian bytes, which is how MySQL reads text for a BIT column.

@@ -18,6 +18,14 @@ func TestRefusesWhatItWouldChangeOrSkip(t *testing.T) {
 		{"n DATETIME(6)", "n\n2026-12-31 23:59:59.0000001\n", "", "exactly"},
 		{"n TEXT", "n\nBj\xffrn\n", "iso-8859-8", "UTF-8"},
 		{"n TEXT", "\xff\xfen\x00\n\x00\x00\xd8a\x00", "", "UTF-8"},
+		{"n DOUBLE", "n\n12345678901234567891\n", "", "exactly"},
+		{"n DECIMAL(15,0)", "n\n1.23457E+11\n", "", "scientific notation"},
+		{"n DECIMAL(20,2)", "n\n1.23457e11\n", "", "scientific notation"},
+		{"n TEXT", "egg\nlatex\nn\nsoy\n", "", "precedes the header"},
+		{"n TEXT", "Bj\xf8rn\nn\nsoy\n", "", "precedes the header"},
+		{"a TEXT, n INT, b TEXT", "Aas,,\na,n,b\nOlsen,4,x\n", "", "precedes the header"},
+		{"a TEXT, n INT, b TEXT", "Patients\n\n,,x\na,n,b\n", "", "line 3: this line precedes the header"},
+		{"a TEXT, n INT, b TEXT", "Aas,1\na,n,b\nOlsen,4,x\n", "", "precedes the header"},
 		{"n INT", "1\n2\nn\n3\n", "", "precedes the header"},
 		{"a TEXT, n INT, b TEXT, c TEXT", "Aas,1,,\na,n,b,c\nOlsen,4,,\n", "", "precedes the header"},
 		{"a TEXT, n INT, b TEXT", "a,n\nAas,1\na,n,b\nOlsen,4,x\n", "", "precedes the header"},
@@ -43,5 +51,19 @@ func TestReadsExportedTextOfScaledFloat(t *testing.T) {
 	for _, number := range []string{"1234567.89", "1000000000.00"} {
 		_, err = readAll(table, "n\n"+number+"\n", ReadOptions{})
 		require.ErrorContains(t, err, "exactly", number)
+	}
+}
+
+func TestReadsTitlesAndNumbersThatHaveOneReading(t *testing.T) {
+	for _, test := range []struct{ columns, content, expected string }{
+		{"a TEXT", "Allergens\n\na\negg\n", "egg"},
+		{"a TEXT, n INT", "Patients\na,n\nAas,1\n", "Aas|1"},
+		{"a TEXT, n INT", "Patients,\nMay,\n,\na,n\nAas,1\n", "Aas|1"},
+		{"a TEXT, n INT NOT NULL", "Patients,\na,n\nAas,1\n", "Aas|1"},
+		{"a DECIMAL(9,6), n DOUBLE", "a,n\n1e-05,9007199254740992\n", "0.000010|9007199254740992"},
+	} {
+		lines, err := readAll(newTable(t, test.columns), test.content, ReadOptions{})
+		require.NoError(t, err, test.content)
+		require.Equal(t, []string{test.expected}, lines[1:], test.content)
 	}
 }
