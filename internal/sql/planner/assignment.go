@@ -260,13 +260,13 @@ func convertSourceColumn(ctx *sql.Context, insert *plan.InsertInto, source sql.N
 
 // convertInsertedValue returns nil if go-mysql-server converts inserted to columnType as MySQL does.
 func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sql.Expression, columnType sql.Type) sql.Expression {
-	switch inserted.(type) {
+	switch typed := inserted.(type) {
 	case *rangeCheck, *nearestValue, *expression.Wrapper: // the last is DEFAULT, which the library finds by this type
 		return nil
 	case *valueRecorder:
-		if recorded := inserted.Children()[0]; typing.IsLiteral(recorded) && types.LongBlob.Equals(recorded.Type(ctx)) { // 0x41 is a number only as a literal
+		if recorded := typed.Expression; typing.IsLiteral(recorded) && types.LongBlob.Equals(recorded.Type(ctx)) { // 0x41 is a number only as a literal
 			converted := convertInsertedValue(ctx, insert, recorded, columnType)
-			return &valueRecorder{cmp.Or(converted, recorded), inserted.(*valueRecorder).recorded}
+			return &valueRecorder{cmp.Or(converted, recorded), typed.recorded}
 		}
 	}
 	if insert.Ignore {
