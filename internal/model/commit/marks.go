@@ -27,8 +27,9 @@ func (m Mark) encode() uint64 { return uint64(m.Subject)<<32 | uint64(m.Identity
 
 func decodeMark(encoded uint64) Mark { return Mark{uint32(encoded >> 32), uint32(encoded)} }
 
-// maxMarkCount bounds what a decoder allocates for one write, which has about one mark for each foreign key.
-const maxMarkCount = 1024
+// maxMarkCount bounds what a decoder allocates for one write, which has a mark for each concurrent insert of its row and of each parent.
+// It holds those of 4,000 nodes for 32 foreign keys.
+const maxMarkCount = 1 << 17
 
 // Marks is an immutable list. It takes one word, because every version has one and nearly all are empty.
 type Marks struct{ list *[]Mark }

@@ -94,9 +94,9 @@ func (v *Version) isSeparable() bool {
 
 // SelectTag returns the versions, strays included, whose authors saw only the insert with tag. A deletion is never among them.
 func (r *Row) SelectTag(tag Tag) *Row {
-	selected := &Row{BirthKey: r.BirthKey}
+	selected, generation, listTags := &Row{BirthKey: r.BirthKey}, r.GetGeneration(), r.newTagLister()
 	for _, version := range slices.Concat(r.Versions, r.Strays) {
-		if version.isSeparable() && version.Generation == r.GetGeneration() && slices.Equal(r.ListTagsOf(&version), Tags{tag}) {
+		if version.isSeparable() && version.Generation == generation && slices.Equal(listTags(&version), Tags{tag}) {
 			selected.AddVersion(version)
 		}
 	}

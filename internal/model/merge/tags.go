@@ -67,10 +67,16 @@ func (t Tags) toMarks(subject uint32) (marks ReferenceMarks) {
 func (m ReferenceMarks) toTags(subject uint32) (tags Tags) {
 	for _, mark := range m {
 		if mark.Subject == subject {
-			tags = tags.Add(mark.Identity)
+			tags = append(tags, mark.Identity)
 		}
 	}
-	return tags
+	return sortTags(tags)
+}
+
+// sortTags turns list into a set, in place.
+func sortTags(list []Tag) Tags {
+	slices.Sort(list)
+	return slices.Compact(list)
 }
 
 // HasTags reports whether the row, or any row of a record, has an insert with a tag other than zero, or has lost one by a separation.
@@ -98,18 +104,21 @@ func (r *Row) GetTags() (tags Tags) {
 	separated := r.GetSeparatedTags()
 	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
 		if version.isKeyWrite() && !slices.Contains(separated, version.GetInsertTag()) {
-			tags = tags.Add(version.GetInsertTag())
+			tags = append(tags, version.GetInsertTag())
 		}
 	}
-	return tags
+	return sortTags(tags)
 }
 
 // getDefaultTags returns the inserts of the row that a version from epoch means if it stores no tags.
 func (r *Row) getDefaultTags(epoch causal.Epoch) Tags {
-	tags := r.GetTags()
-	known := tags.Add(r.GetSeparatedTags()...)
+	return selectDefaultTags(epoch, r.GetTags(), r.GetSeparatedTags())
+}
+
+// selectDefaultTags is getDefaultTags for the results of GetTags and GetSeparatedTags.
+func selectDefaultTags(epoch causal.Epoch, tags, separated Tags) Tags {
 	for _, tag := range [...]Tag{GetEpochTag(epoch), 0} {
-		if slices.Contains(known, tag) {
+		if _, isFound := slices.BinarySearch(tags, tag); isFound || slices.Contains(separated, tag) {
 			return Tags{tag}
 		}
 	}
@@ -122,6 +131,17 @@ func (r *Row) ListTagsOf(version *Version) Tags {
 		return tags
 	}
 	return r.getDefaultTags(version.GetOrigin().Epoch)
+}
+
+// newTagLister returns ListTagsOf for many versions of the row, which must not change meanwhile.
+func (r *Row) newTagLister() func(*Version) Tags {
+	tags, separated := r.GetTags(), r.GetSeparatedTags()
+	return func(version *Version) Tags {
+		if stored := version.ListStoredTags(); stored != nil {
+			return stored
+		}
+		return selectDefaultTags(version.GetOrigin().Epoch, tags, separated)
+	}
 }
 
 // ListStoredTags is Row.ListTagsOf, but nil if the tags are the default.
