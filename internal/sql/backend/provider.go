@@ -34,7 +34,7 @@ type Provider struct {
 	branches *branch.Manager
 	keys     *autoincrement.Generator
 	rowIDs   rowIDGenerator
-	tables   sync.Map // tableKey to *table
+	tables   tableCache
 
 	rowLocks       rowlock.Manager
 	isScoped       bool

@@ -86,7 +86,12 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 	}
 	// Only a write needs the hidden key, to tell equal rows apart.
 	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition), t.Statement.IsUpdate, zoneOffset}
-	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition && len(inspected.broken) == 0 {
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	cache := t.provider.tables.getTables(opened.GetCatalog())
+	if cached, ok := cache.Load(key); ok && cached.(*table).definition == definition && len(inspected.broken) == 0 {
 		return cached.(*table), nil
 	}
 	created := newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken)
@@ -104,7 +109,7 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		}
 	}
 	if len(inspected.broken) == 0 && !isTemporary(branchName) {
-		t.provider.tables.Store(key, created)
+		cache.Store(key, created)
 	}
 	return created, nil
 }
