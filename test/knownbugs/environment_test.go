@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -23,13 +24,10 @@ func prepareEnvironment(t *testing.T, path string) []string {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	script, environment := string(content), append(os.Environ(), "PYTHONPATH=testdata/lib")
-	if strings.Contains(script, "strace") {
+	if regexp.MustCompile("strace|unshare|mount_small_disk").MatchString(script) && os.Geteuid() != 0 {
+		t.Skip("the script needs root")
+	} else if strings.Contains(script, "strace") {
 		harness.RequireProgram(t, "strace")
-	}
-	if strings.Contains(script, "strace") || strings.Contains(script, "mount_small_disk") {
-		if os.Geteuid() != 0 {
-			t.Skip("the script needs root")
-		}
 	}
 	for index, commit := range releaseCommits {
 		if variable := fmt.Sprint("MESHDB_FORMAT_", index+1); strings.Contains(script, variable) && os.Getenv(variable) == "" {

@@ -44,7 +44,8 @@ func (t *Transaction) IsRowCurrent(table *schema.Table, key []byte) (bool, error
 }
 
 // AdvanceSnapshot moves a transaction without schema changes, and its savepoints, to the latest view. It fails with
-// ErrSerialization if that would change the result of one of reads, or a row that the transaction has written or locked.
+// ErrSerialization if that would change the result of one of reads, a row that the transaction has written or locked,
+// or the parents and children of its writes.
 func (t *Transaction) AdvanceSnapshot(ctx context.Context, reads ReadSet) error {
 	latest := t.store.AcquireView()
 	defer latest.Release()
@@ -90,6 +91,11 @@ func (t *Transaction) validateWriteSet(ctx context.Context, latest *View) error 
 		for key := range candidates {
 			if isSame, err := t.view.hasSameVersions(latest, table, key); !isSame || err != nil || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err(), ErrSerialization)
+			}
+		}
+		if target.Kind == kv.KindRow {
+			if err := t.validateReferences(ctx, latest, table, changedKeys); err != nil {
+				return err
 			}
 		}
 	}
