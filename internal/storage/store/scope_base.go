@@ -204,7 +204,6 @@ func (s *ScopeState) digestWithTail(tail []commit.Commit) causal.Hash {
 
 // write adds the change to batch, and updates next. previous is the summary of the last write.
 func (c *baseChange) write(batch *pebble.Batch, previous, next *summary) (err error) {
-	next.revertCount++ // the download can have brought the effect of any revert
 	next.scope, next.heads = c.state, slices.Concat(previous.heads, c.addedHeads)
 	next.heads = slices.DeleteFunc(next.heads, func(head causal.Dot) bool { return slices.Contains(c.removedHeads, head) })
 	slices.SortFunc(next.heads, causal.Dot.Compare)
