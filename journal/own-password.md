@@ -42,6 +42,6 @@ In one run of `meshbench features --scale 0.1` on a busy machine, an account's f
 ## Open
 
 - Until an administrator has seen a change, the replaced password can override it.
-- The loser of two concurrent changes gets no conflict. Those are schema changes, which a scoped node cannot commit.
+- The loser of two concurrent changes gets its [conflict](bugs/void-password-change-opens-no-conflict.md) only from an administrator that has seen both.
 - The first change of an account without a key is an administrator's record. Against a concurrent reset, the later stands and a conflict opens.
 - The simulator has no member identities, so `TestRandomPasswordChangesConverge` draws the random histories. The fleet checker changes no passwords.

@@ -7,7 +7,7 @@ sufficed to update it. A `WITH`, or the aliases `mesh_view_table_1` and `new`, r
 The view's syntax was copied into the statement's scope.
 
 **Fix.** Names are compared with their database. A check that grants uses the strictest comparison, and one that requires uses the widest. A `DELETE` without a matching target needs the privilege
-on every table. Merged tables get random aliases, which the check option also uses for its row.
+on every table. Merged tables get random aliases, which the check option also uses for its row. The row writer refuses a table on which the check has found no privilege to write.
 
 **Rejected.** Refusing the letters on which the two comparisons differ would refuse Turkish and Greek names.
 

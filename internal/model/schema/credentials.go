@@ -20,6 +20,14 @@ func SetCredentials(account string) Change {
 	return Change{Kind: KindSetCredentials, Name: account, Object: ID(rand.Uint64())}
 }
 
+// ReportVoidPassword records that a change of account's password by its owner, whose state has digest, has lost to another. It replaces no
+// change, and so conflicts with the last. The reports of two nodes count as one.
+func ReportVoidPassword(account, digest string) Change {
+	return Change{Kind: KindSetCredentials, Name: account, TargetName: digest, Object: hashID("void password", digest)}
+}
+
+func (c *Change) isPasswordReport() bool { return c.Kind == KindSetCredentials && c.TargetName != "" }
+
 func listChangeIDs(changes []appliedChange) (ids []ID) {
 	for _, change := range changes {
 		ids = append(ids, change.ID)
@@ -40,7 +48,9 @@ type replacedConflict struct {
 
 // completeCredentialChange sets what the author of a change of KindSetCredentials or KindRecordRevocation has seen.
 func (s *state) completeCredentialChange(change *Change) {
-	if change.Kind == KindSetCredentials {
+	if change.isPasswordReport() {
+		return
+	} else if change.Kind == KindSetCredentials {
 		change.Dependents, change.SeenChanges = listChangeIDs(s.credentials[change.Name]), listChangeIDs(s.revocations)
 	}
 	for _, replaced := range s.replacedConflicts {

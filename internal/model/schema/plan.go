@@ -43,7 +43,7 @@ func (c *Catalog) Plan(change Change, getSeen func(*Table) (causal.Coverage, err
 	planned := buildCatalog(p.state, c)
 	planned.records, planned.replayed = c.records, c.replayed
 	for _, conflict := range planned.allConflicts {
-		if !change.Kind.isRestore() && !conflict.isAllowed && !hasConflict(c.allConflicts, conflict.ID) {
+		if !change.Kind.isRestore() && !change.isPasswordReport() && !conflict.isAllowed && !hasConflict(c.allConflicts, conflict.ID) {
 			return Change{}, nil, conflict.cause
 		}
 	}

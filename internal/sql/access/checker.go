@@ -46,14 +46,22 @@ type Request struct {
 }
 
 // CheckStatement fails with error 1044 or 1142 unless the account may read and write what tree does. It leaves a missing
-// table or column to the plan builder.
-func CheckStatement(ctx *sql.Context, request Request, tree sqlparser.Statement) error {
-	return scope{checker: &checker{ctx, request, map[viewKey]bool{}}, databaseName: request.DatabaseName}.checkValue(reflect.ValueOf(tree))
+// table or column to the plan builder. targets is not nil, and lists the stored tables on which it has found a privilege to write.
+func CheckStatement(ctx *sql.Context, request Request, tree sqlparser.Statement) (targets []backend.TableIdentity, _ error) {
+	root := newScope(ctx, request)
+	err := root.checkValue(reflect.ValueOf(tree))
+	return root.targets, err
+}
+
+func newScope(ctx *sql.Context, request Request) scope {
+	return scope{checker: &checker{ctx, request, map[viewKey]bool{}, []backend.TableIdentity{}}, databaseName: request.DatabaseName}
 }
 
 // CheckViews is CheckStatement for only the definitions of the views that tree uses. A name can have become that of a view since tree was authorized.
 func CheckViews(ctx *sql.Context, request Request, tree sqlparser.Statement) error {
-	return scope{checker: &checker{ctx, request, map[viewKey]bool{}}, databaseName: request.DatabaseName, checksOnlyViews: true}.checkValue(reflect.ValueOf(tree))
+	root := newScope(ctx, request)
+	root.checksOnlyViews = true
+	return root.checkValue(reflect.ValueOf(tree))
 }
 
 type checker struct {
@@ -61,6 +69,7 @@ type checker struct {
 	Request
 	// visitedViews also ends a cycle of views, which the plan builder reports.
 	visitedViews map[viewKey]bool
+	targets      []backend.TableIdentity
 }
 
 type viewKey struct {
@@ -292,8 +301,13 @@ func (s scope) checkRead(read table) error { return s.checkUse(read, sql.Privile
 
 // checkUse requires privilege on a table. For a view, it also requires that on the tables of its FROM clause, and SELECT on all that it reads.
 func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
-	if err := s.requirePrivileges(read, privilege); err != nil || read.view == nil {
+	if err := s.requirePrivileges(read, privilege); err != nil {
 		return err
+	} else if read.definition != nil && privilege != sql.PrivilegeType_Select {
+		s.targets = append(s.targets, backend.NewTableIdentity(read.databaseName, read.definition))
+	}
+	if read.view == nil {
+		return nil
 	}
 	inner := scope{checker: s.checker, databaseName: read.databaseName, definer: s.definer, hidesTemporaryTables: true}
 	if read.view.Definer != "" {

@@ -54,6 +54,8 @@ func IsLoadingDump(ctx *sql.Context) bool {
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	if e.table.past != nil {
 		return rowWriter{}, errPastTableWrite
+	} else if err := getTransaction(ctx).Statement.checkWriteTarget(e.table); err != nil {
+		return rowWriter{}, err
 	} else if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}

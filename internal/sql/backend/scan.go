@@ -16,7 +16,7 @@ import (
 // openScan returns the rows in lookup, or all rows if it is empty. The scan sees the transaction's writes up to its
 // first row and no later ones, so an UPDATE does not meet a row again in a range into which it has moved the row.
 func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIter, err error) {
-	scan := &Scan{table: t, index: t.definition.Primary, transaction: getTransaction(ctx)}
+	scan := &Scan{table: t, index: t.definition.Primary, transaction: getTransaction(ctx), isSearch: t.isSearched(ctx)}
 	if err := scan.transaction.checkInScope(t); err != nil {
 		return nil, err
 	}
@@ -64,6 +64,7 @@ type Scan struct {
 	source      *source
 	reads       *tableReads // nil unless the session must remember the returned rows
 	locks       *scanLocks  // nil unless the scan locks rows
+	isSearch    bool        // of an UPDATE or DELETE
 	node        sql.Node    // nil unless OpenScan has opened the scan
 	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
 

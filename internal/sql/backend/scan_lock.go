@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -40,8 +41,15 @@ func (s *Scan) isLockingRead() bool {
 	return s.table.readLock != nil && s.transaction.Statement.LocksRows
 }
 
-func (s *Scan) isSearch() bool {
-	return strings.EqualFold(s.transaction.Statement.SearchedTable, s.table.Name())
+// FormatSearchedTable returns a Statement.SearchedTable. An empty databaseName is the current one.
+func FormatSearchedTable(databaseName, tableName string) string {
+	return databaseName + "\x00" + tableName
+}
+
+// isSearched reports whether t is the Statement.SearchedTable.
+func (t *table) isSearched(ctx *sql.Context) bool {
+	databaseName, tableName, _ := strings.Cut(getTransaction(ctx).Statement.SearchedTable, "\x00")
+	return strings.EqualFold(tableName, t.Name()) && strings.EqualFold(cmp.Or(databaseName, ctx.GetCurrentDatabase()), t.getDatabaseName())
 }
 
 // scanLocks says what a Scan locks.
@@ -63,7 +71,7 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	t, isRead := s.transaction, s.isLockingRead()
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
-	if s.table.IsTemporary() || s.table.past != nil || !isRead && (!s.isSearch() || isWholeTable && (t.isolation != RepeatableRead || t.Statement.HasSubquery)) {
+	if s.table.IsTemporary() || s.table.past != nil || !isRead && (!s.isSearch || isWholeTable && (t.isolation != RepeatableRead || t.Statement.HasSubquery)) {
 		return nil
 	}
 	locks := &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, isRead: isRead}
@@ -72,7 +80,7 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	}
 	locks.waitsForRanges = !locks.clause.SkipsLocked
 	locks.holdsRanges = locks.waitsForRanges && (t.isolation != ReadCommitted || t.attempt.restartCost >= maxUnheldRestartCost)
-	if locks.clause.IsShared && !s.isSearch() {
+	if locks.clause.IsShared && !s.isSearch {
 		locks.mode = rowlock.Shared
 	}
 	return locks
@@ -85,7 +93,7 @@ func (s *Scan) isCheckedAtEnd() bool {
 		return !s.locks.waitsForRanges
 	}
 	statement := &s.transaction.Statement
-	return s.table.past == nil && s.transaction.checksUnlockedReads() && (!s.isSearch() || statement.HasSubquery || statement.IsNested)
+	return s.table.past == nil && s.transaction.checksUnlockedReads() && (!s.isSearch || statement.HasSubquery || statement.IsNested)
 }
 
 // trackedRange is the part of a cursor's range that its scan has read.

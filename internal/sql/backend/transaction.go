@@ -61,9 +61,11 @@ type Statement struct {
 	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
 	LocksRows  bool
 	WaitPolicy WaitPolicy
-	// SearchedTable names the table of an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
+	// SearchedTable is from FormatSearchedTable, in an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
 	SearchedTable string
 	HasSubquery   bool
+	// AuthorizedTargets, unless it is nil, lists the stored tables that the statement itself may write.
+	AuthorizedTargets []TableIdentity
 	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.
 	BindsVariables bool
 	// MergesSyncedWrites is true if the statement, once it has locked its tables, must not lose a race to sync.

@@ -75,10 +75,10 @@ type authenticationMethod struct {
 
 func (m authenticationMethod) HandleUser(connection *mysql.Conn, name string) bool {
 	user, err := m.engine.accounts.findUser(name, getHost(connection.RemoteAddr()))
-	if err != nil {
-		return m.Name() == mysql.CachingSha2Password
+	if m.Name() == mysql.CachingSha2Password && (err != nil || name == RootAccount) { // MySQL 9's client library lacks root's plugin
+		return true
 	}
-	return string(m.Name()) == user.Plugin
+	return err == nil && string(m.Name()) == user.Plugin
 }
 
 func getHost(address net.Addr) string {

@@ -18,9 +18,15 @@ import (
 
 // authorizeStatement must precede each binding of a statement, apart from those of a trigger's own body; see checkTrigger.
 func (s *Session) authorizeStatement(ctx *sql.Context, tree sqlparser.Statement) error {
+	_, err := s.authorizeTargets(ctx, tree)
+	return err
+}
+
+// authorizeTargets is authorizeStatement, and also returns the statement's backend.Statement.AuthorizedTargets.
+func (s *Session) authorizeTargets(ctx *sql.Context, tree sqlparser.Statement) ([]backend.TableIdentity, error) {
 	privileges := s.state.getActivePrivileges()
 	if privileges.hasAllPrivileges() {
-		return nil
+		return nil, nil
 	}
 	return access.CheckStatement(ctx, s.newAccessRequest(ctx, privileges), tree)
 }
@@ -64,6 +70,13 @@ func (s *accountSession) findPrivileges(name accountName) Privileges {
 		s.privilegesByAccount[name] = found
 	}
 	return found
+}
+
+// refreshPrivileges precedes each command, and each statement of a procedure. It applies the account changes that sync has brought.
+func (s *Session) refreshPrivileges() error {
+	err := cmp.Or(s.engine.accounts.refresh(), s.checkAccount())
+	s.state.discardStalePrivileges()
+	return err
 }
 
 // checkAccount fails once the session's account was dropped, so that the session gets no other account of its user name. It

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha1"
+	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -25,7 +26,7 @@ const publicKeyRequest = "\x02"
 var getPasswordKey = sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, 2048) })
 
 // cachingSHA2Method is the server's side of MySQL's caching_sha2_password. The library's method, which it embeds,
-// refuses every client without TLS. The protocol's fast path is not used: it tells a client whether its password is
+// refuses every client without TLS. The protocol's fast path is used only for root: it tells a client whether its password is
 // correct before the limit on failed logins applies.
 type cachingSHA2Method struct {
 	mysql.AuthMethod
@@ -39,6 +40,9 @@ func (m cachingSHA2Method) HandleAuthPluginData(
 	user, _ := m.accounts.findUser(name, getHost(address))
 	if len(response) <= 1 { // an empty password, after which a client expects no further packet
 		return nil, newAccessDeniedError(name)
+	}
+	if name == RootAccount && subtle.ConstantTimeCompare(response, mysql.ScrambleCachingSha2Password(challenge[:saltBytes], []byte(m.accounts.rootPassword))) == 1 {
+		return sql.MysqlConnectionUser{User: user.User, Host: user.Host}, writeAuthenticationData(connection, mysql.CachingSha2FastAuth)
 	}
 	password, err := requestPassword(connection, challenge[:saltBytes])
 	if err != nil || !m.accounts.passwords.matchesPassword(user, string(bytes.TrimSuffix(password, []byte{0}))) ||

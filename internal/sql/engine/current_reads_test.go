@@ -142,3 +142,16 @@ func TestSkipLockedOmitsOnlyRowsOfItsOwnTables(t *testing.T) {
 		other.requireError("UPDATE ward SET n = 1 WHERE id = (SELECT id - 99 FROM bed WHERE id = 100 FOR UPDATE "+option+")", 1205)
 	}
 }
+
+func TestSearchLocksNoOtherTableOfItsName(t *testing.T) {
+	holder, other := newSessionPair(t, wardSchema+"; CREATE DATABASE archive; CREATE TABLE archive.ward LIKE ward; INSERT INTO archive.ward SELECT * FROM ward; CALL mesh_branch('b')")
+	other.execute("SET innodb_lock_wait_timeout = 0")
+	for _, searched := range []string{"archive", "`main@b`"} {
+		for _, statement := range []string{"USE main; BEGIN; DELETE FROM " + searched + ".ward", "USE " + searched + "; BEGIN; UPDATE ward SET n = 1"} {
+			holder.execute(statement + " WHERE id > 0 AND id IN (SELECT id FROM main.ward WHERE id > 0)")
+			other.execute("UPDATE ward SET n = n + 1 WHERE id = 1; REPLACE INTO ward VALUES (3, 0)")
+			other.requireError("UPDATE "+searched+".ward SET n = 5 WHERE id = 1", 1205)
+			holder.execute("ROLLBACK")
+		}
+	}
+}

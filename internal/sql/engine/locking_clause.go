@@ -27,7 +27,7 @@ func withRowLocks(properties backend.Statement, tree sqlparser.SQLNode) backend.
 		searched = tree.TableExprs
 	}
 	if len(searched) == 1 {
-		properties.SearchedTable = getTableName(searched[0])
+		properties.SearchedTable = formatSearchedTable(searched[0])
 	}
 	var clauses []*sqlparser.Lock
 	clauses, properties.HasSubquery = listLockingClauses(tree)
@@ -35,11 +35,11 @@ func withRowLocks(properties backend.Statement, tree sqlparser.SQLNode) backend.
 	return properties
 }
 
-// getTableName returns an empty name unless source names a table.
-func getTableName(source sqlparser.TableExpr) string {
+// formatSearchedTable returns an empty name unless source names a table.
+func formatSearchedTable(source sqlparser.TableExpr) string {
 	if aliased, isAliased := source.(*sqlparser.AliasedTableExpr); isAliased {
 		if table, isTable := aliased.Expr.(sqlparser.TableName); isTable {
-			return table.Name.String()
+			return backend.FormatSearchedTable(table.DbQualifier.String(), table.Name.String())
 		}
 	}
 	return ""

@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sql/backend"
 )
 
 const errorTableDenied = 1142
@@ -146,4 +150,41 @@ func TestRefusedFunctionWritesChangeNothing(t *testing.T) {
 	require.Error(t, err)
 	root.requireError("USE `main@b`", mysql.ERBadDb)
 	root.requireRows("SELECT peek() FROM u FOR UPDATE", "0")
+}
+
+// The statement that is planned differs from the one that was authorized, as if the two stages had resolved a name differently.
+func TestRowWriterRefusesUnauthorizedTable(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t; INSERT INTO u VALUES (1); CREATE USER ada; GRANT ALL ON main.t TO ada; GRANT SELECT ON main.u TO ada")
+	s := node.openSession("ada", "main")
+	for _, text := range []string{"DELETE FROM u", "UPDATE u SET id = 2", "INSERT INTO u VALUES (2)"} {
+		err := s.runCommand(t.Context(), text, func(ctx *sql.Context) error {
+			authorized, _, _ := s.parseText(ctx, "DELETE FROM t", false)
+			planned, _, _ := s.parseText(ctx, text, false)
+			planned.isAuthorized = true
+			_, err := s.runWrite(ctx, backend.Statement{IsWrite: true}, func() (resultSet, error) {
+				_, err := s.collectResult(ctx, authorized)
+				require.NoError(t, err)
+				return s.collectResult(ctx, planned)
+			})
+			return err
+		})
+		require.ErrorContains(t, err, "not authorized to write", text)
+	}
+}
+
+func TestSyncedRevocationStopsRunningProcedure(t *testing.T) {
+	for revocation, expected := range map[string]string{"REVOKE INSERT ON main.* FROM ada": "errno 1142", "DROP USER ada": "errno 1045"} {
+		node := newTestNode(t)
+		node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); CREATE USER ada; GRANT SELECT, INSERT, DELETE, EXECUTE ON main.* TO ada;\n" +
+			"DELIMITER //\nCREATE PROCEDURE replace_row() BEGIN DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (2); END//")
+		peer := node.newPeer()
+		node.root.execute("BEGIN; SELECT id FROM t FOR UPDATE")
+		finish := node.openSession("ada", "main").startWaiting("CALL replace_row()")
+		peer.root.execute(revocation)
+		node.syncWith(peer)
+		node.root.Close() // a command would load the accounts
+		require.Contains(t, strings.Join(finish(), ""), expected)
+		node.openSession(RootAccount, "main").requireRows("SELECT id FROM t")
+	}
 }

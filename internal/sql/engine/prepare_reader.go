@@ -41,14 +41,15 @@ var replacedPrepare = append([]byte{9, 0, 0, 0, mysql.ComPrepare}, "SELECT 1"...
 // replacedReset has the response of a COM_STMT_RESET, and no effect.
 var replacedReset = []byte{1, 0, 0, 0, mysql.ComPing}
 
-// resetOtherStatement runs COM_STMT_RESET and returns true if the library would discard the cursor of another statement.
-func (r *prepareReader) resetOtherStatement(id uint32) bool {
+// resetStatement discards the long data of a COM_STMT_RESET, where the library would leave nil values. It returns true if the library
+// must not get the request, because it would discard the cursor of another statement.
+func (r *prepareReader) resetStatement(id uint32) (isComplete bool) {
 	statement := r.connection.PrepareData[id]
-	if !r.hasCursor || id == r.executedID || statement == nil {
+	if statement == nil {
 		return false
 	}
 	clear(statement.BindVars)
-	return true
+	return r.hasCursor && id != r.executedID
 }
 
 // attachTo must run when the library has read all that the client has sent.
@@ -120,7 +121,7 @@ func (r *prepareReader) startPacket() error {
 				return err
 			}
 		}
-		if head[0] == mysql.ComStmtReset && length == requestHeadBytes && r.resetOtherStatement(binary.LittleEndian.Uint32(head[1:])) {
+		if head[0] == mysql.ComStmtReset && length == requestHeadBytes && r.resetStatement(binary.LittleEndian.Uint32(head[1:])) {
 			r.replacement = replacedReset
 			_, err = r.source.Discard(packetHeaderBytes + length)
 			return err

@@ -30,3 +30,17 @@ func TestResettingOrClosingStatementKeepsCursorOfAnother(t *testing.T) {
 	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComQuery, []byte("SET @n = 2"))[0])
 	require.EqualValues(t, mysql.ErrPacket, client.sendCommand(mysql.ComStmtExecute, otherID, []byte{mysql.NoCursor}, countOfOne)[0])
 }
+
+func TestLongDataCanFollowReset(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (content BLOB)")
+	client := connectPacketClient(t, node)
+	id := client.sendCommand(mysql.ComPrepare, []byte("INSERT INTO t VALUES (?)"))[1:5]
+	client.readPacket() // the parameter's definition
+	client.writePacket(0, []byte{mysql.ComStmtSendLongData}, id, []byte("\x00\x00old"))
+	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComStmtReset, id)[0])
+	client.writePacket(0, []byte{mysql.ComStmtSendLongData}, id, []byte("\x00\x00new"))
+	const typeBlob = 252
+	require.EqualValues(t, mysql.OKPacket, client.sendCommand(mysql.ComStmtExecute, id, []byte{0, 1, 0, 0, 0, 0, 1, typeBlob, 0})[0])
+	node.root.requireRows("SELECT content FROM t", "new")
+}

@@ -115,6 +115,9 @@ func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) 
 		result, err = r.runInTrigger(ctx, tree)
 	} else {
 		defer s.releaseUnusedSnapshots()
+		if err := s.refreshPrivileges(); err != nil {
+			return routine.Result{}, err
+		}
 		ctx = s.newContext(ctx.Context, "") // NOW() advances between the statements of a procedure
 		result, err = s.runStatement(ctx, parsedStatement{tree: tree})
 	}

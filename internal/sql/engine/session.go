@@ -236,10 +236,9 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 			return convertError(err)
 		}
 	}
-	if err := cmp.Or(s.engine.accounts.refresh(), s.checkAccount()); err != nil {
+	if err := s.refreshPrivileges(); err != nil {
 		return convertError(err)
 	}
-	s.state.discardStalePrivileges()
 	return convertError(run(s.newContext(ctx, text)))
 }
 

@@ -153,8 +153,11 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 	s.planRoot = nil
 	s.rowWrappers = nil // a statement that failed can leave some
 	if statement.plan == nil && !statement.isAuthorized {
-		if err := s.authorizeStatement(ctx, statement.getExecutedTree(ctx)); err != nil {
+		targets, err := s.authorizeTargets(ctx, statement.getExecutedTree(ctx))
+		if err != nil {
 			return resultSet{}, err
+		} else if _, isDefinition := statement.getExecutedTree(ctx).(*sqlparser.DDL); !isDefinition { // TRUNCATE can delete row by row
+			s.transaction.Statement.AuthorizedTargets = targets
 		}
 	}
 	if statement.plan == nil && viewwrite.CanWriteView(ctx, statement.getExecutedTree(ctx)) {

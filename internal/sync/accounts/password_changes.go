@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/password"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 )
@@ -23,6 +24,9 @@ import (
 
 // confirmationKeyPrefix, followed by the digest of a password.State, is the key of an administrator's write that confirms it.
 const confirmationKeyPrefix = "password-confirmation/"
+
+// voidDigestPrefix comes between the two for a State that has lost to another, once its conflict is committed.
+const voidDigestPrefix = "void/"
 
 // hashPattern matches the login hashes that the SQL engine computes. One with more rounds would delay other accounts' logins.
 var hashPattern = regexp.MustCompile(`^(\*[0-9A-F]{40}|\$A\$064\$[!-~]{63})$`)
@@ -100,9 +104,16 @@ func collectConfirmations(changes []*accountChange) map[string]int64 {
 	return orders
 }
 
+// pendingPasswords lists what no administrator has signed yet.
+type pendingPasswords struct {
+	// unconfirmedDigests has the States that count, and unreported the changes that have lost to one of them.
+	unconfirmedDigests []string
+	unreported         []*passwordRecord
+}
+
 // applyPasswordChanges gives each account in settings, the result of changes, its last State. Of the successors of a State, the
-// one that was confirmed first counts, or else the earliest. It returns the digests of those that count and lack a confirmation.
-func (r *Registry) applyPasswordChanges(members *membership.Roster, changes []*accountChange, settings map[string][]byte) (unconfirmedDigests []string) {
+// one that was confirmed first counts, or else the earliest.
+func (r *Registry) applyPasswordChanges(members *membership.Roster, changes []*accountChange, settings map[string][]byte) (pending pendingPasswords) {
 	successors := map[string]map[string][]*passwordRecord{} // by CredentialsKey and PreviousDigest
 	for _, change := range r.listPasswordRecords(members) {
 		if successors[change.CredentialsKey] == nil {
@@ -125,11 +136,16 @@ func (r *Registry) applyPasswordChanges(members *membership.Roster, changes []*a
 			}
 			selected := slices.MinFunc(candidates, compareChanges)
 			if state, settings[stateKey] = selected.Next, selected.Next.Encode(); orders[selected.nextDigest] == 0 {
-				unconfirmedDigests = append(unconfirmedDigests, selected.nextDigest)
+				pending.unconfirmedDigests = append(pending.unconfirmedDigests, selected.nextDigest)
+			}
+			for _, change := range candidates {
+				if change.nextDigest != selected.nextDigest && orders[voidDigestPrefix+change.nextDigest] == 0 {
+					pending.unreported = append(pending.unreported, change)
+				}
 			}
 		}
 	}
-	return unconfirmedDigests
+	return pending
 }
 
 // CommitPasswordChange commits change as a record of this member. It fails with membership.ErrRevokedNode.
@@ -147,8 +163,8 @@ func (r *Registry) CommitPasswordChange(ctx context.Context, change password.Cha
 	return r.store.Begin().Commit(ctx, options)
 }
 
-// ConfirmPasswordChanges signs that the password changes that count here precede any other from the same passwords. It fails
-// with membership.ErrNotAdministrator.
+// ConfirmPasswordChanges signs that the password changes that count here precede any other from the same passwords, and opens a
+// conflict for each other. It fails with membership.ErrNotAdministrator.
 func (r *Registry) ConfirmPasswordChanges(ctx context.Context) error {
 	r.confirmationMutex.Lock()
 	defer r.confirmationMutex.Unlock()
@@ -156,18 +172,47 @@ func (r *Registry) ConfirmPasswordChanges(ctx context.Context) error {
 	if err != nil || r.confirmedRoster == members {
 		return err
 	}
-	options := store.CommitOptions{Author: r.members.GetIdentity().GetName(), Message: "Confirm password changes"}
+	var pending pendingPasswords
 	if len(r.listPasswordRecords(members)) > 0 {
-		var digests []string
-		_, digests, err = r.computeSettings(members)
-		for _, digest := range digests {
-			options.Settings = append(options.Settings, commit.Setting{Key: confirmationKeyPrefix + digest, Value: []byte{1}})
+		if _, pending, err = r.computeSettings(members); err != nil {
+			return err
 		}
 	}
-	if len(options.Settings) > 0 {
-		_, err = r.CommitAccountChange(ctx, r.store.Begin(), options)
-	} else if err == nil {
+	if len(pending.unconfirmedDigests) == 0 && len(pending.unreported) == 0 {
 		r.confirmedRoster = members
+		return nil
 	}
+	return r.commitConfirmations(ctx, pending)
+}
+
+func (r *Registry) commitConfirmations(ctx context.Context, pending pendingPasswords) (err error) {
+	options := store.CommitOptions{Author: r.members.GetIdentity().GetName(), Message: "Confirm password changes"}
+	digests := pending.unconfirmedDigests
+	var transaction *store.Transaction
+	if len(pending.unreported) == 0 {
+		transaction = r.store.Begin()
+	} else if transaction, err = r.store.BeginSerial(ctx); err != nil {
+		return err
+	}
+	defer transaction.Rollback()
+	for _, change := range pending.unreported {
+		account := formatAccount(change.CredentialsKey)
+		if err := transaction.ChangeSchema(schema.ReportVoidPassword(account, change.nextDigest)); err != nil {
+			return err
+		}
+		digests = append(digests, voidDigestPrefix+change.nextDigest)
+		options.Message += fmt.Sprintf("; the change of %s on %s is void", account, change.record.Signer.GetLeaf().Name)
+	}
+	for _, digest := range digests {
+		options.Settings = append(options.Settings, commit.Setting{Key: confirmationKeyPrefix + digest, Value: []byte{1}})
+	}
+	_, err = r.CommitAccountChange(ctx, transaction, options)
 	return err
+}
+
+// formatAccount returns 'user'@'host' for the key of an account that has a password.State.
+func formatAccount(credentialsKey string) string {
+	var user, host string
+	_, _ = fmt.Sscanf(credentialsKey, "account/%q@%q", &user, &host) // an administrator has signed the key
+	return fmt.Sprintf("'%s'@'%s'", user, host)
 }

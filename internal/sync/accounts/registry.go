@@ -102,7 +102,7 @@ func (r *Registry) ListAccountSettings() (map[string][]byte, error) {
 }
 
 // computeSettings also returns the result of applyPasswordChanges.
-func (r *Registry) computeSettings(members *membership.Roster) (_ map[string][]byte, unconfirmedDigests []string, _ error) {
+func (r *Registry) computeSettings(members *membership.Roster) (_ map[string][]byte, _ pendingPasswords, _ error) {
 	changes := r.listChanges(members)
 	for index, change := range changes {
 		changes[index] = change.addImpliedWrites()
@@ -110,7 +110,7 @@ func (r *Registry) computeSettings(members *membership.Roster) (_ map[string][]b
 	if len(changes) == 0 || r.canSignInheritedAccounts() {
 		inherited, err := r.loadInheritedAccounts()
 		if err != nil {
-			return nil, nil, err
+			return nil, pendingPasswords{}, err
 		}
 		changes = append(changes, &accountChange{Writes: inherited})
 	}

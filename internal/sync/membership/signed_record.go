@@ -101,10 +101,10 @@ func (v recordVerifier) decodeRecord(category, key string, value []byte) (*Recor
 	return record, nil
 }
 
-// ListRecords returns the records of category, sorted by ID, except those whose signer a revoked administrator admitted.
+// ListRecords returns the records of category, sorted by ID. The caller must ask IsRecordRevoked.
 func (m *Roster) ListRecords(category string) (records []*Record) {
 	for _, record := range m.signedRecords {
-		if record.Category == category && m.checkIssuers(record.Signer) == nil {
+		if record.Category == category {
 			records = append(records, record)
 		}
 	}
@@ -113,7 +113,11 @@ func (m *Roster) ListRecords(category string) (records []*Record) {
 }
 
 // IsRecordRevoked reports whether a revocation of the signer did not keep record, and whether one of those is of format 1 or 2.
+// Both are true if a revoked administrator admitted the signer.
 func (m *Roster) IsRecordRevoked(record *Record) (isRevoked, isByEarlyFormat bool) {
+	if m.checkIssuers(record.Signer) != nil {
+		return true, true
+	}
 	leaf := record.Signer.GetLeaf()
 	for _, revoked := range m.revocations[leaf.Name] {
 		if _, isKept := slices.BinarySearch(revoked.KeptRecords, record.ID); leaf.generation < revoked.MinGeneration && !isKept {
