@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"meshdb/internal/history/conflict"
 	"meshdb/internal/sql/engine"
 )
 
@@ -45,6 +46,7 @@ type login struct {
 	// credentialVersion keeps the login ended when the account gets its earlier password again.
 	credentialVersion string
 	expiresAt         time.Time
+	listings          *conflict.ConnectionListings
 }
 
 // loginTable holds logins by the hash of their token, so that the time of a lookup reveals nothing of a token.
@@ -97,6 +99,7 @@ func (s *Server) authenticate(c *call) (err error) {
 		return err
 	}
 	if found, isValid := s.logins.findLogin(token); isValid {
+		c.listings = found.listings
 		if err = s.checkCredentials(c, found.credentials); err == nil && c.privileges.GetCredentialVersion() != found.credentialVersion {
 			err = engine.ErrAccessDenied
 		}
@@ -135,7 +138,9 @@ func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
 		return Login{}, err
 	}
 	response := Login{Account: convertAccount(c.account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
-	s.logins.addLogin(response.Token, login{credentials: request, credentialVersion: c.privileges.GetCredentialVersion(), expiresAt: response.ExpiresAt})
+	s.logins.addLogin(response.Token, login{
+		credentials: request, credentialVersion: c.privileges.GetCredentialVersion(), expiresAt: response.ExpiresAt, listings: new(conflict.ConnectionListings),
+	})
 	return response, nil
 }
 

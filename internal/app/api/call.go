@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"meshdb/internal/history/conflict"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/sql/engine"
 )
@@ -43,6 +44,8 @@ type call struct {
 	account    engine.Account
 	privileges engine.Privileges
 	user       string // the application user
+	// listings is nil unless the caller has a login.
+	listings *conflict.ConnectionListings
 	// hasWritten is true once the status can no longer change.
 	hasWritten bool
 	err        error // of the routed handler

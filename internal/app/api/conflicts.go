@@ -16,6 +16,10 @@ type BulkResolveRequest struct {
 	conflict.Request
 }
 
+func (c *call) getViewer() conflict.Viewer {
+	return conflict.Viewer{Account: c.account.Name, Connection: c.listings}
+}
+
 func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	query := c.readParameters()
 	filter := conflict.Filter{
@@ -29,7 +33,7 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 		if err != nil || isPoll {
 			return listing, err
 		}
-		return listing, listing.RecordShown(view, conflict.Viewer{Account: c.account.Name})
+		return listing, listing.RecordShown(view, c.getViewer())
 	})
 }
 
@@ -39,7 +43,7 @@ func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 		if err != nil {
 			return open, err
 		}
-		return open, conflict.Viewer{Account: c.account.Name}.RecordShown(view, []string{open.ID})
+		return open, c.getViewer().RecordShown(view, []string{open.ID})
 	})
 }
 
@@ -53,11 +57,17 @@ func authorizeResolution(c *call, request *conflict.Request, procedures ...strin
 	return nil
 }
 
+// completeResolution sets the fields of request that its JSON cannot.
+func (s *Server) completeResolution(c *call, request *conflict.Request) {
+	request.Author, request.Connection, request.IsFromClient, request.GenerateKey = c.getAuthor(), c.listings, true, s.node.Engine.GenerateKey
+	request.IncludesDetails = request.DryRun && s.allowReaderOf(c, "") == nil
+}
+
 func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Result, error) {
 	if err := authorizeResolution(c, &request, "mesh_resolve"); err != nil {
 		return conflict.Result{}, err
 	}
-	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
+	s.completeResolution(c, &request)
 	return conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
 }
 
@@ -72,7 +82,7 @@ func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict
 	if hasFilter := request.Filter != (conflict.Filter{}) || request.All; hasFilter == (len(request.IDs) > 0) {
 		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit", "author", "user", "node", "search" or "all", or only "ids"`)
 	}
-	request.Author, request.IsFromClient, request.GenerateKey = c.getAuthor(), true, s.node.Engine.GenerateKey
+	s.completeResolution(c, &request.Request)
 	if len(request.IDs) > 0 {
 		return conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
 	}

@@ -50,7 +50,7 @@ func (l listingRecords) findLastAuthorListing(filter Filter) *listingRecord {
 // checkAttributedCount refuses a filter that selects a conflict only by a commit whose history was pending at its listing.
 func (r *resolution) checkAttributedCount(selectedCount int) error {
 	listing, filter := r.lastAuthorListing, r.request.filter
-	if listing == nil || listing.count.PendingPositions == nil || r.request.DryRun || r.request.PreviewToken != "" {
+	if listing == nil || listing.count.PendingPositions == nil || r.request.isPreviewed() {
 		return nil
 	}
 	earlier, attributedCount := newReader(r.view), 0
@@ -73,10 +73,10 @@ func newChangedCountError(selectedCount, expectedCount int) error {
 		"the conflicts have changed since they were listed: %d match, expected %d; list them again", selectedCount, expectedCount)
 }
 
-// findFirstCounted returns the commits that open had at the oldest of the account's listings since which it can have been open, or nil.
-func (r *resolution) findFirstCounted(open *openConflict) (seen seenCommits, _ error) {
+// findFirstCounted returns the commits that open had at the oldest of counts since which it can have been open, or nil.
+func (r *resolution) findFirstCounted(open *openConflict, counts listingRecords) (seen seenCommits, _ error) {
 	followsRemoved := false
-	for _, record := range slices.Backward(r.counts) {
+	for _, record := range slices.Backward(counts) {
 		if wasOpen, err := r.mayHaveBeenOpenAt(open, record); err != nil || !wasOpen && !followsRemoved {
 			return seen, err
 		} else if !wasOpen { // a removed record can have counted it, with fewer versions

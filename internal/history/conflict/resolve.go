@@ -48,7 +48,8 @@ type Request struct {
 	Revisions map[string]string `json:"revisions,omitempty"`
 	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
 	ExpectedCount int `json:"expected_count,omitempty"`
-	// SkipsChanged leaves open, instead of refusing the request, each conflict that has changed since its listing on this node.
+	// SkipsChanged leaves open, instead of refusing the request, each conflict that has changed since its listing on this node;
+	// see also checkBulkDecision.
 	SkipsChanged bool `json:"skip_changed,omitempty"`
 	history.CommitOptions
 	// Connection is as in Viewer.
@@ -67,6 +68,11 @@ type Request struct {
 }
 
 func (r *Request) getViewer() Viewer { return Viewer{r.getOwner().Account, r.Connection} }
+
+func (r *Request) isPreviewed() bool { return r.DryRun || r.PreviewToken != "" }
+
+// isCountedByPreview is false if the request states the count of a listing: an equal count can be that of other conflicts.
+func (r *Request) isCountedByPreview() bool { return r.isPreviewed() && r.ExpectedCount == 0 }
 
 // Result describes a resolution or its dry run.
 type Result struct {
@@ -246,7 +252,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.selectDraft().GetRow().IsShown()):
 		return r.deleteRow(open, row) // the resolution of another conflict can have deleted the row already
 	case open.Kind == merge.ConflictForeignKey:
-		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
+		return cmp.Or(r.skipUnshownChild(open), r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row))
 	case open.Kind == merge.ConflictUpdate:
 		return cmp.Or(r.chooseVersion(open, row), r.keepDuplicateHidden(open, row))
 	case open.Kind == merge.ConflictCheck:

@@ -123,25 +123,6 @@ func (r *Request) generateKey(ctx context.Context, target *store.Store, id strin
 	return err
 }
 
-// checkBulkDecision refuses to declare the inserts of row one entity as part of a bulk resolution that nobody has previewed, if
-// that gives them each other's children.
-func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error {
-	if r.request.filter == nil || r.request.DryRun || r.request.PreviewToken != "" || len(row.stored.GetTags()) < 2 || !row.stored.HasCollisionIn(open.getColumn()) {
-		return nil
-	}
-	values, err := new(merge.Projection).GetValues(row.table, row.record.BirthKey, row.stored)
-	if values == nil {
-		return err
-	}
-	return visitChildren(r.parents, row.table, row.stored, values, func(key *schema.ForeignKey, child *merge.Row) error {
-		if !child.HasUncertainParent(key, row.stored) {
-			return nil
-		}
-		return row.refuse("was inserted on several nodes, and rows of table " + key.Child.Name + " belong to only one of those inserts; " +
-			"resolve conflict " + open.getID() + " by itself, or pass the preview token of a dry run")
-	})
-}
-
 // moveInsert returns the row that the insert of row with tag becomes. keyValues is as in merge.Draft.ReceiveInsert.
 func (r *resolution) moveInsert(row *draftRow, tag merge.Tag, keyValues []value.Value) (*draftRow, error) {
 	current := row.selectDraft().GetRecord().SelectRow(row.id.Generation)

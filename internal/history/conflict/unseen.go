@@ -13,9 +13,9 @@ import (
 type unseenCheck struct {
 	// listings says when each conflict was last shown: to the client, or else its account, or else another account.
 	listings listingRecords
-	// The next three are set for a bulk resolution; see counted.go. ownListings is those of the client, or else of its account.
-	ownListings, counts listingRecords
-	lastCount           *listingRecord
+	// The next four are set for a bulk resolution; see counted.go. ownListings and ownCounts are those of the client, or else of its account.
+	ownListings, ownCounts, counts listingRecords
+	lastCount                      *listingRecord
 	// lastAuthorListing is set for a bulk resolution by account or user: that of the client, or else of its account.
 	lastAuthorListing *listingRecord
 
@@ -43,7 +43,9 @@ func (s seenCommits) lacksCommit(dot causal.Dot) bool {
 
 // chooseListings loads the records that say what the request's author saw of selected.
 func (r *resolution) chooseListings(selected []selectedConflict) error {
+	listingMutex.Lock()
 	client, account, err := r.request.getViewer().loadListings(r.view.Store)
+	listingMutex.Unlock()
 	if filter := r.request.filter; filter != nil && filter.NeedsLog() {
 		r.lastAuthorListing = slices.Concat(account, client).findLastAuthorListing(*filter)
 	}
@@ -56,7 +58,8 @@ func (r *resolution) chooseListings(selected []selectedConflict) error {
 		r.listings, own, oldestShownIndex = account, account, account.findOldestShown(selected)
 	}
 	if r.request.filter != nil {
-		r.ownListings, r.counts, r.lastCount = own, account.selectRecords(false), own.findLastCount(*r.request.filter, oldestShownIndex)
+		r.ownListings, r.ownCounts, r.counts = own, own.selectRecords(false), account.selectRecords(false)
+		r.lastCount = own.findLastCount(*r.request.filter, oldestShownIndex)
 	}
 	return err
 }
@@ -66,16 +69,20 @@ func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 	id, request := open.getID(), &r.request
 	// A revision covers the conflict's versions and its row, and a preview the other rows that its resolution deletes.
 	_, hasRevision := request.Revisions[id]
-	isPreviewed := request.DryRun || request.PreviewToken != ""
+	isPreviewed := request.isPreviewed()
 	if hasRevision && isPreviewed {
 		return nil, nil
 	}
-	if record := r.listings.find(id); record != nil {
-		seen = append(seen, r.expandListing(record))
-	} else {
-		seen, err = r.findFirstCounted(open)
+	record, isOwn := r.listings.find(id), r.ownListings.find(id) != nil
+	if record == nil {
+		seen, err = r.findFirstCounted(open, r.counts)
+	} else if !isOwn { // another client of the account can be another person
+		seen, err = r.findFirstCounted(open, r.ownCounts)
 	}
-	if r.lastCount != nil && !isPreviewed && r.ownListings.find(id) == nil { // a preview counts the conflicts again
+	if record != nil {
+		seen = append(seen, r.expandListing(record))
+	}
+	if r.lastCount != nil && !request.isCountedByPreview() && !isOwn {
 		seen = append(seen, r.expandListing(r.lastCount))
 	}
 	if seen != nil || hasRevision || isPreviewed || request.filter != nil || !request.IsFromClient {

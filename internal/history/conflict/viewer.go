@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"weak"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/disk"
@@ -16,11 +18,11 @@ import (
 // by another client of a shared account does not stand for what this one saw.
 type Viewer struct {
 	Account string
-	// Connection is nil for the API and the command line, which have no sessions and so count as one client.
+	// Connection is nil for the requests with the node's token, as of the command line, which count as one client.
 	Connection *ConnectionListings
 }
 
-// ConnectionListings holds the listings of one SQL connection. Its zero value has none.
+// ConnectionListings holds the listings of one SQL connection or API login. Its zero value has none.
 type ConnectionListings struct {
 	encoded map[listingScope][]byte
 	// commits holds the connection's latest commits since its first listing.
@@ -52,8 +54,24 @@ const (
 	apiListingPrefix     = "conflict-api-listings/"
 )
 
-// listingMutex serializes the updates of records.
-var listingMutex sync.Mutex
+var (
+	// listingMutex serializes the updates of records, and guards ConnectionListings.encoded and unsavedListings.
+	listingMutex sync.Mutex
+	// unsavedListings holds the records that a full disk has refused, until the next update of their key saves them.
+	unsavedListings = map[storedKey][]byte{}
+)
+
+type storedKey struct {
+	store weak.Pointer[store.Store]
+	key   string
+}
+
+func readListings(source *store.Store, key string) (listingRecords, error) {
+	if encoded, isUnsaved := unsavedListings[storedKey{weak.Make(source), key}]; isUnsaved {
+		return decodeListings(encoded, nil)
+	}
+	return decodeListings(source.GetLocal(key))
+}
 
 // RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
 func (v Viewer) RecordShown(view *store.View, ids []string) error {
@@ -129,29 +147,45 @@ func saveListings(target *store.Store, key string, records listingRecords) error
 		}))
 	}
 	if errors.Is(err, disk.ErrFull) {
+		unsavedListings[storedKey{weak.Make(target), key}] = encoded
 		return nil // a node with a full disk still answers reads
+	} else if err == nil {
+		delete(unsavedListings, storedKey{weak.Make(target), key})
 	}
 	return err
 }
 
+// loadListings needs listingMutex.
 func (v Viewer) loadListings(source *store.Store) (client, account listingRecords, _ error) {
 	var clientErr error
 	if v.Connection != nil {
 		client, clientErr = decodeListings(v.Connection.encoded[v.getScope(source)], nil)
 	} else {
-		client, clientErr = decodeListings(source.GetLocal(apiListingPrefix + v.Account))
+		client, clientErr = readListings(source, apiListingPrefix+v.Account)
 	}
-	account, err := decodeListings(source.GetLocal(accountListingPrefix + v.Account))
+	account, err := readListings(source, accountListingPrefix+v.Account)
 	return client, account, errors.Join(clientErr, err)
 }
 
 // findOtherListings returns the records of any account that was shown one of selected, since the IDs can have come from it.
 func findOtherListings(source *store.Store, selected []selectedConflict) (listingRecords, error) {
 	others, err := source.ListLocal(accountListingPrefix)
-	for _, key := range slices.Sorted(maps.Keys(others)) {
-		if records, err := decodeListings(others[key], err); err != nil || records.findOldestShown(selected) >= 0 {
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.Collect(maps.Keys(others))
+	listingMutex.Lock()
+	defer listingMutex.Unlock()
+	for unsaved := range unsavedListings {
+		if unsaved.store.Value() == source && strings.HasPrefix(unsaved.key, accountListingPrefix) {
+			keys = append(keys, unsaved.key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if records, err := readListings(source, key); err != nil || records.findOldestShown(selected) >= 0 {
 			return records, err
 		}
 	}
-	return nil, err
+	return nil, nil
 }

@@ -6,7 +6,7 @@ import { confirmAction, renderMessageField } from './dialog.js';
 import { createElement } from './dom.js';
 import { conflictKindLabels, formatCount, formatRowName, formatTableName } from './format.js';
 import { buildURL, navigateTo } from './navigation.js';
-import { renderColumnChanges, renderLabelledRowLink } from './records.js';
+import { expandLongValues, renderColumnChanges, renderLabelledRowLink } from './records.js';
 import { rewordRefusal } from './refusals.js';
 import { createRowLoader } from './row-loader.js';
 
@@ -74,12 +74,13 @@ function renderPreview({ tables, updated_rows: updatedRows = [], schema_changes:
  * @property {Content} [introduction]
  * @property {string} [conflictNote] Says what the tables show of the conflicts that the commit opens.
  * @property {(dryRun: any, loadRow: RowLoader) => Content} [renderWarning]
+ * @property {() => Promise<Content>} [loadDiscardedValues] A rejection prevents the commit.
  * @property {(preview: Preview) => string} formatOutcome
  * @property {string} [nextURL] By default, the current view is loaded again.
  */
 
 /** @param {CommitConfirmation} confirmation */
-export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, conflictNote, renderWarning, formatOutcome, nextURL }) {
+export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, conflictNote, renderWarning, loadDiscardedValues, formatOutcome, nextURL }) {
   /** @type {Preview} */
   let shownPreview;
   confirmAction({
@@ -96,15 +97,15 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
       const deletedCount = preview.tables.reduce((sum, table) => sum + table.deleted_count, 0);
       if (deletedCount > 0) markDestructive(`Delete ${formatCount(deletedCount, 'row')} and ${verb.toLowerCase()}`);
       const loadRow = createRowLoader(tables);
-      return [
+      return expandLongValues(createElement('div', 'stack',
         introduction,
+        await loadDiscardedValues?.(),
         createElement('div', 'stack compact', renderPreview(preview, loadRow),
           openedCount > 0 && renderNotice('warning', createElement('strong', '', `Opens ${formatCount(openedCount, 'conflict')}. `),
             conflictNote ?? 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.',
             renderInBatches(preview.opened_conflicts ?? [], listBatchSize, (conflict) => createElement('p', '', renderConflictName(conflict, loadRow)))),
           renderWarning?.(dryRun, loadRow)),
-        createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.'),
-      ];
+        createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.')));
     },
     async runAction({ message }) {
       /** @type {CommitResult} */

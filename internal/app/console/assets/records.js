@@ -5,7 +5,7 @@ import { renderBadge, renderLink, renderTable } from './components.js';
 import { createElement, setContent } from './dom.js';
 import { formatAge, formatRowName, formatTableName, formatTime } from './format.js';
 import { buildURL } from './navigation.js';
-import { getRowAttribute, renderInlineImage, renderLazyValue } from './stored-content.js';
+import { getRowAttribute, isLazyReference, renderInlineImage, renderLazyValue } from './stored-content.js';
 
 /** Longer values are collapsed. */
 const maxInlineLength = 240;
@@ -26,6 +26,19 @@ export function renderValue(value) {
   const collapsed = createElement('details', 'long-value',
     createElement('summary', '', `${text.slice(0, maxInlineLength / 4)}…`), createElement('bdi', 'value', text));
   return renderInlineImage(text, collapsed) ?? collapsed;
+}
+
+/** Whether renderValue shows the content of `value` only after a click or a fetch. @param {Scalar} value */
+export function isAbbreviated(value) {
+  return typeof value === 'string' && (value.length > maxInlineLength || isLazyReference(value));
+}
+
+/** Opens the collapsed texts in `container`. An image's digits stay collapsed. @param {Element} container */
+export function expandLongValues(container) {
+  for (const details of container.querySelectorAll('details.long-value')) {
+    details.toggleAttribute('open', !details.parentElement?.querySelector(':scope > .preview'));
+  }
+  return container;
 }
 
 /** @param {[string, Content][]} entries */

@@ -65,6 +65,19 @@ export function getRowAttribute(row) {
   return { 'data-row': JSON.stringify(row) };
 }
 
+/** @param {string} text */
+export function isLazyReference(text) {
+  return referencePattern.test(text);
+}
+
+/** Returns nothing unless `text` is the reference of a lazy value. @param {string} text @param {RowParameters} row */
+export async function loadLazyContent(text, row) {
+  const [, kind, , hash] = referencePattern.exec(text) ?? [];
+  if (!hash) return null;
+  const bytes = await loadLazyValue(hash, row);
+  return kind === 'text' ? createElement('bdi', 'value', new TextDecoder().decode(bytes)) : renderBytes(bytes);
+}
+
 /** Returns nothing unless `text` is the reference of a lazy value. @param {string} text */
 export function renderLazyValue(text) {
   const [, kind, byteCount, hash] = referencePattern.exec(text) ?? [];
@@ -75,13 +88,12 @@ export function renderLazyValue(text) {
   showWhenVisible(container, (row) => {
     const button = renderButton('Show', showContent);
     async function showContent() {
-      await loadInto(preview, async () => {
+      await loadInto(preview, () => {
         button.remove();
-        const bytes = await loadLazyValue(hash, row).catch((error) => {
+        return loadLazyContent(text, row).catch((error) => {
           container.append(button);
           throw error;
         });
-        return kind === 'text' ? createElement('bdi', 'value', new TextDecoder().decode(bytes)) : renderBytes(bytes);
       }, 'Fetching…');
     }
     container.append(button);

@@ -10,6 +10,7 @@ import { getRowAttribute } from '../stored-content.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
 import { describeConflict, isHiddenDuplicate, isInDroppedTable } from './conflict-kinds.js';
 import { confirmCorrection } from './correction.js';
+import { sideBatchSize } from './discarded-values.js';
 import { confirmResolution } from './resolution.js';
 import { confirmSeparation } from './separation.js';
 
@@ -17,8 +18,6 @@ import { confirmSeparation } from './separation.js';
 /** @import { LoadedConflict, RowConflict, Side } from './conflict-kinds.js' */
 /** @import { Resolution } from './resolution.js' */
 
-/** One cell can hold a version from each of hundreds of nodes. */
-const sideBatchSize = 6;
 const maxContextColumnCount = 6;
 
 /** @param {Conflict} [conflict] If omitted, any conflict. */

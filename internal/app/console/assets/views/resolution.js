@@ -3,6 +3,7 @@
 import { confirmCommit, renderEffectList } from '../commit-dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount, formatRowName } from '../format.js';
+import { loadDiscardedValues } from './discarded-values.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
 /** @typedef {{kind?: string, table?: string, commit?: string, author?: string, user?: string, node?: string, search?: string}} ConflictFilter */
@@ -24,8 +25,10 @@ export const bulkResolutions = [
 /**
  * @param {Resolution} resolution @param {string} defaultMessage
  * @param {object} target The request's fields that select conflicts, and refuse it if the page is out of date.
+ * @param {Conflict[]} [shownConflicts] Those of the selected conflicts that the page has loaded.
  */
-export function openDialog({ action, version, label, effect }, defaultMessage, target) {
+export function openDialog(resolution, defaultMessage, target, shownConflicts = []) {
+  const { action, version, label, effect } = resolution;
   confirmCommit({
     title: `${label}?`,
     verb: 'Resolve',
@@ -37,9 +40,10 @@ export function openDialog({ action, version, label, effect }, defaultMessage, t
     renderWarning: (/** @type {ResolutionResult} */ { skipped_count: skippedCount = 0, skipped_rows: rows = [], shared_edits: edits = [] }) => [
       renderEffectList('warning', 'These edits were made after the rows met, and stay under the old key', edits, edits.length,
         (edit) => `${formatRowName(edit)}: ${edit.column_name} ${edit.value}`),
-      renderEffectList('warning', `Leaves ${formatCount(skippedCount, 'conflict')} open, for values that arrived after you listed them`,
+      renderEffectList('warning', `Leaves ${formatCount(skippedCount, 'conflict')} open, with values that you have not been shown`,
         rows, skippedCount, formatRowName),
     ],
+    loadDiscardedValues: () => loadDiscardedValues(shownConflicts, resolution),
     formatOutcome: (preview) => `${formatCount(preview.closed_conflict_count, 'conflict')} closed.`,
   });
 }
@@ -54,7 +58,7 @@ export function confirmResolution(conflicts, resolution) {
   const [first] = conflicts;
   const hasOneRow = conflicts.length === 1 && first.row_key.length > 0;
   openDialog(resolution, hasOneRow ? `Resolve a conflict in ${formatRowName(first)}` : `Resolve ${formatCount(conflicts.length, 'conflict')}`,
-    { ids: conflicts.map(({ id }) => id), revisions: listRevisions(conflicts) });
+    { ids: conflicts.map(({ id }) => id), revisions: listRevisions(conflicts) }, conflicts);
 }
 
 /**
@@ -63,5 +67,5 @@ export function confirmResolution(conflicts, resolution) {
  */
 export function confirmFilteredResolution(filter, shownConflicts, conflictCount, resolution) {
   openDialog(resolution, 'Resolve conflicts in bulk',
-    { ...filter, all: true, skip_changed: true, expected_count: conflictCount, revisions: listRevisions(shownConflicts) });
+    { ...filter, all: true, skip_changed: true, expected_count: conflictCount, revisions: listRevisions(shownConflicts) }, shownConflicts);
 }

@@ -21,7 +21,7 @@ async function findKeys(table, { parameters: { search, branch }, signal }) {
     return loadRowHistory({ table: tableName, row_key: JSON.stringify(key), branch }, signal)
       .then((row) => [row.row_key]).catch(recoverFromStatus(404, [])).catch(recoverFromStatus(400, [])).catch(recoverFromStatus(409, []));
   }
-  const columns = listNameColumns(table.columns);
+  const columns = listNameColumns(table.columns).filter(({ policy }) => policy !== 'lazy');
   if (columns.length === 0 || table.primary_key.length === 0) return [];
   const sql = `SELECT ${table.primary_key.map(quoteIdentifier).join(', ')} FROM ${quoteIdentifier(table.name)}
     WHERE ${buildSearchCondition(columns, search)} LIMIT ${maxRowCountPerTable}`;

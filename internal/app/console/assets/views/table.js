@@ -22,7 +22,9 @@ const maxSearchLength = 200;
 /** @param {Table} table @param {Record<string, string>} parameters @param {string} [keyCondition] */
 function buildSourceClauses(table, { search, column, match }, keyCondition) {
   const buildCondition = match === 'exact' ? buildExactCondition : buildSearchCondition;
-  const conditions = [search && buildCondition(table.columns.filter(({ name }) => !column || name === column), search), keyCondition].filter(Boolean);
+  // Searching a lazy column downloads its values, so it must be named.
+  const searchedColumns = table.columns.filter(({ name, policy }) => (column ? name === column : policy !== 'lazy'));
+  const conditions = [search && buildCondition(searchedColumns, search), keyCondition].filter(Boolean);
   return `FROM ${quoteIdentifier(table.name)}${conditions.length > 0 ? ` WHERE ${conditions.join(' AND ')}` : ''}`;
 }
 
@@ -85,6 +87,7 @@ export async function renderTableView({ parameters, signal }) {
   // The rows of this page were deleted since its link was shown.
   if (rows.length === 0 && (page.condition || parseOffset(parameters) > 0)) location.replace(buildPageURL({ last: !page.isReversed }));
   const offset = await loadOffset(table, { parameters, signal }, rows);
+  const lazyNames = table.columns.filter(({ policy }) => policy === 'lazy').map((lazy) => lazy.name);
   const columnCount = table.columns.length;
   const range = `${(offset + 1).toLocaleString()}–${(offset + rows.length).toLocaleString()}`;
   return [
@@ -99,6 +102,8 @@ export async function renderTableView({ parameters, signal }) {
       renderField('In column', renderSelect('column', [['', 'Any column'], ...table.columns.map((option) => [option.name, option.name])], column)),
       renderField('Match', renderSelect('match', [['', 'Part of a value'], ['exact', 'The exact value']], parameters.match)),
       renderSubmitButton('Search', '')),
+    search && !column && lazyNames.length > 0
+      && createElement('p', 'muted', `Not searched: ${lazyNames.join(', ')}. Select such a column to download and search its values.`),
     rows.length === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
       renderRows(table, { ...result, columns: result.columns?.slice(0, columnCount), rows: rows.map((row) => row.slice(0, columnCount)) }, branch),
       renderPagination(search ? `Matches ${range}` : `${range} of ${table.row_count.toLocaleString()}`,

@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const stockSchema = "CREATE TABLE stock (id INT PRIMARY KEY, amount TEXT); INSERT INTO stock" + numberedRows + "SELECT n, '' FROM numbers WHERE n <= 30"
+
+func (b browser) selectAllConflicts(conflictCount int) {
+	b.t.Helper()
+	b.clickElement(".selection-toolbar label", "Select this page")
+	b.clickElement("button", fmt.Sprint("Select all ", conflictCount))
+}
+
+func TestConsoleLeavesOpenACollisionThatItDidNotShow(t *testing.T) {
+	t.Parallel()
+	for name, childCount := range map[string]int{"with a child": 1, "without children": 0} {
+		t.Run(name, func(t *testing.T) {
+			clinic, laptop := startDisconnectedPair(t, stockSchema+`; CREATE TABLE people (id INT PRIMARY KEY, name TEXT);
+				CREATE TABLE visits (id INT PRIMARY KEY, person INT, FOREIGN KEY (person) REFERENCES people (id))`)
+			for _, writer := range []testNode{clinic, laptop} {
+				writer.runSQL(fmt.Sprintf("UPDATE stock SET amount = '%s'; INSERT INTO people VALUES (77, '%[1]s')", writer.Name))
+			}
+			if childCount > 0 {
+				clinic.runSQL("INSERT INTO visits VALUES (1, 77)")
+			}
+			laptop.syncWith(clinic)
+			if childCount > 0 {
+				clinic.requireFailure("belong to only one of those inserts", "resolve", "--kind", "update", "--dry-run", "keep")
+			}
+			b := clinic.openConsoleAsRoot()
+			colleague := clinic.openConsoleAsRoot()
+			colleague.clickElement(".pagination a", "Next")
+			colleague.requireText(".conflict", "people #77")
+			b.selectAllConflicts(31 + childCount)
+			b.clickElement("button", "Keep what is shown")
+			b.confirmDialog("Closes 30 conflicts", fmt.Sprintf("Leaves %d conflict", 1+childCount), "people #77")
+			require.Equal(t, fmt.Sprint(1+childCount), clinic.runSQL("SELECT COUNT(*) FROM mesh_conflicts"))
+		})
+	}
+}
+
+func TestConsoleDoesNotTakeAColleaguesListingForItsOwn(t *testing.T) {
+	group := startDisconnectedNodes(t, stockSchema, "clinic", "laptop", "tablet")
+	clinic, tablet := group[0], group[2]
+	tablet.runSQL("UPDATE stock SET amount = 'unseen' WHERE id = 25")
+	for _, writer := range group[:2] {
+		writer.runSQL("UPDATE stock SET amount = '" + writer.Name + "'")
+	}
+	group[:2].syncAll()
+	b := clinic.openConsoleAsRoot()
+	b.selectAllConflicts(30)
+	tablet.syncWith(clinic)
+	colleague := clinic.openConsoleAsRoot()
+	colleague.clickElement(".pagination a", "Next")
+	colleague.requireText(".conflict", "unseen")
+	clinic.runCommand("conflicts")
+	b.clickElement("button", "Keep what is shown")
+	b.confirmDialog("Closes 29 conflicts", "Leaves 1 conflict open", "stock #25")
+	b.requireText(".conflict", "stock #25", "unseen")
+}
+
+func TestConsoleLeavesOpenAConflictThatReplacedACountedOne(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, stockSchema)
+	clinic.runSQL("UPDATE stock SET amount = 'clinic'")
+	laptop.runSQL("UPDATE stock SET amount = 'laptop' WHERE id < 29")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.selectAllConflicts(28)
+	clinic.runCommand("resolve", clinic.findConflict("row_key = JSON_ARRAY(28)"), "keep")
+	laptop.runSQL("UPDATE stock SET amount = 'unseen' WHERE id = 30")
+	clinic.runSQL("UPDATE stock SET amount = 'later' WHERE id = 30")
+	laptop.syncWith(clinic)
+	b.clickElement("button", "Keep what is shown")
+	b.confirmDialog("Closes 27 conflicts", "Leaves 1 conflict open", "stock #30")
+	b.requireText(".conflict", "stock #30", "unseen")
+}
+
+func TestConsoleDialogShowsEveryVersionThatItDiscards(t *testing.T) {
+	group := startDisconnectedNodes(t, stockSchema, "n1", "n2", "n3", "n4", "n5", "n6", "n7")
+	for _, writer := range group {
+		writer.runSQL("UPDATE stock SET amount = 'of " + writer.Name + "' WHERE id = 1")
+	}
+	for _, writer := range group[1:] {
+		writer.syncWith(group[0])
+	}
+	shown := group[0].runSQL("SELECT amount FROM stock WHERE id = 1")
+	b := group[0].openConsoleAsRoot()
+	b.requireCount(".side", 6)
+	b.clickElement("button", "Keep this value")
+	b.requireCount("dialog .discarded-values dd", 6)
+	for _, writer := range group {
+		if amount := "of " + writer.Name; amount != shown {
+			b.requireText("dialog .discarded-values", amount)
+		}
+	}
+}
+
+func TestConsoleDialogShowsLongValuesInFull(t *testing.T) {
+	prefix := strings.Repeat("History of the patient. ", 12)
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE notes (id INT PRIMARY KEY, body TEXT); INSERT INTO notes VALUES (1, '"+prefix+`\na\nb\nc')`)
+	laptop.runSQL("UPDATE notes SET body = '" + prefix + `\nallergic\nb\nc'`)
+	clinic.runSQL("UPDATE notes SET body = '" + prefix + `\na\nb\ndischarged'`)
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Use this value")
+	b.requireText("dialog", "allergic", "discharged")
+	b.requireCount("dialog .discarded-values details[open]", 1)
+	b.clickElement("dialog button", "Cancel")
+	b.clickElement("button", "Combine the edits")
+	b.requireText("dialog ins", "allergic b discharged")
+}
+
+func TestConsoleDiscardsNoPhotoThatItCannotShow(t *testing.T) {
+	c, east, west := newValueCluster(t)
+	west.stop()
+	laptop := c.joinWithFlags("laptop", east)
+	east.stop()
+	laptop.start().setVisitNote(10, encodeImage(t, 100, 30))
+	laptop.stop()
+	east.start().setVisitNote(10, encodeImage(t, 100, 40))
+	east.stop()
+	laptop.start(east.startServer()).runCommand("sync", east.SyncAddress)
+	east.stop()
+
+	b := laptop.openConsoleAsRoot()
+	b.clickElement("button", "Use this value")
+	b.requireText("dialog [role=alert]", "A value of note in visits #10 cannot be shown")
+	b.requireCount("dialog [type=submit]:disabled", 1)
+	b.clickElement("dialog button", "Cancel")
+	b.openTable("visits")
+	b.typeText("search", "10\n")
+	b.requireText("main", "Not searched: note", "Matches 1–")
+}
