@@ -32,10 +32,12 @@ func addSyncRows(table *terminal.Table, status peer.SyncStatus) {
 }
 
 func describeProgress(progress peer.TransferProgress) string {
-	if progress.RemainingCommits == 0 {
+	text := terminal.FormatBytes(progress.DoneBytes)
+	if progress.RemainingCommits > 0 {
+		text = terminal.FormatCount(progress.RemainingCommits, "commit") + " left, " + text
+	} else if progress.DoneBytes >= progress.TotalBytes { // the download of a scope has no commits
 		return "done"
 	}
-	text := terminal.FormatCount(progress.RemainingCommits, "commit") + " left, " + terminal.FormatBytes(progress.DoneBytes)
 	if progress.TotalBytes > 0 {
 		text += " of " + terminal.FormatBytes(progress.TotalBytes)
 	}

@@ -186,13 +186,13 @@ func (b *tablePreviewBuilder) addRow(before, after *merge.Row, isNew bool) error
 		return b.countUpdate(before.BirthKey, before, after)
 	case wasShown:
 		b.counts.DeletedCount++
-		return b.listRow(&b.counts.DeletedRows, before.BirthKey, before)
+		return b.listRow(&b.counts.DeletedRows, "deleted", before)
 	case isNew && b.effect.Commit.Kind == commit.KindMerge:
 		b.counts.InsertedCount++
 		return nil
 	}
 	b.counts.RestoredCount++
-	return b.listRow(&b.counts.RestoredRows, after.BirthKey, after)
+	return b.listRow(&b.counts.RestoredRows, "restored", after)
 }
 
 func (b *tablePreviewBuilder) addRecord(key []byte, before, after *merge.Record, writes []commit.Write) (err error) {
@@ -222,12 +222,13 @@ func (b *tablePreviewBuilder) countUpdate(key []byte, before, after *merge.Row) 
 	return cmp.Or(beforeErr, afterErr)
 }
 
-func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, key []byte, row *merge.Row) error {
+func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, effect string, row *merge.Row) error {
 	if len(*keys) == maxPreviewListLength {
 		return nil
 	}
-	name, err := NameRow(b.table, key, row)
+	name, err := NameRow(b.table, row.BirthKey, row)
 	*keys = append(*keys, name.Key)
+	b.listTexts(name, effect, row)
 	return err
 }
 

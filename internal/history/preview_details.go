@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -19,8 +20,43 @@ const maxPreviewValueBytes = 1 << 20
 
 // PreviewDetails is the part of a Preview that needs the privilege to read every table. It does not affect the token.
 type PreviewDetails struct {
-	UpdatedRows     []RowChange    `json:"updated_rows,omitempty"`
-	OpenedConflicts []ConflictName `json:"opened_conflicts,omitempty"`
+	UpdatedRows     []RowChange      `json:"updated_rows,omitempty"`
+	OpenedConflicts []OpenedConflict `json:"opened_conflicts,omitempty"`
+	// RowTexts describes the rows of UpdatedRows, DeletedRows and RestoredRows, in the order of each list. Several rows can have one key.
+	RowTexts []RowTexts `json:"row_texts,omitempty"`
+}
+
+// OpenedConflict names a conflict that a commit opens.
+type OpenedConflict struct {
+	ConflictName
+	// RemovedValue is what the table shows in Column, if the commit drops that column or gives it a type that the value does not fit.
+	RemovedValue json.RawMessage `json:"removed_value,omitempty"`
+}
+
+// RowTexts holds the start of each text of a row, by which a person recognizes it. They precede the commit, unless that restores the row.
+type RowTexts struct {
+	RowName
+	// Effect is "updated", "deleted" or "restored".
+	Effect string            `json:"effect"`
+	Texts  map[string]string `json:"texts"`
+}
+
+// maxRowTextLength bounds each of RowTexts.Texts, in characters.
+const maxRowTextLength = 64
+
+func (b *tablePreviewBuilder) listTexts(name RowName, effect string, row *merge.Row) {
+	if b.details == nil {
+		return
+	}
+	listed := RowTexts{name, effect, map[string]string{}}
+	for _, column := range b.table.Columns {
+		if register := row.GetRegister(column.ID); len(register) > 0 && !register[0].Value.IsReference() {
+			if text, isText := ConvertValue(column, register[0].Value).(string); isText {
+				listed.Texts[column.Name] = fmt.Sprintf("%.*s", maxRowTextLength, text)
+			}
+		}
+	}
+	b.details.RowTexts = append(b.details.RowTexts, listed)
 }
 
 func (b *tablePreviewBuilder) listUpdate(key []byte, row *merge.Row, before, after []value.Value) error {
@@ -36,17 +72,25 @@ func (b *tablePreviewBuilder) listUpdate(key []byte, row *merge.Row, before, aft
 		}
 	}
 	b.details.UpdatedRows = append(b.details.UpdatedRows, change)
+	b.listTexts(name, "updated", row)
 	return err
 }
 
-func listOpenedConflicts(effect store.CommitEffect) ([]ConflictName, error) {
-	opened := subtractSchemaConflicts(effect.Catalog, effect.Before.GetCatalog())
-	err := effect.ScanOpenedConflicts(func(open store.Conflict, rows *store.RowReaders) (err error) {
+func listOpenedConflicts(effect store.CommitEffect) (opened []OpenedConflict, err error) {
+	for _, name := range subtractSchemaConflicts(effect.Catalog, effect.Before.GetCatalog()) {
+		opened = append(opened, OpenedConflict{ConflictName: name})
+	}
+	earlierRows := effect.Before.NewRowReaders()
+	defer earlierRows.Close()
+	err = effect.ScanOpenedConflicts(func(open store.Conflict, rows *store.RowReaders) (err error) {
 		if len(opened) >= maxPreviewListLength {
 			return errStopScan
 		}
-		name := nameConflict(open)
+		name := OpenedConflict{ConflictName: nameConflict(open)}
 		name.RowName, err = readRowName(rows, open.Table, open.GetRowID())
+		if previous := effect.Before.GetCatalog().Tables[open.Table.ID]; err == nil && open.Kind == merge.ConflictSchema && previous != nil {
+			err = name.addRemovedValue(open, previous, earlierRows)
+		}
 		opened = append(opened, name)
 		return err
 	})
@@ -54,6 +98,27 @@ func listOpenedConflicts(effect store.CommitEffect) ([]ConflictName, error) {
 		err = nil
 	}
 	return opened, err
+}
+
+// addRemovedValue takes a schema conflict, and its table and rows before the commit.
+func (c *OpenedConflict) addRemovedValue(open store.Conflict, previous *schema.Table, rows *store.RowReaders) error {
+	position := previous.GetPosition(commit.ColumnID(open.Subject))
+	if position < 0 {
+		return nil
+	}
+	column := previous.Columns[position]
+	if current := open.Table.GetPosition(column.ID); current >= 0 && open.Table.Columns[current].Type.String() == column.Type.String() {
+		return nil
+	}
+	record, err := rows.GetRow(previous.ID, open.RowKey)
+	if err != nil {
+		return err
+	}
+	values, err := new(merge.Projection).GetValues(previous, open.RowKey, record.SelectRow(open.Generation))
+	if values != nil {
+		c.Column, c.RemovedValue = column.Name, encodeValue(column, values[position])
+	}
+	return err
 }
 
 // nameConflict returns a name without its RowName.

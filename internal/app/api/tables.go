@@ -1,11 +1,15 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/history"
 	"meshdb/internal/model/cascade"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/store"
 )
 
@@ -16,14 +20,20 @@ type TableList struct {
 
 // Table describes a live table.
 type Table struct {
-	Database      string        `json:"database"`
-	Name          string        `json:"name"`
-	Columns       []TableColumn `json:"columns"`
-	PrimaryKey    []string      `json:"primary_key"` // empty if the table declares none
-	References    []Reference   `json:"references"`
-	RowCount      int64         `json:"row_count"`
-	ConflictCount int64         `json:"conflict_count"`
-	IsLocal       bool          `json:"local"`
+	Database   string        `json:"database"`
+	Name       string        `json:"name"`
+	Columns    []TableColumn `json:"columns"`
+	PrimaryKey []string      `json:"primary_key"` // empty if the table declares none
+	References []Reference   `json:"references"`
+	// UniqueReferences has the foreign keys that refer to other columns than a primary key.
+	UniqueReferences []Reference `json:"unique_references,omitempty"`
+	// FormerChildren names the readable tables that referred to this one by a foreign key that is dropped, alone or with its table.
+	FormerChildren []string `json:"former_children,omitempty"`
+	// IsOutsideScope is true for a full_only table on a scoped node, which holds none of its rows.
+	IsOutsideScope bool  `json:"outside_scope,omitempty"`
+	RowCount       int64 `json:"row_count"`
+	ConflictCount  int64 `json:"conflict_count"`
+	IsLocal        bool  `json:"local"`
 	// CanUpdate is true if the account has UPDATE on the table.
 	CanUpdate bool `json:"can_update"`
 }
@@ -36,11 +46,12 @@ type TableColumn struct {
 	Policy  schema.Policy `json:"policy"`
 }
 
-// Reference describes a foreign key whose columns hold the primary key of a table.
+// Reference describes a foreign key whose Columns hold the ParentColumns of a table.
 type Reference struct {
-	Columns  []string `json:"columns"`
-	Database string   `json:"database"`
-	Table    string   `json:"table_name"`
+	Columns       []string `json:"columns"`
+	Database      string   `json:"database"`
+	Table         string   `json:"table_name"`
+	ParentColumns []string `json:"parent_columns"`
 }
 
 // listTables lists the tables that the account can read.
@@ -48,18 +59,43 @@ func (s *Server) listTables(c *call) (TableList, error) {
 	query := c.readParameters()
 	return readView(s, query, func(view *store.View) (TableList, error) {
 		list := TableList{Tables: []Table{}}
+		rules, err := s.loadScopeRules(view)
+		if err != nil {
+			return list, err
+		}
+		canSelect := func(table *schema.Table) bool {
+			return c.privileges.HasPrivilege(sql.PrivilegeType_Select, Target{table.DatabaseName, query.getText("branch")}.getSQLName(), table.Name)
+		}
 		for _, database := range view.GetCatalog().Databases {
 			databaseName := Target{database.Name, query.getText("branch")}.getSQLName()
 			for _, table := range database.Tables {
-				if c.privileges.HasPrivilege(sql.PrivilegeType_Select, databaseName, table.Name) {
+				if canSelect(table) {
 					described := describeTable(table, view.GetTableCounts(table.ID))
 					described.CanUpdate = c.privileges.HasPrivilege(sql.PrivilegeType_Update, databaseName, table.Name)
+					described.IsOutsideScope = rules[table.ID] != nil && rules[table.ID].Kind == scope.KindFullOnly
+					for _, key := range view.GetCatalog().ListFormerReferences(table) {
+						if canSelect(key.Child) && !slices.Contains(described.FormerChildren, key.Child.Name) {
+							described.FormerChildren = append(described.FormerChildren, key.Child.Name)
+						}
+					}
 					list.Tables = append(list.Tables, described)
 				}
 			}
 		}
 		return list, nil
 	})
+}
+
+// loadScopeRules returns nil on a full node.
+func (s *Server) loadScopeRules(view *store.View) (map[commit.TableID]*scope.Rule, error) {
+	if view.GetScope() == nil {
+		return nil, nil
+	}
+	definitions, err := s.node.Engine.GetScopeAuthority().GetScopeDefinitions()
+	if err != nil {
+		return nil, err
+	}
+	return scope.NewRules(view.GetCatalog(), definitions).ByTable, nil
 }
 
 func describeTable(table *schema.Table, counts store.TableCounts) Table {
@@ -81,9 +117,14 @@ func describeTable(table *schema.Table, counts store.TableCounts) Table {
 		}
 	}
 	for _, key := range table.ForeignKeys {
+		reference := Reference{
+			Columns: schema.GetColumnNames(key.ChildIndex.Columns[:key.ColumnCount]), Database: key.Parent.DatabaseName, Table: key.Parent.Name,
+			ParentColumns: schema.GetColumnNames(key.ParentIndex.Columns[:key.ColumnCount]),
+		}
 		if cascade.RefersToPrimaryKey(key) {
-			columns := schema.GetColumnNames(key.ChildIndex.Columns[:key.ColumnCount])
-			described.References = append(described.References, Reference{columns, key.Parent.DatabaseName, key.Parent.Name})
+			described.References = append(described.References, reference)
+		} else {
+			described.UniqueReferences = append(described.UniqueReferences, reference)
 		}
 	}
 	return described

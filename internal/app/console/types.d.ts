@@ -103,7 +103,8 @@ interface Preview {
   tables: TablePreview[];
   schema_changes: string[];
   updated_rows?: (RowName & RowEffect)[];
-  opened_conflicts?: Preview['closed_conflicts'];
+  opened_conflicts?: (Preview['closed_conflicts'][number] & { removed_value?: Scalar })[];
+  row_texts?: (RowName & { effect: string; texts: Record<string, string> })[];
   closed_conflict_count: number;
   closed_conflicts: (RowName & { id: string; kind: string; column_name?: string })[];
 }
@@ -181,12 +182,17 @@ interface Branch { name: string; creator?: string; base_time: string; unmerged_c
 
 interface TableColumn { name: string; type: string; policy?: string }
 
+interface Reference extends TableName { columns: string[]; parent_columns: string[] }
+
 interface Table {
   database: string;
   name: string;
   columns: TableColumn[];
   primary_key: string[];
-  references: (TableName & { columns: string[] })[];
+  references: Reference[];
+  unique_references?: Reference[];
+  former_children?: string[];
+  outside_scope?: boolean;
   row_count: number;
   conflict_count: number;
   local: boolean;

@@ -143,4 +143,8 @@ func (b *detailBuilder) addUncertainParent(key *schema.ForeignKey, parent *merge
 			b.Reason, b.ParentMovedTo = "the insert that the author of this reference saw was separated or discarded", b.nameSeparatedRow(key.Parent, parent, tag)
 		}
 	}
+	isOnlyMeant := func(tag merge.Tag) bool { return b.row.HasReferenceToTag(key, parent, tag) }
+	if b.ParentMovedTo != nil && !slices.ContainsFunc(parent.GetSeparatedTags(), isOnlyMeant) {
+		b.Reason, b.SeparatedTo = "the author of this reference saw several inserts of the parent, of which one was separated", []json.RawMessage{b.ParentMovedTo}
+	}
 }

@@ -5,7 +5,7 @@ import { createElement, updateContent } from './dom.js';
 import { formatCount } from './format.js';
 import { buildURL } from './navigation.js';
 import { subscribeToStatus } from './status.js';
-import { syncProblems } from './sync-state.js';
+import { hasBacklog, syncProblems } from './sync-state.js';
 
 /** @param {string} variant @param {string} title @param {Content} advice @param {Content} [detail] */
 function renderAlert(variant, title, advice, detail) {
@@ -32,7 +32,8 @@ function renderSyncAlerts({ state, problem, sending, receiving }) {
     problem && renderAlert('danger', syncProblems[problem.code].title, syncProblems[problem.code].remedy,
       [problem.member && `${problem.member}: `, problem.message]),
     state === 'interrupted' && renderAlert('danger interruption', 'The last sync was interrupted', [
-      receiving.remaining_commits > 0 && `This node lacks ${formatCount(receiving.remaining_commits, 'commit')}, so its tables are incomplete. `,
+      hasBacklog(receiving)
+        && `This node lacks ${receiving.remaining_commits > 0 ? formatCount(receiving.remaining_commits, 'commit') : 'part of a download'}, so its tables are incomplete. `,
       sending.remaining_commits > 0 && `The peer lacks ${formatCount(sending.remaining_commits, 'commit')}. `,
       'Connect again to finish. ', renderLink(buildURL('sync'), 'View the progress'),
     ]),

@@ -3,12 +3,12 @@
 import { callAPI, listTables } from './api.js';
 import { renderInBatches, renderLink, renderNotice, showToast } from './components.js';
 import { confirmAction, renderMessageField } from './dialog.js';
-import { createElement } from './dom.js';
+import { createElement, setContent } from './dom.js';
 import { conflictKindLabels, formatCount, formatRowName, formatTableName } from './format.js';
 import { buildURL, navigateTo } from './navigation.js';
-import { expandLongValues, renderColumnChanges, renderLabelledRowLink } from './records.js';
+import { expandLongValues, renderColumnChanges, renderLabelledRowLink, renderRowLink, renderValue } from './records.js';
 import { rewordRefusal } from './refusals.js';
-import { createRowLoader } from './row-loader.js';
+import { createRowLoader, describeRow } from './row-loader.js';
 
 /** @import { RowLoader } from './row-loader.js' */
 
@@ -39,29 +39,47 @@ function renderConflictName(conflict, loadRow) {
   return [renderConflictSubject(conflict, loadRow), `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`];
 }
 
-/** @param {Preview} preview @param {RowLoader} loadRow */
-function renderPreview({ tables, updated_rows: updatedRows = [], schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
+/** @param {Preview} preview @param {Table[]} definitions @param {RowLoader} loadRow */
+function renderPreview(preview, definitions, loadRow) {
+  const { tables, updated_rows: updatedRows = [], row_texts: rowTexts = [], opened_conflicts: openedConflicts = [] } = preview;
+  const { schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount } = preview;
   /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
   const formatEffect = (table, verb, rowCount) => `${verb} ${formatCount(rowCount, 'row')} of ${formatTableName(table.database, table.table_name)}`;
-  // A key alone does not name a hidden row.
-  const conflictIDs = new Map(closedConflicts.map((closed) => [formatRowName(closed), closed.id]));
-  /** @param {RowName} row */
-  const renderRow = (row) => renderLabelledRowLink({ ...row, conflict: conflictIDs.get(formatRowName(row)) }, loadRow);
-  /** @param {TablePreview} table @param {string} variant @param {string} verb @param {Scalar[][]} keys @param {number} rowCount */
-  const renderRows = (table, variant, verb, keys, rowCount) =>
-    renderEffectList(variant, formatEffect(table, verb, rowCount), keys, rowCount, (key) => renderRow({ ...table, row_key: key }));
+  /** @param {TableName} table @returns {(row: TableName) => boolean} */
+  const isIn = (table) => (row) => row.database === table.database && row.table_name === table.table_name;
+  /** A key can lead to another row than the affected one, so the label is the preview's. @param {RowName} row @param {string} effect @param {number} index */
+  function renderRow(row, effect, index) {
+    const { texts = {} } = rowTexts.filter(isIn(row)).filter((listed) => listed.effect === effect)[index] ?? {};
+    const { title, label } = describeRow({ ...row, values: texts, versions: [] }, definitions);
+    const container = createElement('span', '', createElement('bdi', '', title));
+    loadRow(row).then((loaded) => loaded.label === label && setContent(container, renderRowLink({ ...row, title })));
+    const isHidden = effect === 'deleted' && openedConflicts.some((opened) => formatRowName(opened) === formatRowName(row));
+    return [container, isHidden && ': it becomes hidden, and this key gets a conflict'];
+  }
+  /** @param {TablePreview} table @param {string} variant @param {string} verb @param {string} effect @param {Scalar[][]} keys @param {number} rowCount */
+  const renderRows = (table, variant, verb, effect, keys, rowCount) => renderEffectList(variant, formatEffect(table, verb, rowCount), [...keys.entries()], rowCount,
+    ([index, key]) => renderRow({ database: table.database, table_name: table.table_name, row_key: key }, effect, index));
+  const removals = openedConflicts.filter((opened) => opened.removed_value !== undefined);
   return [
     renderEffectList('warning', 'Changes the schema', schemaChanges, schemaChanges.length, (change) => createElement('code', '', change)),
-    tables.map((table) => renderRows(table, 'danger', 'Deletes', table.deleted_rows, table.deleted_count)),
-    tables.map((table) => renderRows(table, 'success', 'Restores', table.restored_rows, table.restored_count)),
+    renderEffectList('danger', 'These values leave the tables, and stay only in conflicts', removals, removals.length,
+      (removal) => [`${formatRowName(removal)}: ${removal.column_name} `, renderValue(removal.removed_value)]),
+    tables.map((table) => renderRows(table, 'danger', 'Deletes', 'deleted', table.deleted_rows, table.deleted_count)),
+    tables.map((table) => renderRows(table, 'success', 'Restores', 'restored', table.restored_rows, table.restored_count)),
     tables.map((table) => [
       table.inserted_count > 0 && createElement('p', '', formatEffect(table, 'Adds', table.inserted_count)),
-      renderEffectList('updates', formatEffect(table, 'Updates', table.updated_count),
-        updatedRows.filter((row) => row.database === table.database && row.table_name === table.table_name), table.updated_count,
-        (row) => [renderRow(row), renderColumnChanges(row)]),
+      renderEffectList('updates', formatEffect(table, 'Updates', table.updated_count), [...updatedRows.filter(isIn(table)).entries()], table.updated_count,
+        ([index, row]) => [renderRow(row, 'updated', index), renderColumnChanges(row)]),
     ]),
     renderEffectList('info', `Closes ${formatCount(closedCount, 'conflict')}`, closedConflicts, closedCount, (conflict) => renderConflictName(conflict, loadRow)),
   ];
+}
+
+/** @param {Preview} preview */
+function describeOpenedConflicts({ schema_changes: schemaChanges }) {
+  return schemaChanges.length > 0
+    ? 'A later edit that does not fit the changed schema leaves the table. Each overlap or broken rule is listed under Conflicts.'
+    : 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.';
 }
 
 /**
@@ -100,9 +118,9 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
       return expandLongValues(createElement('div', 'stack',
         introduction,
         await loadDiscardedValues?.(),
-        createElement('div', 'stack compact', renderPreview(preview, loadRow),
+        createElement('div', 'stack compact', renderPreview(preview, tables, loadRow),
           openedCount > 0 && renderNotice('warning', createElement('strong', '', `Opens ${formatCount(openedCount, 'conflict')}. `),
-            conflictNote ?? 'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.',
+            conflictNote ?? describeOpenedConflicts(preview),
             renderInBatches(preview.opened_conflicts ?? [], listBatchSize, (conflict) => createElement('p', '', renderConflictName(conflict, loadRow)))),
           renderWarning?.(dryRun, loadRow)),
         createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.')));

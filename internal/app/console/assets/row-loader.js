@@ -21,6 +21,11 @@ export function findTable(tables, tableName) {
   return tables.find(({ database, name }) => database === tableName.database && name === tableName.table_name);
 }
 
+/** Returns the foreign keys from `child` to `parent`. @param {Table} child @param {Table} parent */
+export function listReferences(child, parent) {
+  return [...child.references, ...(child.unique_references ?? [])].filter((reference) => findTable([parent], reference));
+}
+
 /**
  * Returns the values that the deletion of a row removed. A later deletion that only confirms it has just the edits that it discards.
  * @param {RowHistory} row

@@ -39,6 +39,11 @@ function renderValueTransfer(direction, valueCount, byteCount) {
     createElement('p', '', createElement('b', '', `${direction}: `), `${formatCount(valueCount, 'large value')} left, ${formatBytes(byteCount)}`));
 }
 
+/** A scoped node downloads rows, which count as no commits. @param {TransferProgress} progress */
+export function hasBacklog({ remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes }) {
+  return commitCount > 0 || doneBytes < totalBytes;
+}
+
 /** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
 export function renderTransfers(status) {
   const { sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
@@ -48,11 +53,11 @@ export function renderTransfers(status) {
     // Commits apply together, so only the bytes count down.
     const phase = state === 'syncing' ? formatTimeLeft(progress, lastStep) : 'not finished';
     return createElement('div', 'transfer',
-      createElement('p', '', createElement('b', '', `${direction}: `), commitCount > 0 || hasLaterCommits ? phase : 'done'),
-      commitCount > 0 && [
+      createElement('p', '', createElement('b', '', `${direction}: `), hasBacklog(progress) || hasLaterCommits ? phase : 'done'),
+      hasBacklog(progress) && [
         createElement('progress', { 'aria-label': direction, value: totalBytes > 0 && doneBytes, max: totalBytes > 0 && totalBytes }),
         createElement('p', 'muted', totalBytes > 0 ? `${formatBytes(totalBytes - doneBytes)} left of about ${formatBytes(totalBytes)}` : `${formatBytes(doneBytes)} so far`,
-          `, for ${formatCount(commitCount, 'commit')}`),
+          commitCount > 0 && `, for ${formatCount(commitCount, 'commit')}`),
       ]);
   }
   // The progress of an interrupted sync lacks the commits that were made after its link ended.

@@ -92,7 +92,7 @@ function confirmDeletion(name) {
       if (JSON.stringify(await loadBranch(name)) !== JSON.stringify(previewedBranch)) {
         throw new Error('The branch has changed since this preview, so it was not deleted. Cancel, and review it again.');
       }
-      await callAPI('DELETE', getBranchPath(name), { query: { force: unmergedSummary !== '' } });
+      await callAPI('DELETE', getBranchPath(name), { query: { force: Boolean(previewedBranch?.unmerged_commit_count) || unmergedSummary !== '' } });
       unlinkDeletedBranch(name);
       showToast(`Branch ${name} was deleted.`);
       navigateTo(buildURL('branches'));

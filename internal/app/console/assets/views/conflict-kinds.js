@@ -39,6 +39,11 @@ function formatKey(key) {
   return `#${key.join(', ')}`;
 }
 
+/** @param {Conflict} conflict */
+function formatSeparatedKeys({ detail }) {
+  return detail.separated_to?.map(formatKey).join(', ') ?? 'another row';
+}
+
 /** Such a conflict's table name can belong to another table now. @param {Conflict} conflict */
 export function isInDroppedTable({ kind, actions, detail }) {
   return kind === 'schema' ? actions.includes('restore') && !detail.columns : kind === 'delete' && !actions.includes('restore');
@@ -89,7 +94,10 @@ function describeConcurrentInserts(conflict, versionSides) {
   const { insertions = [], versions } = conflict.detail;
   /** @type {Side[]} */
   const sides = versionSides.map((side, index) => {
-    const { id, inserts = [], moved_to: newKey } = versions[index];
+    const { id, inserts = [], moved_to: newKey, rewritten_by: rewriter } = versions[index];
+    if (newKey && rewriter && conflict.detail.separated_to) {
+      return { ...side, label: `${conflict.column_name} of ${formatKey(newKey)}, before the edit`, resolution: undefined };
+    }
     if (newKey) {
       const effect = `The edits and the related rows that arrived for ${formatKey(newKey)} will be moved there.`;
       return { ...side, resolution: { action: 'separate', version: id, label: `Move it to ${formatKey(newKey)}`, effect } };
@@ -104,6 +112,13 @@ function describeConcurrentInserts(conflict, versionSides) {
       separation: { action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)] },
     };
   });
+  if (insertions.length === 0 && conflict.detail.separated_to) {
+    return {
+      explanation: [`The author of an edit saw this row and ${formatSeparatedKeys(conflict)} as one, before they were separated. `,
+        'The edit was applied only to this row. If it belongs to the other, correct both in your application.'],
+      sides, resolutions: [],
+    };
+  }
   if (insertions.length === 0) {
     return {
       explanation: 'Two rows with this key were separated. An edit of the other row arrived afterwards, and is not applied to either yet.',
@@ -335,6 +350,14 @@ function describeDelete(conflict) {
 function describeForeignKey(conflict) {
   const { parent: parentRow, detail: { deletions } } = conflict;
   const parent = parentRow?.title;
+  if (conflict.detail.separated_to) {
+    return {
+      explanation: [`The author of this row saw ${parent} and ${formatSeparatedKeys(conflict)} as one, before they were separated. `,
+        `Queries join it to ${parent}. If it belongs to the other, change it in your application.`],
+      sides: listWrites(conflict),
+      resolutions: [{ action: 'keep', label: `Keep it with ${parent}`, effect: `The row will belong to ${parent}.` }, describeRowDeletion(conflict)],
+    };
+  }
   if (conflict.detail.cause === 'concurrent_inserts') {
     const newKey = conflict.detail.parent_moved_to && formatKey(conflict.detail.parent_moved_to);
     return {

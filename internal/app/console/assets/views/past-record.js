@@ -6,7 +6,7 @@ import { createElement } from '../dom.js';
 import { formatTableName, formatTime } from '../format.js';
 import { modifyURL } from '../navigation.js';
 import { renderResultSet } from '../records.js';
-import { findTable } from '../row-loader.js';
+import { findTable, listReferences } from '../row-loader.js';
 import { buildEqualityCondition, quoteIdentifier, quoteText } from '../sql.js';
 
 /** @import { ViewContext } from '../navigation.js' */
@@ -40,31 +40,37 @@ function renderReadFailure(table, error) {
 
 /**
  * @param {Table} table @param {string[]} conditions A row must satisfy one.
- * @param {Set<string>} ancestors The rows through which those were found, as JSON of table and key. They end a cycle of references.
+ * @param {Set<string>} shownRows JSON of the table and values of each row that the record shows. Several references, or a cycle, can lead to a row.
  * @param {Table[]} tables @param {ViewContext} context
  * @returns {Promise<Content>}
  */
-async function loadPastRows(table, conditions, ancestors, tables, context) {
+async function loadPastRows(table, conditions, shownRows, tables, context) {
   try {
     const { result, lazyNames } = await readPastRows(table, conditions.join(' OR '), context);
     const { columns = [] } = result;
-    /** @param {NonNullable<StatementResult['rows']>[number]} row */
-    const getKey = (row) => table.primary_key.map((keyName) => row[columns.findIndex(({ name }) => name === keyName)]);
-    /** @param {Parameters<typeof getKey>[0]} row */
-    const identifyRow = (row) => JSON.stringify([table.database, table.name, getKey(row)]);
-    const rows = (result.rows ?? []).filter((row) => !ancestors.has(identifyRow(row)));
-    if (rows.length === 0) return ancestors.size === 0 && createElement('p', 'muted', 'This node had no row with this key then.');
-    const missingKeyName = table.primary_key.find((keyName) => !columns.some(({ name }) => name === keyName));
-    const [keys, childAncestors] = [missingKeyName ? [] : rows.map(getKey), new Set([...ancestors, ...rows.map(identifyRow)])];
+    /** @param {(string | null)[]} row */
+    const identifyRow = (row) => JSON.stringify([table.database, table.name, row]);
+    const rows = (result.rows ?? []).filter((row) => !shownRows.has(identifyRow(row)));
+    if (rows.length === 0) return shownRows.size === 0 && createElement('p', 'muted', 'This node had no row with this key then.');
+    for (const row of rows) shownRows.add(identifyRow(row));
+    /** @param {string} columnName */
+    const findPosition = (columnName) => columns.findIndex(({ name }) => name === columnName);
+    /** @param {Table} child @param {Reference} reference */
+    const listConditions = (child, reference) => rows.map((row) => reference.parent_columns.map((name) => row[findPosition(name)] ?? null))
+      .filter((values) => !values.includes(null)).map((values) => buildEqualityCondition(child, reference.columns, values));
+    const children = tables.filter((child) => !child.local);
+    const missingKeyName = children.flatMap((child) => listReferences(child, table))
+      .flatMap((reference) => reference.parent_columns).find((name) => findPosition(name) < 0);
     return [
       createElement('h3', '', formatTableName(table.database, table.name)), renderResultSet({ ...result, rows }),
       lazyNames.length > 0 && createElement('p', 'muted', `Not loaded here: ${lazyNames.join(', ')}. A row’s timeline has them.`),
-      missingKeyName && renderNotice('warning', `No key column was named ${missingKeyName} then, so the descendants of these rows are not shown.`),
+      missingKeyName && renderNotice('warning', `No key column was named ${missingKeyName} then, so the rows that refer to it are not shown.`),
+      table.former_children
+        && renderNotice('warning', `This omits rows of ${table.former_children.join(', ')} that referred to these by a foreign key that has been dropped.`),
       result.truncated && renderNotice('warning', `Only the first ${maxRowCount} rows, and their descendants, are shown.`),
-      await Promise.all(tables.filter((child) => !child.local).map((child) => {
-        const childConditions = child.references.filter((reference) => findTable(tables, reference) === table)
-          .flatMap((reference) => keys.map((key) => buildEqualityCondition(child, reference.columns, key)));
-        return childConditions.length > 0 && loadPastRows(child, childConditions, childAncestors, tables, context);
+      await Promise.all(children.map((child) => {
+        const childConditions = listReferences(child, table).flatMap((reference) => listConditions(child, reference));
+        return childConditions.length > 0 && loadPastRows(child, childConditions, shownRows, tables, context);
       })),
     ];
   } catch (error) {
@@ -72,15 +78,24 @@ async function loadPastRows(table, conditions, ancestors, tables, context) {
   }
 }
 
-/** Returns the date picker, and the record if the parameter `as_of` has a local time. @param {RowName} row @param {Table[]} tables @param {ViewContext} context */
+/** Undoes the key updates that this node received after `time`. @param {RowHistory} row @param {Table} table @param {string} time */
+function findPastKey({ row_key: key, versions }, table, time) {
+  const laterCells = versions.filter(({ action, commit }) => action === 'update' && Date.parse(commit.arrival_time ?? commit.time ?? '') > Date.parse(time))
+    .flatMap(({ columns }) => columns).filter((cell) => !cell.pending && !cell.name_reused);
+  return table.primary_key.map((name, index) => laterCells.findLast(({ column }) => column === name)?.before ?? key[index]);
+}
+
+/** Returns the date picker, and the record if the parameter `as_of` has a local time. @param {RowHistory} row @param {Table[]} tables @param {ViewContext} context */
 export function renderPastRecord(row, tables, context) {
   const [table, time] = [findTable(tables, row), context.parameters.as_of];
   if (!table || table.local || table.primary_key.length === 0) return null;
   const record = createElement('div', 'card padded stack compact');
   if (time) {
+    const key = findPastKey(row, table, time);
+    const keyName = key.join() === row.row_key.join() ? 'this key' : `its earlier key #${key.join(', ')}`;
     loadInto(record, async () => [
-      createElement('h2', '', `The row with this key, as this node showed it on ${formatTime(time)}`),
-      await loadPastRows(table, [buildEqualityCondition(table, table.primary_key, row.row_key)], new Set(), tables, context),
+      createElement('h2', '', `The row with ${keyName}, as this node showed it on ${formatTime(time)}`),
+      await loadPastRows(table, [buildEqualityCondition(table, table.primary_key, key)], new Set(), tables, context),
     ]);
   }
   return createElement('section', 'stack compact past-record',

@@ -3,10 +3,10 @@
 import { callAPI, loadRowHistory } from '../api.js';
 import { loadInto, renderBadge, renderButton, renderError, renderInBatches, renderLoadingState, renderNotice } from '../components.js';
 import { createElement, setContent } from '../dom.js';
-import { formatCount } from '../format.js';
+import { formatCount, formatTableName } from '../format.js';
 import { loadAndWatch, markStaleAfterCommit } from '../freshness.js';
 import { getRowParameters, renderLabelledRowLink, renderVersion } from '../records.js';
-import { createRowLoader, describeRow } from '../row-loader.js';
+import { createRowLoader, describeRow, findTable, listReferences } from '../row-loader.js';
 
 /** @typedef {{rows: (RowName & {relation: string})[], truncated: boolean}} RelatedRows */
 
@@ -38,11 +38,21 @@ async function loadCombinedTimeline(rows, tables, { parameters, signal }) {
   ];
 }
 
+/** Returns the names of the tables that can have descendants of `row`, and that this node does not hold. @param {RowName} row @param {Table[]} tables */
+function listAbsentTables(row, tables) {
+  const reached = new Set(tables.filter((table) => findTable([table], row)));
+  for (const parent of reached) {
+    for (const child of tables.filter((table) => listReferences(table, parent).length > 0)) reached.add(child);
+  }
+  return [...reached].filter((table) => table.outside_scope).map(({ database, name }) => formatTableName(database, name));
+}
+
 /** The present rows appear first, because the former ones need a scan. @param {RowName} row @param {Table[]} tables @param {import('../navigation.js').ViewContext} context */
 export function renderRelatedRows(row, tables, context) {
   const { parameters: { branch }, signal } = context;
   const [list, timeline] = [createElement('div', 'stack compact'), createElement('div', 'combined-timeline')];
   const loadRow = createRowLoader(tables, signal, branch);
+  const absentTables = listAbsentTables(row, tables);
   /** @param {boolean} former */
   async function showRows(former) {
     const loadRows = () => callAPI('GET', '/related-rows', { query: { ...getRowParameters(row), branch, former }, signal });
@@ -57,8 +67,10 @@ export function renderRelatedRows(row, tables, context) {
     await showRows(false);
     setContent(timeline, renderLoadingState('Searching for deleted and moved rows…'));
     return showRows(true).then((descendants) => (descendants.length === 0
-      ? createElement('p', 'muted', 'No row refers to this one, now or in the retained history.')
+      ? createElement('p', 'muted', `No row ${absentTables.length > 0 ? 'on this node ' : ''}refers to this one, now or in the retained history.`)
       : renderButton('Show one timeline for all', () => loadInto(timeline, () => loadCombinedTimeline([row, ...descendants], tables, context)))), renderError);
   });
-  return createElement('section', 'card padded stack related-rows', createElement('h2', '', 'Related rows'), list, timeline);
+  return createElement('section', 'card padded stack related-rows', createElement('h2', '', 'Related rows'),
+    absentTables.length > 0 && renderNotice('warning', `This node does not hold ${absentTables.join(', ')}. Open this row on a server for its rows there.`),
+    list, timeline);
 }

@@ -8,14 +8,14 @@ import { markStaleAfterCommit } from '../freshness.js';
 import { buildURL } from '../navigation.js';
 
 /** @param {Table} table @param {string} [branch] */
-function renderTableSummary({ database, name, columns, row_count: rowCount, conflict_count: conflictCount }, branch) {
+function renderTableSummary({ database, name, columns, row_count: rowCount, conflict_count: conflictCount, outside_scope: isOutsideScope }, branch) {
   const qualifiedName = formatTableName(database, name);
   const badge = renderBadge(formatCount(conflictCount, 'conflict'), 'warning');
   return [
     renderLink(buildURL('table', { database, name, branch }), qualifiedName),
     conflictCount > 0 && (branch || !account.reader ? badge : renderLink(buildURL('conflicts', { table: qualifiedName }), badge)),
     columns.length.toLocaleString(),
-    rowCount.toLocaleString(),
+    isOutsideScope ? 'not held here' : rowCount.toLocaleString(),
   ];
 }
 
