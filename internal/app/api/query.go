@@ -82,6 +82,8 @@ type StatementResult struct {
 	// IsTruncated is true if the result set has more rows than Rows.
 	IsTruncated bool `json:"truncated,omitzero"`
 	Summary
+
+	hasLocalChange bool // see engine.Result
 }
 
 // QueryResult is the response of POST /query.
@@ -150,7 +152,7 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit), slot: slot}, scriptProgress{}
 	for index, statement := range statements {
 		result, err := collector.runStatement(c.getContext(), session, statement.Text)
-		progress.recordStatement(session, index+1, err)
+		progress.recordStatement(session, index+1, result.hasLocalChange, err)
 		if refusal, isSQL := errors.AsType[*mysql.SQLError](err); isSQL && request.IsReadOnly && refusal.Num == errorReadOnlyTransaction {
 			return response, classRefused.newError(`a function of the statement on line %d changes data, and the request is "read_only"`, statement.Line)
 		} else if err != nil {
@@ -194,16 +196,16 @@ func (r QueryRequest) splitStatements(ctx context.Context, session *engine.Sessi
 // scriptProgress tracks what a script has committed. Statements are numbered from 1, and 0 stands for none.
 type scriptProgress struct {
 	lastCommit causal.Dot
-	// committedNumber is the statement that made lastCommit.
+	// committedNumber is the last statement that made a durable change.
 	committedNumber int
 	// uncommittedNumber is the first statement that wrote in the open transaction.
 	uncommittedNumber int
 }
 
 // recordStatement follows each statement, whose error is statementErr.
-func (p *scriptProgress) recordStatement(session *engine.Session, number int, statementErr error) {
+func (p *scriptProgress) recordStatement(session *engine.Session, number int, hasLocalChange bool, statementErr error) {
 	// Even a statement that fails can commit: DDL first ends the open transaction.
-	if commit := session.GetLastCommit(); commit != p.lastCommit {
+	if commit := session.GetLastCommit(); commit != p.lastCommit || hasLocalChange {
 		*p = scriptProgress{lastCommit: commit, committedNumber: number}
 	}
 	if session.HasUncommittedChanges() {
@@ -234,6 +236,7 @@ type rowCollector struct {
 func (r *rowCollector) runStatement(ctx context.Context, session *engine.Session, statement string) (StatementResult, error) {
 	const cellOverheadBytes = 24
 	var result StatementResult
+	keptCount := 0
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	summary, err := session.Execute(ctx, statement, engine.RowHandler{
@@ -243,17 +246,23 @@ func (r *rowCollector) runStatement(ctx context.Context, session *engine.Session
 			return nil
 		},
 		// The statement runs to its end even past the limits: stopping it would undo what a CALL wrote.
-		HandleRow: func(row []sqltypes.Value) error {
-			if result.IsTruncated = len(result.Rows) >= r.rowLimit || r.byteCount > maxQueryResultBytes; !result.IsTruncated {
-				result.Rows = append(result.Rows, convertRow(row))
+		KeepsRow: func(row []sqltypes.Value) bool {
+			if result.IsTruncated = keptCount >= r.rowLimit || r.byteCount > maxQueryResultBytes; !result.IsTruncated {
+				keptCount++
 				for _, cell := range row {
 					r.byteCount += cell.Len() + cellOverheadBytes
 				}
 			}
+			return !result.IsTruncated
+		},
+		HandleRow: func(row []sqltypes.Value) error {
+			if len(result.Rows) < keptCount {
+				result.Rows = append(result.Rows, convertRow(row))
+			}
 			return r.slot.acquireIfLarge(ctx, r.byteCount)
 		},
 	})
-	result.Summary = convertSummary(summary)
+	result.Summary, result.hasLocalChange = convertSummary(summary), summary.HasLocalChange
 	return result, err
 }
 

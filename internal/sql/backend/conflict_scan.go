@@ -105,6 +105,11 @@ func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
 	return err
 }
 
+// ForgetListings follows a reset of the connection, whose next user has seen no conflict and no preview.
+func (t *Transaction) ForgetListings() {
+	t.ConflictListings, t.PreviewToken = conflict.ConnectionListings{}, ""
+}
+
 // openConflictScan returns nil unless t is mesh_conflicts, and the plan reads more than the IDs that it looks up.
 func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup) (sql.RowIter, error) {
 	if t.name != conflictsTableName || t.conflicts.skipsDetails && (t.conflicts.skipsIDs || !lookup.IsEmpty()) {

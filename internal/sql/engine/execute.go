@@ -26,6 +26,9 @@ type RowHandler struct {
 	HandleColumns func(columns []Column) error
 	// HandleRow receives MySQL's text of each value (IsNull, Raw, ToString), valid during the call.
 	HandleRow func(row []sqltypes.Value) error
+	// KeepsRow, if set, is called for each row before HandleRow, and reports whether the caller's client will receive it.
+	// A row of mesh_conflicts counts as listed only then.
+	KeepsRow func(row []sqltypes.Value) bool
 	// Disconnect is called from another goroutine if the other functions stay blocked after KILL, and must make them return.
 	Disconnect func()
 }
@@ -36,13 +39,34 @@ type Result struct {
 	RowCount     uint64 // rows returned or affected
 	LastInsertID uint64
 	Warnings     []string
+	// HasLocalChange is true, also after an error, if the statement made a durable change that has no commit: to node-local rows, or to a branch as a whole.
+	HasLocalChange bool
+}
+
+// execution is the value of executionKey in the context of Execute.
+type execution struct {
+	handler RowHandler
+	result  *Result
+}
+
+type executionKey struct{}
+
+func isRowKept(ctx context.Context, row []sqltypes.Value) bool {
+	running, _ := ctx.Value(executionKey{}).(execution)
+	return running.handler.KeepsRow == nil || running.handler.KeepsRow(row)
+}
+
+func recordLocalChange(ctx context.Context) {
+	if running, isRunning := ctx.Value(executionKey{}).(execution); isRunning {
+		running.result.HasLocalChange = true
+	}
 }
 
 // Execute runs one statement. A SQL error is a *mysql.SQLError of github.com/dolthub/vitess/go/mysql;
 // an error of handler is returned as it is.
 func (s *Session) Execute(ctx context.Context, statement string, handler RowHandler) (result Result, _ error) {
 	var handlerErr error
-	err := s.runCommand(ctx, statement, func(ctx *sql.Context) error {
+	err := s.runCommand(context.WithValue(ctx, executionKey{}, execution{handler, &result}), statement, func(ctx *sql.Context) error {
 		parsed, _, err := s.parseStatement(ctx, statement, false)
 		if err != nil {
 			return err

@@ -147,7 +147,11 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sq
 	}
 	// The call ends the transaction, as DDL does. Its snapshot would hide the result and keep a branch in use.
 	session.rollback()
-	return p.run(call)
+	rows, err := p.run(call)
+	if err == nil && strings.HasPrefix(name, "mesh_branch") {
+		recordLocalChange(ctx)
+	}
+	return rows, err
 }
 
 // getChangedBranch returns an empty string if the call changes the node, to which the set of branches belongs.

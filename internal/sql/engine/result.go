@@ -70,7 +70,6 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, fields []*query.Field, send
 		if len(batch.Fields) == 0 {
 			continue
 		}
-		getSession(ctx).transaction.NoteOutput(row...)
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
 			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) &&
@@ -84,6 +83,9 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, fields []*query.Field, send
 				values[i] = sqltypes.MakeTrusted(fields[i].Type, padFloat(fields[i], values[i].Raw()))
 			}
 			byteCount += values[i].Len() + valueOverheadBytes
+		}
+		if isRowKept(ctx, values) {
+			getSession(ctx).transaction.NoteOutput(row...)
 		}
 		if batch.Rows = append(batch.Rows, values); byteCount >= batchBytes {
 			if isFirstBatch {

@@ -308,6 +308,9 @@ func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
 // for a write that changed nothing, because it relies on the commits that it saw.
 func (s *Session) acknowledgeResult(ctx *sql.Context, result backend.CommitResult) error {
 	if result.Commit.IsZero() {
+		if result.RowCount > 0 {
+			recordLocalChange(ctx)
+		}
 		return s.waitForReplicas(ctx, result.SeenCommits...)
 	}
 	s.lastCommit = result.Commit
