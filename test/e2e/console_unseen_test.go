@@ -18,28 +18,28 @@ func (b browser) selectAllConflicts(conflictCount int) {
 
 func TestConsoleLeavesOpenACollisionThatItDidNotShow(t *testing.T) {
 	t.Parallel()
-	for name, childCount := range map[string]int{"with a child": 1, "without children": 0} {
+	for name, childTable := range map[string]string{"child on the first page": "allergies", "child on the last page": "visits", "no child": ""} {
 		t.Run(name, func(t *testing.T) {
-			clinic, laptop := startDisconnectedPair(t, stockSchema+`; CREATE TABLE people (id INT PRIMARY KEY, name TEXT);
-				CREATE TABLE visits (id INT PRIMARY KEY, person INT, FOREIGN KEY (person) REFERENCES people (id))`)
+			clinic, laptop := startDisconnectedPair(t, stockSchema)
+			openCount := 1
 			for _, writer := range []testNode{clinic, laptop} {
-				writer.runSQL(fmt.Sprintf("UPDATE stock SET amount = '%s'; INSERT INTO people VALUES (77, '%[1]s')", writer.Name))
+				writer.runSQL(fmt.Sprintf("UPDATE stock SET amount = '%s'; INSERT INTO stock VALUES (77, '%[1]s')", writer.Name))
 			}
-			if childCount > 0 {
-				clinic.runSQL("INSERT INTO visits VALUES (1, 77)")
+			if childTable != "" {
+				openCount++
+				clinic.runSQL(fmt.Sprintf("CREATE TABLE %s (id INT PRIMARY KEY, item INT, FOREIGN KEY (item) REFERENCES stock (id)); INSERT INTO %[1]s VALUES (1, 77)", childTable))
 			}
-			laptop.syncWith(clinic)
-			if childCount > 0 {
+			if laptop.syncWith(clinic); childTable != "" {
 				clinic.requireFailure("belong to only one of those inserts", "resolve", "--kind", "update", "--dry-run", "keep")
 			}
 			b := clinic.openConsoleAsRoot()
 			colleague := clinic.openConsoleAsRoot()
 			colleague.clickElement(".pagination a", "Next")
-			colleague.requireText(".conflict", "people #77")
-			b.selectAllConflicts(31 + childCount)
+			colleague.requireText(".conflict[data-kind=update]", "stock #77")
+			b.selectAllConflicts(30 + openCount)
 			b.clickElement("button", "Keep what is shown")
-			b.confirmDialog("Closes 30 conflicts", fmt.Sprintf("Leaves %d conflict", 1+childCount), "people #77")
-			require.Equal(t, fmt.Sprint(1+childCount), clinic.runSQL("SELECT COUNT(*) FROM mesh_conflicts"))
+			b.confirmDialog("Closes 30 conflicts", fmt.Sprintf("Leaves %d conflict", openCount), "stock #77")
+			require.Equal(t, fmt.Sprint(openCount), clinic.runSQL("SELECT COUNT(*) FROM mesh_conflicts"))
 		})
 	}
 }

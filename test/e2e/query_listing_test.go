@@ -10,7 +10,7 @@ func TestATruncatedQueryListsOnlyTheConflictsThatItReturns(t *testing.T) {
 	group := startDisconnectedNodes(t, patientSchema, "north", "south", "laptop")
 	north := group[0]
 	for _, member := range group {
-		member.runSQL("UPDATE patients SET phone = '" + member.Name + "' WHERE id < 3")
+		member.runSQL("UPDATE patients SET phone = CONCAT('" + member.Name + "', id) WHERE id < 3")
 	}
 	group[:2].syncAll()
 	firstID, secondID := north.findConflict("row_key = JSON_ARRAY(1)"), north.findConflict("row_key = JSON_ARRAY(2)")

@@ -154,6 +154,7 @@ func (a *batchAttempt) resolveBatches(selected []selectedConflict) error {
 	} else if err := a.current.checkAttributedCount(len(selected)); err != nil {
 		return err
 	}
+	a.current.hasSkipped = len(a.skippedIDs) > 0
 	var joint []int
 	for batchIndex, batch := range splitBatches(selected, a.chooseBatchSize(selected)) {
 		if a.jointBatches[batchIndex] {

@@ -46,9 +46,9 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 		"resolve conflict " + open.getID() + " by itself, or list it and pass the preview token of a dry run")
 }
 
-// skipUnshownChild leaves open, a foreign_key conflict, to the decision on its parent's collision, which checkBulkDecision can have skipped.
-func (r *resolution) skipUnshownChild(open *openConflict) error {
-	if r.request.filter == nil || !r.request.SkipsChanged || r.isShownToAuthor(open) {
+// skipUndecidedChild leaves open, a foreign_key conflict, to the decision on its parent's collision, which checkBulkDecision can have skipped.
+func (r *resolution) skipUndecidedChild(open *openConflict) error {
+	if r.request.filter == nil || !r.request.SkipsChanged || r.isShownToAuthor(open) && !r.hasSkipped {
 		return nil
 	} else if err := r.loadDetail(open); err != nil || open.detail.Cause != causeConcurrentInserts {
 		return err

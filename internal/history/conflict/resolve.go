@@ -252,7 +252,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	case action == ActionDelete && (open.Kind != merge.ConflictDelete || !row.stored.HasOnlyEarlierDeletions() || !row.selectDraft().GetRow().IsShown()):
 		return r.deleteRow(open, row) // the resolution of another conflict can have deleted the row already
 	case open.Kind == merge.ConflictForeignKey:
-		return cmp.Or(r.skipUnshownChild(open), r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row))
+		return cmp.Or(r.skipUndecidedChild(open), r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row))
 	case open.Kind == merge.ConflictUpdate:
 		return cmp.Or(r.chooseVersion(open, row), r.keepDuplicateHidden(open, row))
 	case open.Kind == merge.ConflictCheck:

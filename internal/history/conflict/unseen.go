@@ -24,6 +24,8 @@ type unseenCheck struct {
 	inferred map[string]causal.Coverer
 	// changed lists the conflicts that Request.SkipsChanged leaves open.
 	changed []*openConflict
+	// hasSkipped is true if an earlier attempt at the resolution has left a conflict open.
+	hasSkipped bool
 }
 
 // unseenCommit is a commit of a conflict that its listing does not cover.
