@@ -35,7 +35,7 @@ type DiskStatus struct {
 func (n *Node) GetDiskStatus() DiskStatus {
 	status := DiskStatus{
 		Damage: []damage.Finding{}, IsStoreUnreadable: n.unreadable != nil,
-		IsDiskStalled: n.Store.GetDisk().IsStalled(), AutomaticRepairCount: n.Store.GetDamage().GetRepairCount(),
+		IsDiskStalled: n.Store.GetDisk().IsStalled() || n.Branches.IsDiskStalled(), AutomaticRepairCount: n.Store.GetDamage().GetRepairCount(),
 	}
 	addFindings := func(directory string, findings ...damage.Finding) {
 		for _, finding := range findings {

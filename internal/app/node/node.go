@@ -137,6 +137,7 @@ func (n *Node) openParts() (err error) {
 	}
 	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity.GetName())
 	storeOptions.BeforePrune, storeOptions.IsScoped = preparePruning, n.Identity.IsScoped()
+	storeOptions.RefusesLocalWritesAfterRollback = true
 	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
 	n.Store, err = openStore(n.options, storeOptions)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {

@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/storage/damage"
+	"meshdb/internal/storage/disk"
 )
 
 // openFailurePrefix starts the node's local key of the finding with which a branch has failed to open. Its ID follows.
@@ -29,6 +30,14 @@ func (m *Manager) ListDamage() (findings []damage.Finding) {
 		}
 	}
 	return findings
+}
+
+// IsDiskStalled is disk.Guard.IsStalled for any branch.
+func (m *Manager) IsDiskStalled() bool {
+	return slices.ContainsFunc(m.listManifests(), func(described manifest) bool {
+		guard, wasOpened := m.guardsByID.Load(described.ID)
+		return wasOpened && guard.(*disk.Guard).IsStalled()
+	})
 }
 
 func (m *Manager) listManifests() (manifests []manifest) {

@@ -145,6 +145,7 @@ func (m *Manager) reserveName(name string) (*branch, error) {
 func (m *Manager) setManifest(reserved *branch, described manifest, exists bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.guardsByID.Delete(reserved.manifest.ID)
 	reserved.manifest, reserved.exists = described, exists
 	m.generation.Add(1)
 }
@@ -212,6 +213,7 @@ func (m *Manager) openStore(described manifest, options store.Options) (opened *
 		err = finding
 	} else if opened, err = store.Open(options); err == nil {
 		m.findingsByID.Store(described.ID, opened.GetDamage().ListFindings)
+		m.guardsByID.Store(described.ID, opened.GetDisk())
 		finding, isRolledBack := opened.GetDamage().Find(damage.EffectRolledBack)
 		if !isRolledBack {
 			m.saveOpenFailure(described, nil)

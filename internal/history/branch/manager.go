@@ -35,7 +35,9 @@ type Manager struct {
 	handleTimeout time.Duration
 	// findingsByID maps the ID of each store to its listFindings.
 	findingsByID sync.Map
-	generation   atomic.Uint64
+	// guardsByID maps the ID of each store that has been opened to its last *disk.Guard.
+	guardsByID sync.Map
+	generation atomic.Uint64
 
 	mutex sync.Mutex
 	// changed is signalled when a branch stops being reserved or loses a handle.

@@ -107,3 +107,36 @@ func TestStateAtATimeNeverChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectedTimeStaysUnknownAfterWritesUnderASlowClock(t *testing.T) {
+	const startSeconds = 1_800_000_000
+	for name, removeSlowWrite := range map[string]func(*storetest.Node){
+		"retained": func(*storetest.Node) {}, "collected": func(node *storetest.Node) { node.CollectAll() },
+		"restarted": func(node *storetest.Node) { require.NoError(t, node.RestartArrivalLog(ctx)) },
+	} {
+		var seconds atomic.Int64
+		node := storetest.NewNode(t, "clinic", func(options *store.Options) {
+			options.Now = func() time.Time { return time.Unix(startSeconds+seconds.Load(), 0) }
+		})
+		node.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY)")
+		writeAt := func(offset int64) {
+			seconds.Store(offset)
+			node.Restart()
+			node.Write(func(writer *storetest.Writer) { writer.Insert("doses", offset) })
+		}
+		writeAt(10)
+		writeAt(20)
+		node.CollectAll()
+		writeAt(-1_000_000)
+		writeAt(-999_999)
+		removeSlowWrite(node)
+		writeAt(30)
+		writeAt(40)
+		view := node.AcquireView()
+		_, collectedErr := view.NewArrivalReader().FindStateAtTime(time.Unix(startSeconds+15, 0))
+		_, laterErr := view.NewArrivalReader().FindStateAtTime(time.Unix(startSeconds+35, 0))
+		view.Release()
+		require.Error(t, collectedErr, name)
+		require.NoError(t, laterErr, name)
+	}
+}

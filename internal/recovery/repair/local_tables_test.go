@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -151,4 +152,35 @@ func TestRepairRefusesToOmitLocalRowsWhoseTableItLacks(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.LostLocalTables)
 	require.Equal(t, laptop.ListRows("outbox"), storetest.OpenNode(t, "repaired", disk).ListRows("outbox"))
+}
+
+func TestRepairOrdersLocalRowsWhateverTheClockHasDone(t *testing.T) {
+	offset := time.Hour
+	server, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "laptop", func(options *store.Options) {
+		options.Now = func() time.Time { return time.Now().Add(offset) }
+	})
+	server.ChangeSchema("CREATE TABLE jobs (id INT PRIMARY KEY, state TEXT)")
+	_, err := history.SetLocal(t.Context(), server.Store, "main", []string{"jobs"}, history.CommitOptions{})
+	require.NoError(t, err)
+	laptop.Pull(server)
+	for id := range 5 {
+		laptop.Write(func(writer *storetest.Writer) { writer.Insert("jobs", id, "pending") })
+	}
+	laptop.Write(func(writer *storetest.Writer) { writer.Remove("jobs", 3) })
+	for _, state := range []string{"running", "done"} {
+		offset -= time.Hour
+		laptop.Restart()
+		laptop.Write(func(writer *storetest.Writer) {
+			writer.Update("jobs", 1, "state", state)
+			writer.Remove("jobs", 2)
+			writer.Remove("jobs", 4)
+			writer.Insert("jobs", 3, state)
+		})
+		laptop.Write(func(writer *storetest.Writer) { writer.Insert("jobs", 4, state) })
+	}
+	disk := damagetest.CloneDisk(laptop.Disk)
+	removeManifests(t, disk)
+	_, err = repairDisk(t, disk, server)
+	require.NoError(t, err)
+	require.Equal(t, laptop.ListRows("jobs"), storetest.OpenNode(t, "repaired", disk).ListRows("jobs"))
 }

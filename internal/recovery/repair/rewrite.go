@@ -60,7 +60,9 @@ func (r *rewriter) reportLostCommits(missing causal.Range) {
 
 // rewriteCommit takes in later the commits that are not yet rewritten, starting with salvaged.
 func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
-	if err := r.allowTypeMismatches(salvaged); err != nil {
+	if err := r.restoreLazyPolicies(salvaged); err != nil {
+		return err
+	} else if err := r.allowTypeMismatches(salvaged); err != nil {
 		return err
 	}
 	header, hasOmittedChanges := &salvaged.Header, false

@@ -46,6 +46,35 @@ func (r *rewriter) allowTypeMismatches(salvaged *salvagedCommit) error {
 	return err
 }
 
+// restoreLazyPolicies gives the policy lazy to each column in which salvaged writes a reference, and that has never had it.
+func (r *rewriter) restoreLazyPolicies(salvaged *salvagedCommit) error {
+	transaction := r.target.Begin()
+	defer transaction.Rollback()
+	changes, catalog := []schema.Change{}, transaction.GetCatalog()
+	isChanged := map[*schema.Column]bool{}
+	for row, operation := range salvaged.Operations {
+		for _, write := range operation.Writes {
+			table := catalog.Tables[row.Table]
+			if table == nil || !write.Value.IsReference() {
+				continue
+			} else if column := merge.FindColumn(table, write.Column); column != nil && !column.MayHoldReferences && !isChanged[column] {
+				// A column of another type shows the value as one that does not fit.
+				columnChanges, _ := schema.SetPolicy(table, column, schema.PolicyLazy)
+				changes, isChanged[column] = append(changes, columnChanges...), true
+			}
+		}
+	}
+	slices.SortFunc(changes, func(left, right schema.Change) int {
+		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Column, right.Column))
+	})
+	for _, change := range changes {
+		// An index whose drop is lost too refuses the policy. That must not stop the salvage of all other edits.
+		_ = transaction.ChangeSchema(change)
+	}
+	_, err := transaction.Commit(r.target.ctx, store.CommitOptions{Author: "repair", Message: "Commit " + salvaged.Header.Dot.String() + " has lazy values"})
+	return err
+}
+
 // listUnfitColumns returns the columns of table, which can be nil, whose written value or part of key needs a conversion or does not fit.
 func listUnfitColumns(operation *evidence.Operation, table *schema.Table, key []byte) (unfit []commit.ColumnID) {
 	if table == nil {

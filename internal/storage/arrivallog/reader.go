@@ -149,7 +149,7 @@ func (r *Reader) Collect(batch *pebble.Batch, expired *causal.CommitSet) error {
 		for _, target := range []kv.Space{recordSpace, checkpointSpace, clockStepSpace, indirectKeySpace} {
 			err = errors.Join(err, batch.DeleteRange(getKey(target, 0), getKey(target, horizon), nil))
 		}
-		err = errors.Join(err, batch.Set(getKey(checkpointSpace, horizon), found.commits.Append(nil), nil), r.deleteNotes(batch, horizon))
+		err = errors.Join(err, batch.Set(getKey(checkpointSpace, horizon), found.commits.Append(nil), nil), r.deleteNotes(batch, horizon), r.keepRemovedTime(batch, horizon, 0))
 	}
 	return err
 }

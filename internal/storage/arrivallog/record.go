@@ -26,7 +26,7 @@ const checkpointInterval = 512
 var (
 	recordSpace     = kv.Space{Kind: kv.KindArrivalLog, ID: 0}
 	checkpointSpace = kv.Space{Kind: kv.KindArrivalLog, ID: 1}
-	// clockStepSpace has an empty value for each record whose time is before that of its predecessor.
+	// clockStepSpace has an empty value for each record whose time is before that of its predecessor. Ordinal 0 has getRemovedTime.
 	clockStepSpace = kv.Space{Kind: kv.KindArrivalLog, ID: 2}
 	// indirectKeySpace has the keys that a write can have changed although none of its operations names them.
 	indirectKeySpace = kv.Space{Kind: kv.KindArrivalLog, ID: 3}
@@ -119,6 +119,11 @@ func (r *Reader) Restart(batch *pebble.Batch, start *Record) (err error) {
 	for _, kind := range []byte{kv.KindArrivalLog, kv.KindRowNote} {
 		err = errors.Join(err, batch.DeleteRange([]byte{kind}, []byte{kind + 1}, nil))
 	}
+	var lastTime int64
+	if start.UnixMicros < r.Last.UnixMicros {
+		lastTime = r.Last.UnixMicros
+	}
+	err = errors.Join(err, r.keepRemovedTime(batch, r.Last.Ordinal, lastTime))
 	start.Ordinal = max(r.Last.Ordinal+1, uint64(max(0, start.UnixMicros)))
 	return errors.Join(err, r.writeRecord(batch, start, r.Paths))
 }

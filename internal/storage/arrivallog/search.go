@@ -10,7 +10,10 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/kv"
 )
 
 // TimeLayout formats the time of a record as a SQL literal.
@@ -151,7 +154,7 @@ func (r *Reader) FindStateAtTime(instant time.Time) (uint64, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case len(matches) == 0 && instant.UnixMicro() < getRecord(first).UnixMicros:
+	case instant.UnixMicro() < getRecord(first).UnixMicros && (len(matches) == 0 || getRecord(first).UnixMicros <= now.UnixMicro()):
 		return 0, r.explainHorizon()
 	case len(matches) == 0 && instant.After(now):
 		return 0, fmt.Errorf("%w: its clock reads %s UTC, which is earlier", ErrUnknownTime, now.UTC().Format(TimeLayout))
@@ -162,8 +165,36 @@ func (r *Reader) FindStateAtTime(instant time.Time) (uint64, error) {
 	if matches[0] < r.Last.Ordinal {
 		next = getRecord(matches[0] + 1)
 	}
+	// The clock has jumped over the times of removed records, as when a slow one is corrected.
+	if removed, err := r.getRemovedTime(); err != nil {
+		return 0, err
+	} else if instant.UnixMicro() <= removed && previous.UnixMicros < instant.UnixMicro() && removed < min(next.UnixMicros, now.UnixMicro()) {
+		return 0, errClockSetBack
+	}
 	if next.Kind == KindRestore && instant.UnixMicro() > previous.UnixMicros {
 		return 0, errLostWrites
 	}
 	return matches[0], cmp.Or(err, r.CheckRetained(matches[0]), r.Timeline.checkTime(instant.UnixMicro(), previous.UnixMicros, next.UnixMicros))
+}
+
+// getRemovedTime returns the highest time of a removed record after which the clock stepped back, or zero.
+func (r *Reader) getRemovedTime() (int64, error) {
+	encoded, err := r.State.Get(clockStepSpace, kv.EncodeNumbers(0))
+	removed, _ := binary.Varint(encoded) // zero without the key
+	return removed, err
+}
+
+// keepRemovedTime adds to batch, after the deletion of the records before horizon, the result of getRemovedTime. It is at least minTime.
+func (r *Reader) keepRemovedTime(batch *pebble.Batch, horizon uint64, minTime int64) error {
+	first, firstErr := r.findFirstOrdinal()
+	removed, removedErr := r.getRemovedTime()
+	err := r.scanOrdinals(clockStepSpace, first+1, horizon, func(key, _ []byte) error {
+		record, err := r.GetRecord(binary.BigEndian.Uint64(key) - 1)
+		removed = max(removed, record.UnixMicros)
+		return err
+	})
+	if err = cmp.Or(firstErr, removedErr, err); err != nil || max(removed, minTime) == 0 {
+		return err
+	}
+	return batch.Set(getKey(clockStepSpace, 0), binary.AppendVarint(nil, max(removed, minTime)), nil)
 }

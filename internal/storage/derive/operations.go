@@ -113,6 +113,7 @@ func getOperationKey(encoded []byte) []byte {
 func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 	pending := operations
 	applyToRow := func(row *merge.Record) error {
+		var localClock causal.Clock
 		for {
 			kv.PrefetchAhead(operations, len(operations)-len(pending), func(operation *stampedOperation) []byte { return operation.encoded })
 			reader := wire.NewReader(pending[0].encoded)
@@ -123,13 +124,13 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 				applyInScope(row, &updater.operation, pending[0].stamp)
 			} else if !updater.Table.IsLocal {
 				row.Apply(&updater.operation, pending[0].stamp)
-			} else if err := updater.replaceLocalRow(row, pending[0]); err != nil {
+			} else if err := updater.replaceLocalRow(row, pending[0], &localClock); err != nil {
 				return err
 			}
-			applied, clock := pending[0].stamp.Dot, pending[0].stamp.Clock
+			applied := pending[0].stamp.Dot
 			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), updater.operation.Key) {
 				if updater.Table.IsLocal && len(row.Versions) == 0 {
-					updater.addDeletionMarker(clock)
+					updater.addDeletionMarker(localClock)
 				}
 				return nil
 			} else if pending[0].stamp.Dot == applied && !updater.Table.IsLocal { // all writes to node-local tables have one dot

@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/kv"
 )
@@ -81,6 +83,9 @@ func (t *Transaction) RestoreLocalRow(table commit.TableID, key []byte, record *
 func (t *Transaction) separateLocalTables(c *localCommit) error {
 	if !t.writesLocalTables {
 		return nil
+	} else if finding, isRolledBack := t.store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && t.store.options.RefusesLocalWritesAfterRollback {
+		// No peer returns the discarded rows, and a repair keeps only the newer row of a key.
+		return fmt.Errorf("node-local tables can lack rows, and take no writes: %w", finding)
 	}
 	mixed := &localCommit{commit: c.commit, spilled: c.spilled}
 	c.commit.Body, c.commit.OperationCount, c.commit.Omitted, c.spilled = nil, 0, nil, nil

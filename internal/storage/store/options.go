@@ -46,6 +46,8 @@ type Options struct {
 	TableLocks *TableLocks
 	// Values defaults to the directory valuestore.DirectoryName beside Directory. A branch has that of its node.
 	Values *Values
+	// RefusesLocalWritesAfterRollback makes writes to node-local tables fail until a repair has salvaged the rows of a damaged write-ahead log.
+	RefusesLocalWritesAfterRollback bool
 	// IsScoped is set for a member that holds one scope. GetFullNodeName, if not nil, returns a full node for its refusals to name, or "".
 	IsScoped        bool
 	GetFullNodeName func() string

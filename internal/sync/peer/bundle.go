@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/disk"
 	"meshdb/internal/sync/bundle"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
@@ -53,6 +54,9 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	checkReads := graph.WatchReads()
 	header := bundle.Header{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros}
 	n.step(func(time.Duration) { header.HasLostCommits = n.hasLostCommitsLocked() })
+	if err := n.recordQuestion(header); err != nil && !errors.Is(err, disk.ErrFull) {
+		return bundle.Report{}, err
+	}
 	startBundle := func(header bundle.Header) (*bundle.Writer, error) {
 		recipients, err := bundle.ConvertPublicKeys(readers.keys)
 		if err != nil {
@@ -160,6 +164,7 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	header, graph := reader.Header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.Writer.GetLeaf().Name, header.Recipient, header.IsSnapshot
 	loss, checkReads := n.GetLoss(), graph.WatchReads()
+	answersLoss, answersRestore := n.findAnsweredLosses(n.GetReadiness(), report.Writer, header)
 	lackedNamedCommits, ownTips := loss != nil && !loss.NeedsWitness && !n.holdsAll(loss.Commits), n.listOwnTips()
 	switch {
 	case header.IsScoped || n.identity.IsScoped() || reader.Writer.GetLeaf().IsScoped:
@@ -196,7 +201,14 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)
 	// The writer of a superseded bundle can have lost since what it held then.
 	isCurrent := !isSuperseded && !isOutdated
-	if err == nil && isLatest && !isOutdated && !header.IsScoped && !reader.Writer.GetLeaf().IsScoped {
+	isOfFullNodes, mayShowLoss := !header.IsScoped && !reader.Writer.GetLeaf().IsScoped, isLatest && !isOutdated
+	if err == nil && isSuperseded && isOfFullNodes {
+		var kept causal.Vector
+		if kept, mayShowLoss, err = n.findKeptCommits(report.Writer, header.Vector); mayShowLoss {
+			header.Vector = kept
+		}
+	}
+	if err == nil && mayShowLoss && isOfFullNodes {
 		err = n.withdrawLostValues(ctx, report.Writer, header.Vector)
 	}
 	var isNewLoss bool
@@ -207,29 +219,26 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	commonCount, isAhead := countCommon(graph, header.Vector)
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
-		if isCurrent {
+		if isCurrent || mayShowLoss {
 			n.recordConfirmedLocked(report.Writer, now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
 		}
 		if isNewLoss {
 			n.applyReadinessEventLocked(readiness.LossReported{Member: report.Writer, Commits: slices.DeleteFunc(header.Base, graph.Covers), At: n.getWallTime()})
 		}
 		// A bundle from before the loss says nothing of what its writer has received from this node since.
+		// A restored node can have a wrong clock, so it needs an answer to its own bundle.
 		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
-		isWrittenSince := func(instant time.Time) bool {
-			return isLatest && !writtenAt.Before(instant) || n.isAnswerSince(header, instant)
-		}
-		isAfterLoss := loss != nil && (isWrittenSince(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
-		restore := n.GetReadiness().Restore
-		isAfterRestore := restore != nil && !restore.StartedAt.IsZero() && isWrittenSince(restore.StartedAt)
+		isAfterLoss := answersLoss || loss != nil && !loss.NeedsWitness &&
+			(isLatest && !writtenAt.Before(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
 		if err == nil {
 			n.recordCatchUpLocked(readiness.CaughtUp{
-				Member: report.Writer, PrecedesLoss: !isAfterLoss, PrecedesRestore: !isAfterRestore,
+				Member: report.Writer, PrecedesLoss: !isAfterLoss, PrecedesRestore: !answersRestore,
 				HasLostCommits: header.HasLostCommits, HasReturnedCommits: !slices.Equal(ownTips, n.listOwnTips()),
 			})
 		}
 	})
 	concurrent.Signal(n.stateChanged)
-	if isLatest && !isOutdated {
+	if mayShowLoss {
 		n.withdrawConfirmations()
 	}
 	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent || header.IsScoped {

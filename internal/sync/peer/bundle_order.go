@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -33,8 +34,73 @@ type bundleWriterRecord struct {
 	// PendingHistoryMicros and PendingHistoryAnsweredMicros are the UnixMicros and AnsweredMicros of that bundle.
 	PendingHistoryMicros         int64 `json:"pending_history_time,omitempty"`
 	PendingHistoryAnsweredMicros int64 `json:"pending_history_answers,omitempty"`
+	// Questions has the bundles that this node has written for the member while it had lost commits.
+	Questions lossQuestions `json:"questions,omitzero"`
 	// Refused is the latest bundle for this node whose Base this node lacked.
 	Refused refusedBundle `json:"refused,omitzero"`
+}
+
+// maxQuestionCount bounds lossQuestions.WrittenMicros.
+const maxQuestionCount = 256
+
+// lossQuestions lets a node tell, whatever its clock reads, that a bundle was written after it had learned of a loss.
+type lossQuestions struct {
+	// LossTime and RestoreTime identify the loss; see getLossTimes.
+	LossTime    time.Time `json:"loss,omitzero"`
+	RestoreTime time.Time `json:"restore,omitzero"`
+	// WrittenMicros has the UnixMicros of the last bundles since then.
+	WrittenMicros []int64 `json:"written"`
+}
+
+// getLossTimes returns the RecordedAt of the Loss and the StartedAt of the restore, or zero for one that state lacks.
+func getLossTimes(state *readiness.State) (lossTime, restoreTime time.Time) {
+	if state.Loss != nil {
+		lossTime = state.Loss.RecordedAt
+	}
+	if state.Restore != nil {
+		restoreTime = state.Restore.StartedAt
+	}
+	return lossTime, restoreTime
+}
+
+// recordQuestion precedes the writing of a bundle with header.
+func (n *Network) recordQuestion(header bundle.Header) error {
+	if !header.HasLostCommits {
+		return nil
+	}
+	record, err := n.loadBundleWriter(header.Recipient)
+	if err != nil {
+		return err
+	}
+	written := record.Questions.WrittenMicros
+	lossTime, restoreTime := getLossTimes(n.GetReadiness())
+	if !lossTime.Equal(record.Questions.LossTime) || !restoreTime.Equal(record.Questions.RestoreTime) {
+		written = nil
+	}
+	record.Questions = lossQuestions{lossTime, restoreTime, append(written[max(0, len(written)+1-maxQuestionCount):], header.UnixMicros)}
+	return localstate.Save(n.store, bundleWriterKeyPrefix+header.Recipient, record)
+}
+
+// findAnsweredLosses reports whether writer had read a bundle that this node wrote during the Loss of state, and one during its restore.
+func (n *Network) findAnsweredLosses(state *readiness.State, writer string, header bundle.Header) (answersLoss, answersRestore bool) {
+	record, err := n.loadBundleWriter(writer)
+	if err != nil || header.Recipient != n.identity.GetName() || !slices.Contains(record.Questions.WrittenMicros, header.AnsweredMicros) {
+		return false, false
+	}
+	lossTime, restoreTime := getLossTimes(state)
+	return state.Loss != nil && lossTime.Equal(record.Questions.LossTime), !restoreTime.IsZero() && restoreTime.Equal(record.Questions.RestoreTime)
+}
+
+// findKeptCommits takes the vector of an applied bundle that is superseded by its time. If that has commits which writer has not confirmed
+// since, writer was restored between the two bundles, in either order. It then returns the commits that are in both.
+func (n *Network) findKeptCommits(writer string, vector causal.Vector) (kept causal.Vector, wasRestored bool, _ error) {
+	confirmed, err := n.loadConfirmed(writer)
+	graph := n.store.GetGraph()
+	known, stated := graph.Expand(confirmed), graph.Expand(vector)
+	if err != nil || !graph.CoversAll(confirmed) || stated.CountMissing(known) == 0 || known.CountMissing(stated) == 0 {
+		return nil, false, err
+	}
+	return known.ListCommonTips(stated), true, nil
 }
 
 // refusedBundle has those fields of a bundleHeader.

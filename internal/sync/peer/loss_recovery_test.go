@@ -2,6 +2,7 @@ package peer
 
 import (
 	"testing"
+	"time"
 
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
@@ -184,4 +185,57 @@ func TestAsOfRefusesEarlierTimesOnceAPeerReportsALoss(t *testing.T) {
 	require.NoError(t, err)
 	_, err = view.NewArrivalReader().FindStateOfCommit(lost)
 	require.NoError(t, err)
+}
+
+func TestBackupWithASlowClockTakesNoEarlierBundleForALaterOne(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	hub, stale := clinic.addStoppedServer("hub"), clinic.addMember("stale")
+	stale.stop()
+	hub.Pull(clinic.Node)
+	hub.startWithoutListener()
+	clinic.sendBundle(hub)
+	earlier, _ := hub.writeBundle("clinic")
+	lost := clinic.writeNote(1)
+	hub.Pull(clinic.Node)
+	clinic.stop()
+	restored := newTestNode(t, "clinic")
+	restored.directory = clinic.directory
+	restored.Pull(stale.Node)
+	restored.clockOffset.Store(int64(-time.Hour))
+	require.NoError(t, readiness.RecordRestore(restored.Store, "it started from a backup"))
+	restored.startWithoutListener()
+	for range 2 { // the second time, the clock has passed that of the bundle which the hub had read
+		restored.applyBundle(earlier)
+		require.NotNil(t, restored.network.GetLoss())
+		restored.clockOffset.Store(0)
+	}
+	restored.sendBundle(hub)
+	hub.sendBundle(restored)
+	require.Nil(t, restored.network.GetLoss())
+	require.True(t, restored.GetGraph().Covers(lost))
+}
+
+func TestBundleOfARestoredPeerWithASlowClockWithdrawsItsConfirmations(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	backup := server.CopyDisk()
+	laptop.writeNote(1)
+	laptop.sendBundle(server)
+	earlier := server.sendBundle(laptop)
+	require.Empty(t, laptop.ListUnconfirmed())
+	server.stop()
+	server.Restore(backup)
+	server.clockOffset.Store(int64(-time.Hour))
+	server.startWithoutListener()
+	server.writeNote(2)
+	server.sendBundle(laptop)
+	require.NotEmpty(t, laptop.ListUnconfirmed())
+	laptop.applyBundle(earlier)
+	require.NotEmpty(t, laptop.ListUnconfirmed())
+	laptop.sendBundle(server)
+	server.sendBundle(laptop)
+	require.Empty(t, laptop.ListUnconfirmed())
+	requireConverged(server, laptop)
 }
