@@ -212,6 +212,7 @@ func (m *Manager) openStore(described manifest, options store.Options) (opened *
 	if finding, isMissing := m.directory.findMissingStore(described); isMissing {
 		err = finding
 	} else if opened, err = store.Open(options); err == nil {
+		opened.GetDisk().ForwardStalls(m.node.GetDisk())
 		m.findingsByID.Store(described.ID, opened.GetDamage().ListFindings)
 		m.guardsByID.Store(described.ID, opened.GetDisk())
 		finding, isRolledBack := opened.GetDamage().Find(damage.EffectRolledBack)

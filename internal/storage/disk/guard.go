@@ -40,9 +40,11 @@ const (
 type Writer uint64
 
 const (
-	WriterCommit     Writer = 16
-	writerIngestion  Writer = 5
-	writerCompaction Writer = 4
+	WriterCommit Writer = 16
+	// WriterScopeExport writes the scope index and the files of outgoing downloads, so that a node that accepts no commit still sends.
+	WriterScopeExport Writer = 8
+	writerIngestion   Writer = 5
+	writerCompaction  Writer = 4
 	// WriterMaintenance makes the small writes of a collection, and node-local values. A compaction that
 	// does not fit is retried forever, and must not lock it out.
 	WriterMaintenance Writer = 2
@@ -78,6 +80,7 @@ type Guard struct {
 
 	stallDetector   io.Closer
 	lastStallReport atomic.Pointer[time.Time]
+	stallRecipient  atomic.Pointer[Guard] // see ForwardStalls
 
 	// unflushedBytes estimates what the memtables will write as tables. Pebble keeps their log files for
 	// reuse, so a flush frees nothing.

@@ -74,6 +74,19 @@ func TestLogIsWrittenAgainAfterItsSyncRunsOutOfSpace(t *testing.T) {
 	})
 }
 
+func TestStallIsForwardedToTheNodesGuard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeGuard, _ := createLogFile(t, func(vfs.File) error { return nil })
+		branchGuard, file := createLogFile(t, func(vfs.File) error {
+			time.Sleep(2 * stallThreshold)
+			return nil
+		})
+		branchGuard.ForwardStalls(nodeGuard)
+		require.NoError(t, file.SyncData())
+		require.True(t, nodeGuard.IsStalled())
+	})
+}
+
 func TestStallIsReportedWhileItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guard, file := createLogFile(t, func(vfs.File) error {

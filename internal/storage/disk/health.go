@@ -19,7 +19,14 @@ const (
 	stallReportLifetime = 3 * time.Second
 )
 
+// ForwardStalls makes the later stalls of g count as those of recipient, which guards another directory of the same node.
+func (g *Guard) ForwardStalls(recipient *Guard) { g.stallRecipient.Store(recipient) }
+
 func (g *Guard) recordStall(info vfs.DiskSlowInfo) {
+	if recipient := g.stallRecipient.Load(); recipient != nil {
+		recipient.recordStall(info)
+		return
+	}
 	wasStalled := g.IsStalled()
 	g.lastStallReport.Store(new(time.Now()))
 	if !wasStalled {

@@ -48,7 +48,7 @@ func (s *Store) reportWriteLocked(after derive.State, next *summary) {
 // WriteScopeIndex empties the spaces in cleared and applies writes, atomically and durably. All spaces are of the scope index, which no view reads.
 func (s *Store) WriteScopeIndex(cleared []kv.Space, writes kv.Layer) error {
 	_, byteCount := writes.Measure()
-	if err := s.database.Disk.CheckSpace(disk.WriterCommit, byteCount); err != nil {
+	if err := s.database.Disk.CheckSpace(disk.WriterScopeExport, byteCount); err != nil {
 		return err
 	}
 	return s.commitDurably(func(batch *pebble.Batch) (err error) {

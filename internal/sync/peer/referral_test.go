@@ -14,14 +14,20 @@ import (
 	"meshdb/internal/storage/store/storetest"
 )
 
-// startReferredSite returns a server, and two laptops whose configured peer is down. referred syncs only through relay.
-func startReferredSite(t *testing.T) (server, relay, referred *testNode) {
-	server = createFounder(t, "server")
+// createScanServer returns a server with a lazy column.
+func createScanServer(t *testing.T) *testNode {
+	server := createFounder(t, "server")
 	server.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	_, err := history.SetPolicy(t.Context(), server.Store, history.ColumnPolicy{Database: "main", Table: "scans", Column: "image", Policy: "lazy"}, history.CommitOptions{})
 	require.NoError(t, err)
 	server.start(Options{AdvertisedAddress: "self"})
 	waitUntil(t, "ready", server.isReady)
+	return server
+}
+
+// startReferredSite returns a server, and two laptops whose configured peer is down. referred syncs only through relay.
+func startReferredSite(t *testing.T) (server, relay, referred *testNode) {
+	server = createScanServer(t)
 	relay, referred = server.addMember("laptop-1"), server.addMember("laptop-2")
 	proxy := startProxy(t, server.address)
 	proxy.cutConnectionCount.Store(math.MaxInt64)

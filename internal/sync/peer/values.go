@@ -63,6 +63,9 @@ func (t valueTransport) IsResponsive() bool {
 func (n *Network) connectValuesLocked(c *connection, received greeting) {
 	peer := valuesync.Member{Name: c.member, IsScoped: c.isPeerScoped()}
 	peer.IsServer = received.ValueGeneration != 0 && !peer.IsScoped && c.member != n.identity.GetName()
+	if peer.IsServer {
+		c.link.SetValueUploadCheck(func() bool { return n.store.GetValues().GetUnconfirmed().Count > 0 })
+	}
 	c.values = n.values.Connect(peer, received.ValueGeneration, valueTransport{n, c.link})
 }
 

@@ -30,18 +30,19 @@ func (m *Machine) failReceiving(link *Link, cause error) {
 	}
 }
 
-// finishDraining ends a link with a receiveErr once the peer has confirmed drainTarget, or has stopped requesting commits. During
-// a longer upload, the link tries to receive again.
+// finishDraining ends a link with a receiveErr once the peer has confirmed drainTarget and this node's lazy values, or has stopped
+// requesting them. During a longer upload, the link tries to receive again.
 func (d *drain) finishDraining() {
 	m := d.link.machine
 	if d.receiveErr == nil || d.link.isClosed {
 		return
 	}
-	if len(d.link.responder.responses) > 0 {
+	isSending := len(d.link.responder.responses) > 0 || len(d.link.responder.values) > 0
+	if isSending {
 		d.lastRespondedAt = m.now
 	}
 	switch {
-	case len(d.link.responder.responses) == 0 && (d.hasConfirmedDrainTarget() || m.isDue(d.lastRespondedAt+drainTimeout)):
+	case !isSending && (d.hasConfirmedDrainTarget() && !d.link.isAwaitingValueUpload() || m.isDue(d.lastRespondedAt+drainTimeout)):
 		m.Abort(d.link, d.receiveErr)
 	case m.isDue(d.failedAt + receiveRetryDelay):
 		*d, d.link.requester.mayOffer = drain{link: d.link}, true
@@ -50,4 +51,13 @@ func (d *drain) finishDraining() {
 
 func (d *drain) hasConfirmedDrainTarget() bool {
 	return d.drainTarget.CountMissing(d.link.peerSet.common) == 0 && d.link.machine.isConfirmed(d.link)
+}
+
+// SetValueUploadCheck sets the predicate that reports whether this node has lazy values that the peer should fetch. Advance calls it.
+func (l *Link) SetValueUploadCheck(hasValuesToUpload func() bool) {
+	l.hasValuesToUpload = hasValuesToUpload
+}
+
+func (l *Link) isAwaitingValueUpload() bool {
+	return l.hasValuesToUpload != nil && l.hasValuesToUpload()
 }

@@ -36,6 +36,8 @@ type LinkOptions struct {
 
 // Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
 type Link struct {
+	hasValuesToUpload func() bool // see SetValueUploadCheck
+
 	machine  *Machine
 	options  LinkOptions
 	openedAt time.Duration

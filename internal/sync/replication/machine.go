@@ -73,7 +73,8 @@ type Machine struct {
 	// historyStoppedAt is when a response with history was last interrupted. Its peer is likely to return.
 	historyStoppedAt time.Duration
 
-	scopes scopeState
+	scopes     scopeState
+	writePause writePause
 }
 
 // Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
@@ -271,6 +272,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.now = now
 	m.scheduleBackfill() // its end can let a link finish
 	m.advanceScopes()
+	m.isDue(m.writePause.endsAt)
 	for _, link := range m.links {
 		link.liveness.detectFailure()
 		link.finish()

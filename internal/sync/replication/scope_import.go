@@ -22,6 +22,7 @@ type scopeImport struct {
 	base            *ScopeBase
 	round, stagedID uint64
 	waitsForChanges bool
+	startedAt       time.Duration
 
 	assembly
 	chunks         [][]byte
@@ -41,7 +42,7 @@ func (m *Machine) findScopeImport(link *Link) *scopeImport {
 
 func (m *Machine) startScopeImport(link *Link, waitsForChanges bool) {
 	s := &link.scopeExchange
-	started := &scopeImport{link: link, base: m.scopes.base, round: s.requestedRound, waitsForChanges: waitsForChanges}
+	started := &scopeImport{link: link, base: m.scopes.base, round: s.requestedRound, waitsForChanges: waitsForChanges, startedAt: m.now}
 	m.scopes.imports = append(m.scopes.imports, started)
 	isClient, waitsForUpload := s.isClient(), s.hasDownloaded || s.mustUploadFirst
 	var query ScopeQuery
@@ -161,6 +162,10 @@ func (i *scopeImport) install() {
 func (i *scopeImport) recordResult(result ScopeResult) {
 	m, s := i.link.machine, &i.link.scopeExchange
 	if s.deferral = result.Deferral; s.deferral != nil {
+		if result.LacksLocalCommits && i.updateWritePause() {
+			s.nextImportAt, s.mustUploadFirst, s.retryDelay = m.now+writePauseLeadTime, true, 0
+			return
+		}
 		if m.scopes.isScoped && s.requestedRound > s.finishedRound && s.retryDelay >= scopeFaultDelay {
 			cause := fmt.Errorf("%w: %w", ErrScopeFault, s.deferral)
 			if i.link.options.IsPeerScoped { // only a server can add the tail to a download
@@ -172,7 +177,7 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 		s.retryDelay = min(max(2*s.retryDelay, minScopeRetryDelay), maxScopeRetryDelay)
 		return
 	}
-	s.retryDelay, m.scopes.installedAt = 0, m.now
+	s.retryDelay, m.scopes.installedAt, m.writePause = 0, m.now, writePause{}
 	if s.isClient() {
 		s.downloadedHeads = m.scopes.base.Heads
 	}

@@ -51,11 +51,11 @@ type testNode struct {
 }
 
 // newTestFleet returns servers that have synced and have no link. The first is the administrator.
-func newTestFleet(t *testing.T, serverCount int) (*testFleet, []*testNode) {
+func newTestFleet(t *testing.T, serverCount int, configureFounder ...func(*store.Options)) (*testFleet, []*testNode) {
 	fleet := &testFleet{Network: replicationtest.NewNetwork(xxhash.Sum64String(t.Name())), t: t}
 	identity, err := membership.CreateCluster(vfs.Default, t.TempDir(), "server0")
 	require.NoError(t, err)
-	founder := fleet.addNode(identity, 0)
+	founder := fleet.addNode(identity, 0, configureFounder...)
 	founder.ChangeSchema("CREATE TABLE patients (id INT PRIMARY KEY, clinic INT, note LONGTEXT)")
 	patients := founder.GetTable("patients")
 	founder.changeScope(scope.Change{Root: &scope.Root{Table: scope.NewTableReference(patients), Column: schema.ColumnReference{Name: "clinic", ID: patients.Columns[1].ID}}})
@@ -71,13 +71,13 @@ func newTestFleet(t *testing.T, serverCount int) (*testFleet, []*testNode) {
 	return fleet, slices.Clone(fleet.nodes)
 }
 
-func (f *testFleet) addNode(identity *membership.Identity, clinic int) *testNode {
+func (f *testFleet) addNode(identity *membership.Identity, clinic int, configure ...func(*store.Options)) *testNode {
 	node, startedAt := &testNode{fleet: f, identity: identity, clinic: clinic}, time.Now()
-	node.Node = storetest.NewNode(f.t, identity.GetName(), func(options *store.Options) {
+	node.Node = storetest.NewNode(f.t, identity.GetName(), append(configure, func(options *store.Options) {
 		options.IsScoped = identity.IsScoped()
 		options.Now = func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) }
 		options.GetUptime = func() time.Duration { return time.Since(startedAt) + time.Duration(node.uptimeOffset.Load()) }
-	})
+	})...)
 	f.nodes = append(f.nodes, node)
 	node.start()
 	f.t.Cleanup(node.stop)

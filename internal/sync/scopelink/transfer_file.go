@@ -120,7 +120,11 @@ type transferFile struct {
 
 // Write appends data, which the file system can modify.
 func (f *transferFile) Write(data []byte) (int, error) {
-	if err := f.store.GetDisk().CheckSpace(disk.WriterCommit, len(data)); err != nil {
+	writer := disk.WriterCommit
+	if strings.HasPrefix(f.name, sentPrefix) {
+		writer = disk.WriterScopeExport
+	}
+	if err := f.store.GetDisk().CheckSpace(writer, len(data)); err != nil {
 		return 0, err
 	}
 	byteCount, err := f.file.WriteAt(data, f.size)
