@@ -4,7 +4,7 @@
 
 **Cause.** A reference whose author saw several inserts opened them all, unless they still had different owners.
 
-**Fix.** While the row has a collision, such a reference opens nothing. So that a transfer does not silently remove the row from every scope, SQL refuses it until the collision is resolved.
+**Fix.** While the row has a collision, such a reference opens nothing. So that a transfer does not silently remove the row from every scope, SQL refuses it until the collision is resolved. A pin of such a row is refused too.
 
 **Cost.** After `keep` of only the clinic's conflict, the row is in no scope until its other conflicts are resolved.
 

@@ -22,6 +22,8 @@ var (
 	ErrRowNotFound = errors.New("no such row")
 )
 
+var errCollision = errors.New("the row stands for several concurrent inserts")
+
 // FindPin returns a pin, for the named scope, of the root table's row that shows text in a unique column.
 func FindPin(view *store.View, definitions *scope.Definitions, scopeName, databaseName, tableName, columnName, text string) (pin scope.Pin, err error) {
 	root := scope.NewRules(view.GetCatalog(), definitions).Root
@@ -58,7 +60,11 @@ func FindPin(view *store.View, definitions *scope.Definitions, scopeName, databa
 	}
 	id, err := view.GetState().FindShownRow(table.ID, []byte(keys[0]))
 	loader := &Selector{state: view.GetState()}
-	inserts := loader.loadRow(table, id).GetTags()
+	row := loader.loadRow(table, id)
+	if row.HasCollision(table) {
+		return scope.Pin{Key: []byte(id.Key), Generation: id.Generation}, fmt.Errorf("%w: %w, of table %s; resolve its conflicts first", ErrInvalidPin, errCollision, table.Name)
+	}
+	inserts := row.GetTags()
 	expiresAt := view.Store.GetOptions().Now().Add(scope.PinDuration).UTC()
 	return scope.Pin{Scope: scopeName, Table: table.ID, Key: []byte(id.Key), Generation: id.Generation, Inserts: inserts, ExpiresAt: expiresAt}, cmp.Or(err, loader.err)
 }
@@ -92,7 +98,9 @@ func ResolvePin(view *store.View, rules *scope.Rules, pin scope.Pin) (id merge.R
 // ListPinsOfValue returns the pins of the named scope that FindPin's arguments name. With a primary key, they include those of deleted rows.
 func ListPinsOfValue(view *store.View, definitions *scope.Definitions, scopeName, databaseName, tableName, columnName, text string) (pins []scope.Pin, _ error) {
 	shown, findErr := FindPin(view, definitions, scopeName, databaseName, tableName, columnName, text)
-	if findErr != nil && !errors.Is(findErr, ErrRowNotFound) {
+	if errors.Is(findErr, errCollision) {
+		findErr = nil
+	} else if findErr != nil && !errors.Is(findErr, ErrRowNotFound) {
 		return nil, findErr
 	}
 	rules, loader := scope.NewRules(view.GetCatalog(), definitions), &Selector{state: view.GetState()}

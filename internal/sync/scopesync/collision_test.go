@@ -37,6 +37,8 @@ func TestCollisionIsTransferredOnlyAfterItsResolution(t *testing.T) {
 			_, err := node.TryRun("UPDATE patients SET clinic = 2 WHERE id = 3")
 			require.ErrorContains(t, err, "first resolve its conflicts")
 		}
+		_, err := server.TryRun("CALL mesh_pin_row('south', 'patients', 'id', '3')")
+		require.ErrorContains(t, err, "resolve its conflicts first")
 		id := server.Run("SELECT id FROM mesh_conflicts WHERE column_name = 'name'")[0]
 		server.Run("CALL mesh_resolve('" + id + "', " + strings.Replace(action, "COMMIT", inserted, 1) + ");\nUPDATE patients SET clinic = 2 WHERE id = 3")
 		notes := scopetest.NewLaptop(server, "second", "south").Run(listNotes)

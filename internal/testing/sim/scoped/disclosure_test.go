@@ -14,8 +14,8 @@ type disclosureOracle struct {
 	values map[string]writtenValue
 	// mergedInto links the entities whose rows a statement has combined.
 	mergedInto map[string]string
-	// separatedEntities has those of each collision that a resolution has separated.
-	separatedEntities []string
+	// separatedEntities has those of each collision that a resolution has separated, and remainingEntities those that stayed in its row.
+	separatedEntities, remainingEntities []string
 	// entitiesByKey has the entities that have had each table and key.
 	entitiesByKey map[[2]string][]string
 	// newParents has, by table and key, the parents that statements have given to a row whose patient the workload cannot tell.
@@ -145,7 +145,7 @@ func (o *disclosureOracle) mayHold(clinic, text string) bool {
 	written := o.values[text]
 	entities := o.listEntities(written.row)
 	for _, entity := range written.seenEntities {
-		if slices.Contains(o.separatedEntities, entity) {
+		if slices.Contains(o.remainingEntities, entity) {
 			entities = append(entities, o.findEntity(entity))
 		}
 	}

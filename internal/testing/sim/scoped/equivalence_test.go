@@ -57,10 +57,6 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution
 	}
-	if held, all := listAdoptedOrphans(scoped, drawn.text), listAdoptedOrphans(full, drawn.text); !slices.Equal(held, all) {
-		require.Subset(p.full.t, all, held, "only the scoped %s has an orphan that this adopts: %s", scoped, drawn.text)
-		return // only the full laptop would adopt the orphans outside the scope
-	}
 	if scoped.clinic != "" && slices.ContainsFunc(p.allDeletedRows, func(deleted shownRow) bool {
 		return deleted.listLineage()[0] == drawn.insertedKey && deleted.clinic != scoped.clinic
 	}) {
@@ -122,18 +118,7 @@ func countInserts(n *node, key [2]string) string {
 	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
 }
 
-// listAdoptedOrphans returns the rows on n that refer to the key that text inserts, or nil if text inserts no parent.
-func listAdoptedOrphans(n *node, text string) []shownRow {
-	if match := insertPattern.FindStringSubmatch(text); match != nil {
-		return listChildren(n, shownRow{table: match[1], id: match[2]})
-	}
-	return nil
-}
-
-var (
-	insertPattern = regexp.MustCompile(`^INSERT INTO (\w+) .* VALUES \((\d+),`)
-	orphanPattern = regexp.MustCompile(`^foreign_key/(\w+)/\[(\d+)]`)
-)
+var orphanPattern = regexp.MustCompile(`^foreign_key/(\w+)/\[(\d+)]`)
 
 func (p *fleetPair) requireEqualServers(index int) {
 	describeServer := func(server *node) []string {

@@ -51,37 +51,48 @@ type faultHistory struct {
 	// seenSteps has, for each step with a commit, the steps that its node showed.
 	seenSteps map[string][]string
 	// reverts has a revert of each edit.
-	reverts     []statement
-	backups     map[*node]*vfs.MemFS
-	hasLostDisk bool
+	reverts                         []statement
+	backups                         map[*node]*vfs.MemFS
+	hasLostDisk, hasCrossReferences bool
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191, 332, 533}, func(t *testing.T, seed uint64) {
-		h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
-		h.fleet = newFleet(t, seed, true, h.workload.getTime)
-		for h.step = 1; h.step <= stepCount; h.step++ {
-			h.runStep()
-			h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
-			h.checkLinks()
-			h.checkLaptops()
-		}
-		for _, end := range h.links {
-			end.Cut()
-		}
-		h.Run(time.Minute)
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 332, 533}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
+}
+
+func TestPromisesHoldWithCrossReferences(t *testing.T) {
+	runSeeds(t, nil, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+}
+
+func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
+	h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
+	h.fleet = newFleet(t, seed, true, h.workload.getTime)
+	if h.hasCrossReferences = hasCrossReferences; hasCrossReferences {
+		h.servers[0].Run(crossReferenceSchema)
+		h.servers[0].driver.NotifyCommit()
 		h.syncAll()
+	}
+	for h.step = 1; h.step <= stepCount; h.step++ {
+		h.runStep()
+		h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
+		h.checkLinks()
 		h.checkLaptops()
-		for _, server := range h.servers[1:] {
-			storetest.RequireConverged(h.servers[0].Node, server.Node)
-		}
-		for _, n := range h.listNodes() {
-			require.True(t, h.servers[0].GetGraph().CoversAll(h.acknowledged[n]), "a commit of %s is lost", n)
-		}
-		for _, laptop := range h.laptops {
-			scopetest.RequireScope(t, laptop.Node, h.servers[0].Node, h.servers[0].replica.Authority)
-		}
-	})
+	}
+	for _, end := range h.links {
+		end.Cut()
+	}
+	h.Run(time.Minute)
+	h.syncAll()
+	h.checkLaptops()
+	for _, server := range h.servers[1:] {
+		storetest.RequireConverged(h.servers[0].Node, server.Node)
+	}
+	for _, n := range h.listNodes() {
+		require.True(t, h.servers[0].GetGraph().CoversAll(h.acknowledged[n]), "a commit of %s is lost", n)
+	}
+	for _, laptop := range h.laptops {
+		scopetest.RequireScope(t, laptop.Node, h.servers[0].Node, h.servers[0].replica.Authority)
+	}
 }
 
 func (h *faultHistory) runStep() {
@@ -130,6 +141,9 @@ func (h *faultHistory) runStatement(n *node, draw int) {
 		drawn, isFound = h.drawResolution(n)
 	} else if isFound = draw < 10 && len(h.reverts) > 0; isFound {
 		drawn = chooseItem(h.workload, h.reverts[max(0, len(h.reverts)-20):]...)
+	}
+	if !isFound && h.hasCrossReferences && draw >= 42 {
+		drawn, isFound = h.drawCrossReference(n)
 	}
 	if !isFound {
 		drawn = h.drawStatement(n, seenSteps)

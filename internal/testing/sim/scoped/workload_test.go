@@ -175,10 +175,8 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		row.id = w.drawKey(row)
 		row.patient = row.id
 		w.values[text] = writtenValue{row, n.clinic, seenSteps, nil}
-		orphans := listChildren(n, row)
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
-			w.addNewParent(orphans, row)
 			w.addGrant(text, row.clinic, step, false)
 		}, row, row.listLineage()[0]}
 	}
@@ -200,11 +198,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		drawn.insertedKey = child.listLineage()[0]
 		drawn.text = fmt.Sprintf("INSERT INTO %s (id, parent, note) VALUES (%s, %s, '%s')", child.table, child.id, child.parent, text)
 		w.values[text] = writtenValue{child, n.clinic, seenSteps, seenEntities}
-		orphans := listChildren(n, child)
-		drawn.recordEffect = func() {
-			w.addKey(child.table, child.getKey(), row.entity)
-			w.addNewParent(orphans, child)
-		}
+		drawn.recordEffect = func() { w.addKey(child.table, child.getKey(), row.entity) }
 	case draw < 64:
 		drawn.text = fmt.Sprintf("UPDATE %s SET %s = '%s' WHERE %s", row.table, chooseItem(w, "note", "note", "note", "extra"), text, row.getCondition())
 	case draw < 70:
@@ -218,17 +212,11 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	case draw < 91:
 		clinic := chooseItem(w, slices.DeleteFunc([]string{"1", "2", "1", "2", "3"}, func(clinic string) bool { return clinic == row.clinic })...)
 		drawn.text = fmt.Sprintf("UPDATE patients SET clinic = %s WHERE id = %s", clinic, row.patient)
-		isCombined := n.clinic == "" && slices.Contains(listConflictKeys(n, "update"), row.listLineage()[1])
 		drawn.recordEffect = func() {
-			if entities := w.entitiesByKey[row.listLineage()[1]]; isCombined && len(entities) > 1 {
-				w.mergeEntities(entities...)
-			}
 			if !slices.Contains(listConflictValues(n, row.patient, "clinic"), row.clinic) {
 				w.endGrants(row.entity, row.clinic, step, seenSteps)
 			}
-			for _, entity := range append(seenEntities, row.entity) {
-				w.addGrant(entity, clinic, step, false)
-			}
+			w.addGrant(row.entity, clinic, step, false)
 		}
 	case draw < 93 && other.patient != row.patient:
 		drawn.text = fmt.Sprintf("UPDATE visits SET parent = %[1]s WHERE parent = %[2]s;\nUPDATE allergies SET parent = %[1]s WHERE parent = %[2]s;\n"+
@@ -254,16 +242,22 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	default:
 		clinic := chooseItem(w, "1", "2")
 		drawn.text = fmt.Sprintf("CALL mesh_%s_row('%s', 'patients', 'id', '%s')", chooseItem(w, "pin", "pin", "unpin"), clinic, row.patient)
-		drawn.recordEffect = func() {
-			w.mergeEntities(w.entitiesByKey[row.listLineage()[1]]...)
-			w.addGrant(row.entity, clinic, step, true)
-		}
+		drawn.recordEffect = func() { w.addGrant(row.entity, clinic, step, true) }
 	}
 	return drawn
 }
 
 const listConflictsQuery = `SELECT table_name, REPLACE(row_key, ' ', ''), kind, column_name, id, detail->>'$.versions[0].id'
 FROM mesh_conflicts WHERE row_key IS NOT NULL`
+
+// listRemainingEntities returns entities without that of the patient which a separation has given the key id.
+func listRemainingEntities(n *node, table, id string, entities []string) []string {
+	if table != "patients" {
+		return entities // the row's patient can be that of both inserts
+	}
+	separated := n.Run("SELECT entity FROM patients WHERE id = " + id)
+	return slices.DeleteFunc(slices.Clone(entities), func(entity string) bool { return slices.Contains(separated, entity) })
+}
 
 // drawResolution returns false if n has no conflict of a row.
 func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
@@ -280,6 +274,7 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 		if entities := w.listEntitiesOfKey([2]string(fields)); strings.HasPrefix(action, "'separate'") {
 			w.addKey(fields[0], fmt.Sprintf("[%d]", 1000+w.step), entities...)
 			w.separatedEntities = append(w.separatedEntities, entities...)
+			w.remainingEntities = append(w.remainingEntities, listRemainingEntities(n, fields[0], fmt.Sprint(1000+w.step), entities)...)
 		} else {
 			w.mergeEntities(entities...)
 		}
@@ -288,10 +283,6 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 				continue
 			} else if fields[2] == "foreign_key" && action == "'keep'" { // the row has accepted the parent with its key
 				w.addNewParent([]shownRow{row}, row)
-			} else if action == "'restore'" { // it writes the clinic of each insert of a deleted patient again
-				for _, entity := range listConflictValues(n, row.patient, "entity") {
-					w.addGrant(entity, row.clinic, fmt.Sprint(w.step), false)
-				}
 			}
 		}
 	}}, true
