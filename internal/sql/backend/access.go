@@ -43,6 +43,7 @@ func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, e
 	rows, err := openNodeScan(ctx, node, outerRow)
 	if scan, isScan := rows.(*Scan); isScan && scan.node == nil {
 		scan.node = node
+		err = scan.recordScopeRead()
 	}
 	return rows, err
 }

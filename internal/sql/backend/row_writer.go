@@ -70,6 +70,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 }
 
 func (w rowWriter) deleteRow(table *schema.Table, before []value.Value) error {
+	if err := w.checkScopeReads(table, before); err != nil {
+		return err
+	}
 	if err := w.source.Delete(table, table.AppendKey(nil, table.Primary, before)); err != nil {
 		return err
 	}

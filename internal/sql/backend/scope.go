@@ -230,6 +230,9 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
 		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next && generatesUnusedKeys(w.ctx)
 	}
+	if err := w.checkScopeReads(table, before); err != nil {
+		return err
+	}
 	write.actsOnDuplicates = transaction.Statement.ActsOnDuplicates
 	warning, err := transaction.provider.checkScopedWrite(w.source, write)
 	if warning != "" {

@@ -113,6 +113,7 @@ type Statement struct {
 	// HasHandlers is true for a statement of a trigger if a handler of any enclosing routine can catch its error.
 	HasHandlers bool
 
+	scopeReads statementScopeReads
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount      int
 	readsViewWithoutDefiner bool
@@ -182,6 +183,8 @@ type Transaction struct {
 	isolation   Isolation
 	attempt     statementAttempt
 	entryBuffer []byte
+
+	scopeReads sessionScopeReads
 
 	pastTables map[string]*PastTable // see AddPastTable
 
