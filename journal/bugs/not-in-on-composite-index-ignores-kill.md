@@ -9,3 +9,7 @@ The access tester, a model, found it. Two `IN` lists and a `NOT IN` on one index
 **Test.** `TestIndexRangesOfConditionsAreBounded` in internal/sql/engine.
 
 **Cost.** A list of more than 8,192 values of another type scans the table.
+
+**Still open.** On a busy machine, 8,000 integers or strings planned in 0.1 s or less through meshdb's own lookup, and 8,000 values for a `DECIMAL` in 16 to 19 s. The loop calls only the
+column type's `Compare`, and a wrapper that checks the context would fail the library's tests for its concrete types. A lower bound on the list would scan the table for
+a few thousand binary keys. Neither was built.

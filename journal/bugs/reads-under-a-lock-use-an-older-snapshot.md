@@ -10,7 +10,8 @@ The snapshot of a transaction's queries starts at the first query without locks,
 
 **Rejected.** Checking every scan against the latest rows would restart a long `INSERT ... SELECT` for as long as its table changes; a restart that takes no new lock
 is therefore not checked. Failing the first query whenever the snapshot cannot move would fail a count of rows that the transaction has just copied from a busy table.
-Such a query runs on the old snapshot, and gets error 1213 only if its own rows differ.
+Such a query runs on the old snapshot, and gets error 1213 only if its own rows differ. So does one beside another session's `LOCK TABLES`: the first version of this fix
+moved its snapshot to that session's partial work.
 
 **Cost.** More restarts and errors 1213. A write with a join or subquery reads its ranges twice more if anybody has committed meanwhile.
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
 
@@ -45,6 +47,25 @@ func (t *Transaction) checkUnlockedReads(ctx context.Context) error {
 	return nil
 }
 
+// hasOutdatedObjects reports whether a view, trigger or routine was created, replaced or dropped since the snapshot.
+func (t *Transaction) hasOutdatedObjects() bool {
+	return slices.ContainsFunc(t.sources, func(opened *source) bool {
+		latest := opened.GetView().Store.AcquireView()
+		defer latest.Release()
+		before, after := opened.GetView().GetCatalog(), latest.GetCatalog()
+		return before != after && !slices.Equal(listObjectIDs(before), listObjectIDs(after))
+	})
+}
+
+func listObjectIDs(catalog *schema.Catalog) (ids []schema.ID) {
+	for _, database := range catalog.Databases {
+		for _, object := range database.Objects {
+			ids = append(ids, object.ID)
+		}
+	}
+	return ids
+}
+
 // IsSnapshotFixed is false under RepeatableRead until a query without locks has read a table, and again after each wait for a row lock.
 func (t *Transaction) IsSnapshotFixed() bool {
 	return t.isolation != RepeatableRead || t.isSnapshotFixed
@@ -53,14 +74,26 @@ func (t *Transaction) IsSnapshotFixed() bool {
 // FixSnapshot makes the queries of the transaction read the snapshots that it has.
 func (t *Transaction) FixSnapshot() { t.isSnapshotFixed = true }
 
-// StartPlainRead precedes a query without locks if the snapshot is not fixed. It moves to the latest snapshots. If an earlier read prevents
-// that, needsCheck is true, and the caller must call CheckPlainRead when the query has ended.
+// StartPlainRead precedes a query without locks if the snapshot is not fixed. It moves to the latest snapshots. If it cannot,
+// needsCheck is true, and the caller must call CheckPlainRead when the query has ended.
 func (t *Transaction) StartPlainRead(ctx context.Context) (needsCheck bool, err error) {
 	t.attempt.isPlainRead = true
-	if err = t.advanceSnapshots(ctx); errors.Is(err, store.ErrSerialization) {
+	if t.hasUsedTable && t.isAnyTableHidden() { // the latest snapshot can have the partial work of LOCK TABLES
+		t.attempt.checksPlainRead = true
+	} else if err = t.advanceSnapshots(ctx); errors.Is(err, store.ErrSerialization) {
 		t.attempt.checksPlainRead, err = true, nil
 	}
 	return t.attempt.checksPlainRead, err
+}
+
+// isAnyTableHidden reports whether another session holds a WRITE lock.
+func (t *Transaction) isAnyTableHidden() bool {
+	for name := range t.provider.hiddenTables.Range {
+		if !slices.Contains(t.lockedTables, name.(TableIdentity)) {
+			return true
+		}
+	}
+	return false
 }
 
 // CancelPlainRead follows StartPlainRead if the query runs as a write.

@@ -85,7 +85,7 @@ func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 		t.endRanges()
 	}
 	if attempt := &t.attempt; t.Statement.WaitPolicy == WaitForRowLocks && attempt.hasOlderSnapshot && !attempt.isStale && attempt.restartCost < maxRestartCost {
-		attempt.isStale = t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
+		attempt.isStale = t.Statement.IsWrite && t.hasOutdatedObjects() || t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
 	}
 	return t.attempt.isStale && (err == nil || !t.attempt.hasFailedWait)
 }

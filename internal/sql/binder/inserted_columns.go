@@ -8,6 +8,11 @@ import (
 	"meshdb/internal/model/typing"
 )
 
+// DeferInsertedColumn returns the syntax of a column that the VALUES of an INSERT name.
+func DeferInsertedColumn(name *sqlparser.ColName) sqlparser.Expr {
+	return typing.InjectSyntax(&DeferredColumn{placeholder: placeholder{text: sqlparser.String(name)}, Name: name})
+}
+
 // deferInsertedColumns makes a DeferredColumn of each column that the VALUES of statement name outside a subquery. The library's builder
 // finds no column there.
 func deferInsertedColumns(statement sqlparser.Statement) {
@@ -34,14 +39,11 @@ func deferInsertedColumns(statement sqlparser.Statement) {
 	if len(isColumn) == 0 {
 		return
 	}
-	deferName := func(name *sqlparser.ColName) sqlparser.Expr {
-		return typing.InjectSyntax(&DeferredColumn{placeholder: placeholder{text: sqlparser.String(name)}, Name: name})
-	}
 	typing.RewriteSyntax(rows.Values, func(node any) any {
 		if name, isName := node.(*sqlparser.ColName); isName && isColumn[name] {
-			return deferName(name)
+			return DeferInsertedColumn(name)
 		} else if call, isSubstring := node.(*sqlparser.SubstrExpr); isSubstring && isColumn[call.Name] { // its operand can only be a name
-			return typing.NewCallSyntax("substring", deferName(call.Name), call.From, call.To)
+			return typing.NewCallSyntax("substring", DeferInsertedColumn(call.Name), call.From, call.To)
 		}
 		return node
 	})

@@ -41,7 +41,7 @@ func TestSnapshotStartsAtFirstPlainRead(t *testing.T) {
 }
 
 func TestPlainReadFailsIfSnapshotCannotMove(t *testing.T) {
-	for _, count := range []string{countBeds, "SET @n = (" + countBeds + ")", "CALL remember((" + countBeds + "), 0)"} {
+	for _, count := range []string{countBeds, "SET sql_select_limit = 1;" + countBeds, "SET @n = (" + countBeds + ")", "CALL remember((" + countBeds + "), 0)"} {
 		first, second := newSessionPair(t, wardSchema)
 		first.execute("BEGIN; INSERT INTO log SELECT 1, COUNT(*) FROM bed")
 		second.execute(addBed)
@@ -154,4 +154,24 @@ func TestSearchLocksNoOtherTableOfItsName(t *testing.T) {
 			holder.execute("ROLLBACK")
 		}
 	}
+}
+
+func TestWriteUsesLatestTriggersAndFunctions(t *testing.T) {
+	const write = "INSERT INTO ward VALUES (3, count_beds()); SELECT n FROM ward WHERE id = 3"
+	for _, change := range []string{
+		"CREATE TRIGGER fill BEFORE INSERT ON ward FOR EACH ROW SET NEW.n = 7", "CREATE OR REPLACE FUNCTION count_beds() RETURNS INT RETURN 7",
+	} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute("BEGIN; SELECT id FROM setting")
+		second.execute(change)
+		first.requireRows(write, "7")
+	}
+}
+
+func TestFirstPlainReadSeesNoWorkUnderTableLock(t *testing.T) {
+	first, second := newSessionPair(t, wardSchema)
+	first.execute("BEGIN; INSERT INTO log VALUES (1, 0)")
+	second.execute("LOCK TABLES bed WRITE;" + addBed)
+	first.requireRows("SELECT COUNT(*) FROM ward", "2")
+	first.requireError(countBeds, 1213)
 }

@@ -188,3 +188,14 @@ func TestSyncedRevocationStopsRunningProcedure(t *testing.T) {
 		node.openSession(RootAccount, "main").requireRows("SELECT id FROM t")
 	}
 }
+
+func TestValuesAndSortKeysNameColumnsOfWrittenView(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute(`CREATE TABLE t (id INT PRIMARY KEY, a TEXT, b TEXT, hidden TEXT DEFAULT ('secret'));
+		CREATE VIEW swapped AS SELECT id, a AS b, b AS a FROM t; CREATE VIEW ranked AS SELECT id, a, 1 AS level FROM t`)
+	root.requireRows("INSERT INTO swapped SET id = 1, a = 'x', b = CONCAT(a, '1'); INSERT INTO swapped (id, a, b) VALUES (2, 'y', swapped.a); SELECT a, b FROM t", "x1 x", "y y")
+	root.requireError("INSERT INTO swapped VALUES (3, hidden, '')", mysql.ERBadFieldError)
+	root.requireError("INSERT INTO swapped VALUES (3, t.hidden, '')", mysql.ERBadFieldError)
+	root.requireRows("UPDATE ranked SET a = 'last' ORDER BY (level), id DESC LIMIT 1; SELECT a FROM t", "x1", "last")
+	root.requireRows("DELETE FROM ranked ORDER BY level, id DESC LIMIT 1; SELECT id FROM t", "1")
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
@@ -32,6 +33,16 @@ func canReadTable(tree sqlparser.SQLNode) (canRead bool) {
 		return node
 	})
 	return canRead
+}
+
+// checkRows returns the rows of a query for which needsCheck is true. It reads them first if sql_select_limit could keep the caller from their end.
+func (s *Session) checkRows(ctx *sql.Context, tree sqlparser.Statement, rows sql.RowIter) (sql.RowIter, error) {
+	limited, isLimited := applySelectLimit(ctx, tree, rows).(*iters.LimitIter)
+	if !isLimited || s.transaction.ProcedureDepth > 0 {
+		return &checkedRows{RowIter: rows, session: s}, nil
+	}
+	collected, err := resultSet{rows: &checkedRows{RowIter: limited, session: s}}.readRows(ctx)
+	return sql.RowsToRowIter(collected...), err
 }
 
 // checkedRows ends with error 1213, instead of io.EOF, if its rows are not the latest.

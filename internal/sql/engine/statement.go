@@ -232,8 +232,8 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 	} else if _, isQuery := tree.(sqlparser.SelectStatement); isQuery {
 		s.consumeAccessMode(ctx)
 	}
-	if needsCheck {
-		result.rows = &checkedRows{RowIter: result.rows, session: s}
+	if needsCheck && err == nil {
+		result.rows, err = s.checkRows(ctx, tree, result.rows)
 	}
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }

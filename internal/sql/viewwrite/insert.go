@@ -38,6 +38,9 @@ func (r *rewriter) rewriteInsert(insert sqlparser.Insert) (sqlparser.Statement, 
 	if len(insert.Returning) > 0 {
 		return nil, backend.NewUnsupportedError("RETURNING after an INSERT into a view", "SELECT the rows in the same transaction")
 	}
+	if _, isValues := insert.Rows.(*sqlparser.AliasedValues); isValues {
+		insert.Rows = syntax.CopyTree(insert.Rows, func(node any) any { return r.redirectValueNode(view, written, node) })
+	}
 	insert.OnDup = syntax.CopyTree(insert.OnDup, func(node any) any { return r.redirectUpsertNode(view, written, node) })
 	return &insert, nil
 }
@@ -64,6 +67,17 @@ func (r *rewriter) redirectColumns(view *mergedView, insert *sqlparser.Insert) (
 		insert.Columns = storedNames
 	}
 	return written, nil
+}
+
+// redirectValueNode is the replacement of syntax.CopyTree for VALUES, which can name a column of the new row.
+func (r *rewriter) redirectValueNode(view *mergedView, written *sqlparser.AliasedTableExpr, node any) any {
+	injected, _ := node.(sqlparser.InjectedExpr)
+	if deferred, isColumn := injected.Expression.(*binder.DeferredColumn); isColumn {
+		if redirected, isRedirected := r.redirectUpsertNode(view, written, deferred.Name).(*sqlparser.ColName); isRedirected {
+			return binder.DeferInsertedColumn(redirected)
+		}
+	}
+	return nil
 }
 
 // redirectUpsertNode is the replacement of syntax.CopyTree for ON DUPLICATE KEY UPDATE.

@@ -42,6 +42,24 @@ func (n resolver) replaceNode(node any) any {
 	return nil
 }
 
+// resolveOrder omits each key that names a constant column. The plan builder would take an integer for a position.
+func (n resolver) resolveOrder(order sqlparser.OrderBy) (resolved sqlparser.OrderBy) {
+	for _, key := range order {
+		if replaced := resolveNames(n, key); isLiteral(key.Expr) || !isLiteral(replaced.Expr) {
+			resolved = append(resolved, replaced)
+		}
+	}
+	return resolved
+}
+
+func isLiteral(key sqlparser.Expr) bool {
+	if parenthesized, isParenthesized := key.(*sqlparser.ParenExpr); isParenthesized {
+		return isLiteral(parenthesized.Expr)
+	}
+	_, isValue := key.(*sqlparser.SQLVal)
+	return isValue
+}
+
 func (n resolver) findValue(name *sqlparser.ColName) sqlparser.Expr {
 	for _, candidate := range n.sources {
 		if found := candidate.findColumn(name.Name.String()); found != nil && candidate.canQualify(name) {

@@ -40,7 +40,7 @@ func (r *rewriter) rewriteUpdate(update *sqlparser.Update) (sqlparser.Statement,
 	for _, assignment := range update.Exprs {
 		assignment.Expr = resolveNames(names, assignment.Expr)
 	}
-	update.TableExprs, update.Where, update.OrderBy = search.From, search.Where, resolveNames(names, update.OrderBy)
+	update.TableExprs, update.Where, update.OrderBy = search.From, search.Where, names.resolveOrder(update.OrderBy)
 	return update, nil
 }
 
@@ -91,7 +91,7 @@ func (r *rewriter) rewriteDelete(deletion *sqlparser.Delete) (sqlparser.Statemen
 			deletion.Targets = sqlparser.TableNames{{Name: table.As}}
 		}
 	}
-	deletion.TableExprs, deletion.Where, deletion.OrderBy = search.From, search.Where, resolveNames(names, deletion.OrderBy)
+	deletion.TableExprs, deletion.Where, deletion.OrderBy = search.From, search.Where, names.resolveOrder(deletion.OrderBy)
 	return deletion, nil
 }
 
