@@ -69,3 +69,20 @@ func TestConsoleDeletesABranchWhoseCommitsCancelOut(t *testing.T) {
 	b.confirmDialog("no unmerged changes")
 	require.NotContains(t, clinic.runCommand("branch", "list"), "trial")
 }
+
+func TestConsoleLeavesTheEmptiedLastPageOfAReviewList(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(peopleSchema + `; INSERT INTO people (id, name) VALUES (1, 'Ann');
+		SET mesh_message = 'Rename Ann'; UPDATE people SET name = 'Bo'`)
+	clinic.runSQL("INSERT INTO visits" + numberedRows + "SELECT n, 1 FROM numbers WHERE n <= 21")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Rename Ann")
+	b.clickElement("button", "Revert")
+	b.confirmDialog("21 newer rows to review")
+	b.clickElement(".review .pagination a", "Next")
+	b.requireText(".review", "21–21 of 21")
+	b.clickElement(".review button", "Mark as reviewed")
+	b.confirmDialog()
+	b.requireText(".review", "20 newer rows to review", "visits #1 refers")
+}

@@ -65,7 +65,7 @@ export function renderTransfers(status) {
     valueCount > 0 && sending.remaining_commits === 0
       ? renderValueTransfer('Sending', valueCount, status.unconfirmed_value_bytes)
       : renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
-    status.missing_value_count > 0 && receiving.remaining_commits === 0
+    status.missing_value_count > 0 && !hasBacklog(receiving)
       ? renderValueTransfer('Receiving', status.missing_value_count, status.missing_value_bytes)
       : renderTransfer('Receiving', receiving, 'merging'));
 }

@@ -5,12 +5,12 @@ import { callAPI, listTables } from '../api.js';
 import { confirmCommit } from '../commit-dialog.js';
 import { getCommitTitle, loadCommitTitle } from '../commit-title.js';
 import {
-  parseOffset, renderButton, renderEmptyState, renderError, renderHeader, renderInBatches, renderLink, renderNotice, renderOffsetPagination,
+  getLastOffset, parseOffset, renderButton, renderEmptyState, renderError, renderHeader, renderInBatches, renderLink, renderNotice, renderOffsetPagination,
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { commitKindLabels, formatCount } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
-import { buildURL } from '../navigation.js';
+import { buildURL, modifyURL } from '../navigation.js';
 import { renderAttribution, renderChanges, renderLabelledRowLink, renderProperties } from '../records.js';
 import { createRowLoader } from '../row-loader.js';
 import { renderMarkButton, renderMoveButton } from './review-actions.js';
@@ -44,6 +44,10 @@ async function loadReviewList(revertID, { parameters, signal }) {
   const [list, tables] = await Promise.all([
     loadAndWatch(() => callAPI('GET', `/commits/${revertID}/review`, { query, signal }), signal), listTables('', signal),
   ]);
+  // Reviewing the last page's rows removes that page.
+  if (query.offset > 0 && query.offset >= list.dependent_row_count) {
+    location.replace(modifyURL({ review_offset: getLastOffset(reviewPageSize, list.dependent_row_count) }));
+  }
   const loadRow = createRowLoader(tables, signal);
   return renderReviewNotice(list, [
     list.dependent_rows?.map((row) => renderDependentRow(row, loadRow, [renderMoveButton(row, tables, loadRow), ' ', renderMarkButton(revertID, row, loadRow)])),
