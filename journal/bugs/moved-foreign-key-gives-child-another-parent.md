@@ -11,7 +11,7 @@ migration has matched to other rows, but not one that was in a conflict, is conc
 
 **Rejected.** Giving a copy its original's identity, and each other row a new one, needs to know at each insert that the table will become a parent. Under a new name nothing says so.
 
-**Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, or by an application, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
+**Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
 added to the same columns counts as a move.
 
 **Open.** Concurrent inserts of one key share an identity, and a copy has none of their tags. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first

@@ -9,5 +9,4 @@ were hidden, because the other had deleted those keys from `old_codes`, and `kee
 
 **Test.** `internal/testing/sim/testdata/marked_copies`.
 
-**Cost.** As in format 2, a deleted row that an application copied by plain inserts is shown, beside the old table's conflict. Nothing tells it from a new row, and hiding a new row is worse.
-`application_copy_shows_deleted_row.py` is expected to fail.
+**Cost.** As in format 2, a deleted row that an application copied by plain inserts was shown, beside the old table's conflict, until [its values](indirect-copy-shows-deleted-row.md) came to tell it from a new row.

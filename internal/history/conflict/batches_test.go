@@ -118,3 +118,25 @@ func TestPagesOfManyConflictsAreConsecutive(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterBatchCanResolveAnotherDrop(t *testing.T) {
+	t.Parallel()
+	for _, action := range []conflict.Action{conflict.ActionKeep, conflict.ActionRestore} {
+		clinic, laptop := ht.NewClinic(t, func(options *store.Options) { options.MaxRequestBytes = 256 << 10 })
+		clinic.ChangeSchema("CREATE TABLE sizes (id INT PRIMARY KEY, weight INT, height INT)")
+		for id := range 20 {
+			ht.Insert(clinic, "sizes", id, nil, nil)
+		}
+		ht.Sync(t, clinic, laptop)
+		for id := range 20 {
+			ht.Update(laptop, "sizes", id, "weight", 70)
+		}
+		ht.Update(laptop, "sizes", 19, "height", 170)
+		clinic.ChangeSchema("ALTER TABLE sizes DROP weight; ALTER TABLE sizes DROP height")
+		ht.Sync(t, clinic, laptop)
+		result, err := conflict.ResolveAll(ctx, clinic.Store, conflict.Filter{}, conflict.Request{Action: action})
+		require.NoError(t, err, action)
+		require.Equal(t, 21, result.ResolvedCount)
+		require.Empty(t, ht.ListConflicts(t, clinic))
+	}
+}

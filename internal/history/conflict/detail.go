@@ -257,17 +257,25 @@ func (b *detailBuilder) describeSchema(key []byte, column *schema.Column) {
 	case b.table.Drop != nil:
 		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
 		b.addRow()
+		for _, dropped := range b.table.DroppedColumns {
+			b.addDroppedVersions(dropped)
+		}
 		_, err := b.addMovedValues(key)
 		b.err = cmp.Or(b.err, err)
 	case column.Drop != nil:
 		b.Reason = "the column was dropped " + describeDropCause(column.Drop, slices.Concat(b.row.GetRegister(column.ID), b.row.GetTerms(column)), "this value")
 		b.Columns = []string{column.Name}
-		isSettled := func(version merge.Version) bool { return !b.row.IsInDropConflict(column, &version) }
-		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), isSettled))
-		b.addVersions(column, b.row.ListResults(column, slices.DeleteFunc(slices.Clone(b.row.GetTerms(column)), isSettled)))
+		b.addDroppedVersions(column)
 	default:
 		b.describeUnfitValue(column)
 	}
+}
+
+// addDroppedVersions adds the versions of a dropped column that are in a conflict with its drop.
+func (b *detailBuilder) addDroppedVersions(column *schema.Column) {
+	isSettled := func(version merge.Version) bool { return !b.row.IsInDropConflict(column, &version) }
+	b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), isSettled))
+	b.addVersions(column, b.row.ListResults(column, slices.DeleteFunc(slices.Clone(b.row.GetTerms(column)), isSettled)))
 }
 
 func (b *detailBuilder) describeUnfitValue(column *schema.Column) {

@@ -21,6 +21,17 @@ import (
 // Apply is store.Transaction.ChangeSchema for a statement that also drops the tables alsoDropped.
 func Apply(ctx context.Context, transaction *store.Transaction, change schema.Change, alsoDropped ...commit.TableID) error {
 	view, catalog := transaction.GetView(), transaction.GetCatalog()
+	if table := catalog.Tables[change.Table]; change.Kind == schema.KindDropColumn && table != nil && table.IsLocal {
+		records, err := loadCopyRecords(view, table.ID)
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			if findLiveColumn(table, record.TargetColumn) != nil && slices.Contains(record.SourceColumns, change.Column) {
+				change.Successors = append(change.Successors, record.TargetColumn)
+			}
+		}
+	}
 	err := transaction.ChangeSchemaExcept(change, func(planned *schema.Table) ([]causal.Dot, error) {
 		table := view.GetCatalog().Tables[planned.ID]
 		if table == nil || table.IsLocal {

@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 )
@@ -100,7 +101,7 @@ func (m *marker) adoptChild(reference referencedValue, child merge.RowID, isSele
 		values, _ := projectRow(key.Child, draft.GetRow()) // the fold reports a malformed key
 		if !isSelected(stored.SelectRow(child.Generation).GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents) ||
 			cascade.EncodeReference(key, values) != reference.encoded ||
-			reference.acceptsAny(draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents...) {
+			m.isAttached(reference, draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, birthKey), parents) {
 			return false
 		}
 		tagMarks := markAllTags(key, parents)
@@ -137,8 +138,11 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 			return err
 		}
 		parents, err := m.listParents(reference)
-		if err != nil || reference.acceptsAny(child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey), parents...) {
+		marks := child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey)
+		if err != nil || m.isAttached(reference, marks, parents) {
 			return err
+		} else if reference.acceptsAny(marks, parents...) {
+			return m.attachChild(reference, child.GetID())
 		}
 		staysOrphan, err := m.meansAnotherParent(reference, child, parents)
 		if err == nil && !staysOrphan && cascade.GetReferenceVersion(key, child).Clock <= key.PreviousDropClock {
@@ -150,11 +154,7 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 			m.Orphans = append(m.Orphans, Orphan{key, []byte(reference.encoded), bytes.Clone(child.GetKey(child.BirthKey))})
 			return err
 		}
-		isAdopted, err := m.adoptChild(reference, child.GetID(), func(merge.ReferenceMarks, []parent) bool { return true })
-		if isAdopted {
-			m.AdoptedCount++
-		}
-		return err
+		return m.attachChild(reference, child.GetID())
 	}
 	return m.Snapshot.ScanRows(key.Child.ID, func(_ []byte, record *merge.Record) (err error) {
 		for _, generation := range record.ListGenerations() {
@@ -162,6 +162,21 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 		}
 		return err
 	})
+}
+
+func (m *marker) attachChild(reference referencedValue, child merge.RowID) error {
+	isAdopted, err := m.adoptChild(reference, child, func(merge.ReferenceMarks, []parent) bool { return true })
+	if isAdopted {
+		m.AdoptedCount++
+	}
+	return err
+}
+
+// isAttached reports whether a child with marks needs no acceptance to belong to one of parents. A statement that adds a foreign key to a
+// UNIQUE index marks the existing children, which would otherwise belong to any later row with their value.
+func (m *marker) isAttached(reference referencedValue, marks merge.ReferenceMarks, parents []parent) bool {
+	return reference.acceptsAny(marks, parents...) &&
+		(m.kind != commit.KindSchema || marks.ListMeantIdentities(reference.key, []byte(reference.encoded)) != nil || !reference.key.RefersToUniqueIndex())
 }
 
 // findChangedReferences returns the values that a parent has lost or gained since key was dropped.

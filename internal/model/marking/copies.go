@@ -68,8 +68,14 @@ func (m *CopyMarker) MarkOperation(operation *commit.Operation) (isMarked bool, 
 			continue
 		} else if (&merge.Version{Value: write.Value}).IsDeletion() {
 			marks, err = m.listDeletionMarks(operation, (&merge.Row{Versions: []merge.Version{{Priority: write.Priority, Value: write.Value}}}).GetKey(operation.Key))
-		} else if source := m.State.FindCopySource(operation.Table, operation.Key); source != 0 {
-			marks, err = m.listInsertMarks(operation, source)
+		} else {
+			source := m.State.FindCopySource(operation.Table, operation.Key)
+			if source == 0 && !m.marksRepeats {
+				source, err = m.inferSource(operation, write.Generation)
+			}
+			if source != 0 {
+				marks, err = m.listInsertMarks(operation, source)
+			}
 		}
 		if err != nil {
 			return false, err

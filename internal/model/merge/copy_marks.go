@@ -29,6 +29,8 @@ const (
 	_ // format 3 marked a copy under another key, which nothing reads
 	// roleMovedSource accompanies RoleCopy if the original did not have its birth key. Its hash is that of the original's RowID.
 	roleMovedSource
+	// roleIndirectCopy accompanies RoleCopy if the original was itself a copy of the row in the table.
+	roleIndirectCopy
 	copyRoleBitCount = 3
 	copyRoleMask     = 1<<copyRoleBitCount - 1
 )
@@ -48,6 +50,27 @@ func ListInsertMarks(source commit.TableID, original *Row, isRenamed bool) []com
 		marks = append(marks, original.markMovedSource())
 	} else if generation := original.GetGeneration(); generation > 0 {
 		marks = append(marks, commit.Mark{Subject: copySubject, Identity: generation<<copyRoleBitCount | uint32(roleSourceGeneration)})
+	} else {
+		marks = append(marks, original.listInheritedMarks()...)
+	}
+	return marks
+}
+
+// listInheritedMarks returns the marks by which a copy of r is also one of the first rows with its key from which r was copied.
+func (r *Row) listInheritedMarks() (marks ReferenceMarks) {
+	inserts := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool { return version.Priority == commit.Pending })
+	if len(inserts) == 0 || slices.ContainsFunc(inserts, func(insert Version) bool {
+		return insert.Kind == commit.KindRevert || insert.Kind == commit.KindResolution || insert.hasCopyRole(roleSourceGeneration) || insert.hasCopyRole(roleMovedSource)
+	}) {
+		return nil
+	}
+	for _, mark := range inserts[0].getMarks().SelectSubject(copySubject) {
+		isShared := !slices.ContainsFunc(inserts, func(insert Version) bool { return !slices.Contains(insert.getMarks(), mark) })
+		if role := CopyRole(mark.Identity & copyRoleMask); role == RoleCopy && isShared && len(marks) < 2*maxCopyMarkCount {
+			marks = append(marks, mark, commit.Mark{Subject: copySubject, Identity: mark.Identity | uint32(roleIndirectCopy)})
+		} else if role == RoleRenamedCopy {
+			marks = append(marks, mark)
+		}
 	}
 	return marks
 }
@@ -142,6 +165,8 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 	}) {
 		return false
 	}
+	// The deletions of the first migration name its own target.
+	isIndirect := slices.ContainsFunc(inserts, func(insert Version) bool { return insert.hasCopyMark(roleIndirectCopy, source.ID) })
 	isMoved, hasDeletionWithoutCopy := false, false
 	for _, deletion := range original.GetPresence() {
 		movedGeneration, destination := deletion.readMove().GetMovedGeneration()
@@ -150,7 +175,7 @@ func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
 		// The copy can be the only one of a row that has another key now. A key records only its last move.
 		case destination != nil && slices.ContainsFunc(inserts, func(insert Version) bool { return insert.getSourceGeneration() <= movedGeneration }),
 			deletion.GetOwnMove() != nil:
-		case deletion.hasCopyMark(RoleSeenCopy, target.ID),
+		case deletion.hasCopyMark(RoleSeenCopy, target.ID), isIndirect && (deletion.hasCopyRole(RoleSeenCopy) || deletion.hasCopyRole(RoleSeenTarget)),
 			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
 			isMoved = true
 		// It can be the DELETE of a migration that copied other rows, or into another table.

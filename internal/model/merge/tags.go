@@ -168,13 +168,18 @@ func (v Version) WithTags(tags Tags) Version {
 	return v
 }
 
-// HasCollision reports whether a cell of the row is in an update conflict between versions without a common tag.
+// HasCollision reports whether a cell of the row is in an update conflict between versions without a common tag, or in the schema conflict that
+// the drop of its column has made of that.
 func (r *Row) HasCollision(table *schema.Table) bool {
 	return len(r.GetPresence()) > 1 && len(r.GetTags()) > 1 && (r.hasRepeatedGeneratedKey() || r.hasCollisionInRegister(table))
 }
 
 func (r *Row) hasCollisionInRegister(table *schema.Table) bool {
-	return slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsStored && r.HasCollisionIn(column) })
+	return slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsStored && r.HasCollisionIn(column) }) ||
+		slices.ContainsFunc(table.DroppedColumns, func(column *schema.Column) bool {
+			isAccepted := func(version Version) bool { return column.Drop.Accepted.Covers(version.Dot) }
+			return column.IsStored && r.HasCollisionIn(column) && !slices.ContainsFunc(r.GetRegister(column.ID), isAccepted)
+		})
 }
 
 // hasRepeatedGeneratedKey reports whether the row has an insert with FlagGeneratedKey beside another, and no outcome of a resolution has all tags.

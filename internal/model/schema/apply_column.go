@@ -191,6 +191,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 		}
 		e.reportUnseenChanges(table, change)
 		column.addDrop(e.dot, change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
+		column.drop.Successors = slices.Concat(column.drop.Successors, change.Successors)
 		e.closeConflicts(ErrColumnExists, table.id, column.id)
 	case KindRestoreColumn:
 		if column.drop != nil {

@@ -21,7 +21,7 @@ func (e *editor) createDatabase(change *Change) error {
 func (e *editor) activateDatabase(id ID, database databaseState) (err error) {
 	isTaken := func(name string) bool { return e.findLiveDatabase(name) != 0 }
 	database.name, err = claimName(database.name, id, isTaken, ErrDatabaseExists)
-	database.isDropped = false
+	database.isDropped, database.unseenObjects = false, nil
 	e.databases[id] = database
 	return err
 }
@@ -48,6 +48,11 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		err = merge.getError()
 	case KindDropDatabase:
 		database.isDropped, database.hasLegacyDrop = true, change.isLegacyDrop()
+		for _, object := range database.objects {
+			if change.SeenObjects != nil && !slices.Contains(change.SeenObjects, object.id) && !hasConflict(e.conflicts, e.getCreationConflictID(object.id)) {
+				database.unseenObjects = append(slices.Clip(database.unseenObjects), object.id)
+			}
+		}
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
 		if findMember(database.objects, change.NewObject.ID) == nil {
@@ -86,4 +91,23 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 func (t *tableState) dropWithDatabase() {
 	t.addDrop(causal.Dot{}, nil, nil, nil)
 	t.isUnknownToAuthors = true
+}
+
+// getCreationConflictID returns the ID of the Conflict that the creation of a stored object has if it follows the drop of its database.
+func (s *state) getCreationConflictID(object ID) ID {
+	change, _ := s.findRepetition(object)
+	return getChangeConflictID(change)
+}
+
+// listUnseenObjectConflicts returns the conflicts of the stored objects that a concurrent drop of their database hides.
+func (s *state) listUnseenObjectConflicts() (conflicts []Conflict) {
+	for _, database := range s.databases {
+		for _, object := range database.objects {
+			if !object.isDropped && slices.Contains(database.unseenObjects, object.id) {
+				conflicts = append(conflicts, newConflict(s.getCreationConflictID(object.id), object.origin, 0, object.definition.Statement,
+					newError(ErrConcurrentChange, "the database was dropped")))
+			}
+		}
+	}
+	return conflicts
 }

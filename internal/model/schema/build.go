@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"meshdb/internal/model/commit"
 )
@@ -12,8 +13,8 @@ import (
 // tables that previous, which can be nil, built from the same table state.
 func buildCatalog(s *state, previous *Catalog) *Catalog {
 	c := &Catalog{
-		Tables: make(map[commit.TableID]*Table, len(s.tables)), state: s,
-		builtTables: make(map[*tableState]*builtTable, len(s.tables)), allConflicts: slices.Concat(s.conflicts, s.listRepetitionConflicts(), s.listCredentialConflicts()),
+		Tables: make(map[commit.TableID]*Table, len(s.tables)), state: s, resembledTables: new(sync.Map),
+		builtTables: make(map[*tableState]*builtTable, len(s.tables)), allConflicts: slices.Concat(s.conflicts, s.listRepetitionConflicts(), s.listUnseenObjectConflicts(), s.listCredentialConflicts()),
 	}
 	databases := make(map[ID]*Database, len(s.databases))
 	for id, database := range s.databases {

@@ -12,6 +12,7 @@ package schema
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -34,6 +35,8 @@ type Catalog struct {
 	replayed     *state   // the state of records alone; it differs from state after Plan
 	builtTables  map[*tableState]*builtTable
 	allConflicts []Conflict // dismissed ones included
+	// resembledTables caches ListResembledTables by table ID.
+	resembledTables *sync.Map
 }
 
 // Database is a namespace of tables and stored objects.
@@ -89,6 +92,8 @@ type Drop struct {
 	// SeenTypes holds the types under which the authors saw the columns that may hold other types. A value that does not fit one
 	// was hidden from that author, even if a concurrent change has widened the column.
 	SeenTypes []SeenType
+	// Successors is the union of each Change.Successors.
+	Successors []commit.ColumnID
 
 	commits []causal.Dot
 }

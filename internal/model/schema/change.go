@@ -82,6 +82,14 @@ type Change struct {
 	Reverted Reverted `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
+	// SeenObjects lists, in the drop of a database, the stored objects that the author had seen. It is nil in formats 1 to 4.
+	SeenObjects []ID `json:",omitzero"`
+	// Replaces is, in the creation of an index, constraint or stored object, the last dropped one with its name. SeenReplacements lists, in
+	// the drop of one, that of each creation which the author had seen. Formats 1 to 4 lack both.
+	Replaces         ID   `json:",omitzero"`
+	SeenReplacements []ID `json:",omitzero"`
+	// Successors lists, in the drop of a node-local table's column, the columns to which a migration has copied it. Formats 1 to 4 lack it.
+	Successors []commit.ColumnID `json:",omitempty"`
 	// Missed lists, in a drop, the first commit of each epoch that Seen omits because a copy lacks one of its writes. Formats 1 to 4 lack it.
 	Missed []causal.Dot `json:",omitempty"`
 	// SeesOwnCommit lists the tables of Seen in which the author had also seen the writes of the change's own commit, a branch merge.

@@ -84,3 +84,30 @@ func (t *Table) HasColumnMajority(isSelected func(*Column) bool) bool {
 func (c *Catalog) HadName(id commit.TableID, other *Table) bool {
 	return slices.Contains(c.state.tables[id].heldNames, tableName{other.DatabaseID, other.Name}.toLower())
 }
+
+// maxResembledTableCount bounds the tables with unrelated names in which an insert looks for its original.
+const maxResembledTableCount = 2
+
+// ListResembledTables returns, newest first, the live tables for which IsCopyTarget and ResemblesSource are true of table. If there are many, it
+// returns those whose name contains that of table or is contained in it. The caller must not modify the result.
+func (c *Catalog) ListResembledTables(table *Table) []*Table {
+	if cached, isCached := c.resembledTables.Load(table.ID); isCached {
+		return cached.([]*Table)
+	}
+	var sources []*Table
+	for id, source := range c.Tables {
+		if source.Drop == nil && !source.IsLocal && !table.IsLocal && c.IsCopyTarget(table.ID, id) && c.ResemblesSource(table, source) {
+			sources = append(sources, source)
+		}
+	}
+	if name := strings.ToLower(table.Name); len(sources) > maxResembledTableCount {
+		sources = slices.DeleteFunc(sources, func(source *Table) bool {
+			return !strings.Contains(name, strings.ToLower(source.Name)) && !strings.Contains(strings.ToLower(source.Name), name) && !c.HadName(source.ID, table)
+		})
+	}
+	slices.SortFunc(sources, func(left, right *Table) int {
+		return cmp.Or(c.compareCreations(right.ID, left.ID), cmp.Compare(left.ID, right.ID))
+	})
+	c.resembledTables.Store(table.ID, sources)
+	return sources
+}

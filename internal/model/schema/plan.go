@@ -26,6 +26,7 @@ func (c *Catalog) Plan(change Change, getSeen func(*Table) (causal.Coverage, err
 	if err := p.completeChange(); err != nil {
 		return Change{}, nil, err
 	}
+	p.recordReplacements(&change)
 	if err := change.validate(); err != nil {
 		return Change{}, nil, err
 	}
@@ -61,6 +62,7 @@ func (c *Change) getIdentity() Change {
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
 	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
 	identity.SeenForeignKeys, identity.Predecessor, identity.Missed = nil, 0, nil
+	identity.SeenObjects, identity.Replaces, identity.SeenReplacements, identity.Successors = nil, 0, nil, nil
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}
@@ -134,6 +136,10 @@ func (p *planner) completeDatabaseChange() error {
 		change.Expected.Options.Collation = database.collation
 	case KindDropDatabase:
 		change.SeenChanges = []ID{} // not nil even without tables; see isLegacyDrop
+		change.SeenObjects = []ID{}
+		for _, object := range database.objects {
+			change.SeenObjects = append(change.SeenObjects, object.id)
+		}
 		for _, table := range p.catalog.GetDatabase(database.name).Tables {
 			if err := p.completeTableDrop(table.ID); err != nil {
 				return err

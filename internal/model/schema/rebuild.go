@@ -21,7 +21,7 @@ func NeedsRebuild(before, after *Table) bool {
 }
 
 func isSameDrop(a, b *Drop) bool {
-	return a == b || a != nil && b != nil && maps.Equal(a.Seen, b.Seen) && maps.Equal(a.Accepted, b.Accepted) &&
+	return a == b || a != nil && b != nil && maps.Equal(a.Seen, b.Seen) && maps.Equal(a.Accepted, b.Accepted) && slices.Equal(a.Successors, b.Successors) &&
 		slices.EqualFunc(a.SeenTypes, b.SeenTypes, func(left, right SeenType) bool { return left.Column == right.Column && left.Type.Equals(right.Type) })
 }
 

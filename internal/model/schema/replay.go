@@ -99,8 +99,14 @@ func (k Kind) AffectsOnlyDroppedData() bool {
 	return k == KindAcceptDrop || k == KindConfirmDrop || k == KindEraseDropped || k == KindUndoConfirmation
 }
 
+// IsOfResolution reports whether the resolution of a schema conflict can make a change of this kind.
+func (k Kind) IsOfResolution() bool {
+	return k.isRestore() || k.AffectsOnlyDroppedData() || k == KindDismissConflict
+}
+
 func (e *editor) apply(change *Change, dot causal.Dot) {
 	e.countRepetition(appliedChange{change, dot})
+	defer e.keepUnseenReplacement(change)
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||
 		e.repeatsUndoneDrop(change) {

@@ -37,6 +37,8 @@ type databaseState struct {
 	hasLegacyDrop          bool // the latest drop has format 1 or 2
 	isRestoredAfterUpgrade bool // as in dropState
 	objects                []member[StoredObject]
+	// unseenObjects lists those that an author of the drop had not seen, and that replay has met before it.
+	unseenObjects []ID
 }
 
 type tableState struct {
@@ -121,6 +123,7 @@ func (d *dropState) addDrop(dot causal.Dot, seen causal.Coverage, seenTypes []Se
 		maps.Copy(drop.Seen, seen)
 	} else {
 		drop.Seen, drop.Accepted = maps.Clone(d.drop.Accepted), d.drop.Accepted
+		drop.Successors = d.drop.Successors
 		drop.SeenTypes, drop.commits = slices.Concat(d.drop.SeenTypes, seenTypes), append(drop.commits, d.drop.commits...)
 		for epoch, sequence := range seen {
 			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
@@ -143,7 +146,7 @@ func (d *dropState) acceptDrop(change *Change, dot causal.Dot) {
 	if d.drop == nil || change.SeenDropCount > 0 && change.SeenDropCount < d.dropCount {
 		return
 	}
-	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted), SeenTypes: d.drop.SeenTypes, commits: d.drop.commits}
+	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted), SeenTypes: d.drop.SeenTypes, Successors: d.drop.Successors, commits: d.drop.commits}
 	if d.drop.Seen.Add(dot); change.SeenDropCount == 0 {
 		d.drop.Accepted.Add(dot)
 	}

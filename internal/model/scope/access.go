@@ -171,7 +171,7 @@ func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 // GetFingerprint changes whenever Rule.IsChildOf can change for a child of p.
 func (p *Parent) GetFingerprint() uint64 {
 	const prime = 0x9e3779b97f4a7c15
-	fingerprint := uint64(p.Identity)
+	fingerprint := uint64(p.Identity) | uint64(p.removalClock)*prime>>35<<34
 	if p.Access.IsAuthorOnly {
 		fingerprint |= 1 << 32
 	}

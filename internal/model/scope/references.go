@@ -195,6 +195,26 @@ type Parent struct {
 	Access   Access
 	// Row is nil unless the parent has, or had, concurrent inserts.
 	Row *merge.Row
+	// removalClock is that of the deletion or key update of a former parent, if a child table has lacked its owner key since. Else it is zero.
+	removalClock causal.Clock
+}
+
+// NewFormerParent returns the Parent for row, of the rule's table, which is no longer shown under its birth key.
+func (r *Rule) NewFormerParent(row *merge.Row) *Parent {
+	parent, clock := &Parent{Identity: row.GetIdentity(row.BirthKey), Access: FullAccess}, row.Versions[0].Clock
+	if row.HasKeyVersion() {
+		clock = row.GetKeyRank().Clock
+	}
+	if slices.ContainsFunc(r.Children, func(child *Rule) bool { return clock < child.unenforcedClock }) {
+		parent.removalClock = clock
+	}
+	return parent
+}
+
+// mayMeanLaterRow reports whether reference, of row, can have been written without the constraint, for a row that took the key of parent.
+func (r *Rule) mayMeanLaterRow(row *merge.Row, reference Reference, parent *Parent) bool {
+	return parent.removalClock != 0 && parent.removalClock < min(r.unenforcedClock, reference.Version.Clock) && !r.isRecorded(reference) &&
+		len(row.GetMarksOf(reference.Version).SelectSubject(merge.GetSubject(r.OwnerKey, reference.Key))) == 0
 }
 
 // listMeantIdentities returns the identities of the parents that reference, of row, means, or nil if it means any row with its key.
@@ -217,7 +237,7 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 // IsChildOf reports whether reference, of row, means parent, and only those of its inserts that the scope may read.
 func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
 	switch identities := r.listMeantIdentities(row, reference); {
-	case identities != nil && !slices.Contains(identities, parent.Identity):
+	case identities != nil && !slices.Contains(identities, parent.Identity), r.mayMeanLaterRow(row, reference, parent):
 		return false
 	case parent.Row == nil:
 		return true

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -40,6 +41,8 @@ type Rule struct {
 	isOnlyCandidate bool
 	// unsharedPredecessor is a dropped shared table that had the name of Table, or nil.
 	unsharedPredecessor *schema.Table
+	// unenforcedClock is the latest clock at which Table is known to have lacked OwnerKey, or zero.
+	unenforcedClock causal.Clock
 }
 
 // HasMembers reports whether a scope can have rows of the table.
@@ -165,6 +168,10 @@ func (r *Rules) addOwnedTables(all []*Rule, owners map[*Rule]*schema.ForeignKey)
 		for _, rule := range all {
 			if key := owners[rule]; key != nil && key.Parent == parent.Table {
 				rule.Kind, rule.OwnerKey, rule.Parent, rule.Positions = KindOwned, key, parent, key.ChildIndex.Positions[:key.ColumnCount]
+				rule.unenforcedClock = key.PreviousDropClock
+				if _, creationClock := r.Catalog.GetCreation(rule.Table.ID, 0); r.Catalog.GetDeclarationClock(key) > creationClock {
+					rule.unenforcedClock = max(rule.unenforcedClock, r.Catalog.GetDeclarationClock(key))
+				}
 				parent.Children, r.Ordered = append(parent.Children, rule), append(r.Ordered, rule)
 			}
 		}

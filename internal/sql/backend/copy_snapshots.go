@@ -117,8 +117,9 @@ func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, operand sq
 	for _, source := range t.listTables(update) {
 		from := source.definition
 		statement := schemachange.Copy{Source: from.ID, Target: target.definition.ID, TargetColumn: column.ID}
+		isLocal := from.IsLocal && from.ID == target.definition.ID && !source.IsTemporary()
 		for _, input := range from.Columns {
-			if canMigrate(source, target) && input.IsStored && (input.ID != column.ID || from.ID != target.definition.ID) && t.readsColumn(operand, earlier, from, input) {
+			if (canMigrate(source, target) || isLocal) && input.IsStored && (input.ID != column.ID || from.ID != target.definition.ID) && t.readsColumn(operand, earlier, from, input) {
 				statement.SourceColumns = append(statement.SourceColumns, input.ID)
 			}
 		}
@@ -132,9 +133,15 @@ func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, operand sq
 		slices.Sort(statement.SourceColumns)
 		isUnfiltered := !containsNode(t.ctx, update.Child, isFilter)
 		statement.IsComplete = isUnfiltered && !t.readsColumn(operand, earlier, target.definition, column)
-		if statement.IsComplete || slices.ContainsFunc(statement.SourceColumns, func(id commit.ColumnID) bool {
+		fillsNewerColumn := slices.ContainsFunc(statement.SourceColumns, func(id commit.ColumnID) bool {
 			return isNewer(opened.GetCatalog(), target.definition, column.ID, from, id)
-		}) {
+		})
+		// A write of a node-local table makes no commit otherwise, so only the first of a migration is recorded.
+		isRecorded := statement.IsComplete || fillsNewerColumn
+		if isLocal {
+			isRecorded, statement.IsComplete = statement.IsComplete && fillsNewerColumn, false
+		}
+		if isRecorded {
 			err = schemachange.RecordCopy(opened.Transaction, statement)
 		}
 		if err != nil {

@@ -116,7 +116,7 @@ func TestMovedForeignKeyKeepsEachChildWithItsParent(t *testing.T) {
 		"CALL mesh_branch('b'); USE `main@b`;" + copyPatients + "; USE main; CALL mesh_merge('b')":                   nil,
 		copyPatients + "; UPDATE q SET id = 9 WHERE id = 2; INSERT INTO q VALUES (2, 'Ed')":                          {"v [2]"},
 		"DELETE FROM p WHERE id = 2;" + copyPatients + "; INSERT INTO q VALUES (2, 'Ed')":                            {"v [2]"},
-		"CREATE TABLE q LIKE p; INSERT INTO q SELECT 4 - id, name FROM p" + moveOwner:                                {"v [1]", "v [2]", "v [3]"},
+		"CREATE TABLE q LIKE p; INSERT INTO q SELECT 4 - id, name FROM p" + moveOwner:                                {"v [1]", "v [3]"},
 		"ALTER TABLE p ADD n INT UNIQUE; UPDATE p SET n = 4 - id" + strings.Replace(moveOwner, "q (id)", "p (n)", 1): {"v [1]", "v [3]"},
 	} {
 		t.Run(migration, func(t *testing.T) {
@@ -178,4 +178,100 @@ func TestReviewListOutlastsLaterChanges(t *testing.T) {
 	for _, migration := range copyVisitScripts {
 		newTestNode(t).root.requireRows(mistake+revert+migration+";"+listSchemaConflict, "[30]")
 	}
+}
+
+func TestApplicationsCopyIsThatOfItsOriginal(t *testing.T) {
+	for _, rows := range []string{
+		"VALUES (1, 'Ada'), (2, 'Bob'), (3, 'Cy')", "SELECT id + 0, name FROM p", "SELECT * FROM p WHERE id = 1 UNION SELECT * FROM p WHERE id > 1",
+	} {
+		t.Run(rows, func(t *testing.T) {
+			node, _ := mergeScripts(t, visitSetup, strings.Replace(copyPatients, "SELECT * FROM p", rows, 1), "DELETE FROM p WHERE id = 2; INSERT INTO v VALUES (7, 1)")
+			node.root.requireRows("SELECT id FROM q ORDER BY id", "1", "3")
+			node.root.requireRows(listConflicts, "delete [2] NULL", "schema [2] NULL")
+		})
+	}
+	node, _ := mergeScripts(t, visitSetup, "CREATE TABLE q LIKE p; INSERT INTO q VALUES (2, 'Di'); DROP TABLE v, p", "DELETE FROM p WHERE id = 2")
+	node.root.requireRows("SELECT name FROM q", "Di")
+}
+
+func TestSecondCopyHidesADeletedRow(t *testing.T) {
+	const copyTwice = copyDoseTable + "; DELETE FROM rx; DROP TABLE rx; CREATE TABLE rx3 LIKE rx2; INSERT INTO rx3 SELECT * FROM rx2; DROP TABLE rx2"
+	node, _ := mergeScripts(t, doseSetup, strings.Replace(copyTwice, "DELETE FROM rx;", "", 1), "DELETE FROM rx WHERE id = 2")
+	node.root.requireRows("SELECT id FROM rx3 ORDER BY id", "1", "3")
+	node.root.requireRows("CALL mesh_resolve_all('keep'); SELECT id FROM rx3 ORDER BY id", "1", "3")
+	node.root.requireRows(listConflicts)
+	// A node that repeats the first migration deletes only rows that it has copied.
+	node, _ = mergeScripts(t, doseSetup, copyTwice, copyDoseTable+"; DELETE FROM rx")
+	node.root.requireRows("SELECT id FROM rx3 ORDER BY id", "1", "2", "3")
+}
+
+func TestAddedForeignKeyKeepsAnOlderChildWithItsParent(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE p (id INT PRIMARY KEY, mrn INT UNIQUE); CREATE TABLE v (id INT PRIMARY KEY, mrn INT); INSERT INTO p VALUES (1, 7); INSERT INTO v VALUES (1, 7);
+		ALTER TABLE v ADD FOREIGN KEY (mrn) REFERENCES p (mrn); DELETE FROM v; SET @deletion = mesh_last_commit()`)
+	session.requireRows("UPDATE p SET mrn = 8; INSERT INTO p VALUES (2, 7); CALL mesh_revert(@deletion);"+listBrokenKeys, "v [1]")
+}
+
+func TestDropOfADifferingColumnKeepsTheCollision(t *testing.T) {
+	const replaceName = "; ALTER TABLE p ADD full_name TEXT; UPDATE p SET full_name = name; ALTER TABLE p DROP name"
+	const insertDan, insertEve = "INSERT INTO p VALUES (5, 'Dan'); INSERT INTO v VALUES (1, 5)", "INSERT INTO p VALUES (5, 'Eve'); INSERT INTO v VALUES (2, 5)"
+	for _, scripts := range [][2]string{{insertDan, "SELECT 1" + replaceName}, {insertDan + replaceName, "SELECT 1"}} {
+		node, peer := mergeScripts(t, visitSetup, scripts[0], insertEve)
+		node.root.requireRows(scripts[1]+";"+listBrokenKeys, "v [1]", "v [2]")
+		node.root.execute("CALL mesh_resolve_all('keep', '--table=p')")
+		node.syncWith(peer)
+		peer.root.requireRows(listConflicts)
+	}
+}
+
+func TestConflictOfADroppedTableHasTheEditOfADroppedColumn(t *testing.T) {
+	node, _ := mergeScripts(t, doseSetup, dropDoseColumn+";"+dropDoseTable, "UPDATE rx SET dose = 987 WHERE id = 1")
+	node.root.requireRows("SELECT row_key, JSON_CONTAINS(detail->'$.versions[*].value', '987') FROM mesh_conflicts", "[1] 1")
+}
+
+func TestDropOfADatabaseListsConcurrentStoredObjects(t *testing.T) {
+	const drop, create = "DROP DATABASE r; SET @drop = mesh_last_commit()", "CREATE VIEW r.late AS SELECT 2; CREATE PROCEDURE r.run() SELECT 3"
+	for _, scripts := range [][2]string{{drop, create}, {create, drop}} {
+		node, _ := mergeScripts(t, "CREATE DATABASE r; CREATE VIEW r.seen AS SELECT 1", scripts[0], scripts[1])
+		node.root.requireRows("SELECT COUNT(*), SUM(detail LIKE '%late%') FROM mesh_conflicts", "2 1")
+		node.root.requireRows("CALL mesh_resolve_all('keep');" + listConflicts)
+	}
+}
+
+func TestMigrationsInOppositeOrdersKeepAConstraint(t *testing.T) {
+	for _, statements := range [][2]string{
+		{"ALTER TABLE rx ADD CONSTRAINT rule CHECK (dose > 0 + #)", "ALTER TABLE rx DROP CHECK rule"},
+		{"ALTER TABLE rx ADD UNIQUE rule (drug(#))", "ALTER TABLE rx DROP INDEX rule"},
+		{"CREATE TRIGGER rule BEFORE INSERT ON rx FOR EACH ROW SET NEW.dose = 1 / (# - #)", "DROP TRIGGER rule"},
+	} {
+		replace := func(number string) string {
+			return ";" + statements[1] + ";" + strings.ReplaceAll(statements[0], "#", number)
+		}
+		setup := doseSetup + ";" + strings.ReplaceAll(statements[0], "#", "1")
+		node, _ := mergeScripts(t, setup, "SELECT 1"+replace("2")+replace("3"), "SELECT 1"+replace("3")+replace("2"))
+		_, err := node.root.run("INSERT INTO rx VALUES (9, 'a', 0)")
+		require.Error(t, err, statements[0])
+		require.NotEmpty(t, node.root.execute(listConflicts))
+		// A node that has not got as far repeats nothing.
+		node, _ = mergeScripts(t, setup, "SELECT 1"+replace("2")+replace("3")+";"+statements[1], "SELECT 1"+replace("2"))
+		node.root.requireRows("INSERT INTO rx VALUES (9, 'a', 0);" + listConflicts)
+	}
+}
+
+func TestLocalRowThatAMigrationHasNotCopiedIsAConflict(t *testing.T) {
+	const setup, list = "CREATE TABLE jobs (id INT PRIMARY KEY, payload TEXT) COMMENT 'mesh:local'", "SELECT row_key, detail->>'$.versions[0].value' FROM mesh_local_conflicts"
+	node, peer := mergeScripts(t, setup, "INSERT INTO jobs VALUES (1, 'a'); ALTER TABLE jobs ADD body TEXT; UPDATE jobs SET body = payload; ALTER TABLE jobs DROP payload",
+		"INSERT INTO jobs VALUES (1, 'b'), (2, NULL)")
+	node.root.requireRows(list)
+	peer.root.requireRows(list, "[1] b")
+	peer.root.requireRows("UPDATE jobs SET body = 'b' WHERE id = 1;" + list)
+}
+
+func TestCollectionKeepsTheParentOfAnOrphanWhileItsForeignKeyIsDropped(t *testing.T) {
+	node, peer := mergeScripts(t, visitSetup+"; INSERT INTO v VALUES (2, 2)", "DELETE FROM p WHERE id = 1", "INSERT INTO v VALUES (1, 1)")
+	node.root.execute("ALTER TABLE v DROP FOREIGN KEY owner; DELETE FROM p WHERE id = 2")
+	node.syncWith(peer)
+	require.EqualValues(t, 1, node.node.CollectAll().TombstonesCollected)
+	node.root.execute("DELETE FROM v WHERE id = 2; ALTER TABLE v ADD FOREIGN KEY (patient) REFERENCES p (id)")
+	node.root.requireRows("CALL mesh_resolve_all('restore'); SELECT name FROM p JOIN v ON patient = p.id", "Ada")
 }

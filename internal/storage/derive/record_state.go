@@ -87,7 +87,8 @@ func (f *RowUpdater) addRowState(state *recordState, row *merge.Row, isResident,
 	if readsConflicts {
 		state.rowConflicts = row.AppendConflicts(state.rowConflicts[:0], f.Table, values)
 		for _, conflict := range state.rowConflicts {
-			if f.Table.IsLocal && (Conflict{Table: f.Table, Conflict: conflict}).IsOfDroppedObject() { // no author of a drop sees such rows
+			if f.Table.IsLocal && (Conflict{Table: f.Table, Conflict: conflict}).IsOfDroppedObject() && // no author of a drop sees such rows
+				!row.HasUncopiedValue(f.Table, commit.ColumnID(conflict.Subject)) {
 				continue
 			}
 			state.conflicts = append(state.conflicts, rowConflict{Conflict: conflict, generation: row.GetGeneration(), isLegacy: row.HasLegacyGeneration()})

@@ -149,7 +149,7 @@ func (s *Selector) findFormerParent(rule *scope.Rule, row *merge.Row) *scope.Par
 	if len(scope.ListInserts(row)) != 1 || !s.findOwnerAccess(rule, row).IsMember {
 		return nil
 	}
-	return &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: scope.FullAccess}
+	return rule.NewFormerParent(row)
 }
 
 // hasRewrittenMarker reports whether a deleted row of record can have had another owner since its deletion. An index has no entry for a

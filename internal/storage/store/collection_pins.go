@@ -46,7 +46,7 @@ func (p *tombstonePins) update(view *View) (err error) {
 	}
 	if !isIncremental {
 		for _, table := range view.GetCatalog().Tables {
-			err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict))
+			err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict), rules.addUnlistedOrphans(view, table))
 		}
 	}
 	if p.catalog, p.conflictLog = view.GetCatalog(), view.conflictLog; err != nil || isIncremental && len(rules) == 0 {
@@ -74,6 +74,49 @@ func (r *pinRules) addConflict(conflict Conflict) error {
 		}
 	}
 	return nil
+}
+
+// addUnlistedOrphans adds the children in table that broke a foreign key when it was dropped. Their conflicts return if it is added again.
+func (r *pinRules) addUnlistedOrphans(view *View, table *schema.Table) error {
+	parents := view.NewRowReaders()
+	defer parents.Close()
+	var projection merge.Projection
+	for _, key := range view.GetCatalog().ListLastForeignKeys(table) {
+		if key.DropClock == 0 || table.Drop != nil || view.GetTableCounts(key.Parent.ID).Tombstones == 0 {
+			continue
+		}
+		err := view.ScanRows(table.ID, func(birthKey []byte, record *merge.Record) error {
+			for child := range record.IterateRows() {
+				values, err := projection.GetValues(table, birthKey, child)
+				reference, isOrphan := cascade.EncodeReference(key, values), false
+				if reference != "" && cascade.GetReferenceVersion(key, child).Clock <= key.DropClock {
+					isOrphan, err = wasOrphanAtDrop(parents, key, child, []byte(reference))
+				}
+				if err != nil {
+					return err
+				} else if isOrphan {
+					*r = append(*r, pinRule{table, merge.RowID{Key: string(birthKey), Generation: child.GetGeneration()}, key, reference})
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasOrphanAtDrop reports whether child has no parent by key, which is dropped, unless the record at reference shows a later deletion.
+func wasOrphanAtDrop(parents *RowReaders, key *schema.ForeignKey, child *merge.Row, reference []byte) (bool, error) {
+	holders, err := parents.ListParents(key, reference)
+	if err != nil || child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey).AcceptsParent(key, reference, holders) {
+		return false, err
+	} else if key.RefersToUniqueIndex() {
+		return true, nil
+	}
+	record, err := parents.GetRow(key.Parent.ID, reference)
+	return err == nil && (record.SelectLastRow().IsShown() || len(record.Versions) == 0 || record.Versions[0].Clock <= key.DropClock), err
 }
 
 // findPinnedRows returns the rows that restoring the conflicts of rules would reach.

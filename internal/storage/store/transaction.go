@@ -209,7 +209,7 @@ func (s Savepoint) clone() Savepoint {
 }
 
 // ChangeSchema validates a schema change and applies it to the transaction's catalog. It must precede
-// the transaction's row writes.
+// the transaction's row writes, except that a resolution's can follow AddOperations.
 func (t *Transaction) ChangeSchema(change schema.Change) error {
 	return t.changeSchema(change, t.collectDots)
 }
@@ -260,15 +260,18 @@ func (v *View) ExtendDropCoverage(
 }
 
 func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Table) (causal.Coverage, error)) error {
-	if t.pending.byteCount > 0 {
+	// Finished operations and locks do not depend on the catalog.
+	hasRowChanges := t.HasRowChanges()
+	if hasRowChanges && (!change.Kind.IsOfResolution() || len(t.pending.writes.ListSpaces(kv.KindRow)) > 0) {
 		return errors.New("a schema change cannot follow row changes in one transaction")
 	}
 	planned, catalog, err := t.pending.catalog.Plan(change, getSeen)
 	if err != nil {
 		return err
 	}
-	t.pending.changes, t.pending.catalog = append(t.pending.changes, planned), catalog
-	t.pending.writes = t.newWriteSet()
+	if t.pending.changes, t.pending.catalog = append(t.pending.changes, planned), catalog; !hasRowChanges {
+		t.pending.writes = t.newWriteSet()
+	}
 	return nil
 }
 

@@ -164,3 +164,15 @@ func TestLatePinOfDeletedRowBringsItsOrphans(t *testing.T) {
 	laptop.Sync(server)
 	assert.Contains(t, laptop.Run(listNotes), "late")
 }
+
+func TestReferenceWithoutConstraintIsNoOrphanOfEarlierRow(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("DELETE FROM visits WHERE id = 10;\nINSERT INTO visits VALUES (10, 2, 1, 'south');\nCREATE TABLE notes (id INT PRIMARY KEY, visit INT)")
+	other := scopetest.NewServer(t, "other")
+	other.Pull(server.Node)
+	server.Run("ALTER TABLE notes ADD FOREIGN KEY (visit) REFERENCES visits (id)")
+	other.Run("INSERT INTO notes VALUES (1, 10)")
+	server.Pull(other.Node)
+	laptop.Sync(server)
+	assert.Empty(t, laptop.Run("SELECT id FROM notes"))
+}

@@ -237,7 +237,10 @@ func (r Row) hasSeenAllInserts(tags []uint32) bool {
 }
 
 func (r Row) hasCollision(table *schema.Table) bool {
-	for _, column := range table.Columns {
+	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
+		if column.Drop != nil && slices.ContainsFunc(r[column.ID], func(version Version) bool { return column.Drop.Accepted.Covers(version.ID.Dot) }) {
+			continue
+		}
 		for index, version := range r[column.ID] {
 			for _, higher := range r[column.ID][:index] {
 				if competes(column, version, higher) && len(r.listTags()) > 1 && !haveCommonTag(r.listSeenTags(version, tagSubject), r.listSeenTags(higher, tagSubject)) {

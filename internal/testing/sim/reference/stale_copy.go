@@ -33,10 +33,14 @@ func (s *State) isStaleCopy(id RowID) bool {
 		return false
 	}
 	table := catalog.Tables[id.Table]
-	followsCopy := func(deletion Version) bool {
-		return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool { return insert.ID.Dot == deletion.ID.Dot })
-	}
 	return slices.ContainsFunc(catalog.ListCopySources(table), func(source commit.TableID) bool {
+		const roleIndirectCopy = 7
+		followsCopy := func(deletion Version) bool {
+			return hasCopyMark(deletion, roleSeenCopy, id.Table) || slices.ContainsFunc(inserts, func(insert Version) bool {
+				return insert.ID.Dot == deletion.ID.Dot ||
+					hasCopyMark(insert, roleIndirectCopy, source) && (hasCopyRole(deletion, roleSeenCopy) || hasCopyRole(deletion, roleSeenTarget))
+			})
+		}
 		original, generation := s.findOriginal(source, id.Key, inserts[0])[commit.PresenceColumn], uint32(0)
 		for _, version := range original {
 			if generation = max(generation, version.Generation); !isPending(version) && !IsDeletion(version.Write) &&

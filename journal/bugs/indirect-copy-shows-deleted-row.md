@@ -1,0 +1,12 @@
+# An application's copy, and the copy of a copy, showed a deleted row
+
+The first was a documented limit; the migrations tester, a model, found the second. A row that another node had deleted was shown in the new table, and only the dropped one had a conflict.
+
+**Cause.** Only `INSERT ... SELECT` of unchanged keys marked a copy, and a mark named only the direct source.
+
+**Fix.** Any insert is a copy if a live table with most of its column names has a row with its key and most of its values, and that row is older than the new table. A copy inherits its original's marks,
+with a further role, because the deletions of the first migration name its own target and must not hide the second copy.
+
+**Cost.** An insert into a table that resembles an older one reads up to two more rows, or more if the tables' names contain each other. The marks are not inherited for a key that was reused or updated.
+
+**Tests.** `TestApplicationsCopyIsThatOfItsOriginal`, `TestSecondCopyHidesADeletedRow`.
