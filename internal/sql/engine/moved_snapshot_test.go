@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // In these statements, KEY is the referenced column of patients.
@@ -55,4 +57,17 @@ func TestMovedSnapshotGivesNoChildAnotherParent(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWriteBeforeMovedSnapshotIsOnTheReviewList(t *testing.T) {
+	writer, reverter := newSessionPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, allergy TEXT); INSERT INTO patients VALUES (1, 'nuts'), (2, 'none');
+		CREATE TABLE prescriptions (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id))`)
+	reverter.execute("BEGIN; UPDATE patients SET allergy = 'none' WHERE id = 1; DELETE FROM patients WHERE id = 2; COMMIT; SET @merge = mesh_last_commit()")
+	writer.execute("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; INSERT INTO prescriptions VALUES (71, 1)")
+	reverter.execute("CALL mesh_revert(@merge); SET @revert = mesh_last_commit()")
+	writer.execute("SELECT COUNT(*) FROM patients; COMMIT; BEGIN; SELECT COUNT(*) FROM patients; INSERT INTO prescriptions VALUES (72, 1); COMMIT")
+	rows, err := reverter.run("CALL mesh_review(@revert)")
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	require.Contains(t, rows[0], "[71]")
 }

@@ -25,12 +25,13 @@ import (
 
 // localCommit is a transaction's net effect, before it has an ID and parents.
 type localCommit struct {
-	commit     commit.Commit
-	bodyDigest [sha256.Size]byte
-	options    CommitOptions
-	changes    []schema.Change
-	base       *View
-	file       *extsort.File // of the transaction
+	commit       commit.Commit
+	bodyDigest   [sha256.Size]byte
+	options      CommitOptions
+	changes      []schema.Change
+	base         *View
+	file         *extsort.File // of the transaction
+	earlierHeads []causal.Dot  // of the transaction
 	// spilled, unless it is nil, replaces commit.Body.
 	spilled  *spilledBody
 	expected expectedRows

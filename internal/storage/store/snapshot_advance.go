@@ -60,6 +60,9 @@ func (t *Transaction) AdvanceSnapshot(ctx context.Context, reads ReadSet) error 
 	if err := t.validateWriteSet(ctx, latest); err != nil {
 		return err
 	}
+	if t.earlierHeads == nil && t.HasRowChanges() && t.view.mayLackRevertOf(latest) {
+		t.earlierHeads = t.view.GetHeads()
+	}
 	t.closeReaders()
 	t.view.Release()
 	t.view, t.pending.catalog = latest.Retain(), latest.GetCatalog()

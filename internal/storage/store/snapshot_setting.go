@@ -36,10 +36,19 @@ func FindSnapshotHeads(header *commit.Header) (heads []causal.Dot, isFound bool)
 func (c *localCommit) recordSnapshot(admitted *admission, current *View) {
 	header := &c.commit.Header
 	if header.Kind == commit.KindWrite && header.OperationCount > 0 && len(c.options.Settings) == 0 &&
-		(current.summary.revertCount != c.base.summary.revertCount || admitted.countReverts() > 0 || c.precedesDownload(current)) {
+		(c.earlierHeads != nil || c.base.mayLackRevertOf(current) || admitted.countReverts() > 0) {
+		heads := c.earlierHeads
+		if heads == nil {
+			heads = c.base.GetHeads()
+		}
 		header.Settings = append(slices.DeleteFunc(header.Settings, func(setting commit.Setting) bool { return setting.Key == snapshotKey }),
-			NewSnapshotSetting(c.base.GetHeads()))
+			NewSnapshotSetting(heads))
 	}
+}
+
+// mayLackRevertOf reports whether a revert, or a download that can have the effect of one, lies between v and later.
+func (v *View) mayLackRevertOf(later *View) bool {
+	return v.summary.revertCount != later.summary.revertCount || v.summary.scope != later.summary.scope
 }
 
 // countReverts returns how many commits the admission marks as reverted, or unmarks.

@@ -33,6 +33,8 @@ type Transaction struct {
 	unlock  []func()
 	mode    lockMode
 	pending Savepoint
+	// earlierHeads, unless it is nil, has the heads of a snapshot in which the transaction wrote, and which it left for one with another revert.
+	earlierHeads []causal.Dot
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows *expectedRows
 	// file holds what does not fit in memory. The transaction and each of its iterators retain it.
