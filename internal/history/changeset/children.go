@@ -148,7 +148,7 @@ func (p *Plan) attachChild(child rowHandle, key *schema.ForeignKey, parent rowHa
 		values, err := planner.projection.GetValues(key.Parent, parent.record.Key, row.after)
 		if row.rowHandle == parent && err == nil {
 			if reference = cascade.CopyReference(key, values); key.RefersToUniqueKey() {
-				marks = merge.MarkParents(key, []byte(cascade.EncodeReference(key, reference)), []uint32{row.after.GetIdentity(parent.record.Key)})
+				marks = merge.MarkParent(key, []byte(cascade.EncodeReference(key, reference)), row.after.GetIdentity(parent.record.Key))
 				marks = append(marks, row.after.MarkSeenByChild(key, 0)...)
 			}
 		}

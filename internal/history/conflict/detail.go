@@ -58,6 +58,9 @@ const causeTotalOutOfRange = "total_out_of_range"
 var doubtReasons = map[string]string{
 	merge.CauseMissingTerms:       "an old copy of a node or a row has returned, and the total can count its differences twice; check it",
 	merge.CauseOverlappingReverts: "two reverts can have subtracted the same difference; revert one of them, or check the total",
+	merge.CauseOtherParent:        "a revert has given the row back its parent, and the author of this difference can have meant the other one",
+	merge.CauseReplacedValue:      "a revert has subtracted a difference from a value that had replaced it",
+	merge.CauseContradictedTerms:  "one node has reverted a difference, and another has put it back",
 	merge.CauseNoNumber:           "a difference cannot be added to the concurrent value, which is no number",
 }
 
@@ -313,7 +316,7 @@ func describeDropCause(drop *schema.Drop, versions []merge.Version, subject stri
 func (b *detailBuilder) addRow() {
 	for _, column := range b.table.Columns {
 		if column.IsStored {
-			b.addVersions(column, b.row.GetRegister(column.ID))
+			b.addVersions(column, merge.OmitReserveCopies(column, b.row.GetRegister(column.ID)))
 			b.addVersions(column, b.row.ListResults(column, b.row.GetTerms(column)))
 		} else if b.row.HasKeyVersion() {
 			b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
@@ -351,7 +354,7 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, total), isLazy: total.IsReference(),
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
 			IsShown: b.values != nil && position >= 0 && (merge.HaveSameValue(column, total, b.values[position]) || b.row.FindTotalOutOfRange(b.table, column) != nil) &&
-				!b.row.IsLosing(b.table, column, version),
+				!b.row.IsLosing(b.table, column, &register[index]),
 			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && column.Policy != schema.PolicyMax,
 			IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
 		})

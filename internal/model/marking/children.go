@@ -28,6 +28,8 @@ func (m *marker) markChildren(table *schema.Table, operation *commit.Operation) 
 			child := childReference{m, row, referencedValue{key, cascade.EncodeReference(key, row.valuesAfter)}, operation}
 			child.markCascade()
 			switch {
+			case row.valuesAfter == nil && slices.ContainsFunc(operation.Writes, child.isClearedWrite):
+				child.markDetachment()
 			case row.valuesAfter == nil:
 				err = cmp.Or(err, child.markLastReference())
 			case child.encoded == "":
@@ -43,6 +45,7 @@ func (m *marker) markChildren(table *schema.Table, operation *commit.Operation) 
 			return write.IsLastValue() && write.Generation == row.generation && row.valuesAfter != nil
 		})
 	}
+	storeClearedReferences(operation)
 	m.saveOperation(operation)
 	for _, child := range rewritten {
 		err = cmp.Or(err, child.overrideOtherMarks())

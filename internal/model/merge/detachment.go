@@ -10,6 +10,10 @@ import (
 	"meshdb/internal/model/value"
 )
 
+// ClearedMark is on a last value that holds a reference in place of the NULL which replaced it. Package marking finds that reference's parent, and
+// stores the NULL, so no commit has the mark.
+var ClearedMark = commit.Mark{Subject: detachmentSubject}
+
 // MarkDetachedParent returns the mark of a NULL that replaces a reference by key because the parent with the given identity is deleted.
 func MarkDetachedParent(key *schema.ForeignKey, parent uint32) commit.Mark {
 	return commit.Mark{Subject: GetSubject(key, nil), Identity: parent}
@@ -28,6 +32,19 @@ func (v *Version) GetDetachedParent(key *schema.ForeignKey) (parent uint32, isDe
 // isDetachment reports whether v is a NULL that names the parent which it was detached from, by any foreign key.
 func (v *Version) isDetachment() bool {
 	return v.Value.IsNull() && slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool { return isReferenceMark(mark) || mark.Subject == detachmentSubject })
+}
+
+// findOwnNull returns shown or, if that is a detachment, an equal version of its register that is none. A version that stands for both must not
+// get its reference back with the parent.
+func (r *Row) findOwnNull(shown *Version) *Version {
+	if shown == nil || !shown.isDetachment() {
+		return shown
+	}
+	register := selectGeneration(r.GetRegister(shown.Column), shown.Generation)
+	if index := slices.IndexFunc(register, func(version Version) bool { return version.Value.IsNull() && !version.isDetachment() }); index >= 0 {
+		return &register[index]
+	}
+	return shown
 }
 
 // ListDetachments returns, for the first column of key that has any, the NULL versions of the row that one of origins first wrote.

@@ -30,7 +30,11 @@ func (r *Row) FindInseparableColumn(table *schema.Table, tag Tag) *schema.Column
 // RemoveInsert adds a step that supersedes moved, the result of SelectTag for tag, and leaves the marker.
 func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	d.beginStep()
-	marker := d.row.newSeparationMarker(tag)
+	// Nothing says which entity the author of a shared value meant. A key names the row that keeps it.
+	marker := d.row.newSeparationMarker(tag, func(version *Version) bool {
+		column := FindColumn(d.table, version.Column.GetOwner())
+		return column == nil || column.OnUpdate.IsSet()
+	})
 	// An operation needs a write, so a further move repeats the marker.
 	for _, existing := range d.row.GetRegister(commit.SeparationColumn) {
 		if slices.Equal(existing.Value, marker.Value) {
@@ -41,6 +45,9 @@ func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 		return moved.findVersion(version.GetReference()) >= 0 || version.GetReference() == marker.GetReference()
 	})
 	d.rewrite(marker, commit.Direct)
+	if len(moved.GetPresence()) > 0 {
+		d.repeatRemainingValues(moved)
+	}
 	// A restore writes all but one insert as pending.
 	if inserts := d.row.ListInserts(); len(inserts) > 0 && inserts[0].Priority == commit.Pending && len(moved.GetPresence()) > 0 {
 		d.promoteVersion(inserts[0])
@@ -48,6 +55,24 @@ func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	// A concurrent separation can remove the other insert, and only a presence version has the key's spelling.
 	if len(moved.GetPresence()) > 0 {
 		d.Affirm()
+	}
+}
+
+// repeatRemainingValues writes a reserve copy of each shown value that differs from one in moved. A concurrent resolution for the moved value
+// supersedes the original.
+func (d *Draft) repeatRemainingValues(moved *Row) {
+	for _, column := range d.table.Columns {
+		shown := d.row.FindShown(d.table, column)
+		differs := func(member *schema.Column) bool {
+			remaining := d.row.FindShown(d.table, member)
+			return remaining != nil && member.HasUpdateConflicts() &&
+				slices.ContainsFunc(moved.GetRegister(member.ID), func(version Version) bool { return !HaveSameValue(member, version.Value, remaining.Value) })
+		}
+		if shown != nil && (differs(column) || slices.ContainsFunc(column.GroupMembers, differs)) {
+			copied := *shown
+			copied.Marks = commit.NewMarks(copied.getMarks().addMarks(commit.Mark{Subject: reserveSubject}))
+			d.rewrite(copied, commit.Pending)
+		}
 	}
 }
 

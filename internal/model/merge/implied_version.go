@@ -187,7 +187,7 @@ func (r *Row) ListCompetingVersions(table *schema.Table, column *schema.Column) 
 	}
 	switch implied, isShown := r.findImpliedVersion(column); {
 	case implied == nil:
-		return append(slices.Clip(r.GetRegister(column.ID)), r.listDoubtedResults(table, column)...)
+		return append(OmitReserveCopies(column, r.GetRegister(column.ID)), r.listDoubtedResults(table, column)...)
 	case isShown:
 		return append([]Version{*implied}, r.GetRegister(column.ID)...)
 	default:

@@ -116,7 +116,7 @@ func (p *Planner) isSurvivingEdit(version, restored *Version) bool {
 // hadLost reports whether version was hidden before the step.
 func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 	switch shown := p.before.FindShown(p.table, column); {
-	case shown == nil:
+	case shown == nil, version.isReserveCopy() && version.GetID() != shown.GetID():
 		return true
 	case column.Policy == schema.PolicyMax:
 		return !HaveSameValue(column, version.Value, shown.Value)

@@ -121,8 +121,7 @@ func (v *Version) isUnsettledByPolicy(column *schema.Column, shown *Version) boo
 	switch {
 	case column.OnUpdate.IsSet():
 		return false
-	case v.namesOrigin(undoneSubject, shown), v.isOutcome() && shown.isOutcome(),
-		shown.hasSubject(cascadeSubject), shown.hasSubject(keyGroupSubject), v.hasSubject(keyGroupSubject):
+	case v.namesOrigin(undoneSubject, shown), v.isOutcome() && shown.isOutcome(), shown.hasSubject(cascadeSubject), v.ignoresPolicy(), shown.ignoresPolicy():
 		return true
 	case v.Kind == commit.KindRevert && !v.hasClockMarks() && (v.Priority == commit.Pending || column.Policy == schema.PolicyMax):
 		return false // formats 1 to 4 wrote it beside a later edit
@@ -132,6 +131,10 @@ func (v *Version) isUnsettledByPolicy(column *schema.Column, shown *Version) boo
 		return false
 	}
 	return v.getWriteClock() > shown.getWriteClock()
+}
+
+func (v *Version) ignoresPolicy() bool {
+	return v.hasSubject(keyGroupSubject) || v.hasSubject(contestedSubject) && v.Priority == commit.Pending
 }
 
 // markCopy gives version, which the step writes to column with priority, the clock of its original. Under max, the first merge of a branch's write

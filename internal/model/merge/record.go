@@ -148,6 +148,7 @@ func (r *Record) SelectRow(generation uint32) *Row {
 	}
 	row := &Row{BirthKey: r.BirthKey, History: r.History, Verdicts: r.Verdicts, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
 	row.Versions, row.Strays = r.splitRow(generation, nil, nil)
+	row.Strays = slices.DeleteFunc(row.Strays, func(stray Version) bool { return stray.isReserveCopy() })
 	return row
 }
 

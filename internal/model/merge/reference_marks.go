@@ -47,6 +47,10 @@ const (
 	keyGroupSubject = math.MaxUint32 - 28 // see keyGroupMark
 	// computedKeySubject names each column that a computed key version computed from its previous value.
 	computedKeySubject = math.MaxUint32 - 27
+	// contestedSubject marks an earlier value that competes with each other one, whatever the policy; see contestEditsUnderNewParent.
+	contestedSubject = math.MaxUint32 - 26
+	seenStateSubject = math.MaxUint32 - 25 // see term.markSeen
+	reserveSubject   = math.MaxUint32 - 24 // see isReserveCopy
 
 	referenceRegisterSubject = math.MaxUint32 - 13 // see markReferenceRegister
 	coveredSubject           = math.MaxUint32 - 12 // see markCovered

@@ -77,7 +77,7 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 	d.beginStep()
 	for _, member := range d.table.Columns {
 		if isInGroupOf(member, column) {
-			outcome := *cmp.Or(getOutcome(member), &Version{Column: member.ID, Value: member.WrittenFill})
+			outcome := *cmp.Or(d.row.findOwnNull(getOutcome(member)), &Version{Column: member.ID, Value: member.WrittenFill})
 			outcome.Generation = d.generation
 			// Writing a Fill that is no row's value would close its conflict.
 			if d.supersedeRegister(member.ID); member == column || !member.HasRowDefault || getOutcome(member) != nil {

@@ -176,7 +176,7 @@ func (d *Draft) markDiscardedInserts(tombstone *Tombstone) {
 	}
 	for _, tag := range tombstone.discardedTags {
 		if !slices.Contains(d.row.GetTags().Add(d.row.GetSeparatedTags()...), tag) {
-			d.rewrite(d.row.newSeparationMarker(tag), commit.Derived)
+			d.rewrite(d.row.newSeparationMarker(tag, func(*Version) bool { return true }), commit.Derived)
 		}
 	}
 	// An edit of a discarded insert has not replaced the row's own value.

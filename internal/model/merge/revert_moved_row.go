@@ -53,11 +53,69 @@ func (p *Planner) followsNewParent(version *Version, target *rowEffect) bool {
 // contestEditsUnderNewParent repeats the values that the row had before target. Whoever changes them after target can mean the new parent,
 // as an upsert does, so each such edit is a conflict, even if it arrives later.
 func (p *Planner) contestEditsUnderNewParent(target *rowEffect) {
+	if !p.row.IsShown() || target.changedParent == nil && !p.changesParentInUniqueIndex(target) {
+		return
+	}
 	for _, column := range p.table.Columns {
-		if target.changedParent != nil && p.row.IsShown() && column.IsStored && column.HasUpdateConflicts() && len(target.Written.GetRegister(column.ID)) == 0 {
-			p.proposeEarlierValue(column, target)
+		if column.MayHaveTerms {
+			p.guardTerms(column, target)
+		}
+		if !column.IsStored || !column.HasUpdateConflicts() && column.OnUpdate.IsSet() || len(target.Written.GetRegister(column.ID)) > 0 {
+			continue
+		}
+		if p.proposeEarlierValue(column, target); column.HasUpdateConflicts() {
+			continue
+		}
+		for index, version := range p.getCell(column) {
+			if version.Dot == p.stamp.Dot {
+				p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(commit.Mark{Subject: contestedSubject}))
+			}
 		}
 	}
+}
+
+// changesParentInUniqueIndex reports whether target gave the selected row another parent by a foreign key with a column in a UNIQUE index. An upsert
+// finds the row by that index as by a primary key.
+func (p *Planner) changesParentInUniqueIndex(target *rowEffect) bool {
+	return slices.ContainsFunc(p.table.ForeignKeys, func(key *schema.ForeignKey) bool {
+		positions := key.ChildIndex.Positions[:key.ColumnCount]
+		if key.Parent == nil || !slices.ContainsFunc(p.table.Indexes, func(index *schema.Index) bool {
+			return index.Unique && slices.ContainsFunc(positions, func(position int) bool { return slices.Contains(index.Positions, position) })
+		}) {
+			return false
+		}
+		written := p.findParentInCells(key, &target.Written)
+		return written != noIdentity && written != p.findParentInCells(key, &target.Superseded)
+	})
+}
+
+// findParentInCells is findParentInKey for the highest versions in part, which has the cells that one commit wrote or superseded.
+func (p *Planner) findParentInCells(key *schema.ForeignKey, part *Row) uint32 {
+	values, err := new(Projection).GetHiddenValues(p.table, p.birthKey, &p.before)
+	var reference []byte
+	var holder *Version
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		column := p.table.Columns[position]
+		if register := part.GetRegister(column.ID); err == nil && len(register) > 0 {
+			holder, values[position] = &register[0], coerce(column, register[0].Value)
+		}
+		if err != nil || values[position].IsNull() {
+			return noIdentity
+		}
+		reference = column.Type.AppendKey(reference, values[position])
+	}
+	if holder == nil {
+		return noIdentity
+	}
+	return holder.findMeantParent(key, reference)
+}
+
+// findMeantParent returns the identity of the parent that v, which holds reference, means.
+func (v *Version) findMeantParent(key *schema.ForeignKey, reference []byte) uint32 {
+	if meant := v.getMarks().SelectMeantParents(key, reference); len(meant) > 0 {
+		return meant[0].Identity
+	}
+	return GetDefaultIdentity(reference, 0)
 }
 
 // decodeKeyOf returns a row with only the primary key in version, a key version or a deletion. A malformed key leaves values nil.
@@ -89,10 +147,7 @@ func (p *Planner) findParentInKey(key *schema.ForeignKey, version *Version) uint
 		}
 		reference = p.table.Columns[position].Type.AppendKey(reference, values[position])
 	}
-	if meant := version.getMarks().SelectMeantParents(key, reference); len(meant) > 0 {
-		return meant[0].Identity
-	}
-	return GetDefaultIdentity(reference, 0)
+	return version.findMeantParent(key, reference)
 }
 
 // returnMovedRow shows the selected row with its last values, without the changes of target. Its deletions become pending.

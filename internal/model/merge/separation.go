@@ -10,7 +10,7 @@ import (
 
 // A separation moves the versions of one insert to a row of their own, and leaves a marker with its tag. A version that arrives later,
 // and whose author saw only separated inserts, is a stray: it is never shown, and is an update conflict of its column. If its author
-// also saw a remaining insert, it is a late shared edit: it can be shown, and is such a conflict too. The marker names the shared edits that it has seen.
+// also saw a remaining insert, it is a shared edit: it can be shown, and is such a conflict too, unless the marker names it.
 
 // GetSeparatedRowID returns the ID of the row that the insert with tag becomes when it leaves the row id. Its birth key starts with
 // NULL, as no primary key does.
@@ -36,6 +36,18 @@ func (r *Row) IsVacated() bool {
 // says nothing of the row's key or parents.
 func (r *Row) isSeparatedInsert(version *Version) bool {
 	return r.hasSeparationMarker() && version.isKeyWrite() && slices.Contains(r.GetSeparatedTags(), version.GetInsertTag()) && len(r.GetTags()) > 0
+}
+
+// isReserveCopy reports whether a separation wrote v for a value that stayed. It competes only with the outcome of a resolution, and is no stray.
+func (v *Version) isReserveCopy() bool {
+	return v.Priority == commit.Pending && v.hasSubject(reserveSubject)
+}
+
+// OmitReserveCopies returns register without the reserve copies that do not compete with its highest version.
+func OmitReserveCopies(column *schema.Column, register []Version) []Version {
+	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
+		return version.isReserveCopy() && version.GetID() != register[0].GetID() && !version.competesWith(column, &register[0])
+	})
 }
 
 // splitStrays removes the strays from versions, which are those of one row.
@@ -137,11 +149,11 @@ func (r *Row) ListLateSharedTags(version *Version) Tags {
 	})
 }
 
-// newSeparationMarker returns the unstamped marker of tag, which has seen the row's versions.
-func (r *Row) newSeparationMarker(tag Tag) Version {
+// newSeparationMarker returns the unstamped marker of tag. It names each version of the row with that tag for which isDecided is true.
+func (r *Row) newSeparationMarker(tag Tag, isDecided func(*Version) bool) Version {
 	var marks ReferenceMarks
 	for _, version := range r.Versions[len(r.GetPresence()):] {
-		if slices.Contains(version.getMarks().toTags(tagSubject), tag) {
+		if slices.Contains(version.getMarks().toTags(tagSubject), tag) && isDecided(&version) {
 			marks = marks.addMarks(getCommitMark(version.GetOrigin()))
 		}
 	}

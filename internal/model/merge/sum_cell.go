@@ -137,8 +137,9 @@ func (r *Row) markSeenTerms(column *schema.Column, annotation *commit.Annotation
 	if len(r.GetTerms(column)) == 0 && (!column.MayHaveTerms || annotation.Marks.IsEmpty()) {
 		return
 	}
-	marks := ReferenceMarks(annotation.Marks.GetList()).ReplaceSubject(seenTermsSubject)
-	if seen := decodeTerms(r.GetTerms(column)).computeSum().amount; seen.GetSign() != 0 {
+	terms := decodeTerms(r.GetTerms(column))
+	marks := ReferenceMarks(annotation.Marks.GetList()).ReplaceSubject(seenTermsSubject).ReplaceSubject(seenStateSubject, terms.selectTerms((*term).isDatedRevert).markSeen()...)
+	if seen := terms.computeSum().amount; seen.GetSign() != 0 {
 		for index, part := range slices.Collect(slices.Chunk(seen.Encode(), seenBytesPerMark)) {
 			word := [4]byte{byte(index)}
 			copy(word[1:], part)
@@ -243,6 +244,7 @@ func (r *Row) listDoubts(table *schema.Table, column *schema.Column) []doubt {
 	if _, isExact := addTerms(column, &base, sum.amount); !isExact {
 		sum.doubts = append(sum.doubts, doubt{CauseNoNumber, slices.DeleteFunc(slices.Clone(terms), func(t *term) bool { return t.kind == termAcceptance })})
 	}
+	sum.doubts = append(sum.doubts, listRevertDoubts(register, terms, &base)...)
 	for _, t := range terms {
 		if t.kind == termUpdate && len(r.ListLateSharedTags(t.version)) > 0 {
 			sum.doubts = append(sum.doubts, doubt{CauseSharedTerm, termList{t}})
@@ -261,15 +263,26 @@ func (r *Row) GetDoubtCause(table *schema.Table, column *schema.Column) string {
 	return ""
 }
 
-// listDoubtedResults is ListResults for the terms of the update conflict of column.
+// listDoubtedResults is ListResults for the terms of the update conflict of column. A base that a revert has changed is listed as it was written.
 func (r *Row) listDoubtedResults(table *schema.Table, column *schema.Column) []Version {
-	var doubted []Version
+	var doubted, results []Version
 	for _, open := range r.listDoubts(table, column) {
+		if open.cause == CauseReplacedValue && results == nil {
+			results = []Version{r.findBase(table, column)}
+			results[0].Ordinal += uint32(len(r.Versions))
+			r.markSeenTerms(column, &results[0].Annotation)
+		}
 		for _, t := range open.terms {
 			doubted = append(doubted, *t.version)
 		}
 	}
-	return r.ListResults(column, doubted)
+	results = append(results, r.ListResults(column, doubted)...)
+	for index := range doubted { // ListResults omits the earlier of two states of one term
+		if findWrite(results, doubted[index].GetID()) < 0 {
+			results = append(results, slices.DeleteFunc(r.ListResults(column, doubted[index:index+1]), func(result Version) bool { return findWrite(results, result.GetID()) >= 0 })...)
+		}
+	}
+	return results
 }
 
 // ListResults returns, for each of the terms of column, a version of that column with the total that its author saw. Choosing one shows that total.

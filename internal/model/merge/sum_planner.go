@@ -57,8 +57,11 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 				return version.Column == column.ID.GetTermRegister() && version.Dot == target.Dot && withdrawn.includesVersion(version)
 			})
 		}
-		group := changed.computeGroup()
-		for _, t := range slices.Backward(changed) { // a merge can hold an update and, later in the list, its revert
+		group, inverted := changed.computeGroup(), changed
+		if p.proposeUndoneTotal(column, changed, target) {
+			inverted = nil
+		}
+		for _, t := range slices.Backward(inverted) { // a merge can hold an update and, later in the list, its revert
 			priority := commit.Derived
 			if prior := decodeTerms(superseded).findState(t); t.kind == termRevert && p.row.IsDeleted() && p.row.findVersion(t.version.GetReference()) >= 0 &&
 				t.version.Priority != commit.Pending && (prior == nil || prior.version.Priority == commit.Pending) {
@@ -138,6 +141,9 @@ func (p *Planner) invertChange(column *schema.Column, changed *term, group uint6
 	}
 	inverse.revision++
 	version := Version{Column: column.ID.GetTermRegister(), Value: inverse.encode()}
+	if changed.kind == termUpdate || changed.isDatedRevert() {
+		version.Marks = version.getMarks().withClock(changed.version.getWriteClock())
+	}
 	if p.before.HasTags() {
 		version = version.WithTags(p.before.ListTagsOf(changed.version))
 	}

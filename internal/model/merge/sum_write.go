@@ -33,6 +33,11 @@ func (b *writeBuilder) addDifference(column *schema.Column, after value.Value) b
 	if !wasNumber || !isNumber || b.row.hasUnfitValue(b.table, column) {
 		return false
 	}
+	// The difference is from the bound that its author saw. Correcting the total by a base counts once, however many nodes do it.
+	if bound, isOutOfRange := b.row.getShownTotal(b.table, column); isOutOfRange {
+		b.addBound(column, bound)
+		before, _ = bound.ToAmount()
+	}
 	written, folded := b.continueChain(terms)
 	written.termChange = termChange{1, result.Subtract(before), result}
 	written.end, written.amount = written.end+1, written.amount.Add(written.difference)
@@ -42,7 +47,7 @@ func (b *writeBuilder) addDifference(column *schema.Column, after value.Value) b
 			b.operation.Supersedes = append(b.operation.Supersedes, register[index].GetReference())
 		}
 	}
-	b.addWrite(column.ID.GetTermRegister(), written.encode())
+	b.markSeenGuards(column, terms, &written, b.addWrite(column.ID.GetTermRegister(), written.encode()))
 	return true
 }
 
@@ -180,9 +185,15 @@ func (d *Draft) KeepBound(column *schema.Column) {
 	var operation commit.Operation
 	builder := Intent{}.startOperation(&operation, d.table, &d.row)
 	bound, _ := d.row.getShownTotal(d.table, column)
-	builder.supersedeShown(column)
-	write := builder.addWrite(column.ID, bound)
-	write.Marks = commit.NewMarks(d.row.markSeenTags(tagSubject, 0))
-	d.row.markSeenTerms(column, &write.Annotation)
+	write := builder.addBound(column, bound)
+	write.Marks = commit.NewMarks(append(write.Marks.GetList(), d.row.markSeenTags(tagSubject, 0)...))
 	d.applyToRow(&operation)
+}
+
+// addBound writes bound, which column shows, as a base that includes all terms.
+func (b *writeBuilder) addBound(column *schema.Column, bound value.Value) *commit.Write {
+	b.supersedeShown(column)
+	write := b.addWrite(column.ID, bound)
+	b.row.markSeenTerms(column, &write.Annotation)
+	return write
 }

@@ -142,14 +142,19 @@ func (d *Draft) MoveDuplicate(values []value.Value) {
 }
 
 // RecordLastValues adds a last value for each cell of the selected row that a transaction changed from before to last, and then removed.
-func (d *Draft) RecordLastValues(before, last []value.Value) {
+// referring is last with the references that the transaction has cleared. Such a cell gets that value and ClearedMark.
+func (d *Draft) RecordLastValues(before, last, referring []value.Value) {
 	add := func(version Version) {
-		version.Generation, version.Marks = d.generation, commit.NewMarks(d.stored.markSeenTags(tagSubject, 0))
+		version.Generation, version.Marks = d.generation, commit.NewMarks(append(version.getMarks(), d.stored.markSeenTags(tagSubject, 0)...))
 		d.AddLastValue(version)
 	}
 	for position, column := range d.table.Columns {
-		if column.IsStored && isChanged(d.table, position, before, last) {
-			add(Version{Column: column.ID, Value: last[position]})
+		if column.IsStored && (isChanged(d.table, position, before, last) || isChanged(d.table, position, before, referring)) {
+			version := Version{Column: column.ID, Value: referring[position]}
+			if !bytes.Equal(last[position], referring[position]) {
+				version.Marks = commit.NewMarks([]commit.Mark{ClearedMark})
+			}
+			add(version)
 			d.stored.markSeenTerms(column, &d.lastValues[len(d.lastValues)-1].Annotation)
 		}
 	}

@@ -140,7 +140,7 @@ func (b *writeBuilder) inheritAnnotation(write *commit.Write, column *schema.Col
 	isAssigned := func(key *schema.ForeignKey) bool {
 		return HoldsReference(key, column.ID) && hasChangeAt(key.ChildIndex.Positions[:key.ColumnCount], before, after)
 	}
-	shown := b.row.FindShown(b.table, column)
+	shown := b.row.findOwnNull(b.row.FindShown(b.table, column))
 	if shown != nil && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) &&
 		(shown.IsComputed || shown.isDetachment() && !slices.ContainsFunc(b.table.ForeignKeys, isAssigned)) {
 		write.IsComputed, write.Origin, write.Marks = shown.IsComputed, shown.GetOrigin(), commit.NewMarks(shown.getMarks().ReplaceSubject(keyGroupMark.Subject))

@@ -95,7 +95,10 @@ func TestOwnResolutionDoesNotChangeTheSchema(t *testing.T) {
 }
 
 func TestResolutionByAuthorRefusesAValueThatArrivedAfterTheListing(t *testing.T) {
-	node, peer, app := newAuthoredConflicts(t, editsOfTwoUsers+"; SET mesh_user = 'bo'", "UPDATE patients SET phone = 'peer'")
+	node, peer, app := newAuthoredConflicts(t, "SELECT 1", "SELECT 1")
+	app.execute(editsOfTwoUsers + "; SET mesh_user = 'bo'")
+	peer.root.execute("UPDATE patients SET phone = 'peer'")
+	node.node.Pull(peer.node) // the peer's next write must not replace bo's, which can have the later clock
 	app.requireRows("SELECT COUNT(*) FROM mesh_conflict_authors WHERE user = 'bo'", "1")
 	app.execute("SELECT id, detail FROM mesh_conflicts WHERE id IN (SELECT id FROM mesh_conflict_authors WHERE user = 'bo')")
 	peer.root.execute("UPDATE patients SET phone = 'third'")

@@ -207,8 +207,11 @@ func (b *operationBuilder) draftShownRow(draft *merge.Draft, key, written []byte
 		return nil, err
 	}
 	if encoded, _ := writes.Get(getLastValueSpace(b.table.ID), key); encoded != nil {
-		if last := splitValues(nil, encoded, nil); after == nil || clearsReference(b.table, last, after) {
-			draft.RecordLastValues(before, last)
+		recorded := splitValues(nil, encoded, nil)
+		if last, referring := recorded[:len(before)], fillNullReferences(b.table, recorded[len(before):], before); after == nil {
+			draft.RecordLastValues(before, last, referring)
+		} else if clearsReference(b.table, referring, after) {
+			draft.RecordLastValues(before, referring, referring)
 		}
 	}
 	if after == nil {

@@ -170,6 +170,7 @@ func (t *Transaction) findSnapshotKey(table commit.TableID, key []byte) []byte {
 }
 
 // recordLastValues keeps what the transaction has written to the row at key, if next, which replaces that, is nil or clears a reference.
+// The entry holds those values, and then the same with the last reference that the transaction has cleared in place of each NULL one.
 func (t *Transaction) recordLastValues(table *schema.Table, key []byte, next []value.Value) error {
 	written, _ := t.pending.writes.Get(kv.GetRowSpace(table.ID), key)
 	if written == nil {
@@ -177,10 +178,27 @@ func (t *Transaction) recordLastValues(table *schema.Table, key []byte, next []v
 	}
 	last, err := t.view.decodeWrittenRow(nil, table, key, written)
 	if snapshotKey := t.findSnapshotKey(table.ID, key); err == nil && snapshotKey != nil && (next == nil || clearsReference(table, last, next)) {
-		t.pending.writes.Set(getLastValueSpace(table.ID), snapshotKey, slices.Concat(last...))
+		referring := last
+		if earlier, _ := t.pending.writes.Get(getLastValueSpace(table.ID), snapshotKey); earlier != nil {
+			referring = fillNullReferences(table, last, splitValues(nil, earlier, nil)[len(last):])
+		}
+		t.pending.writes.Set(getLastValueSpace(table.ID), snapshotKey, slices.Concat(slices.Concat(last, referring)...))
 		t.pending.hasLastValues = true
 	}
 	return err
+}
+
+// fillNullReferences returns values with the references of earlier in place of its NULL ones.
+func fillNullReferences(table *schema.Table, values, earlier []value.Value) []value.Value {
+	filled := slices.Clone(values)
+	for _, key := range table.ForeignKeys {
+		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+			if key.Parent != nil && values[position].IsNull() && !isNullReference(key, earlier) {
+				filled[position] = earlier[position]
+			}
+		}
+	}
+	return filled
 }
 
 func isNullReference(key *schema.ForeignKey, values []value.Value) bool {

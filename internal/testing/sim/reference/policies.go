@@ -30,6 +30,10 @@ func (v Version) isOutcome() bool {
 	return v.Writer.Kind == commit.KindResolution && v.Priority == commit.Direct
 }
 
+func (v Version) ignoresPolicy() bool {
+	return len(listIdentities(v, keyGroupSubject)) > 0 || len(listIdentities(v, contestedSubject)) > 0 && v.Priority == commit.Pending
+}
+
 func hasReplaced(later, earlier Version) bool {
 	replaced := listIdentities(later, replacedSubject)
 	return slices.Contains(replaced, earlier.hashOrigin()) || later.getOrigin() != earlier.getOrigin() && haveCommonTag(replaced, listIdentities(earlier, undoneSubject))
@@ -71,7 +75,7 @@ func escapesPolicy(column *schema.Column, hidden, shown Version) bool {
 		return false
 	}
 	if slices.Contains(listIdentities(hidden, undoneSubject), shown.hashOrigin()) || hidden.isOutcome() && shown.isOutcome() ||
-		len(listIdentities(shown, cascadeSubject))+len(listIdentities(shown, keyGroupSubject))+len(listIdentities(hidden, keyGroupSubject)) > 0 {
+		len(listIdentities(shown, cascadeSubject)) > 0 || shown.ignoresPolicy() || hidden.ignoresPolicy() {
 		return true
 	}
 	hiddenClock, isRecorded := hidden.getWriteClock()

@@ -21,6 +21,8 @@ const (
 	tagSubject, contentSubject, sourceSubject = 1<<32 - 9, 1<<32 - 2, 1<<32 - 1
 	restoreSubject, greatestSubject           = 1<<32 - 10, 1<<32 - 11
 	coveredSubject, referenceRegisterSubject  = 1<<32 - 13, 1<<32 - 14
+	reserveSubject                            = 1<<32 - 25
+	contestedSubject, seenStateSubject        = 1<<32 - 27, 1<<32 - 26
 	keyGroupSubject, computedKeySubject       = 1<<32 - 29, 1<<32 - 28
 	minReservedSubject                        = 1<<32 - 32
 )
@@ -110,13 +112,19 @@ func (r Row) setStraysAside() Row {
 			seen := r.listSeenTags(version, tagSubject)
 			if column != commit.PresenceColumn && column != commit.SeparationColumn && len(seen) > 0 &&
 				!slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(separated, tag) }) {
-				result[strayColumn] = append(result[strayColumn], version)
+				if !version.isReserveCopy() {
+					result[strayColumn] = append(result[strayColumn], version)
+				}
 			} else {
 				result[column] = append(result[column], version)
 			}
 		}
 	}
 	return result
+}
+
+func (v Version) isReserveCopy() bool {
+	return v.Priority == commit.Pending && len(listIdentities(v, reserveSubject)) > 0
 }
 
 // getNextGeneration returns the generation of an insert into r, a whole record.

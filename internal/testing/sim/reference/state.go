@@ -259,7 +259,7 @@ func (r Row) isLosing(table *schema.Table, column *schema.Column, version Versio
 }
 
 func competes(column *schema.Column, left, right Version) bool {
-	return column.HasUpdateConflicts() && (!haveSameValue(column, left.Value, right.Value) || getSeenAmount(left).Subtract(getSeenAmount(right)).GetSign() != 0 ||
+	return column.HasUpdateConflicts() && (!left.isReserveCopy() || right.isOutcome()) && (!haveSameValue(column, left.Value, right.Value) || getSeenAmount(left).Subtract(getSeenAmount(right)).GetSign() != 0 ||
 		(left.IsComputed || right.IsComputed) && cmp.Or(left.Origin, left.ID.Dot) != cmp.Or(right.Origin, right.ID.Dot))
 }
 

@@ -27,6 +27,8 @@ type term struct {
 	kind                                             byte
 	id, chain, previous, start, end, revision, group uint64
 	prefix, amount, difference                       value.Amount
+	// version is the highest that holds the term.
+	version Version
 }
 
 func decodeTerm(encoded value.Value) (t term) {
@@ -59,7 +61,8 @@ func (r Row) listTerms(column *schema.Column) []term {
 	for _, version := range r[column.ID.GetTermRegister()] {
 		t := decodeTerm(version.Value)
 		name := fmt.Sprint(t.kind, t.id, t.start, uint64(t.kind)*t.end, t.group)
-		if held := latest[name]; t.revision >= held.revision && t.end >= held.end {
+		if held, isHeld := latest[name]; t.revision >= held.revision && t.end >= held.end && (!isHeld || t.revision+t.end > held.revision+held.end) {
+			t.version = version
 			latest[name] = t
 		}
 	}
@@ -172,6 +175,7 @@ func (r Row) addTerms(column *schema.Column, base *Version) cellTotal {
 			doubts = append(doubts, computeFingerprint("concurrent_inserts", t))
 		}
 	}
+	doubts = append(doubts, r.listRevertDoubts(column, base)...)
 	result.isInDoubt = slices.ContainsFunc(doubts, func(fingerprint uint64) bool {
 		return !slices.ContainsFunc(terms, func(t term) bool { return t.kind == kindAcceptance && t.id == fingerprint })
 	})
@@ -191,6 +195,14 @@ func (b *operationBuilder) addDifference(column *schema.Column, after value.Valu
 	result, isNumber := after.ToAmount()
 	if column.Policy != schema.PolicySum || !wasNumber || !isNumber || b.row.hasUnfitTotal(column, base) || base == nil && column.HasFillConflict {
 		return false
+	}
+	if bound := b.row.addTerms(column, base).bound; bound != nil {
+		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) })
+		b.write(column.ID, bound)
+		b.markBase(column)
+		b.Writes[len(b.Writes)-1].IsComputed = false
+		b.keepInsertedValues(column.ID, func(version Version) bool { return b.isShown(column, version) })
+		before, _ = bound.ToAmount()
 	}
 	b.write(column.ID.GetTermRegister(), encodeFirstTerm(result.Subtract(before)))
 	return true
@@ -212,4 +224,38 @@ func (r Row) isTermUnseenByDrop(column *schema.Column, version Version) bool {
 	return !isCopy || !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
 		return presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
 	})
+}
+
+// listRevertDoubts returns the fingerprints of the updates that a guard doubts, of the reverts that base had not seen, and of contradicted reverts.
+func (r Row) listRevertDoubts(column *schema.Column, base *Version) (doubts []uint64) {
+	terms := r.listTerms(column)
+	hasSeen := func(version Version, t term) bool {
+		return haveCommonTag(listIdentities(version, seenStateSubject), []uint32{0, max(1, uint32(computeFingerprint("", t)))})
+	}
+	for _, t := range terms {
+		clock, isDated := t.version.getWriteClock()
+		if t.kind == kindUpdates && slices.ContainsFunc(terms, func(guard term) bool {
+			return guard.kind == kindAcceptance && guard.start > 0 && uint64(clock) > guard.start && !hasSeen(t.version, guard)
+		}) {
+			doubts = append(doubts, computeFingerprint("difference_under_other_parent", t))
+		}
+		if t.kind != kindRevert {
+			continue
+		}
+		if isDated && len(listIdentities(*base, seenTermsSubject)) > 0 && base.Writer != nil && base.Writer.Clock > clock && !hasSeen(*base, t) &&
+			(base.Writer.Kind == commit.KindWrite && base.Origin.IsZero() || base.Writer.Kind == commit.KindMerge) {
+			doubts = append(doubts, computeFingerprint("revert_of_replaced_difference", t))
+		}
+		var opposite term
+		for _, version := range r[column.ID.GetTermRegister()] {
+			if other := decodeTerm(version.Value); other.kind == kindRevert && [4]uint64{other.id, other.start, other.end, other.group} == [4]uint64{t.id, t.start, t.end, t.group} &&
+				other.revision%2 != t.revision%2 && other.revision > opposite.revision && (version.Origin.IsZero() || version.Writer.Kind == commit.KindMerge) {
+				opposite = other
+			}
+		}
+		if opposite.revision > 0 {
+			doubts = append(doubts, computeFingerprint("revert_and_its_undoing", t, opposite))
+		}
+	}
+	return doubts
 }
