@@ -6,7 +6,8 @@ The identity tester, a model, found both. An allergy that was recorded for the s
 
 **Fix.** A shared edit is the same conflict whether it precedes the separation or follows it. The separation writes a reserve copy of each remaining value that differed, which competes only with a resolution's outcome.
 
-**Failed attempt.** Plain pending copies conflicted with every concurrent edit of Dan, and became strays of a concurrent separation.
+**Failed attempt.** Plain pending copies conflicted with every concurrent edit of Dan, and became strays of a concurrent separation. Copies of all remaining inserts outranked their pending originals,
+and the revert of a later `choose` then lost its conflict. So of three inserts, only the shown one is repeated.
 
 **Cost.** A conflict for each shared edit.
 

@@ -120,11 +120,18 @@ func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, chil
 }
 
 func (r restorer) AttachChild(key *schema.ForeignKey, id merge.RowID, origins []causal.Dot, parent *cascade.Parent) error {
-	child, err := r.loadRow(key.Child, id)
+	table := r.view.GetCatalog().Tables[key.Child.ID]
+	child, err := r.loadRow(table, id)
 	if err != nil {
 		return err
 	}
-	return child.replaceReference(key, child.selectDraft().GetRow().ListDetachments(key, origins), parent)
+	detachments := child.selectDraft().GetRow().ListDetachments(key, origins)
+	if len(table.Columns) == len(key.Child.Columns) {
+		return child.replaceReference(key, detachments, parent)
+	} else if reference := cascade.CopyReference(key, parent.Values); reference != nil && len(detachments) > 0 && child.selectDraft().GetRow().IsShown() {
+		child.selectDraft().ReplaceDroppedReference(key, detachments, reference, parent.Row)
+	}
+	return nil
 }
 
 func (r restorer) RepointChild(key *schema.ForeignKey, id merge.RowID, reference string, parent *cascade.Parent) ([]value.Value, error) {

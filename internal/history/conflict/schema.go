@@ -64,11 +64,17 @@ func (r *resolution) undoDrop(open *openConflict) error {
 	// The data returns as it is, whatever has changed around it meanwhile.
 	r.allowedConflicts = store.AllConstraintConflicts
 	table, column := r.transaction.GetCatalog().Tables[open.Table.ID], open.getColumn()
+	var changes []schema.Change
 	switch {
 	case table.Drop != nil:
-		return r.changeSchema(schema.RestoreTable(table.ID))
+		changes = r.transaction.GetCatalog().UndoDrop(table.ID, 0)
 	case column != nil && table.GetPosition(column.ID) < 0:
-		return r.changeSchema(schema.RestoreColumn(table.ID, column.ID))
+		changes = r.transaction.GetCatalog().UndoDrop(table.ID, column.ID)
+	}
+	for _, change := range changes {
+		if err := r.changeSchema(change); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -84,6 +90,6 @@ func (d *draftRow) replaceUnfitValue(column *schema.Column) error {
 		return d.refuse("cannot keep NULL in the NOT NULL column " + column.Name + "; set a value with UPDATE")
 	}
 	before[position] = nil // it differs from every value, so the cell counts as assigned
-	d.selectDraft().Update(merge.Intent{}, before, after)
+	d.selectDraft().Update(merge.Intent{ReplacesUnfitValues: true}, before, after)
 	return nil
 }

@@ -247,10 +247,8 @@ func (r *Restoration) visitChild(key *schema.ForeignKey, child removedChild, cau
 	table := r.getChildTable(key)
 	id := rowID{table.ID, child.id}
 	if child.origins == nil {
-		if table == key.Child { // no reference returns to a dropped column
-			r.lastSteps = append(r.lastSteps, func() error { return r.followParents(rowID{key.Parent.ID, parent.Row.GetID()}) },
-				func() error { return r.visitor.AttachChild(key, child.id, parent.tombstone.Causes, parent.Parent) })
-		}
+		r.lastSteps = append(r.lastSteps, func() error { return r.followParents(rowID{key.Parent.ID, parent.Row.GetID()}) },
+			func() error { return r.visitor.AttachChild(key, child.id, parent.tombstone.Causes, parent.Parent) })
 		return
 	}
 	if _, isVisited := r.undoneCauses[id]; !isVisited {

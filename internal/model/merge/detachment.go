@@ -90,6 +90,23 @@ func (d *Draft) ReplaceReference(key *schema.ForeignKey, versions []Version, chi
 	return nil
 }
 
+// ReplaceDroppedReference is ReplaceReference for a former foreign key with a dropped column. A migration has copied the NULL, so a schema conflict
+// holds the reference.
+func (d *Draft) ReplaceDroppedReference(key *schema.ForeignKey, versions []Version, child []value.Value, parent *Row) {
+	var reference []byte
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		reference = key.Child.Columns[position].Type.AppendKey(reference, child[position])
+	}
+	marks := append(MarkParent(key, reference, parent.GetIdentity(parent.BirthKey)), d.row.markSeenTags(tagSubject, 0)...)
+	d.beginStep()
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		if column := key.Child.Columns[position]; column.Drop != nil {
+			d.supersede(func(other *Version) bool { return other.Column == column.ID && findWrite(versions, other.GetID()) >= 0 })
+			d.rewrite(Version{Column: column.ID, Value: child[position], Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, d.getRestorePriority(column.ID))
+		}
+	}
+}
+
 // replaceGroupWrites is ReplaceReference for the stored columns in the group of column, which holds versions.
 func (d *Draft) replaceGroupWrites(key *schema.ForeignKey, column *schema.Column, versions []Version, values []value.Value, marks commit.Marks) {
 	priority := commit.Pending

@@ -51,6 +51,13 @@ func (d *Draft) editRecord(edit func(*Record)) {
 	d.setRecord(record, d.generation)
 }
 
+// reclassifyStrays follows the return of the selected row's inserts. Without them, a version with default tags can pass for one of a separated insert.
+func (d *Draft) reclassifyStrays() {
+	if d.row.hasSeparationMarker() {
+		d.editRecord(func(*Record) {})
+	}
+}
+
 // SupersedeInRecord supersedes the versions of any row for which isSuperseded is true.
 func (d *Draft) SupersedeInRecord(isSuperseded func(*Version) bool) {
 	d.editRecord(func(record *Record) { record.removeVersions(isSuperseded) })

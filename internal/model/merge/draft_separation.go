@@ -41,8 +41,15 @@ func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 			marker = existing
 		}
 	}
+	remaining := Row{Versions: slices.Clone(d.row.Versions)}
 	d.SupersedeInRecord(func(version *Version) bool {
-		return moved.findVersion(version.GetReference()) >= 0 || version.GetReference() == marker.GetReference()
+		// A resolution that was concurrent with a restore can have chosen a moved value for all inserts.
+		isChosen := version.isOutcome() && isColumn(version.Column) && len(moved.GetPresence()) > 0 &&
+			slices.ContainsFunc(moved.GetRegister(version.Column), func(own Version) bool { return version.isCopyOf(&own) }) &&
+			slices.ContainsFunc(remaining.GetRegister(version.Column), func(other Version) bool {
+				return !version.isCopyOf(&other) && moved.findVersion(other.GetReference()) < 0
+			})
+		return isChosen || moved.findVersion(version.GetReference()) >= 0 || version.GetReference() == marker.GetReference()
 	})
 	d.rewrite(marker, commit.Direct)
 	if len(moved.GetPresence()) > 0 {
@@ -58,17 +65,16 @@ func (d *Draft) RemoveInsert(tag Tag, moved *Row) {
 	}
 }
 
-// repeatRemainingValues writes a reserve copy of each shown value that differs from one in moved. A concurrent resolution for the moved value
+// repeatRemainingValues writes a reserve copy of each shown value, or group, that differs from moved. A concurrent resolution for the moved value
 // supersedes the original.
 func (d *Draft) repeatRemainingValues(moved *Row) {
+	differs := func(member *schema.Column) bool {
+		shown := d.row.FindShown(d.table, member)
+		return shown != nil && member.HasUpdateConflicts() &&
+			slices.ContainsFunc(moved.GetRegister(member.ID), func(version Version) bool { return !HaveSameValue(member, version.Value, shown.Value) })
+	}
 	for _, column := range d.table.Columns {
-		shown := d.row.FindShown(d.table, column)
-		differs := func(member *schema.Column) bool {
-			remaining := d.row.FindShown(d.table, member)
-			return remaining != nil && member.HasUpdateConflicts() &&
-				slices.ContainsFunc(moved.GetRegister(member.ID), func(version Version) bool { return !HaveSameValue(member, version.Value, remaining.Value) })
-		}
-		if shown != nil && (differs(column) || slices.ContainsFunc(column.GroupMembers, differs)) {
+		if shown := d.row.FindShown(d.table, column); shown != nil && (differs(column) || slices.ContainsFunc(column.GroupMembers, differs)) {
 			copied := *shown
 			copied.Marks = commit.NewMarks(copied.getMarks().addMarks(commit.Mark{Subject: reserveSubject}))
 			d.rewrite(copied, commit.Pending)

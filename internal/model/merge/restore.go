@@ -26,6 +26,7 @@ func (d *Draft) Restore(tombstone *Tombstone, showsEdits bool) error {
 	lastKey := d.findLastKey(tombstone, showsEdits || isInserted)
 	d.ReleaseRow(func(*Version) bool { return true })
 	d.rewriteInserts(tombstone.inserts, commit.Direct)
+	d.reclassifyStrays()
 	for _, column := range append(slices.Clip(d.table.Columns), keyRegister) {
 		edits, last := slices.Clone(d.row.getCurrentRegister(column)), tombstone.Last.GetRegister(column.ID)
 		if column == keyRegister {

@@ -180,7 +180,8 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 	} else if len(undone) > 0 {
 		p.writeDeletions(undone)
 	}
-	if p.revertPresence(target, false); p.row.IsDeleted() || p.before.IsShown() {
+	p.revertPresence(target, false)
+	if p.reclassifyStrays(); p.row.IsDeleted() || p.before.IsShown() {
 		p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
 			if prior := target.Superseded.GetRegister(column.ID); column.Drop == nil || len(prior) == 0 || target.Superseded.hasColumnDropConflict(column) {
 				p.replaceCell(column, prior, false)

@@ -165,6 +165,7 @@ func (p *Planner) returnMovedRow(target *rowEffect) error {
 				p.writePresenceVersion(version)
 			}
 		}
+		p.reclassifyStrays()
 		p.visitCells(&removed, new(Row), func(column *schema.Column) { p.restoreCell(column, &removed, deletions[0].GetOrigin()) })
 		for _, deletion := range deletions {
 			p.withholdDeletion(deletion)

@@ -43,10 +43,11 @@ func (v *Version) isReserveCopy() bool {
 	return v.Priority == commit.Pending && v.hasSubject(reserveSubject)
 }
 
-// OmitReserveCopies returns register without the reserve copies that do not compete with its highest version.
+// OmitReserveCopies returns register without the reserve copies that are beside their original, or that are hidden and do not compete.
 func OmitReserveCopies(column *schema.Column, register []Version) []Version {
 	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
-		return version.isReserveCopy() && version.GetID() != register[0].GetID() && !version.competesWith(column, &register[0])
+		return version.isReserveCopy() && (version.GetID() != register[0].GetID() && !version.competesWith(column, &register[0]) ||
+			slices.ContainsFunc(register, func(other Version) bool { return !other.isReserveCopy() && other.isCopyOf(&version) }))
 	})
 }
 

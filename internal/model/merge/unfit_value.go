@@ -9,7 +9,7 @@ import (
 )
 
 // This file holds the rules for values that do not fit their column's type. The row shows a placeholder, so nobody
-// has seen such a value: only an assignment of the column or a resolution replaces it.
+// has seen such a value: only a resolution replaces it.
 
 func isUnfit(column *schema.Column, stored value.Value) bool {
 	if !column.MayHoldOtherTypes {
@@ -72,7 +72,7 @@ func (b *writeBuilder) repeatUnfitValue(column *schema.Column, written value.Val
 	return true
 }
 
-// supersedeSeen is supersedeShown for the removal of the row. An unfit value stays.
+// supersedeSeen is supersedeShown for an assignment, or the removal of the row. An unfit value stays.
 func (b *writeBuilder) supersedeSeen(column *schema.Column) {
 	b.supersedeShownIf(column, func(version *Version) bool { return !b.row.isUnfitBase(column, version) })
 }

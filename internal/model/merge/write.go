@@ -26,6 +26,8 @@ type Intent struct {
 	Writer TermWriter
 	// MayCollide is false if no other node is known that can insert the same key. An insert then has tag zero.
 	MayCollide bool
+	// ReplacesUnfitValues is true for a resolution, whose author has seen the value that does not fit its column's type.
+	ReplacesUnfitValues bool
 	// IsScoped is true if the node lacks rows, and so can insert a UUID that another row has.
 	IsScoped bool
 	// HasGeneratedKey is true if the transaction generated the AUTO_INCREMENT column of the primary key.

@@ -102,7 +102,11 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 		}
 		isAssigned := !bytes.Equal(before[position], after[position])
 		b.supersedeGreater(column, after[position])
-		b.supersedeShown(column)
+		if isAssigned && !b.ReplacesUnfitValues {
+			b.supersedeSeen(column)
+		} else {
+			b.supersedeShown(column)
+		}
 		b.supersedeAdopted(column, after)
 		if isAssigned || !b.repeatUnfitValue(column, after[position]) {
 			write := b.addWrite(column.ID, after[position])

@@ -15,7 +15,6 @@ import (
 // getSeen given to Plan decides whether rows written since become conflicts.
 func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 	var inverses []Change
-	seeNothing := func(*Table) (causal.Coverage, error) { return nil, nil }
 	// Undoing the drop of an index, constraint or stored object gives it a new ID, which an earlier change lacks.
 	newIDs := map[ID]ID{}
 	for _, change := range slices.Backward(changes) {
@@ -28,6 +27,7 @@ func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 				steps[i].Reverted = Reverted{change.ID, counted.count}
 			}
 			steps[i].Object = cmp.Or(newIDs[steps[i].Object], steps[i].Object)
+			c.state.followRecreation(&steps[i])
 			if planned, c, err = c.Plan(steps[i], seeNothing); previousID != 0 && planned.getCreatedObject() != 0 {
 				newIDs[previousID] = planned.getCreatedObject()
 			}
@@ -39,6 +39,9 @@ func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 	}
 	return inverses, nil
 }
+
+// seeNothing is the argument of Plan for a change that is only tried.
+func seeNothing(*Table) (causal.Coverage, error) { return nil, nil }
 
 // getCreatedObject returns the ID of the index, constraint or stored object that c creates, or zero.
 func (c *Change) getCreatedObject() ID {

@@ -33,11 +33,13 @@ func (n *netChanges) addChange(change Change) {
 	var isOmitted bool
 	switch change.Kind {
 	case KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject:
+		n.followOmittedRecreation(&change)
 		isOmitted = n.omitMemberCreation(&change) || n.isUnknownMember(&change)
 	case KindRenameIndex:
+		n.followOmittedRecreation(&change)
 		isOmitted = n.omitAlterations(&change) || n.isUnknownMember(&change)
 	case KindCreateIndex, KindAddForeignKey, KindAddCheck, KindCreateObject:
-		isOmitted = n.recreatesDroppedMember(&change)
+		isOmitted = n.omitMemberDrop(&change) || n.recreatesDroppedMember(&change)
 	case KindDropDatabase, KindDropTable, KindDropColumn:
 		isOmitted = n.omitCreation(&change)
 	case KindRestoreDatabase, KindRestoreTable, KindRestoreColumn:
@@ -214,14 +216,15 @@ func (n *netChanges) omitAlterations(last *Change) bool {
 		return false
 	}
 	first := n.changes[index]
-	mayRename := last.Kind == KindRenameTable || last.Kind == KindRenameIndex
+	mayRename, needsOtherTypes := last.Kind == KindRenameTable || last.Kind == KindRenameIndex, false
 	for position, change := range n.changes[index:] {
 		if !altersObject(change) || change.Kind != KindModifyColumn {
 			continue
 		}
 		// The branch's rows can hold values of each type that the column has had, and terms.
 		hasOtherType := !change.NewColumn.Type.Equals(last.NewColumn.Type) && !n.target.hasColumnType(&change)
-		if hasOtherType || change.NewColumn.DeclaredPolicy == PolicySum && last.NewColumn.DeclaredPolicy != PolicySum || position > 0 && change.Order != (ColumnOrder{}) {
+		needsOtherTypes = needsOtherTypes || hasOtherType || change.NewColumn.DeclaredPolicy == PolicySum && last.NewColumn.DeclaredPolicy != PolicySum
+		if needsOtherTypes && !n.mayAllowOtherTypes(last) || position > 0 && change.Order != (ColumnOrder{}) {
 			return false
 		}
 		mayRename = mayRename || change.NewColumn.Name != last.NewColumn.Name
@@ -230,7 +233,17 @@ func (n *netChanges) omitAlterations(last *Change) bool {
 		return false
 	}
 	n.removeChanges(index, altersObject)
+	if allowing, isNeeded := (&Catalog{state: n.target}).AllowOtherTypes(last.Table, last.Column); needsOtherTypes && isNeeded &&
+		!slices.ContainsFunc(n.changes, func(change Change) bool { return change.ID == allowing.ID }) {
+		n.changes = append(n.changes, allowing)
+	}
 	return true
+}
+
+// mayAllowOtherTypes reports whether AllowOtherTypes can stand for the undone retypes of the column of change. A key's type also decides its references.
+func (n *netChanges) mayAllowOtherTypes(change *Change) bool {
+	table := n.branch.tables[change.Table]
+	return n.target.findTableColumn(change.Table, change.Column) != nil && !table.isKeyColumn(change.Column) && !table.isInKey(&Column{ID: change.Column})
 }
 
 // hasResult reports whether c, an alteration, gives its object the attributes in expected.

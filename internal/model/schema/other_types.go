@@ -3,7 +3,8 @@ package schema
 import "meshdb/internal/model/commit"
 
 // A repair can lose a retype and keep the writes that follow it. No change then names the type of their values, so the repair records that the
-// column can hold values of any type. Those that do not fit are then in a conflict, as after a concurrent retype.
+// column can hold values of any type. Those that do not fit are then in a conflict, as after a concurrent retype. So does the merge of a
+// branch that has tried a type or the policy sum, and undone that.
 
 // AllowOtherTypes returns a completed change that sets Column.MayHoldOtherTypes and Column.MayHaveTerms for good. isNeeded is false if c has
 // such a change, or lacks the column.

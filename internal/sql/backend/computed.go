@@ -58,7 +58,7 @@ func (s *Scan) recordRead() {
 		s.source.lockedColumns.addReadColumns(s.table)
 	}
 	if statement.IsQuery {
-		s.reads = s.transaction.readNumbers.addColumns(s.table)
+		s.reads = s.transaction.readNumbers.addColumns(s.table, s.transaction.provider)
 	}
 	if statement.assignsVariables || statement.IsQuery && s.transaction.ProcedureDepth > 0 {
 		s.transaction.variableColumns.addReadColumns(s.table)
@@ -192,10 +192,11 @@ func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
 }
 
 // traceComparedNumbers handles optimistic locking: an UPDATE whose condition reads a unique key of the row, and a number that it assigns.
+// It also handles such an UPDATE that assigns a constant to a number which another session can have read.
 func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
 	for _, assignment := range assignments {
 		field, isField := assignment.Children()[0].(*expression.GetField)
-		if !isField || !types.IsNumber(field.Type(t.ctx)) || !t.isInCondition(field, field.Name()) {
+		if !isField || !types.IsNumber(field.Type(t.ctx)) {
 			continue
 		}
 		for _, target := range t.listTables(t.findSource(field)) {
@@ -206,7 +207,11 @@ func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
 					return keyPosition == position || !t.isInCondition(field, definition.Columns[keyPosition].Name)
 				})
 			}
-			if slices.Contains(target.quantityPositions, position) && (identifiesRow(definition.Primary) || slices.ContainsFunc(definition.Indexes, identifiesRow)) {
+			if !slices.Contains(target.quantityPositions, position) {
+				continue
+			}
+			mayBeReadResult := getTransaction(t.ctx).provider.wasRead(definition, definition.Columns[position]) && !t.hasInput(assignment.Children()[1])
+			if (mayBeReadResult || t.isInCondition(field, field.Name())) && (identifiesRow(definition.Primary) || slices.ContainsFunc(definition.Indexes, identifiesRow)) {
 				t.addColumn(definition, definition.Columns[position])
 			}
 		}

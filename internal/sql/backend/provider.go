@@ -45,6 +45,9 @@ type Provider struct {
 	// unlockCount counts the releases of WRITE locks, and hiddenTables has a key for each table that is under one.
 	unlockCount  atomic.Uint64
 	hiddenTables sync.Map
+
+	// readColumns has a readColumn for each quantity that a query of any session has read.
+	readColumns sync.Map
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)

@@ -19,6 +19,18 @@ type readNumbers struct {
 	rowCount int
 }
 
+// readColumn is a key of Provider.readColumns.
+type readColumn struct {
+	table  commit.TableID
+	column commit.ColumnID
+}
+
+// wasRead reports whether a query has read the column since the process started. With a connection pool, another session writes the result.
+func (p *Provider) wasRead(table *schema.Table, column *schema.Column) bool {
+	_, isFound := p.readColumns.Load(readColumn{table.ID, column.ID})
+	return isFound
+}
+
 type tableReads struct {
 	columns []commit.ColumnID
 	// keyHashes is nil once the session's rows exceed maxReadRowCount, and then stands for every row.
@@ -35,7 +47,7 @@ func isQuantity(table *schema.Table, position int) bool {
 }
 
 // addColumns returns the entry to which a scan of scanned must add its rows, or nil if it reads no quantity.
-func (r *readNumbers) addColumns(scanned *table) (reads *tableReads) {
+func (r *readNumbers) addColumns(scanned *table, provider *Provider) (reads *tableReads) {
 	definition := scanned.definition
 	for _, position := range scanned.quantityPositions {
 		if !slices.ContainsFunc(scanned.readPositions, func(readPosition int) bool {
@@ -49,6 +61,7 @@ func (r *readNumbers) addColumns(scanned *table) (reads *tableReads) {
 		}
 		if id := definition.Columns[position].ID; !slices.Contains(reads.columns, id) {
 			reads.columns = append(reads.columns, id)
+			provider.readColumns.Store(readColumn{definition.ID, id}, struct{}{})
 		}
 	}
 	return reads

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/conflict"
-	"meshdb/internal/testing/sim/intent"
 )
 
 // intentCases are histories on the initial rows of linkGenerator, in the language of runCommand. Each has a control, in
@@ -88,13 +87,11 @@ func TestIntentHistoryWithReusedKey(t *testing.T) {
 	requireNoFailure(t, surveyHistory(t, "mixed", 150006293, nil))
 }
 
-// TestOpenIntentHistoriesStillFail replays the histories of the README's known issue, each of which is expected to fail.
-func TestOpenIntentHistoriesStillFail(t *testing.T) {
+// TestMixedIntentRegressions replays histories of the survey that showed a fault of a separated row, or of the oracle.
+func TestMixedIntentRegressions(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{
-		150002028: intent.InexactUndo, 150002395: intent.IncompleteSeparation,
-	} {
-		require.Equal(t, []string{string(kind)}, surveyHistory(t, "mixed", seed, nil).FailureKinds, "seed %d", seed)
+	for _, seed := range []uint64{150002028, 150002395, 900001246, 53000355} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "mixed", seed, nil)) })
 	}
 }
 

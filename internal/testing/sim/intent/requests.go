@@ -86,16 +86,6 @@ func (s Step) addPriors() {
 	}
 }
 
-// isUnfitValueAssigned reports whether the request assigned the cell whose value a schema conflict held for known.
-func (s Step) isUnfitValueAssigned(known *fact) bool {
-	return known.kind == factValue && slices.ContainsFunc(s.listNewCells(), func(cell Cell) bool {
-		return cell.Column == known.Column && slices.Contains(s.Before.listKeys(cell.Tag), cell.Key) &&
-			slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool {
-				return open.Kind == "schema" && open.Key == cell.Key && slices.Contains(open.Values, known.Value)
-			})
-	})
-}
-
 // RecordAny notes what every kind of request can do: change the key of a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
@@ -131,7 +121,7 @@ func (s Step) RecordWrite(computedColumn string) {
 	s.replaceFacts(func(known *fact) bool {
 		isAdopted := s.Before.countHeld(known.Value) > 0 && known.Name != computedColumn &&
 			slices.ContainsFunc(newCells, func(cell Cell) bool { return cell.Value == known.Value })
-		return known.kind == factValue && s.isRemoved(known.Value) || isAdopted || s.isRelocated(known) || s.isSwappedWithCopy(known) || s.isUnfitValueAssigned(known)
+		return known.kind == factValue && s.isRemoved(known.Value) || isAdopted || s.isRelocated(known) || s.isSwappedWithCopy(known)
 	})
 	for _, cell := range newCells {
 		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
@@ -165,6 +155,7 @@ func (o *Oracle) countRows(shown *Observation, tag int) (count int) {
 // RecordResolution records the resolution of some conflicts, which kept the rows of the cells in kept. Unless selectsValues, as
 // choose and restore do, a value that it makes appear is still its own author's fact. So are the values of rows that share a key.
 func (s Step) RecordResolution(resolved []Conflict, kept []Cell, selectsValues bool) {
+	s.learnRows(s.After) // a parent can return as one of several inserts of a row
 	isUndecided := func(written Value) bool {
 		isRevealed := s.After.countShown(written) > s.Before.countShown(written) && s.Before.countHeld(written) > 0
 		return s.After.isInHiddenDuplicate(written) || isRevealed && (!selectsValues || s.Before.isInHiddenDuplicate(written))

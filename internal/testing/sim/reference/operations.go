@@ -123,6 +123,12 @@ func (b *operationBuilder) mayReplace(version Version) bool {
 	return !b.row.hasCollision(b.table) || b.row.hasSeenAllInserts(b.row.listSeenTags(version, tagSubject))
 }
 
+// isSeen is isShown for an update. An assignment leaves a value that the row cannot show.
+func (b *operationBuilder) isSeen(column *schema.Column, version Version, before, after []value.Value) bool {
+	position := b.table.GetPosition(column.ID)
+	return b.isShown(column, version) && (slices.Equal(before[position], after[position]) || !b.row.hasUnfitTotal(column, &version))
+}
+
 // hidesInCollision reports whether version, of a row with a collision, is greater than written under max.
 func (b *operationBuilder) hidesInCollision(column *schema.Column, version Version, written value.Value) bool {
 	return column.Policy == schema.PolicyMax && b.row.hasCollision(b.table) && compareValues(column, version.Value, written) > 0
@@ -167,7 +173,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 				isNullReference := version.Value.IsNull() && slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
 					return slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position)
 				})
-				return b.isShown(column, version) || b.hidesInCollision(column, version, after[position]) || b.mayReplace(version) && !isNullReference && b.isRepeatedBy(column, version, after)
+				return b.isSeen(column, version, before, after) || b.hidesInCollision(column, version, after[position]) || b.mayReplace(version) && !isNullReference && b.isRepeatedBy(column, version, after)
 			})
 			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.
 			switch shown := b.row.FindShown(b.table, column); {
@@ -181,7 +187,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			b.markBase(column)
 			b.keepInsertedValues(column.ID, func(version Version) bool {
 				isGreater := column.Policy == schema.PolicyMax && compareValues(column, version.Value, after[position]) > 0
-				return b.isShown(column, version) && !isGreater
+				return b.isSeen(column, version, before, after) && !isGreater
 			})
 		}
 	}
