@@ -10,4 +10,6 @@ Equal changes overlap if one is computed, and so do neighbouring hunks that can 
 
 **Cost.** More refusals, also when two `JSON_SET`s give one key the same value.
 
-**Tests.** `testdata/combined_copies`, `TestEqualComputedChangesOverlap`.
+The random test then found a fifth: the revert of a combination, below a later edit, puts back two values, and each seemed to undo the other's changes. That is refused.
+
+**Tests.** `TestCombineKeepsEveryEdit`, `testdata/combined_copies`, `TestEqualComputedChangesOverlap`.

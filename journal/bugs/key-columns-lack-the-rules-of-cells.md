@@ -10,4 +10,6 @@ The identity tester, a model, found it. With `drug` in the key, one node's drug 
 
 **Cost.** `SET id = id + 100` on two nodes conflicts in each row. A merged or reverted key beside a later edit can still show a mixed row, in a conflict.
 
-**Test.** `testdata/key_groups`.
+The first version let the revert of a computed dose pass through a later key update, which had repeated that dose under its origin. The mark now hashes the key.
+
+**Tests.** `testdata/key_groups`, `TestKeyIntentHistories`.

@@ -10,4 +10,4 @@ The identity and references testers, both models, found it. A prescription with 
 
 **Cost.** One mark. Deletions that format 4 wrote lack it, and only their revert returns the reference.
 
-**Test.** `testdata/cleared_references`.
+**Tests.** `testdata/cleared_references`, `TestRestoreMatchesRevert`.

@@ -57,6 +57,8 @@ func TestUnfitValueIsKeptAsNullOrOverwritten(t *testing.T) {
 	ht.Sync(t, clinic, laptop)
 	require.Equal(t, []string{"schema patients [1]: phone=unknown", "schema patients [2]: phone=none"}, ht.DescribeConflicts(t, clinic))
 	ht.Update(clinic, "patients", 2, "phone", 223)
+	require.Contains(t, ht.DescribeConflicts(t, clinic), "update patients [2]: phone=223 phone=none")
+	resolve(t, clinic, "update", "", conflict.ActionKeep)
 	_, err := tryResolve(clinic, getConflict(t, clinic, "schema", ""), conflict.ActionRestore, "")
 	require.ErrorIs(t, err, history.ErrRefused)
 	result := resolve(t, clinic, "schema", "", conflict.ActionKeep)

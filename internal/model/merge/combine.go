@@ -187,7 +187,9 @@ func (c *cellHistory) listParents(version *Version) ([]Version, error) {
 func (c *cellHistory) inferParents(version *Version, undoesResolution bool) ([]Version, error) {
 	earlier := slices.DeleteFunc(slices.Clone(c.versions), func(other Version) bool { return other.Clock >= version.Clock })
 	if version.Priority == commit.Pending && !undoesResolution {
-		if assumed, err := c.commits.SelectAssumed(version.Stamp, slices.Clone(earlier)); len(assumed) > 0 || err != nil {
+		if assumed, err := c.commits.SelectAssumed(version.Stamp, slices.Clone(earlier)); len(assumed) > 0 && c.countOwnWrites(version.Dot) > 1 {
+			return nil, ErrNoCommonBase // each would seem to undo the changes of the other
+		} else if len(assumed) > 0 || err != nil {
 			return assumed, err
 		}
 	}
@@ -197,6 +199,17 @@ func (c *cellHistory) inferParents(version *Version, undoesResolution bool) ([]V
 		return []Version{{Value: c.column.WrittenFill}}, nil
 	}
 	return nil, nil
+}
+
+// countOwnWrites returns how many versions the commit dot wrote, besides the copies of those that it superseded.
+func (c *cellHistory) countOwnWrites(dot causal.Dot) (writeCount int) {
+	superseded, _ := c.timeline.readSuperseded(dot)
+	for _, version := range c.versions {
+		if version.Dot == dot && !slices.ContainsFunc(superseded.Versions, func(loser Version) bool { return version.isCopyOf(&loser) }) {
+			writeCount++
+		}
+	}
+	return writeCount
 }
 
 // FindShownAmong returns the highest of versions that no writer of another of them has superseded. versions are those of one cell that an earlier

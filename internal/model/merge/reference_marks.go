@@ -44,7 +44,7 @@ const (
 	// the version has replaced; see policy.go.
 	undoneSubject   = math.MaxUint32 - 30
 	replacedSubject = math.MaxUint32 - 29
-	keyGroupSubject = math.MaxUint32 - 28 // see keyGroupMark
+	keyGroupSubject = math.MaxUint32 - 28 // see markKeyGroup
 	// computedKeySubject names each column that a computed key version computed from its previous value.
 	computedKeySubject = math.MaxUint32 - 27
 	// contestedSubject marks an earlier value that competes with each other one, whatever the policy; see contestEditsUnderNewParent.

@@ -273,7 +273,10 @@ func (p *Planner) isCopyOfTarget(version *Version, target *rowEffect) bool {
 // hasGroupOf reports whether the write of version has, in each column of its group, the value of the write id of target.
 // A schema change can have moved a column into the group since, so either write can lack it.
 func (p *Planner) hasGroupOf(version *Version, target *rowEffect, id commit.VersionID) bool {
-	column := FindColumn(p.table, version.Column)
+	column, own := FindColumn(p.table, version.Column), target.Written.GetRegister(version.Column)
+	if version.hasSubject(keyGroupSubject) && !slices.Equal(version.getMarks().SelectSubject(keyGroupSubject), own[findWrite(own, id)].getMarks().SelectSubject(keyGroupSubject)) {
+		return false // it was written with another key
+	}
 	return column == nil || !slices.ContainsFunc(column.GroupMembers, func(member *schema.Column) bool {
 		held, written := p.before.GetRegister(member.ID), target.Written.GetRegister(member.ID)
 		heldIndex, writtenIndex := findWrite(held, version.GetID()), findWrite(written, id)

@@ -14,10 +14,12 @@ import (
 // spelling. A row without such a version has its birth key, in the spelling of its presence. Versions that differ are an update
 // conflict of each primary key column in which they do.
 
-// keyGroupMark is on a value that an update wrote together with a primary key column of its group or foreign key.
-var keyGroupMark = commit.Mark{Subject: keyGroupSubject}
+// markKeyGroup returns the mark of a value that an update to values wrote together with a primary key column of its group or foreign key.
+func markKeyGroup(table *schema.Table, values []value.Value) commit.Mark {
+	return commit.Mark{Subject: keyGroupSubject, Identity: hashNonzero(NewKeyVersion(table, values).Value)}
+}
 
-// compareKeyGroupMarks ranks a SQL write with keyGroupMark first, because the row shows the key of that write.
+// compareKeyGroupMarks ranks a SQL write with the mark of markKeyGroup first, because the row shows the key of that write.
 func compareKeyGroupMarks(left, right *Version) int {
 	isFirst := func(version *Version) bool {
 		return version.Kind == commit.KindWrite && version.hasSubject(keyGroupSubject)

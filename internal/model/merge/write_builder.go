@@ -119,7 +119,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			}
 			b.markReplacedValues(column, write)
 			if hasChangeAt(column.KeyPositions, before, after) {
-				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).addMarks(keyGroupMark))
+				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(keyGroupSubject, markKeyGroup(b.table, after)))
 			}
 		}
 	}
@@ -147,7 +147,7 @@ func (b *writeBuilder) inheritAnnotation(write *commit.Write, column *schema.Col
 	shown := b.row.findOwnNull(b.row.FindShown(b.table, column))
 	if shown != nil && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) &&
 		(shown.IsComputed || shown.isDetachment() && !slices.ContainsFunc(b.table.ForeignKeys, isAssigned)) {
-		write.IsComputed, write.Origin, write.Marks = shown.IsComputed, shown.GetOrigin(), commit.NewMarks(shown.getMarks().ReplaceSubject(keyGroupMark.Subject))
+		write.IsComputed, write.Origin, write.Marks = shown.IsComputed, shown.GetOrigin(), commit.NewMarks(shown.getMarks().ReplaceSubject(keyGroupSubject))
 	}
 }
 

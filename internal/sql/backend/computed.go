@@ -68,7 +68,7 @@ func (s *Scan) recordRead() {
 // markComputed marks the computed cells of a row that the running statement has changed from before, which can be nil, to after.
 func (t *Transaction) markComputed(target *source, table *schema.Table, before, after []value.Value) {
 	t.markBackfilled(target, table, after)
-	if t.Statement.computedColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
+	if t.Statement.computedColumns == nil && t.Statement.pooledColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
 		return
 	}
 	key := table.AppendKey(nil, table.Primary, after)
@@ -81,7 +81,7 @@ func (t *Transaction) markComputed(target *source, table *schema.Table, before, 
 	for position, column := range table.Columns {
 		isChanged := before == nil || !bytes.Equal(before[position], after[position])
 		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) ||
-			isChanged && slices.Contains(readColumns, column.ID) ||
+			isChanged && (slices.Contains(readColumns, column.ID) || t.Statement.pooledColumns.contains(table, column) && t.provider.findNodeReads(table.ID).hasRow(readKey)) ||
 			t.Statement.functionColumns.contains(table, column) && (t.Statement.hasFunctionTotal || t.variableColumns.contains(table, column)) {
 			positions = append(positions, position)
 		}
@@ -210,9 +210,15 @@ func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
 			if !slices.Contains(target.quantityPositions, position) {
 				continue
 			}
-			mayBeReadResult := getTransaction(t.ctx).provider.wasRead(definition, definition.Columns[position]) && !t.hasInput(assignment.Children()[1])
-			if (mayBeReadResult || t.isInCondition(field, field.Name())) && (identifiesRow(definition.Primary) || slices.ContainsFunc(definition.Indexes, identifiesRow)) {
-				t.addColumn(definition, definition.Columns[position])
+			column, transaction := definition.Columns[position], getTransaction(t.ctx)
+			isCompared := t.isInCondition(field, field.Name())
+			mayBeReadResult := transaction.provider.findNodeReads(definition.ID).hasColumn(column.ID) && !t.hasInput(assignment.Children()[1])
+			switch {
+			case !isCompared && !mayBeReadResult || !identifiesRow(definition.Primary) && !slices.ContainsFunc(definition.Indexes, identifiesRow):
+			case isCompared:
+				t.addColumn(definition, column)
+			default:
+				transaction.Statement.pooledColumns.add(definition, column)
 			}
 		}
 	}

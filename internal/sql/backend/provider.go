@@ -46,8 +46,7 @@ type Provider struct {
 	unlockCount  atomic.Uint64
 	hiddenTables sync.Map
 
-	// readColumns has a readColumn for each quantity that a query of any session has read.
-	readColumns sync.Map
+	nodeReads sync.Map // commit.TableID to *nodeReads
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)

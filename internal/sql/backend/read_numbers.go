@@ -2,6 +2,8 @@ package backend
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -19,19 +21,37 @@ type readNumbers struct {
 	rowCount int
 }
 
-// readColumn is a key of Provider.readColumns.
-type readColumn struct {
-	table  commit.TableID
-	column commit.ColumnID
+// nodeReads holds what the queries of all sessions have read of one table since the process started. With a connection pool, another session
+// writes the result. It is safe for concurrent use, and can report a row that nobody has read.
+type nodeReads struct {
+	columns    sync.Map // has each commit.ColumnID
+	keyBits    [keyBitCount / 64]atomic.Uint64
+	hasAllRows atomic.Bool
 }
 
-// wasRead reports whether a query has read the column since the process started. With a connection pool, another session writes the result.
-func (p *Provider) wasRead(table *schema.Table, column *schema.Column) bool {
-	_, isFound := p.readColumns.Load(readColumn{table.ID, column.ID})
+const keyBitCount = 1 << 16
+
+func (p *Provider) findNodeReads(table commit.TableID) *nodeReads {
+	found, _ := p.nodeReads.Load(table)
+	reads, _ := found.(*nodeReads)
+	return reads
+}
+
+func (r *nodeReads) hasColumn(column commit.ColumnID) bool {
+	if r == nil {
+		return false
+	}
+	_, isFound := r.columns.Load(column)
 	return isFound
 }
 
+func (r *nodeReads) hasRow(key []byte) bool {
+	bit := xxhash.Sum64(key) % keyBitCount
+	return r.hasAllRows.Load() || r.keyBits[bit/64].Load()&(1<<(bit%64)) != 0
+}
+
 type tableReads struct {
+	node    *nodeReads
 	columns []commit.ColumnID
 	// keyHashes is nil once the session's rows exceed maxReadRowCount, and then stands for every row.
 	keyHashes map[uint64]struct{}
@@ -56,12 +76,15 @@ func (r *readNumbers) addColumns(scanned *table, provider *Provider) (reads *tab
 			continue
 		}
 		if reads = r.byTable[definition.ID]; reads == nil {
-			reads = &tableReads{keyHashes: map[uint64]struct{}{}}
+			if provider.findNodeReads(definition.ID) == nil {
+				provider.nodeReads.LoadOrStore(definition.ID, new(nodeReads))
+			}
+			reads = &tableReads{node: provider.findNodeReads(definition.ID), keyHashes: map[uint64]struct{}{}}
 			r.byTable[definition.ID] = reads
 		}
 		if id := definition.Columns[position].ID; !slices.Contains(reads.columns, id) {
 			reads.columns = append(reads.columns, id)
-			provider.readColumns.Store(readColumn{definition.ID, id}, struct{}{})
+			reads.node.columns.Store(id, struct{}{})
 		}
 	}
 	return reads
@@ -71,10 +94,13 @@ func (r *readNumbers) addRow(reads *tableReads, key []byte) {
 	if reads == nil || reads.keyHashes == nil {
 		return
 	}
-	earlierCount := len(reads.keyHashes)
-	reads.keyHashes[xxhash.Sum64(key)] = struct{}{}
+	earlierCount, hash := len(reads.keyHashes), xxhash.Sum64(key)
+	if reads.keyHashes[hash] = struct{}{}; len(reads.keyHashes) > earlierCount {
+		reads.node.keyBits[hash%keyBitCount/64].Or(1 << (hash % 64))
+	}
 	if r.rowCount += len(reads.keyHashes) - earlierCount; r.rowCount > maxReadRowCount {
 		r.rowCount, reads.keyHashes = r.rowCount-len(reads.keyHashes), nil
+		reads.node.hasAllRows.Store(true)
 	}
 }
 

@@ -123,6 +123,7 @@ type Statement struct {
 	computedColumns   columnSet
 	assignsVariables  bool
 	backfilledColumns columnSet // see traceBackfills
+	pooledColumns     columnSet // those that get a constant, and that another session has read in some row
 	// functionColumns holds the columns that are assigned the result of a stored function.
 	functionColumns columnSet
 	// hasFunctionTotal is true once a stored function of the statement has counted or summed rows of editedTables.

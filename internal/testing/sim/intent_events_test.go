@@ -69,6 +69,10 @@ func (h *intentHistory) getKnowledge(ids []eventID) intent.Knowledge {
 func (h *intentHistory) judgeEvent(next *event) (losses []intent.Loss) {
 	next.request = &intent.Request{IsOnBranch: next.Kind == eventBranchWrite}
 	after, knows := h.observeListing(next.After), h.getKnowledge(next.Known)
+	var groupLosses []intent.Loss
+	if generator, hasKeyInGroup := h.workload.(*keyGenerator); hasKeyInGroup {
+		groupLosses = generator.checkGroups(next)
+	}
 	if next.Kind != eventListing {
 		step := intent.Step{
 			Oracle: &h.oracle, Request: next.request, Before: h.observeListing(next.Before), After: after, Knows: knows,
@@ -84,7 +88,7 @@ func (h *intentHistory) judgeEvent(next *event) (losses []intent.Loss) {
 			losses = append(losses, intent.Loss{Kind: "mixed group", Message: fmt.Sprintf("nobody wrote the drug and dose %v together", dosage)})
 		}
 	}
-	return append(h.oracle.Check(after, knows), losses...)
+	return slices.Concat(h.oracle.Check(after, knows), losses, groupLosses)
 }
 
 func (h *intentHistory) recordRequest(next *event, step intent.Step) (losses []intent.Loss) {

@@ -13,6 +13,9 @@ import (
 // tagColumn holds a row's identity.
 const tagColumn = "tag"
 
+// KeyColumn stands for the primary key, as the column that a transaction computes from its previous value.
+const KeyColumn = "id"
+
 // Column names a column, or with an empty Name its table.
 type Column struct{ Table, Name string }
 

@@ -177,7 +177,7 @@ func (o *Oracle) hasRowConflict(conflicts []Conflict, row Cell) bool {
 // Check returns each fact that shown has lost.
 func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []Loss) {
 	o.learnRows(shown)
-	computedCounts := map[Value]int{}
+	computedCounts, computedKeyCounts := map[Value]int{}, map[Cell]int{}
 	for _, current := range o.facts {
 		if !knows(current.author) || slices.ContainsFunc(current.replacedBy, knows) ||
 			!shown.Columns[current.Column] && o.isDropped(current, shown, knows) || o.isInConflict(current, shown, knows) ||
@@ -189,6 +189,10 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []Loss) {
 				continue
 			}
 			losses = append(losses, newLoss(current.getLossKind(), "%s is neither in effect nor in a conflict", current))
+		} else if location := (Cell{Key: current.Key, Tag: current.Tag}); current.isComputed && current.kind == factLocation {
+			if computedKeyCounts[location]++; computedKeyCounts[location] > 1 && len(shown.listKeys(current.Tag)) > 0 {
+				losses = append(losses, newLoss(LostKeyUpdate, "%s was computed twice and counts once", current))
+			}
 		} else if current.isComputed {
 			if computedCounts[current.Value]++; computedCounts[current.Value] > shown.countShown(current.Value) {
 				losses = append(losses, newLoss(LostWrite, "%s was computed twice and counts once", current))

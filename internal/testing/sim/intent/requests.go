@@ -128,7 +128,11 @@ func (s Step) RecordWrite(computedColumn string) {
 	}
 	s.recordCascades()
 	s.addWrittenReferences()
+	firstLocation := len(s.facts)
 	s.addLocations(true)
+	for _, location := range s.facts[firstLocation:] {
+		location.isComputed = computedColumn == KeyColumn
+	}
 }
 
 // isUndoneWithAncestor reports whether known is the deletion of a row, and the request returned an ancestor that was deleted with it.
