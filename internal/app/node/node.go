@@ -184,16 +184,17 @@ func (n *Node) startServices() (err error) {
 	}
 	n.closers = append(n.closers, n.watchRecoveryKey(rosterChanged), n.Network.Close)
 	n.Engine, err = engine.New(engine.Options{
-		Store:           n.Store,
-		Accounts:        n.Network.GetAccounts(),
-		RootPassword:    n.Token,
-		Branches:        n.Branches,
-		Keys:            keys,
-		WaitForReplicas: n.Network.WaitForReplicas,
-		Scopes:          n.Network.GetScopes(),
-		FetchRow:        n.Network.FetchRow,
-		CheckReady:      n.CheckReady,
-		Logger:          n.options.Logger,
+		Store:               n.Store,
+		Accounts:            n.Network.GetAccounts(),
+		RootPassword:        n.Token,
+		Branches:            n.Branches,
+		Keys:                keys,
+		WaitForReplicas:     n.Network.WaitForReplicas,
+		WaitForValueHolders: n.Network.GetValues().WaitForHolders,
+		Scopes:              n.Network.GetScopes(),
+		FetchRow:            n.Network.FetchRow,
+		CheckReady:          n.CheckReady,
+		Logger:              n.options.Logger,
 	})
 	if err != nil {
 		return err

@@ -34,7 +34,10 @@ func (t *table) Replacer(*sql.Context) sql.RowReplacer { return &editor{table: t
 
 // StatementBegin is called for each row of an IGNORE statement, whose failed rows must leave no
 // cascades behind. The caller of go-mysql-server undoes a statement that fails as a whole.
-func (e *editor) StatementBegin(*sql.Context) { e.hasWritten = false }
+func (e *editor) StatementBegin(ctx *sql.Context) {
+	e.hasWritten = false
+	TriggerTable{e.table}.RecordTarget(ctx)
+}
 
 func (e *editor) DiscardChanges(ctx *sql.Context, _ error) error {
 	if e.hasWritten {

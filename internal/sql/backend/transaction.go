@@ -16,6 +16,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/valuestore"
 )
 
 // Session is what the sql.Session of every context given to this package must implement.
@@ -161,6 +162,8 @@ type Transaction struct {
 
 	provider *Provider
 	sources  []*source
+	// hasReplicatedTarget is set by RecordTarget.
+	hasReplicatedTarget bool
 	// hasUsedTable is false while only database names were resolved, which fixes no snapshot.
 	hasUsedTable    bool
 	isSnapshotFixed bool
@@ -398,6 +401,7 @@ func (t *Transaction) Rollback() {
 	t.rowLocks.ReleaseAll()
 	t.restoreTemporaryTables(nil)
 	clear(t.sources)
+	t.hasReplicatedTarget = false
 	t.sources, t.hasUsedTable, t.isSnapshotFixed, t.hasSeenPartialWork = t.sources[:0], false, false, false
 }
 
@@ -410,6 +414,8 @@ type CommitResult struct {
 	ContendedTables []TableIdentity
 	// SeenCommits and their ancestors hold the values that the transaction's writes found, and so did not store again.
 	SeenCommits []causal.Dot
+	// AssignedValues has the lazy values whose content the transaction has written to the node, changed or not.
+	AssignedValues []valuestore.Key
 }
 
 // Commit ends the transaction, and returns once its changes are durable. It fails with store.ErrSerialization if it lost a
@@ -425,10 +431,13 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 		}
 	}()
 	written, seenCommits := t.findWritten(), t.listSeenCommits()
-	if t.hasSeenPartialWork {
+	assigned, err := t.listAssignedValues()
+	if err != nil {
+		return CommitResult{}, err
+	} else if t.hasSeenPartialWork {
 		return CommitResult{}, store.ErrSerialization
 	} else if written == nil {
-		return CommitResult{SeenCommits: seenCommits}, nil
+		return CommitResult{SeenCommits: seenCommits, AssignedValues: assigned}, nil
 	} else if written.branchName != "" {
 		seenCommits = nil
 	}
@@ -446,7 +455,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	for _, id := range written.ListWrittenTables() {
 		tables = append(tables, TableIdentity{written.branchName, id})
 	}
-	if len(tables) > 0 && !slices.ContainsFunc(tables, func(name TableIdentity) bool { return !written.GetCatalog().Tables[name.id].IsLocal }) {
+	if len(tables) > 0 && !t.hasReplicatedTarget && !slices.ContainsFunc(tables, func(name TableIdentity) bool { return !written.GetCatalog().Tables[name.id].IsLocal }) {
 		seenCommits = nil
 	}
 	shared, err := t.acquireLocks(ctx, tables, store.SharedWeight)
@@ -471,7 +480,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 			err, tables = &constraintRaceError{broken.Conflict}, appendRelatedTables(tables, written.GetCatalog())
 		}
 	}
-	return CommitResult{result.Commit, result.RowCount, written.branchName, tables, seenCommits}, err
+	return CommitResult{result.Commit, result.RowCount, written.branchName, tables, seenCommits, assigned}, err
 }
 
 // listSeenCommits returns the heads of the node's snapshot, or nil if no statement that writes has used it.

@@ -31,6 +31,7 @@ import (
 	"meshdb/internal/sql/planner"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/valuestore"
 )
 
 // ErrClosed reports the use of a closed engine or session.
@@ -53,6 +54,8 @@ type Options struct {
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
 	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
 	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
+	// WaitForValueHolders follows it, for the lazy values that the transaction has assigned.
+	WaitForValueHolders func(ctx context.Context, keys []valuestore.Key, serverCount int) error
 	// Scopes is required on a scoped node, and by the procedures that change scopes.
 	Scopes scope.Authority
 	// FetchRow implements mesh_fetch_row on a scoped node. An empty databaseName is that of the root table.

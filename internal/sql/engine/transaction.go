@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/syntax"
 	"meshdb/internal/storage/store"
+	"meshdb/internal/storage/valuestore"
 )
 
 // explicitTransaction is the state that BEGIN and SAVEPOINT create.
@@ -311,17 +312,18 @@ func (s *Session) acknowledgeResult(ctx *sql.Context, result backend.CommitResul
 		if result.RowCount > 0 {
 			recordLocalChange(ctx)
 		}
-		return s.waitForReplicas(ctx, result.SeenCommits...)
+		return s.waitForReplicas(ctx, result.AssignedValues, result.SeenCommits...)
 	}
 	s.lastCommit = result.Commit
 	s.transaction.ConflictListings.RecordCommit(result.Commit)
 	if result.BranchName != "" {
 		return nil
 	}
-	return s.waitForReplicas(ctx, result.Commit)
+	return s.waitForReplicas(ctx, result.AssignedValues, result.Commit)
 }
 
-func (s *Session) waitForReplicas(ctx *sql.Context, commits ...causal.Dot) error {
+// waitForReplicas also waits for the lazy values of assigned, which a commit omits if its rows had them already.
+func (s *Session) waitForReplicas(ctx *sql.Context, assigned []valuestore.Key, commits ...causal.Dot) error {
 	if len(commits) == 0 {
 		return nil
 	}
@@ -332,10 +334,13 @@ func (s *Session) waitForReplicas(ctx *sql.Context, commits ...causal.Dot) error
 	timeout := time.Duration(getVariable[float64](ctx, replicaTimeoutVariable) * float64(time.Second))
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for _, commit := range commits {
+	for index, commit := range commits {
 		err := errors.New("this process has no peers")
 		if wait := s.engine.options.WaitForReplicas; wait != nil {
 			err = wait(waitContext, commit, replicaCount)
+		}
+		if wait := s.engine.options.WaitForValueHolders; wait != nil && err == nil && index == len(commits)-1 {
+			err = wait(waitContext, assigned, replicaCount)
 		}
 		if err != nil {
 			return mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+

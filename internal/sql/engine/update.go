@@ -106,7 +106,7 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 			} else if err := target.checkColumns(inputColumns); err != nil {
 				return err
 			}
-			if isJoined {
+			if target.RecordTarget(ctx); isJoined {
 				target.visitedKeys = map[string]bool{}
 			}
 			index, e.targets = len(e.targets), append(e.targets, target)
@@ -226,7 +226,9 @@ func (e *updateExecution) writeRow(ctx *sql.Context, target *updateTarget, oldRo
 	if err != nil {
 		return err
 	} else if !isChanged {
-		if err := target.LockRow(ctx, key); err != nil || !target.hasTriggers {
+		if err := target.LockRow(ctx, key); err != nil {
+			return err
+		} else if err := target.ReassignUnchangedRow(ctx, newRow, target.assignedPositions); err != nil || !target.hasTriggers {
 			return err
 		}
 		return e.session.fireTriggers(ctx, target.TriggerTable, sqlparser.AfterStr, sqlparser.UpdateStr, oldRow, oldRow)

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/valuestore"
+)
+
+func TestWriteWithoutEffectWaitsForReplicasBesideALocalWrite(t *testing.T) {
+	node, session, _ := newTwoSessions(t)
+	node.options.WaitForReplicas = func(context.Context, causal.Dot, int) error { return errors.New("no peer") }
+	session.execute("CREATE TABLE sessions (id INT PRIMARY KEY, n INT); CALL mesh_set_local('sessions'); INSERT INTO sessions VALUES (1, 0); SET mesh_min_replicas = 1")
+	const localWrite = "UPDATE sessions SET n = n + 1 WHERE id = 1"
+	for range 3 { // a later execution can reuse the plan
+		for _, statement := range []string{
+			"UPDATE t SET n = 0", "UPDATE t SET n = 0 WHERE id = 1", "UPDATE t SET n = 0 WHERE n <> 0", "UPDATE t SET n = 0 WHERE id = 9", "INSERT IGNORE INTO t VALUES (1, 0)",
+			"DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (1, 0) ON DUPLICATE KEY UPDATE n = 0", "INSERT INTO t SELECT * FROM t WHERE id > 9",
+			"UPDATE t JOIN sessions s ON s.id = t.id SET t.n = 0",
+		} {
+			session.requireError("BEGIN; "+statement+"; "+localWrite+"; COMMIT", 1180)
+			session.requireError("BEGIN; "+localWrite+"; "+statement+"; COMMIT", 1180)
+		}
+		session.execute(localWrite + "; BEGIN; SELECT * FROM t; DELETE FROM sessions WHERE id = 9; UPDATE sessions SET n = n + (SELECT COUNT(*) FROM t); COMMIT")
+	}
+}
+
+func TestWriteWaitsForTheLazyValuesThatItLeavesUnchanged(t *testing.T) {
+	writer, _ := newPhotoNodes(t)
+	var awaited []valuestore.Key
+	writer.options.WaitForReplicas = func(context.Context, causal.Dot, int) error { return nil }
+	writer.options.WaitForValueHolders = func(_ context.Context, keys []valuestore.Key, _ int) error {
+		awaited = append(awaited, keys...)
+		return nil
+	}
+	writer.root.execute("CALL mesh_branch('trial'); SET mesh_min_replicas = 1")
+	const photo = "REPEAT('b', 20000)"
+	const upsert = "INSERT INTO photos (id, image) VALUES (72, " + photo + ") ON DUPLICATE KEY UPDATE image = VALUES(image)"
+	for range 3 {
+		for statement, isAwaited := range map[string]bool{
+			"UPDATE photos SET image = " + photo + " WHERE id = 72":                                         true,
+			"UPDATE photos SET image = " + photo + ", caption = UUID() WHERE id = 72":                       true,
+			"UPDATE photos JOIN visits v ON v.id = visit_id SET image = " + photo + " WHERE photos.id = 72": true,
+			upsert: true, upsert + ", caption = UUID()": true,
+			"INSERT IGNORE INTO photos (id, image) VALUES (72, " + photo + ")":                                                            true,
+			"REPLACE INTO photos (id, image, visit_id) VALUES (72, " + photo + ", 1)":                                                     true,
+			"UPDATE photos SET caption = UUID()":                                                                                          false,
+			"UPDATE `main@trial`.photos SET image = " + photo + " WHERE id = 72":                                                          false,
+			"BEGIN; SAVEPOINT s; UPDATE photos SET image = REPEAT('z', 20000); ROLLBACK TO s; UPDATE photos SET caption = UUID(); COMMIT": false,
+		} {
+			awaited = nil
+			if writer.root.execute(statement); isAwaited {
+				require.Equal(t, []valuestore.Key{valuestore.ComputeKey([]byte(strings.Repeat("b", 20000)))}, awaited, statement)
+			} else {
+				require.Empty(t, awaited, statement)
+			}
+		}
+	}
+}
