@@ -61,7 +61,8 @@ func expandBranches(ctx *sql.Context, original *expression.Case) (branches []exp
 	for _, branch := range original.Branches {
 		left, right := exposeDigits(original.Expr), exposeDigits(branch.Cond)
 		if isInStatement(ctx) && ComparesAsJSON(left.Type(ctx), right.Type(ctx)) {
-			branch.Cond = compareJSONAsScalar(ctx, left, right)
+			target := getScalarType(ctx, left, right)
+			branch.Cond = expression.NewEquals(Coerce(ctx, left, target), Coerce(ctx, right, target))
 		} else {
 			branch.Cond = group.alignMember(ctx, expression.NewEquals(left, right))
 		}
@@ -70,14 +71,19 @@ func expandBranches(ctx *sql.Context, original *expression.Case) (branches []exp
 	return branches
 }
 
-// compareJSONAsScalar returns the equality of a simple CASE, which compares a JSON value as a number with a number, and otherwise as its
-// text. A CHECK or generated column compares JSON values instead, because its results are replicated and must not change.
-func compareJSONAsScalar(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+// getScalarType returns the type in which a simple CASE or BETWEEN compares operands, of which some are JSON: as numbers with a number, and
+// otherwise as text. It returns nil if one is a date or TIME. A CHECK or generated column compares JSON values instead, because its results
+// are replicated and must not change.
+func getScalarType(ctx *sql.Context, operands ...sql.Expression) sql.Type {
 	target := sql.Type(types.LongBlob)
-	if leftClass, rightClass := getClass(left.Type(ctx)), getClass(right.Type(ctx)); leftClass.isNumber() || rightClass.isNumber() {
-		target = getComparisonType(leftClass, rightClass)
+	for _, operand := range operands {
+		if operandClass := getClass(operand.Type(ctx)); operandClass.isTemporal() {
+			return nil
+		} else if operandClass.isNumber() {
+			target = getComparisonType(getClass(target), operandClass)
+		}
 	}
-	return expression.NewEquals(Coerce(ctx, left, target), Coerce(ctx, right, target))
+	return target
 }
 
 // ComparesJSONWithText reports whether candidate is a simple CASE with both a JSON value and a string among its compared operands.
@@ -105,6 +111,20 @@ func (c *choice) keepDigits() sql.Expression {
 		unrounded.results = append(unrounded.results, &Conversion{KeepDigits(result), types.InternalDecimalType})
 	}
 	return &unrounded
+}
+
+// readJSONAsNumber returns nil unless c is a CASE or IF whose text can be that of a JSON value. As a number, such a result has no quotes.
+func (c *choice) readJSONAsNumber(ctx *sql.Context) sql.Expression {
+	if c.conditions == nil || getClass(c.resultType) != classText || !isInStatement(ctx) ||
+		!slices.ContainsFunc(c.originalResults, func(result sql.Expression) bool { return types.IsJSON(result.Type(ctx)) }) {
+		return nil
+	}
+	numeric := *c
+	numeric.results, numeric.resultType = nil, types.Float64
+	for _, result := range c.originalResults {
+		numeric.results = append(numeric.results, Coerce(ctx, result, types.Float64))
+	}
+	return &numeric
 }
 
 func (c *choice) Type(*sql.Context) sql.Type { return c.resultType }

@@ -293,8 +293,11 @@ func isCoercibleBinary(operand sql.Expression, collation value.Collation) bool {
 	return isValid
 }
 
-// decodeBinaryLiteral returns false unless operand is a binary literal whose bytes are text in the character set of collation.
+// decodeBinaryLiteral returns false unless operand is a binary literal or parameter whose bytes are text in the character set of collation.
 func decodeBinaryLiteral(operand sql.Expression, collation value.Collation) (text string, isValid bool) {
+	if parameter, isVariable := operand.(*Variable); isVariable && parameter.IsCoercible {
+		operand = expression.NewLiteral(parameter.Value, parameter.ValueType)
+	}
 	if !isBinaryLiteral(operand) {
 		return "", false
 	}

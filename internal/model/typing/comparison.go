@@ -44,6 +44,11 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 // alignRange expands BETWEEN, whose three operands are compared in one type.
 func alignRange(ctx *sql.Context, test *expression.Between) sql.Expression {
 	getOwnClass := func(operand sql.Expression) class { return getClass(operand.Type(ctx)) }
+	if operands := test.Children(); isInStatement(ctx) && slices.ContainsFunc(operands, func(operand sql.Expression) bool { return getOwnClass(operand) == classJSON }) {
+		if target := getScalarType(ctx, operands...); target != nil {
+			test = expression.NewBetween(Coerce(ctx, test.Val, target), Coerce(ctx, test.Lower, target), Coerce(ctx, test.Upper, target))
+		}
+	}
 	operand := exposeDigits(test.Val)
 	if types.IsJSON(operand.Type(ctx)) && getOwnClass(test.Lower) == classText && getOwnClass(test.Upper) == classText {
 		operand = CoerceToText(ctx, operand) // MySQL's BETWEEN does not compare JSON values

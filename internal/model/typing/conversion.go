@@ -2,9 +2,11 @@ package typing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -79,7 +81,8 @@ func isBinaryLiteral(operand sql.Expression) bool {
 // MarkComputedBinary gives a constant such as BINARY 'A' another type than that of 0x41, which it would become when the
 // analyzer evaluates it. It returns nil for any other.
 func MarkComputedBinary(ctx *sql.Context, constant sql.Expression) sql.Expression {
-	if _, isList := constant.(expression.Tuple); isList || IsLiteral(constant) || !types.LongBlob.Equals(constant.Type(ctx)) {
+	_, isVariable := constant.(*Variable) // the analyzer does not evaluate it
+	if _, isList := constant.(expression.Tuple); isList || isVariable || IsLiteral(constant) || !types.LongBlob.Equals(constant.Type(ctx)) {
 		return nil
 	}
 	return &Conversion{constant, types.MediumBlob}
@@ -97,6 +100,9 @@ func CoerceToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
 
 // CoerceToNumber returns operand as the integer, DECIMAL or DOUBLE that it is in arithmetic.
 func CoerceToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if chosen, isChoice := operand.(*choice); isChoice {
+		operand = cmp.Or(chosen.readJSONAsNumber(ctx), operand)
+	}
 	operand = readHexadecimal(operand)
 	switch source := getValueType(ctx, operand); {
 	case IsNumeric(source):
@@ -217,4 +223,12 @@ func (c *OpaqueCondition) Children() []sql.Expression { return []sql.Expression{
 
 func (c *OpaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return &OpaqueCondition{children[0]}, nil
+}
+
+// KeepBinary returns result, which go-mysql-server declares as text, as a binary string if one of the parts that it joins is.
+func KeepBinary(ctx *sql.Context, result sql.Expression, parts []sql.Expression) sql.Expression {
+	if getClass(result.Type(ctx)) == classText && slices.ContainsFunc(parts, func(part sql.Expression) bool { return IsBytewiseOperand(ctx, part) }) {
+		return &Conversion{result, types.MediumBlob}
+	}
+	return result
 }

@@ -15,7 +15,7 @@ type Variable struct {
 	Value     any
 	// ColumnType is the declared type of a field, and otherwise nil.
 	ColumnType *value.Type
-	// IsCoercible is true for text that has the collation of its database, and yields to that of a column.
+	// IsCoercible is true for text that has the collation of its database, and for a BLOB parameter. Each yields to the collation of a column.
 	IsCoercible bool
 	// WasRead is set by each evaluation, so that a planner can tell whether its plan depends on Value.
 	WasRead bool

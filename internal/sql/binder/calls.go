@@ -116,7 +116,7 @@ func hideConcatenation(call *sqlparser.GroupConcatExpr) sqlparser.Expr {
 	if !call.Separator.DefaultSeparator {
 		separator = call.Separator.SeparatorString
 	}
-	return hideAggregate(call, operands, func(ctx *sql.Context, bound ...sql.Expression) (sql.Expression, error) {
+	hidden := hideAggregate(call, operands, func(ctx *sql.Context, bound ...sql.Expression) (sql.Expression, error) {
 		arguments, keys := bound[:order.start:order.start], bound[order.start:]
 		for i := range keys {
 			if position, err := order.findPosition(ctx, placeholder{operands: bound}, i, len(arguments)); err != nil {
@@ -131,6 +131,12 @@ func hideConcatenation(call *sqlparser.GroupConcatExpr) sqlparser.Expr {
 		}
 		return aggregation.NewGroupConcat(call.Distinct, order.toConditions(keys), separator, arguments, int(min(maxLength.(uint64), math.MaxInt32))), nil
 	})
+	return typing.InjectCall("concatenation", func(ctx *sql.Context, built ...sql.Expression) (sql.Expression, error) {
+		if aggregate, isAggregate := built[0].(*aggregateCall); isAggregate {
+			return typing.KeepBinary(ctx, aggregate, aggregate.operands[0].(*aggregation.GroupConcat).OutputExpressions()), nil
+		}
+		return built[0], nil
+	}, hidden)
 }
 
 // hasAggregate reports whether the select list of query calls an aggregate or window function, also in a subquery.

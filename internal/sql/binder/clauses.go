@@ -81,7 +81,7 @@ func getKeyForm(key sqlparser.Expr) keyForm {
 	case *sqlparser.ColName:
 		return formName
 	case *sqlparser.SQLVal:
-		if key.Type == sqlparser.IntVal && key.Val[0] != '-' || key.Type == sqlparser.ValArg {
+		if key.Type == sqlparser.IntVal && key.Val[0] != '-' {
 			return formPosition
 		}
 	}

@@ -95,6 +95,11 @@ func rewriteNode(node any) any {
 	case *sqlparser.With:
 		shareNestedDefinitions(node)
 	case *sqlparser.FuncExpr:
+		if name := node.Name.Lowered(); node.Qualifier.IsEmpty() && (name == "elt" || name == "make_set" || name == "export_set") {
+			return typing.InjectCall(name, func(ctx *sql.Context, built ...sql.Expression) (sql.Expression, error) {
+				return typing.KeepBinary(ctx, built[0], built[0].Children()[min(1, len(built[0].Children())):]), nil
+			}, node)
+		}
 		return hideCall(node)
 	case *sqlparser.GroupConcatExpr:
 		return hideConcatenation(node)

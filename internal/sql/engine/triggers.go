@@ -125,12 +125,6 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 }
 
 func (s *Session) fireTrigger(ctx *sql.Context, trigger compiledTrigger, target backend.TriggerTable, oldRow, newRow sql.Row) error {
-	isNamed := func(columnName string) bool {
-		return strings.Contains(strings.ToLower(sqlparser.String(trigger.Definition)), columnName)
-	}
-	if err := cmp.Or(backend.LoadLazyValues(ctx, oldRow, isNamed), backend.LoadLazyValues(ctx, newRow, isNamed)); err != nil {
-		return err
-	}
 	defer s.enterProgram(ctx, trigger.definer, target.GetDatabaseName())()
 	s.triggers.activeTables = append(s.triggers.activeTables, target)
 	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{session: s, program: trigger.Program, plans: s.triggers.plans, isTrigger: true})

@@ -55,7 +55,7 @@ func restoreParameterTypes(ctx *sql.Context, template *plancache.Template, decla
 		}
 		// An invalid date stays text, which a column or a comparison refuses.
 		if converted, _, err := valueType.Convert(ctx, string(literal.Val)); err == nil {
-			bindings[name] = typing.InjectSyntax(typedParameter{&typing.Variable{Name: "?", ValueType: valueType, Value: converted}})
+			bindings[name] = typing.InjectSyntax(typedParameter{&typing.Variable{Name: "?", ValueType: valueType, Value: converted, IsCoercible: true}})
 		}
 	}
 }

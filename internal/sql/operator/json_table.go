@@ -3,10 +3,13 @@ package operator
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/model/typing"
 )
@@ -89,7 +92,14 @@ func (t *jsonTable) addRows(ctx *sql.Context, group jsonColumn, document any, en
 
 func (t *jsonTable) computeColumn(ctx *sql.Context, column jsonColumn, document any, ordinal int) (any, error) {
 	options := column.options
-	convert := func(original any) (any, error) {
+	convert := func(original any) (_ any, err error) {
+		if truth, isBoolean := original.(bool); isBoolean && types.IsText(options.Type) {
+			original = strconv.FormatBool(truth)
+		} else if text, isText := original.(string); isText && (types.IsTime(options.Type) || options.Type.Type() == sqltypes.Time) {
+			if original, err = typing.ConvertAssigned(ctx, expression.NewLiteral(text, types.LongText), options.Type).Eval(ctx, nil); err != nil {
+				return nil, err
+			}
+		}
 		converted, inRange, err := options.Type.Convert(ctx, original)
 		if err == nil && inRange != sql.InRange {
 			err = sql.ErrValueOutOfRange.New(original, options.Type)

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 
 	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/operator"
 )
 
@@ -52,10 +52,9 @@ func correctUpsert(
 			}
 		}
 	}
-	if assignments, err = stampChangedText(ctx, insert, assignments); err != nil {
+	if corrected.OnDupExprs, err = stampChangedRow(ctx, insert, assignments); err != nil {
 		return nil, transform.SameTree, err
 	}
-	corrected.OnDupExprs = plan.NewUpdateExprs(slices.Concat(assignments, insert.OnDupExprs.DerivedUpdateExprs()), len(assignments))
 	return &corrected, transform.NewTree, nil
 }
 
@@ -116,28 +115,31 @@ func bindSourceColumns(ctx *sql.Context, insert *plan.InsertInto, projection *pl
 	return recording, assignments, err
 }
 
-// stampChangedText adds assignments that apply ON UPDATE CURRENT_TIMESTAMP if text changes to a value that its collation
-// takes for the same, or JSON 1 to 1.0. The library then takes the row for unchanged.
-func stampChangedText(ctx *sql.Context, insert *plan.InsertInto, assignments []sql.Expression) ([]sql.Expression, error) {
-	columns, existingRow := insert.Destination.Schema(ctx), new(sql.Row)
-	if !slices.ContainsFunc(assignments, func(assignment sql.Expression) bool {
+// stampChangedRow returns the assignments of insert, of which ON UPDATE CURRENT_TIMESTAMP applies exactly if the stored bytes change. The library
+// takes a text that its collation makes equal, or JSON 1.0 for 1, as unchanged, and the content of a lazy value as different from its reference.
+func stampChangedRow(ctx *sql.Context, insert *plan.InsertInto, assignments []sql.Expression) (_ *plan.UpdateExprs, err error) {
+	columns, existingRow, derived := insert.Destination.Schema(ctx), new(sql.Row), insert.OnDupExprs.DerivedUpdateExprs()
+	destination, _ := plan.GetUpdatable(insert.Destination) // the execution reports a table that cannot be written
+	table, isStored := backend.GetTriggerTable(destination)
+	if isStored && slices.ContainsFunc(assignments, func(assignment sql.Expression) bool {
 		columnType := assignment.Children()[0].Type(ctx)
-		return typing.IsCollated(columnType) || types.IsJSON(columnType)
+		return typing.IsCollated(columnType) || types.IsJSON(columnType) || types.IsTextBlob(columnType)
 	}) {
-		return assignments, nil
-	}
-	stamped := slices.Clone(assignments)
-	for _, derived := range insert.OnDupExprs.DerivedUpdateExprs() {
-		if field, isField := derived.Children()[0].(*expression.GetField); isField && columns[field.Index()].OnUpdate != nil {
-			stamped = append(stamped, expression.NewSetField(field, &textChangeStamp{derived.Children()[1], existingRow, field.Index()}))
+		explicitCount := len(assignments)
+		assignments = slices.Clone(assignments)
+		derived = slices.DeleteFunc(slices.Clone(derived), func(assignment sql.Expression) bool {
+			field, isField := assignment.Children()[0].(*expression.GetField)
+			isStamp := isField && columns[field.Index()].OnUpdate != nil
+			if isStamp {
+				assignments = append(assignments, expression.NewSetField(field, &changeStamp{assignment.Children()[1], table, existingRow, field.Index()}))
+			}
+			return isStamp
+		})
+		if first := assignments[0]; len(assignments) > explicitCount {
+			assignments[0], err = first.WithChildren(ctx, first.Children()[0], &rowRecorder{first.Children()[1], existingRow})
 		}
 	}
-	if len(stamped) == len(assignments) {
-		return assignments, nil
-	}
-	var err error
-	stamped[0], err = stamped[0].WithChildren(ctx, stamped[0].Children()[0], &rowRecorder{stamped[0].Children()[1], existingRow})
-	return stamped, err
+	return plan.NewUpdateExprs(slices.Concat(assignments, derived), len(assignments)), err
 }
 
 // rowRecorder keeps the last row on which its expression was evaluated.
@@ -174,34 +176,24 @@ func (c *recordedColumn) Eval(*sql.Context, sql.Row) (any, error) {
 	return (*c.row)[len(*c.row)-c.offsetFromEnd], nil
 }
 
-// textChangeStamp is its expression if the text of any string or JSON value differs from that in existingRow, and else the column at position.
-type textChangeStamp struct {
+// changeStamp is its expression if the row would be stored as other bytes than existingRow, and else the column at position.
+type changeStamp struct {
 	sql.Expression
+	table       backend.TriggerTable
 	existingRow *sql.Row
 	position    int
 }
 
-func (s *textChangeStamp) Children() []sql.Expression { return []sql.Expression{s.Expression} }
+func (s *changeStamp) Children() []sql.Expression { return []sql.Expression{s.Expression} }
 
-func (s *textChangeStamp) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &textChangeStamp{children[0], s.existingRow, s.position}, nil
+func (s *changeStamp) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &changeStamp{children[0], s.table, s.existingRow, s.position}, nil
 }
 
-func (s *textChangeStamp) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	for position, existing := range *s.existingRow {
-		if text, isText := existing.(string); isText && row[position] != text {
-			return s.Expression.Eval(ctx, row)
-		}
-		before, wasDocument := existing.(sql.JSONWrapper)
-		if after, isDocument := row[position].(sql.JSONWrapper); wasDocument && isDocument {
-			beforeText, beforeErr := types.JsonToMySqlString(ctx, before)
-			afterText, afterErr := types.JsonToMySqlString(ctx, after)
-			if err := cmp.Or(beforeErr, afterErr); err != nil {
-				return nil, err
-			} else if beforeText != afterText {
-				return s.Expression.Eval(ctx, row)
-			}
-		}
+func (s *changeStamp) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	// The write reports a value that cannot be stored.
+	if isChanged, err := s.table.IsChanged((*s.existingRow)[:len(s.table.GetColumns())], row); isChanged || err != nil {
+		return s.Expression.Eval(ctx, row)
 	}
 	return row[s.position], nil
 }

@@ -125,6 +125,12 @@ func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldR
 	if err := p.CheckFields(columns); err != nil {
 		return err
 	}
+	isRead := func(columnName string) bool {
+		return slices.ContainsFunc(p.fields, func(used *field) bool { return used.isRead && used.columnName == columnName })
+	}
+	if err := cmp.Or(backend.LoadLazyValues(ctx, oldRow, isRead), backend.LoadLazyValues(ctx, newRow, isRead)); err != nil {
+		return err
+	}
 	for _, used := range p.fields {
 		row, position := oldRow, columns.IndexOfColName(used.columnName)
 		if used.isNew {

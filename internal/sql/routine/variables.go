@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/typing"
@@ -23,6 +24,9 @@ type variable typing.Variable
 
 func (v *variable) assignValue(ctx *sql.Context, assigned any, source sql.Type) error {
 	converted, err := planner.ConvertAssignedValue(ctx, assigned, source, v.ValueType)
+	if text, isText := converted.(string); isText && v.ValueType.Type() == sqltypes.Char {
+		converted = strings.TrimRight(text, " ")
+	}
 	if err == nil {
 		v.Value = converted
 	}
