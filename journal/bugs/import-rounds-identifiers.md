@@ -6,7 +6,9 @@
 
 **Cause.** Only integer types refused scientific notation. The checks used the table of the request's start, and the load that of a later snapshot.
 
-**Fix.** A `DECIMAL` refuses a positive exponent, and a `DOUBLE` an integer that it would round. After the last record, the import compares the column types with the present ones, and fails with 409 if one differs.
+**Fix.** A `DECIMAL` refuses an exponent that appends zeros, and a `DOUBLE` an integer that it would round. After the last record, the import compares the column types with the present ones, and fails with 409 if one differs.
+
+**Rejected.** Refusing every positive exponent, which also refused the exact `1.25025E+03`.
 
 **Test.** `TestRefusesWhatItWouldChangeOrSkip`, `TestImportFailsIfATypeChangesDuringTheUpload`.
 

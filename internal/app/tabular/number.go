@@ -19,8 +19,6 @@ var (
 	pointNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[, '’\x{a0}\x{202f}]\d{3})+)(?:\.(\d+))?([eE][+-]?\d+)?$`)
 	commaNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[. '’\x{a0}\x{202f}]\d{3})+)(?:,(\d+))?([eE][+-]?\d+)?$`)
 	nonDigitPattern    = regexp.MustCompile(`\D`)
-
-	positiveExponentPattern = regexp.MustCompile(`[eE]\+?0*[1-9]`)
 )
 
 // numberFormat is what the number columns of one file share.
@@ -83,10 +81,18 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 		return "", err
 	case sqltypes.IsFloat(baseType):
 		return p.findFloatInput(number)
-	case isInteger && strings.ContainsAny(number, "eE"), positiveExponentPattern.MatchString(number):
+	case isInteger && strings.ContainsAny(number, "eE"), omitsWholeDigits(number):
 		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
 	}
 	return coerceText(p.columnType, number)
+}
+
+// omitsWholeDigits reports whether number, a result of matchNumber, has an exponent that appends zeros to its digits.
+func omitsWholeDigits(number string) bool {
+	mantissa, exponentText, _ := strings.Cut(strings.ToLower(number), "e")
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	exponent, _ := strconv.Atoi(exponentText) // none is 0, and an overflow gives the limit
+	return exponent > len(fraction)
 }
 
 // findFloatInput returns a text that the column stores as number. From about 16 digits, MySQL's rounding to the scale

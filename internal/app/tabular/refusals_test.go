@@ -60,6 +60,7 @@ func TestReadsTitlesAndNumbersThatHaveOneReading(t *testing.T) {
 		{"a TEXT, n INT", "Patients\na,n\nAas,1\n", "Aas|1"},
 		{"a TEXT, n INT", "Patients,\nMay,\n,\na,n\nAas,1\n", "Aas|1"},
 		{"a TEXT, n INT NOT NULL", "Patients,\na,n\nAas,1\n", "Aas|1"},
+		{"a DECIMAL(9,2)", "a\n1.25025E+03\n", "1250.25"},
 		{"a DECIMAL(9,6), n DOUBLE", "a,n\n1e-05,9007199254740992\n", "0.000010|9007199254740992"},
 	} {
 		lines, err := readAll(newTable(t, test.columns), test.content, ReadOptions{})
