@@ -58,6 +58,17 @@ func restoreObjectOrder(objects []*StoredObject, state databaseState) {
 	slices.SortStableFunc(objects, func(left, right *StoredObject) int { return indexes[left.ID] - indexes[right.ID] })
 }
 
+// withCollation gives an object of formats 1 to 4 the collation of a connection that started in its database, whose collation was
+// databaseCollation at its creation. That of formats 1 to 3 is empty, which stands for utf8mb4_0900_bin.
+func (o StoredObject) withCollation(databaseCollation string) StoredObject {
+	if o.Collation == "" && databaseCollation == "" {
+		o.Collation = sql.Collation_Default.Name()
+	} else if o.Collation == "" {
+		o.Collation = NewDatabaseCollation
+	}
+	return o
+}
+
 // triggerTarget holds the names by which a trigger refers to its table. It is zero for another kind of object.
 type triggerTarget struct {
 	tableName   string

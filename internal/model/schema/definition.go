@@ -158,6 +158,8 @@ type StoredObject struct {
 	SQLMode   string `json:",omitzero"`
 	// Definer is the account, as `user`@`host`, whose privileges a view, trigger or function has. It is empty if those of its user apply.
 	Definer string `json:",omitzero"`
-	// CreatedUnixMicros and Definer do not count when two nodes' definitions are compared.
+	// Collation is the collation_connection of its creator, which its literals have. A change of formats 1 to 4 lacks it.
+	Collation string `json:",omitzero"`
+	// CreatedUnixMicros, Definer and Collation do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`
 }

@@ -111,7 +111,7 @@ func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 
 func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value.Collation) (value.Collation, byte) {
 	if isFormattingCall(operand) {
-		return getNamedCollation(ctx, ctx.GetCollation()), literalCoercibility
+		return getConnectionCollation(ctx), literalCoercibility
 	}
 	arguments := operand.Children()
 	if types.IsJSON(operand.Type(ctx)) {
@@ -120,13 +120,15 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 		return value.DefaultCollation, literalCoercibility
 	} else if isDateFormatCall(operand) {
 		_, coercibility := deriveCollation(ctx, arguments[1])
-		return getNamedCollation(ctx, ctx.GetCollation()), min(coercibility, literalCoercibility)
+		return getConnectionCollation(ctx), min(coercibility, literalCoercibility)
 	}
 	switch operand := operand.(type) {
 	case *expression.CollatedExpression:
 		return getNamedCollation(ctx, declared.CollationID), explicitCoercibility
 	case *CoercibleText:
 		return declared, derivedCoercibility
+	case *connectionText:
+		return deriveCollation(withConnectionCollation(ctx, operand.id), operand.Expression)
 	case *expression.Literal:
 		if !declared.IsLegacy {
 			declared = getNamedCollation(ctx, declared.CollationID)
@@ -145,7 +147,7 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 		}
 		return declared, columnCoercibility
 	case *expression.Convert, *cast:
-		return getNamedCollation(ctx, ctx.GetCollation()), columnCoercibility
+		return getConnectionCollation(ctx), columnCoercibility
 	case *Conversion:
 		if _, coercibility := deriveCollation(ctx, arguments...); coercibility != noCoercibility {
 			return declared, min(coercibility, literalCoercibility)
@@ -180,8 +182,8 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 
 // getComputedCollation returns the collation of a text that is computed from no other. go-mysql-server declares its default for any.
 func getComputedCollation(ctx *sql.Context, declared value.Collation) value.Collation {
-	if declared == value.DefaultCollation && ctx.GetCollation() != sql.Collation_binary {
-		return getNamedCollation(ctx, ctx.GetCollation())
+	if connection := getConnectionCollation(ctx); declared == value.DefaultCollation && connection != value.BinaryCollation {
+		return connection
 	}
 	return declared
 }

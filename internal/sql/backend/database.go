@@ -134,7 +134,7 @@ func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, er
 		if object.Kind != schema.ObjectProcedure {
 			object.Definer = ctx.Session.(ObjectSession).GetNewObjectDefiner()
 		}
-		object.CreatedUnixMicros = ctx.QueryTime().UnixMicro()
+		object.CreatedUnixMicros, object.Collation = ctx.QueryTime().UnixMicro(), ctx.GetCollation().Name()
 		return schema.CreateObject(definition.ID, object), nil
 	})
 }

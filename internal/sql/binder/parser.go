@@ -41,6 +41,9 @@ var Parse typing.ParseFunc = func(
 	if err := syntax.CheckSupport(statement); err != nil {
 		return nil, parsedText, remainder, err
 	}
+	if definition, ok := statement.(*sqlparser.DDL); ok && definition.ViewSpec != nil {
+		syntax.ApplyViewCollation(ctx, definition.ViewSpec, syntax.ReadCollationMarker(query))
+	}
 	return RewriteStatement(statement), parsedText, remainder, nil
 }
 

@@ -81,3 +81,18 @@ func newResultEncodingError(ctx *sql.Context) error {
 		"a result has a character that %s = %s cannot encode; connect with utf8mb4 or run SET NAMES utf8mb4",
 		resultsCharacterSetVariable, getVariable[string](ctx, resultsCharacterSetVariable))
 }
+
+// GetCollation implements sql.Session. A stored program runs in the collation of its creator's connection.
+func (s *sessionState) GetCollation() sql.CollationID {
+	if collation := s.owner.triggers.collation; collation != sql.Collation_Unspecified {
+		return collation
+	}
+	return s.BaseSession.GetCollation()
+}
+
+// ReplaceCollation implements routine.Runner.
+func (r routineRunner) ReplaceCollation(collation sql.CollationID) (restore func()) {
+	enclosing := r.session.triggers.collation
+	r.session.triggers.collation = collation
+	return func() { r.session.triggers.collation = enclosing }
+}

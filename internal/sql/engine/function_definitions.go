@@ -87,7 +87,7 @@ func (s *Session) showFunction(ctx *sql.Context, name sqlparser.TableName) (resu
 	}
 	row := sql.Row{
 		object.Name, formatDumpedMode(object), definition.ReplaceAttributes(formatDumpedSecurity(object)).String(),
-		sql.CharacterSet_utf8mb4.Name(), ctx.GetCollation().Name(), backend.GetDatabaseCollation(ctx, databaseName).Name(),
+		sql.CharacterSet_utf8mb4.Name(), object.Collation, backend.GetDatabaseCollation(ctx, databaseName).Name(),
 	}
 	return resultSet{
 		newTextColumns("Function", "sql_mode", "Create Function", "character_set_client", "collation_connection", "Database Collation"), sql.RowsToRowIter(row),
@@ -117,7 +117,7 @@ func (f *storedFunction) describeFunction(ctx *sql.Context, showsBody bool) plan
 		"ROUTINE_BODY": "SQL", "EXTERNAL_LANGUAGE": "SQL", "PARAMETER_STYLE": "SQL", "IS_DETERMINISTIC": "NO", "SQL_DATA_ACCESS": "CONTAINS SQL",
 		"SECURITY_TYPE": "DEFINER", "CREATED": created, "LAST_ALTERED": created, "SQL_MODE": f.object.SQLMode, "ROUTINE_COMMENT": "",
 		"DEFINER": strings.TrimPrefix(definer.user+"@"+definer.host, "@"), "CHARACTER_SET_CLIENT": sql.CharacterSet_utf8mb4.Name(),
-		"COLLATION_CONNECTION": ctx.GetCollation().Name(), "DATABASE_COLLATION": backend.GetDatabaseCollation(ctx, f.databaseName).Name(),
+		"COLLATION_CONNECTION": f.object.Collation, "DATABASE_COLLATION": backend.GetDatabaseCollation(ctx, f.databaseName).Name(),
 	}}
 	parameterTypes, _ := f.program.GetSignature()
 	for index, parameterType := range parameterTypes {

@@ -68,6 +68,7 @@ func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, resu
 		return result, nil
 	}
 	row, clauses := rows[0], formatDumpedSecurity(object)
+	row[result.columns.IndexOfColName(connectionCollationVariable)] = object.Collation
 	if object.Kind == schema.ObjectView {
 		columns, query := definition.ConvertBlockComments().SplitView()
 		row[1] = strings.TrimSpace("CREATE "+clauses+"VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query + definition.FormatCheckOption()

@@ -23,6 +23,8 @@ type triggerState struct {
 	// activeTables lists the tables whose triggers are running, and those of each statement whose function is.
 	activeTables    []backend.TriggerTable
 	activeFunctions []*schema.StoredObject
+	// collation is that of the innermost running trigger, procedure or function, or unspecified.
+	collation sql.CollationID
 	// warningLockCount counts the callers of lockWarnings.
 	warningLockCount int
 	// plans has an entry for each statement of a trigger that the running statement has executed.

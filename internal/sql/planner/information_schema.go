@@ -45,7 +45,7 @@ func readInEachDatabase(read tableReader) tableReader {
 			}
 			listed, err := sql.RowIterToRows(ctx, views)
 			for _, row := range listed {
-				correctCheckOption(ctx, database.Name(), row)
+				correctViewRow(ctx, database.Name(), row)
 			}
 			if rows = append(rows, listed...); err != nil {
 				return nil, err
@@ -55,12 +55,15 @@ func readInEachDatabase(read tableReader) tableReader {
 	}
 }
 
-// correctCheckOption takes a row of information_schema.views.
-func correctCheckOption(ctx *sql.Context, databaseName string, row sql.Row) {
-	const namePosition, optionPosition = 2, 4
-	if view, definition := backend.FindDefinition(ctx, databaseName, schema.ObjectView, row[namePosition].(string)); view == nil {
+// correctViewRow takes a row of information_schema.views.
+func correctViewRow(ctx *sql.Context, databaseName string, row sql.Row) {
+	const namePosition, optionPosition, collationPosition = 2, 4, 9
+	view, definition := backend.FindDefinition(ctx, databaseName, schema.ObjectView, row[namePosition].(string))
+	if view == nil {
 		return
-	} else if clause := strings.ToUpper(definition.FormatCheckOption()); strings.Contains(clause, "LOCAL") {
+	}
+	row[collationPosition] = view.Collation
+	if clause := strings.ToUpper(definition.FormatCheckOption()); strings.Contains(clause, "LOCAL") {
 		row[optionPosition] = "LOCAL"
 	} else if clause != "" {
 		row[optionPosition] = "CASCADED"

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -115,8 +116,8 @@ func (a aligner) alignJSONTable(ctx *sql.Context, table *plan.JSONTable) sql.Nod
 			if columns[index].NestedCols = alignColumns(column.NestedCols); column.Opts == nil {
 				continue
 			}
-			if text, isText := column.Opts.Type.(sql.TypeWithCollation); isText && text.Collation() == sql.Collation_Unspecified {
-				if collated, err := text.WithNewCollation(ctx.GetCollation()); err == nil && types.IsTextOnly(collated) {
+			if text, isText := column.Opts.Type.(sql.TypeWithCollation); isText { // only a view's has a collation, because the parser accepts none
+				if collated, err := text.WithNewCollation(cmp.Or(text.Collation(), ctx.GetCollation())); err == nil && types.IsTextOnly(collated) {
 					columns[index].Opts = new(*column.Opts)
 					columns[index].Opts.Type, a.types[id], a.isLiteral[id] = collated, collated, true
 				}

@@ -9,6 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/backend"
 )
 
 // routinesSource is go-mysql-server's information_schema.routines or parameters.
@@ -82,7 +85,11 @@ func (t *routinesTable) readProcedure(ctx *sql.Context, partition sql.Partition,
 	if err != nil {
 		return nil, err
 	}
-	return sql.RowIterToRows(ctx, rows)
+	listed, err := sql.RowIterToRows(ctx, rows)
+	if position := t.Schema(ctx).IndexOfColName("collation_connection"); position >= 0 && len(listed) > 0 {
+		listed[0][position] = backend.FindObjectCollation(ctx, databaseName, schema.ObjectProcedure, procedure.Name).Name()
+	}
+	return listed, err
 }
 
 // uncheckedCatalog binds statements that will not run.

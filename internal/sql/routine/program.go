@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/model/schema"
 	"meshdb/internal/sql/asof"
 	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/syntax"
@@ -33,6 +34,8 @@ func (r Result) isResultSet() bool { return len(r.Columns) > 0 && !types.IsOkRes
 // Runner is the session in which a Program runs.
 type Runner interface {
 	RunStatement(*sql.Context, sqlparser.Statement) (Result, error)
+	// ReplaceCollation makes collation that of the connection, until restore.
+	ReplaceCollation(collation sql.CollationID) (restore func())
 	// GetCondition returns err as a client would get it, or nil if no handler may catch it.
 	GetCondition(err error) *mysql.SQLError
 }
@@ -57,6 +60,8 @@ type Program struct {
 	hasReturn bool
 	// collation is that of a variable that declares none.
 	collation sql.CollationID
+	// connectionCollation is that of the literals, or unspecified for the session's.
+	connectionCollation sql.CollationID
 	// compileErr is the first error of Compile, after which the steps are meaningless.
 	compileErr error
 }
@@ -90,14 +95,17 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 	case definition != nil && definition.TriggerSpec != nil:
 		syntax.QualifyWithBranch(&definition.TriggerSpec.Body, cmp.Or(definition.Table.DbQualifier.String(), databaseName))
 		program.body = root.compileStatement(definition.TriggerSpec.Body)
+		program.connectionCollation = backend.FindObjectCollation(ctx, databaseName, schema.ObjectTrigger, definition.TriggerSpec.TrigName.Name.String())
 	case definition != nil && definition.ProcedureSpec != nil:
 		syntax.QualifyWithBranch(&definition.ProcedureSpec.Body, databaseName)
 		for _, parameter := range definition.ProcedureSpec.Params {
 			program.parameters = append(program.parameters, root.declareVariable(parameter.Name, parameter.Type))
 		}
+		kind := schema.ObjectProcedure
 		if last := len(program.parameters) - 1; syntax.IsFunction(definition) {
-			program.parameters, program.result = program.parameters[:last], program.parameters[last]
+			kind, program.parameters, program.result = schema.ObjectFunction, program.parameters[:last], program.parameters[last]
 		}
+		program.connectionCollation = backend.FindObjectCollation(ctx, databaseName, kind, definition.ProcedureSpec.ProcName.Name.String())
 		if program.body = root.compileStatement(definition.ProcedureSpec.Body); program.result != nil && !program.hasReturn {
 			program.recordError(mysql.NewSQLError(errorNoReturn, "42000", "No RETURN found in FUNCTION %s", definition.ProcedureSpec.ProcName.Name))
 		}
@@ -109,11 +117,14 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 
 func (p *Program) recordError(err error) { p.compileErr = cmp.Or(p.compileErr, err) }
 
-// runBody runs the body with databaseName as the current database.
+// runBody runs the body with databaseName as the current database, and the collation of its creator.
 func (p *Program) runBody(ctx *sql.Context, databaseName string, runner Runner) (Result, error) {
 	if current := ctx.GetCurrentDatabase(); current != databaseName {
 		ctx.SetCurrentDatabase(databaseName)
 		defer ctx.SetCurrentDatabase(current)
+	}
+	if p.connectionCollation != sql.Collation_Unspecified {
+		defer runner.ReplaceCollation(p.connectionCollation)()
 	}
 	running := &execution{ctx: ctx, runner: runner}
 	err := p.body(running)

@@ -1,0 +1,27 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/schema"
+)
+
+func TestObjectOfEarlierFormatTakesTheCollationAtItsCreation(t *testing.T) {
+	n := newNode(1)
+	require.NoError(t, n.apply(t, schema.CreateDatabase("main", "")))
+	database := n.catalog.GetDatabase("main").ID
+	createView := func(name, collation string) schema.Change {
+		return schema.CreateObject(database, schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: name, Collation: collation})
+	}
+	for _, change := range []schema.Change{
+		createView("earlier", ""), schema.AlterDatabase(database, "utf8mb4_general_ci"), createView("later", ""), createView("current", "utf8mb4_bin"),
+	} {
+		require.NoError(t, n.apply(t, change))
+	}
+	for name, expected := range map[string]string{"earlier": "utf8mb4_0900_bin", "later": "utf8mb4_0900_ai_ci", "current": "utf8mb4_bin"} {
+		require.Equal(t, expected, n.catalog.GetDatabase("main").GetObject(schema.ObjectView, name).Collation, name)
+	}
+	checkCatalog(t, n.catalog, n.records)
+}

@@ -1,0 +1,15 @@
+# A view or routine took the collation of its caller
+
+**Found by** the statements and operations testers, both models.
+
+**Symptom.** One view gave different rows on connections with different collations. After an upgrade, a view and a trigger of format 3 changed their results on a connection that started without a database.
+
+**Cause.** A stored object kept its `sql_mode`, but not its `collation_connection`.
+
+**Fix.** It stores the collation, which `SHOW CREATE` and `information_schema` report, so a dump keeps it. A routine replaces the session's collation while it runs. A view is bound inside its reader's statement, so if the two differ, each literal and call of its query is wrapped (`ApplyViewCollation`). An object of formats 1 to 4 gets that of a connection that started in its database, as the database was at the object's creation.
+
+**Rejected.** Taking the database's present collation: `ALTER DATABASE`, which the manual suggests after an upgrade, would change the views.
+
+**Test.** `TestStoredObjectsKeepTheCollationOfTheirCreator`, `TestObjectOfEarlierFormatTakesTheCollationAtItsCreation`.
+
+**Cost.** A field in `create_object`. Nothing tells an object of format 3 from one of format 4, so one of format 3 in a database with a declared collation keeps what format 4 gave it, `utf8mb4_0900_ai_ci`. A column's default expression still compares two literals in the writer's collation.
