@@ -130,7 +130,9 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared value
 	case *connectionText:
 		return deriveCollation(withConnectionCollation(ctx, operand.id), operand.Expression)
 	case *expression.Literal:
-		if !declared.IsLegacy {
+		if isBinaryColumnText(operand) && isInStatement(ctx) {
+			return declared, columnCoercibility
+		} else if !declared.IsLegacy {
 			declared = getNamedCollation(ctx, declared.CollationID)
 		}
 		return declared, literalCoercibility

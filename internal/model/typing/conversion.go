@@ -79,13 +79,23 @@ func isBinaryLiteral(operand sql.Expression) bool {
 }
 
 // MarkComputedBinary gives a constant such as BINARY 'A' another type than that of 0x41, which it would become when the
-// analyzer evaluates it. It returns nil for any other.
+// analyzer evaluates it. A text that is computed from a binaryColumnText keeps that type likewise. It returns nil for any other.
 func MarkComputedBinary(ctx *sql.Context, constant sql.Expression) sql.Expression {
+	if !IsLiteral(constant) && types.IsTextOnly(constant.Type(ctx)) && slices.ContainsFunc(constant.Children(), isMarkedText) {
+		if collation, coercibility := deriveCollation(ctx, constant); collation == value.DefaultCollation && coercibility == columnCoercibility {
+			return &Conversion{constant, binaryColumnText}
+		}
+	}
 	_, isVariable := constant.(*Variable) // the analyzer does not evaluate it
 	if _, isList := constant.(expression.Tuple); isList || isVariable || IsLiteral(constant) || !types.LongBlob.Equals(constant.Type(ctx)) {
 		return nil
 	}
 	return &Conversion{constant, types.MediumBlob}
+}
+
+func isMarkedText(operand sql.Expression) bool {
+	converted, isConverted := operand.(*Conversion)
+	return isBinaryColumnText(operand) || isConverted && converted.Target == binaryColumnText
 }
 
 // CoerceToText returns operand as text, unless it is a binary string.
@@ -227,7 +237,7 @@ func (c *OpaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expressio
 
 // KeepBinary returns result, which go-mysql-server declares as text, as a binary string if one of the parts that it joins is.
 func KeepBinary(ctx *sql.Context, result sql.Expression, parts []sql.Expression) sql.Expression {
-	if getClass(result.Type(ctx)) == classText && slices.ContainsFunc(parts, func(part sql.Expression) bool { return IsBytewiseOperand(ctx, part) }) {
+	if getClass(result.Type(ctx)) == classText && slices.ContainsFunc(parts, func(part sql.Expression) bool { return isBytewiseOperand(ctx, part) }) {
 		return &Conversion{result, types.MediumBlob}
 	}
 	return result

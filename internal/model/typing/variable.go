@@ -40,6 +40,14 @@ func (v *Variable) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression
 	return v, nil
 }
 
+// binaryColumnText is the type of a literal that keeps utf8mb4_0900_bin as strongly as a column does. The parser gives it to none.
+var binaryColumnText = types.MediumText
+
+func isBinaryColumnText(operand sql.Expression) bool {
+	literal, isLiteral := operand.(*expression.Literal)
+	return isLiteral && literal.Typ == binaryColumnText
+}
+
 // ToConstant returns the current value as a literal, from which index ranges can be derived. It returns v itself if a
 // literal would compare in another way.
 func (v *Variable) ToConstant() sql.Expression {
@@ -49,6 +57,8 @@ func (v *Variable) ToConstant() sql.Expression {
 		return literal
 	case v.ColumnType != nil && v.ColumnType.GetFloatScale() != value.UnfixedScale:
 		return v
+	case valueClass == classText && !v.IsCoercible && !IsCollated(v.ValueType) && !types.LongText.Equals(v.ValueType):
+		return &protectedLiteral{expression.NewLiteral(v.Value, binaryColumnText)}
 	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && v.IsCoercible,
 		valueClass == classBinary && !types.LongBlob.Equals(v.ValueType): // that is the type of 0x41
 		return &protectedLiteral{literal}
@@ -72,6 +82,11 @@ func GetUserVariableType(ctx *sql.Context, assigned any, source sql.Expression) 
 	}
 	if collation == value.DefaultCollation || collation == value.BinaryCollation {
 		return approximate
+	}
+	if text, isText := approximate.(sql.TypeWithCollation); isText {
+		if collated, err := text.WithNewCollation(collation.CollationID); err == nil && collated.(sql.StringType).Length() >= int64(len(assigned.(string))) {
+			return collated
+		}
 	}
 	return collation.GetTextType()
 }

@@ -104,7 +104,7 @@ func TestInexactOperationsAreRefused(t *testing.T) {
 	root := newTestNode(t).root
 	root.execute("CREATE TABLE t (id INT, flags BINARY(2), road LINESTRING); INSERT INTO t VALUES (1, '12', ST_GeomFromText('LINESTRING(0 0,3 4)'))")
 	for _, refused := range []string{
-		"flags & flags", "0x0101 | flags", "~flags", "flags << 1", "BIT_COUNT(flags)", "BIT_OR(flags)", "INET6_ATON('::1') & INET6_ATON('::1')",
+		"flags & flags", "0x0101 | flags", "~flags", "flags << 1", "BIT_COUNT(flags)", "BIT_OR(flags)", "BIT_AND(flags) OVER ()", "INET6_ATON('::1') & INET6_ATON('::1')",
 		"ST_Distance(POINT(0, 1), road)", "ST_Length(ST_GeomFromText('LINESTRING(60 10,61 11)', 4326))",
 	} {
 		root.requireError("SELECT "+refused+" FROM t", 1235)
@@ -116,7 +116,10 @@ func TestInexactOperationsAreRefused(t *testing.T) {
 		is_x INT AS (CASE document WHEN 'x' THEN 1 ELSE 0 END), KEY (is_x), KEY (bit_count))`
 	root.requireError(stored, 1235)
 	root.requireError("ALTER TABLE t ADD CHECK (CASE CAST(id AS JSON) WHEN 'null' THEN 0 ELSE 1 END = 1)", 1235)
-	root.execute("SET foreign_key_checks = 0, sql_mode = NO_AUTO_VALUE_ON_ZERO; " + stored + "; SET foreign_key_checks = 1, sql_mode = DEFAULT")
+	root.execute("SET foreign_key_checks = 0, sql_mode = NO_AUTO_VALUE_ON_ZERO; " + stored +
+		"; CREATE VIEW v AS SELECT BIT_XOR(flags) AS n FROM t; SET foreign_key_checks = 1, sql_mode = DEFAULT")
+	root.requireRows("SHOW CREATE VIEW v; SHOW COLUMNS FROM v; SELECT table_name FROM information_schema.views", "v") // as a dump does
+	root.requireError("SELECT * FROM v", 1235)
 	root.execute(`INSERT INTO u (flags, document) VALUES ('11', '"y"'); UPDATE u SET flags = '12', document = '"x"'`)
 	root.requireRows("SELECT bit_count, is_x FROM u WHERE is_x = 1 AND bit_count = 2", "2 1")
 }

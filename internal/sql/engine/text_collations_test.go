@@ -58,6 +58,10 @@ func TestBinaryCollationSurvivesSubqueriesAndTriggers(t *testing.T) {
 	root.execute(`CREATE TABLE tests (word VARCHAR(9), is_equal INT); INSERT INTO tests VALUES ('AB3X', NULL), ('aB3x', NULL);
 		CREATE TRIGGER compare AFTER UPDATE ON d FOR EACH ROW UPDATE tests SET is_equal = (word = NEW.token); UPDATE d SET label = ''`)
 	root.requireRows("SELECT is_equal FROM tests ORDER BY BINARY word", "0", "1")
+	for _, condition := range []string{"word = NEW.token", "word IN (NEW.token, 'x')", "word LIKE CONCAT(LEFT(NEW.token, 2), '%')", "word BETWEEN NEW.token AND 'b'"} {
+		root.execute("DROP TRIGGER compare; CREATE TRIGGER compare AFTER UPDATE ON d FOR EACH ROW SET @count = (SELECT COUNT(*) FROM tests WHERE " + condition + ")")
+		root.requireRows("UPDATE d SET label = '' /* "+condition+" */; SELECT @count", "1")
+	}
 }
 
 func TestJSONTextComparesByBytes(t *testing.T) {

@@ -31,8 +31,6 @@ func NewAggregate(ctx *sql.Context, name string, isDistinct bool, arguments []sq
 		return nil, backend.NewUnsupportedError("DISTINCT in "+strings.ToUpper(name), "use SELECT DISTINCT in a derived table")
 	case strings.HasPrefix(name, "std") || strings.HasPrefix(name, "var"):
 		arguments = []sql.Expression{&typing.Conversion{Expression: arguments[0], Target: types.Float64}}
-	case strings.HasPrefix(name, "bit_") && typing.IsBytewiseOperand(ctx, arguments[0]):
-		return nil, typing.ErrBinaryBitOperand
 	case strings.HasPrefix(name, "bit_"):
 		arguments = []sql.Expression{&typing.Conversion{Expression: arguments[0], Target: types.Uint64}}
 	}
