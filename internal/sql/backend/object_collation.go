@@ -7,7 +7,9 @@ import (
 )
 
 // GetObjectCollation returns the collation of the literals of object.
-func GetObjectCollation(object *schema.StoredObject) sql.CollationID { return parseCollation(object.Collation) }
+func GetObjectCollation(object *schema.StoredObject) sql.CollationID {
+	return parseCollation(object.Collation)
+}
 
 // FindObjectCollation is GetObjectCollation for a name. It returns the connection's collation if there is no such object.
 func FindObjectCollation(ctx *sql.Context, databaseName string, kind schema.ObjectKind, name string) sql.CollationID {
