@@ -3,9 +3,11 @@ package backend
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -15,8 +17,9 @@ import (
 // A migration fills an added column with an UPDATE. Where it assigns the column's default, the row does not change, but the value must
 // compete with the one that the same migration gives that row on another node.
 
-// traceBackfills records the added columns that assignments derive from the row, or set without setting any original column. An application
-// that saves a whole row assigns constants to all columns, and means none of the unchanged ones. Under sum, a constant is a difference.
+// traceBackfills records the added columns that assignments derive from another column of the row. An application that saves whole rows assigns all
+// columns, from constants, variables or a list, and means none of the unchanged ones. So any other assignment counts only if no original column is set
+// with it and, under a policy, if it reads a stored table: a constant is a difference, or could replace an edit without a conflict.
 func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 	var derived, all columnSet
 	setsOriginalColumn := false
@@ -26,13 +29,16 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 			continue
 		}
 		for _, target := range t.listTables(t.findSource(field)) {
-			switch column := target.definition.GetColumn(field.Name()); {
-			case column == nil || !column.IsAdded || target.definition.IsLocal || target.IsTemporary():
+			column := target.definition.GetColumn(field.Name())
+			if column == nil || !column.IsAdded || target.definition.IsLocal || target.IsTemporary() {
 				setsOriginalColumn = true
-			case t.hasInput(assignment.Children()[1]):
+				continue
+			}
+			readsOwnRow, readsOtherTable := t.classifyInputs(assignment.Children()[1], field, target.definition)
+			if readsOwnRow {
 				derived.add(target.definition, column)
-				all.add(target.definition, column)
-			case column.Policy != schema.PolicySum:
+			}
+			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum {
 				all.add(target.definition, column)
 			}
 		}
@@ -40,6 +46,26 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 	if getTransaction(t.ctx).Statement.backfilledColumns = all; setsOriginalColumn {
 		getTransaction(t.ctx).Statement.backfilledColumns = derived
 	}
+}
+
+// classifyInputs reports what operand, the new value of assigned, reads. A column of a unique key of definition only selects among constants.
+func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expression.GetField, definition *schema.Table) (readsOwnRow, readsOtherTable bool) {
+	isReplicated := func(read *table) bool { return !read.IsTemporary() && !read.definition.IsLocal }
+	t.containsExpression(operand, func(inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *plan.Subquery:
+			readsOtherTable = readsOtherTable || slices.ContainsFunc(t.listTables(inspected.Query), isReplicated)
+		case *expression.GetField:
+			if !strings.EqualFold(inspected.Table(), assigned.Table()) {
+				readsOtherTable = readsOtherTable || slices.ContainsFunc(t.listTables(t.findSource(inspected)), isReplicated)
+			} else if position := slices.Index(definition.Columns, definition.GetColumn(inspected.Name())); position >= 0 {
+				isKey := func(index *schema.Index) bool { return index.Unique && slices.Contains(index.Positions, position) }
+				readsOwnRow = readsOwnRow || !isKey(definition.Primary) && !slices.ContainsFunc(definition.Indexes, isKey)
+			}
+		}
+		return false
+	})
+	return readsOwnRow, readsOtherTable
 }
 
 // markBackfilled follows the running statement's update of a row to values.
