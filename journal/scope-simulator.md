@@ -64,6 +64,18 @@ author's orphan that others have edited. Such a workload would fail the check, n
 | The three omitted statements | Each is a difference that the manual states. The omitted `delete` now requires that the laptop's children are among the full node's. |
 | A conflict only on the laptop | Follows from "under the last key that it knew", but any `delete` conflict of the table excused it. A key update must now link the two keys; seed 35 runs by default. |
 
+## Without the allowances
+
+The oracle no longer allows an adopted orphan, a transferred, restored or pinned collision, or a shared edit in the separated patient's scope. The comparison no longer omits an insert whose key has outside orphans.
+`TestPromisesHoldWithCrossReferences` adds second foreign keys, references to a `UNIQUE` column, `IGNORE`, migrations and local writes.
+
+Of the seeds 1 to 400 of each of the two tests under faults, two failed. Seed 241 of the new one was [a fault of the sync](bugs/laptop-told-to-repair-after-stale-request.md). In F 304, two concurrent
+resolutions made a laptop show NULL for a patient's entity, so the oracle could not tell whose visit it wrote; that laptop showed the patient in the clinic that received it. The seed still fails.
+Of the seeds 1 to 60 of the comparison, 26 differs as 537 does below.
+
+One allowance remains: after a transfer that is concurrent with `separate`, the separated row keeps its clinic on every node. The comparison still omits a key whose marker or concurrent insert is outside the
+scope. A laptop cannot refuse those, because it cannot tell such a key from an unused one without learning the other scopes' keys, and refusing every explicit key would stop its daily inserts.
+
 ## Open
 
 Of the seeds 1 to 640 of the comparison, five differed. In each, a laptop uses a key that another scope has used, and no value is lost. 242 is pinned, and 385 passes since a new row adopts no orphan.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -305,7 +306,11 @@ func (s *scopeExchange) isTailRequest(received *LogRequest) bool {
 
 // receivePruned takes a scoped peer's refusal of a LogRequest, which is expected only if a new base has the commits.
 func (s *scopeExchange) receivePruned(pruned *Pruned) error {
-	if s.link.requester.findUnanswered(pruned.ID) != nil && s.holdsPeerBase {
+	isHeld := func(missing causal.Range) bool {
+		return s.link.machine.graph.Covers(causal.Dot{Epoch: missing.Epoch, Sequence: missing.First})
+	}
+	// This node can have received that base since its request.
+	if refused := s.link.requester.findUnanswered(pruned.ID); refused != nil && s.holdsPeerBase && !slices.ContainsFunc(slices.Collect(maps.Values(refused.missing)), isHeld) {
 		return fmt.Errorf("the log of %s lacks commits that it has not uploaded; run `meshdb repair --peer` on it", s.link.options.Member)
 	}
 	s.link.machine.abandonUnanswered(s.link)

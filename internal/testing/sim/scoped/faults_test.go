@@ -61,7 +61,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runSeeds(t, nil, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runSeeds(t, []uint64{241}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
@@ -209,7 +209,7 @@ func (h *faultHistory) checkLaptops() {
 		}
 		for _, record := range scopetest.DescribeStoredRecords(h.t, laptop.Store) {
 			for _, text := range valuePattern.FindAllString(record, -1) {
-				require.True(h.t, h.mayHold(laptop.clinic, text), "%s holds %s of another scope in %s", laptop, text, record)
+				require.True(h.t, h.mayHold(laptop.clinic, text), "%s holds %s, written for %v, in %s", laptop, text, h.values[text].row, record)
 			}
 		}
 		for _, server := range h.servers {
