@@ -50,7 +50,7 @@ func (s *Server) describeScopes(c *call) (scopeadmin.Description, error) {
 	}
 	description, err := scopeadmin.DescribeScopes(s.node.Store, s.node.Engine.GetScopeAuthority())
 	if refusal != nil {
-		description.Tables, description.Scopes = []scopeadmin.TableRule{}, []scopeadmin.Scope{}
+		description.Tables, description.Scopes, description.Warnings = []scopeadmin.TableRule{}, []scopeadmin.Scope{}, nil
 	}
 	return description, err
 }

@@ -79,7 +79,7 @@ func (c *Catalog) FindReplacingColumn(table *Table, id commit.ColumnID) *Column 
 	for column != nil && column.drop != nil {
 		column = c.findNextHolder(state, column.Name, c.getRecordClock(column.origin))
 	}
-	if column == nil {
+	if column == nil || table.GetPosition(column.id) < 0 {
 		return nil
 	}
 	return table.Columns[table.GetPosition(column.id)]

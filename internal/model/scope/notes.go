@@ -35,11 +35,25 @@ func (r *Rules) ListNotes(rule *Rule) (notes []string) {
 	return notes
 }
 
-// ListWarnings returns the overlapping changes and the loss of the root, which an administrator must end.
+// listWithheldTables returns the sorted names of the tables that are full_only although they lead to the root or replace a shared one, and have no rule.
+func (r *Rules) listWithheldTables() (names []string) {
+	for _, rule := range r.Ordered {
+		if rule.Kind == KindFullOnly && (len(rule.candidateNames) > 0 || rule.unsharedPredecessor != nil) {
+			names = append(names, rule.Table.DatabaseName+"."+rule.Table.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// ListWarnings returns the overlapping changes, the loss of the root and the withheld tables, which an administrator must end.
 func (r *Rules) ListWarnings() []string {
 	warnings := slices.Clone(r.Definitions.Disputes)
 	if root := r.Definitions.Root; root != nil && r.Root == nil {
 		warnings = append(warnings, fmt.Sprintf("the root column %s.%s was dropped, so scopes hold only shared tables until mesh_set_scope_root sets one", root.Table.Name, root.Column.Name))
+	}
+	if names := r.listWithheldTables(); names != nil {
+		warnings = append(warnings, "no scope holds rows of these tables until mesh_set_scope_table sets their rules: "+strings.Join(names, ", "))
 	}
 	return warnings
 }

@@ -25,12 +25,18 @@ type referenceGraph struct {
 	roots     []binding
 	rootClock causal.Clock
 	keys      map[*schema.Table][]declaredKey
+	// rebound has the successions whose new table has taken over a key to the dropped one.
+	rebound []schema.Succession
 	// followable has, by child, the foreign keys to live tables for which CanOwnRows is true.
 	followable map[*schema.Table][]*schema.ForeignKey
 }
 
 func newReferenceGraph(history lineage, roots []binding, rootClock causal.Clock) referenceGraph {
-	g := referenceGraph{history, roots, rootClock, map[*schema.Table][]declaredKey{}, map[*schema.Table][]*schema.ForeignKey{}}
+	g := referenceGraph{lineage: history, roots: roots, rootClock: rootClock, keys: map[*schema.Table][]declaredKey{}, followable: map[*schema.Table][]*schema.ForeignKey{}}
+	if len(roots) == 0 {
+		return g
+	}
+	isRebound := map[*schema.Table]bool{}
 	for _, table := range g.catalog.ListTablesByCreation() {
 		for _, declaration := range g.catalog.ListDeclarations(table.ID) {
 			key := declaredKey{declaration, binding{table: table}, table, g.catalog.Tables[declaration.ParentID]}
@@ -38,6 +44,9 @@ func newReferenceGraph(history lineage, roots []binding, rootClock causal.Clock)
 				key.columns = append(key.columns, column.ID)
 			}
 			g.keys[table] = append(g.keys[table], key)
+			if key.parent != nil && key.DeclaredAt < g.catalog.GetCreationClock(key.parent) {
+				isRebound[key.parent] = true
+			}
 		}
 		if table.Drop != nil {
 			continue
@@ -48,8 +57,13 @@ func newReferenceGraph(history lineage, roots []binding, rootClock causal.Clock)
 			}
 		}
 	}
+	g.rebound = slices.DeleteFunc(slices.Clone(g.successions), func(succession schema.Succession) bool {
+		return succession.Previous.Drop == nil || !isRebound[succession.Next]
+	})
 	for _, succession := range g.successions {
-		g.inheritKeys(succession)
+		if len(g.keys[succession.Previous]) > 0 {
+			g.inheritKeys(succession)
+		}
 	}
 	return g
 }
@@ -92,24 +106,11 @@ func (g referenceGraph) dateConnections(excluded *schema.Table) map[*schema.Tabl
 			}
 		}
 		// A key passes to the table that takes the name of its dropped parent, and keeps its rank.
-		for _, succession := range g.successions {
-			if succession.Previous.Drop != nil && g.isReferencedSince(succession) {
-				connect(succession.Next, succession.Previous, 0)
-			}
+		for _, succession := range g.rebound {
+			connect(succession.Next, succession.Previous, 0)
 		}
 	}
 	return connectedAt
-}
-
-// isReferencedSince reports whether a key to the new table of succession is older than that table.
-func (g referenceGraph) isReferencedSince(succession schema.Succession) bool {
-	createdAt := g.catalog.GetCreationClock(succession.Next)
-	for _, keys := range g.keys {
-		if slices.ContainsFunc(keys, func(key declaredKey) bool { return key.parent == succession.Next && key.DeclaredAt < createdAt }) {
-			return true
-		}
-	}
-	return false
 }
 
 // candidate is the keys towards the root that have the same referring columns, the first to lead there first.

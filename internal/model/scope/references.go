@@ -228,7 +228,7 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 		}
 	}
 	// Nothing marks the references that are written while the constraint is dropped.
-	if identities == nil && r.IsEnforced() {
+	if drops := r.OwnerKey.Drops; identities == nil && (r.IsEnforced() || len(drops) > 0 && reference.Version.Clock < drops[0].Clock) {
 		return []uint32{merge.GetDefaultIdentity(reference.Key, 0)}
 	}
 	return identities

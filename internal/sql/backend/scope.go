@@ -146,7 +146,10 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 		}
 	}
 	if write.before == nil && write.after != nil {
-		if err := checkOutsideDuplicate(view, table, write.after); err != nil {
+		if err = checkOutsideDuplicate(view, table, write.after); err == nil && (number < 0 || !write.hasGeneratedNumber) {
+			err = checkReferencedKey(view, held, table, write.after)
+		}
+		if err != nil {
 			return "", err
 		}
 	}
@@ -175,9 +178,47 @@ func checkOutsideDuplicate(view *store.View, table *schema.Table, values []value
 	if slices.ContainsFunc(record.ListVerdictGenerations(merge.VerdictOutside), isLive) || slices.ContainsFunc(record.ListGenerations(), func(generation uint32) bool {
 		return len(record.SelectRow(generation).GetPresence()) == 0 // the tail has edited an evicted row
 	}) {
-		return view.CheckFullNode(fmt.Sprintf("inserting a primary key of table %s that a row outside the scope has taken", table.Name))
+		return newOutsideKeyError(view, table)
 	}
 	return nil
+}
+
+// checkReferencedKey refuses the insert of values if the node lacks that primary key, and a downloaded row refers to it without a conflict. An outside
+// row has the key then, and deleting the inserted one would cascade to that row's children.
+func checkReferencedKey(view *store.View, held *heldScope, table *schema.Table, values []value.Value) error {
+	if hasNull(values, table.Primary.Positions) {
+		return nil
+	}
+	primaryKey, readers := table.AppendKey(nil, table.Primary, values), view.NewRowReaders()
+	defer readers.Close()
+	for _, key := range table.ReferencedBy {
+		if !cascade.RefersToPrimaryKey(key) || key == held.ByTable[key.Child.ID].OwnerKey || key.Child.IsLocal {
+			continue
+		}
+		err := readers.FindRowIDs(key.Child, key.ChildIndex, primaryKey, func(id merge.RowID) error {
+			if parent, err := readers.GetRow(table.ID, primaryKey); err != nil || len(parent.Versions) > 0 || parent.Forwarding != nil {
+				return err
+			}
+			record, err := readers.GetRow(key.Child.ID, []byte(id.Key))
+			if err != nil {
+				return err
+			}
+			child, column := record.SelectRow(id.Generation), key.Child.Columns[key.ChildIndex.Positions[0]]
+			if child.FindConflictVerdict(derive.GetForeignKeyConflict(key), primaryKey) != nil ||
+				slices.ContainsFunc(slices.Concat(child.GetPresence(), child.GetRegister(column.ID)), func(version merge.Version) bool { return view.IsInTail(version.Dot) }) {
+				return nil
+			}
+			return newOutsideKeyError(view, table)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newOutsideKeyError(view *store.View, table *schema.Table) error {
+	return view.CheckFullNode(fmt.Sprintf("inserting a primary key of table %s that a row outside the scope has taken", table.Name))
 }
 
 // hasRandomKey reports whether the primary key in values is hidden or has a UUID.

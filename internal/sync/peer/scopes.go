@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -110,7 +111,7 @@ func (n *Network) GetScopeStatus() *ScopeStatus {
 func (n *Network) maintainScopes() {
 	err := n.scopeReplica.RemoveExpiredTransfers()
 	if err == nil && !n.identity.IsScoped() && n.listener != nil && n.GetReadiness().Check(readiness.StoreCondition{}) == nil {
-		err = n.GetScopes().ReleaseExpiredPins(n.lifetime, n.advertisedAddress != "")
+		err = errors.Join(n.GetScopes().ReleaseExpiredPins(n.lifetime, n.advertisedAddress != ""), n.GetScopes().LogWarnings())
 	}
 	if err != nil && n.lifetime.Err() == nil {
 		n.logger.Warn("expiring the pins and transfers of scopes failed", "error", err)

@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/scope"
+	"meshdb/internal/storage/scoping"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/accounts"
 	"meshdb/internal/sync/membership"
@@ -22,6 +23,9 @@ type Authority struct {
 
 	mutex  sync.Mutex
 	latest *decisions
+	// loggedRules and loggedWarnings are those of the last LogWarnings.
+	loggedRules    *scope.Rules
+	loggedWarnings []string
 }
 
 // decisions is the immutable content of the scope records of one roster.
@@ -88,6 +92,29 @@ func (a *Authority) GetScopeDefinitions() (*scope.Definitions, error) {
 		return nil, err
 	}
 	return a.getDecisions(roster).definitions, nil
+}
+
+// LogWarnings logs each of scope.Rules.ListWarnings that is new since the last call.
+func (a *Authority) LogWarnings() error {
+	view, definitions, err := scoping.AcquireDefinitions(a.store, a.GetScopeDefinitions)
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.loggedRules != nil && a.loggedRules.Catalog == view.GetCatalog() && a.loggedRules.Definitions == definitions {
+		return nil
+	}
+	a.loggedRules = scope.NewRules(view.GetCatalog(), definitions)
+	warnings := a.loggedRules.ListWarnings()
+	for _, warning := range warnings {
+		if !slices.Contains(a.loggedWarnings, warning) {
+			a.store.GetOptions().Logger.Warn("the scopes need an administrator", "reason", warning)
+		}
+	}
+	a.loggedWarnings = warnings
+	return nil
 }
 
 // ListSignedRecordIDs returns the IDs of the scope records that signerName signed and that count.

@@ -61,3 +61,16 @@ func TestUniqueConflictWithOutsideRowNeedsFullNode(t *testing.T) {
 	laptop.Sync(server)
 	assert.Equal(t, []string{"1", "2", "4"}, server.Run("SELECT id FROM patients ORDER BY id"))
 }
+
+func TestInsertOfReferencedOutsideKeyIsRefused(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(referralSchema + ";\nSET foreign_key_checks = 0;\nINSERT INTO referrals VALUES (3, 1, 3, NULL)")
+	laptop.Sync(server)
+	_, err := laptop.TryRun("INSERT INTO patients VALUES (2, 1, NULL, 'Ben')")
+	require.ErrorContains(t, err, "a row outside the scope has taken")
+
+	// These rows are orphans, which may get their parents.
+	laptop.Run("SET foreign_key_checks = 0;\nINSERT INTO referrals VALUES (4, 1, 4, NULL);\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem'), (4, 1, NULL, 'Dan')")
+	laptop.Sync(server)
+	assert.Empty(t, listConflicts(server))
+}

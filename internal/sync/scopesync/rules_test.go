@@ -160,7 +160,9 @@ func TestRulePassesOnlyToSuccessor(t *testing.T) {
 		server, _ := newClinic(t)
 		server.Run(migration)
 		assert.True(t, strings.HasPrefix(describeRule(t, server, expected[0]), expected[1]), "%s gives %s", migration, describeRule(t, server, expected[0]))
-		assert.Equal(t, expected == [2]string{"patients", "full_only"}, len(describeScopes(t, server).Warnings) > 0, migration)
+		warnings := strings.Join(describeScopes(t, server).Warnings, "; ")
+		assert.Equal(t, expected == [2]string{"patients", "full_only"}, strings.Contains(warnings, "the root column patients.clinic was dropped"), migration)
+		assert.Equal(t, expected[1] == unshared, strings.HasSuffix(warnings, "sets their rules: main.drugs"), migration)
 	}
 }
 
@@ -229,4 +231,15 @@ func TestConcurrentDefinitionsGiveTheirIntersection(t *testing.T) {
 			assert.Equal(t, []string{"Ada", "cough", "latex"}, laptop.Run(listNotes))
 		}
 	}
+}
+
+func TestReusedKeyBringsNoChildrenWhileConstraintIsDropped(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(`ALTER TABLE visits DROP FOREIGN KEY visit_patient;
+DELETE FROM patients WHERE id = 2;
+INSERT INTO patients VALUES (2, 1, NULL, 'Eve');
+INSERT INTO visits VALUES (21, 2, 1, 'fever')`)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	assert.Equal(t, []string{"Ada", "Eve", "cough", "fever", "latex"}, laptop.Run(listNotes))
 }
