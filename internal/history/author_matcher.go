@@ -18,6 +18,8 @@ type AuthorFilter struct {
 	Account string `json:"author,omitempty"`
 	User    string `json:"user,omitempty"`
 	Node    string `json:"node,omitempty"`
+	// Generation, unless it is nil, excludes the other accounts that had the name Account.
+	Generation *string `json:"-"`
 }
 
 // NeedsLog reports whether f names an account or a user, which only the log has.
@@ -26,6 +28,11 @@ func (f AuthorFilter) NeedsLog() bool { return f.Account != "" || f.User != "" }
 func matchesAuthor(author, expectedAccount, expectedUser string) bool {
 	account, user := commit.SplitAuthor(author)
 	return (expectedAccount == "" || expectedAccount == account) && (expectedUser == "" || expectedUser == user)
+}
+
+func (f AuthorFilter) matchesHeader(header *commit.Header) bool {
+	_, _, generation := commit.SplitAuthorWithGeneration(header.Author)
+	return matchesAuthor(header.Author, f.Account, f.User) && (f.Generation == nil || *f.Generation == generation)
 }
 
 // AuthorMatch is the result of an AuthorFilter. That of several commits is their maximum.
@@ -142,7 +149,7 @@ func (m *AuthorMatcher) readSpans(block *commitlog.Block) (spans []authorSpan, _
 	}
 	sequences := map[causal.Epoch][]uint64{}
 	for index := range headers {
-		if header := &headers[index]; matchesAuthor(header.Author, m.filter.Account, m.filter.User) {
+		if header := &headers[index]; m.filter.matchesHeader(header) {
 			sequences[header.Dot.Epoch] = append(sequences[header.Dot.Epoch], header.Dot.Sequence)
 		}
 	}

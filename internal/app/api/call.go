@@ -104,7 +104,7 @@ func (c *call) readUser() (err error) {
 }
 
 // getAuthor returns the commit.Header.Author of the request's commits.
-func (c *call) getAuthor() string { return commit.JoinAuthor(c.account.Name, c.user) }
+func (c *call) getAuthor() string { return c.privileges.FormatAuthor(c.user) }
 
 func (c *call) getBearerToken() string {
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")

@@ -104,6 +104,7 @@ func resolveSelected(
 			err = fmt.Errorf("%w; %w", err, target.CheckFullNode("restoring a row that was deleted before the last sync"))
 		}
 	}()
+	request.excludeViewGrants(target)
 	plan := batchPlan{jointBatches: map[int]bool{}, skippedIDs: map[string]bool{}, hasChanged: true}
 	for plan.hasChanged && err == nil {
 		err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"meshdb/internal/history"
+	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
 )
 
 // This file keeps the keys and values of tables without Request.CanSelect from a request with Request.IsLimitedToOwn.
@@ -13,6 +15,19 @@ import (
 
 func (r *Request) isUnreadable(database, table string) bool {
 	return r.IsLimitedToOwn && !r.CanSelect(database, table)
+}
+
+// excludeViewGrants keeps a grant on a view from covering the dropped table whose name it has taken.
+func (r *Request) excludeViewGrants(target *store.Store) {
+	view, canSelect := target.AcquireView(), r.CanSelect
+	defer view.Release()
+	catalog := view.GetCatalog()
+	r.CanSelect = func(database, table string) bool {
+		if found := catalog.GetDatabase(database); found != nil && found.GetObject(schema.ObjectView, table) != nil {
+			table = ""
+		}
+		return canSelect(database, table)
+	}
 }
 
 // searchesUnreadableRow reports whether a match of open would disclose that an unreadable row contains Filter.Search.

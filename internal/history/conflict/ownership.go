@@ -17,8 +17,8 @@ import (
 const OwnProcedure = "mesh_resolve_own"
 
 func (r *Request) getOwner() history.AuthorFilter {
-	account, user := commit.SplitAuthor(r.Author)
-	return history.AuthorFilter{Account: account, User: user}
+	account, user, generation := commit.SplitAuthorWithGeneration(r.Author)
+	return history.AuthorFilter{Account: account, User: user, Generation: &generation}
 }
 
 // limitFilter narrows the filter of a bulk resolution to the conflicts that the request may resolve.
@@ -27,7 +27,7 @@ func (r *Request) limitFilter(filter *history.AuthorFilter) error {
 		return nil
 	}
 	owner := r.getOwner()
-	filter.Account, filter.User = cmp.Or(filter.Account, owner.Account), cmp.Or(filter.User, owner.User)
+	filter.Account, filter.User, filter.Generation = cmp.Or(filter.Account, owner.Account), cmp.Or(filter.User, owner.User), owner.Generation
 	if filter.Account != owner.Account || owner.User != "" && filter.User != owner.User {
 		return newOwnershipError("the filter names another author")
 	}

@@ -123,6 +123,7 @@ func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request
 	if err := request.limitFilter(&filter.AuthorFilter); err != nil {
 		return Result{}, err
 	}
+	request.excludeViewGrants(target)
 	request.Version, request.filter = cmp.Or(request.Version, filter.Commit), &filter
 	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []selectedConflict, err error) {
 		memory := history.NewMemoryCharge(conflicts.view, fewerConflictsAdvice)

@@ -162,7 +162,7 @@ func (r *resolution) refuseUnseen(candidates []unseenCommit) error {
 	}
 	for _, unseen := range candidates {
 		made, open := commits[unseen.dot], unseen.open
-		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && commit.JoinAuthor(made.Author, made.User) == r.request.Author
+		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && commit.JoinAuthor(made.Author, made.User) == commit.JoinAuthor(commit.SplitAuthor(r.request.Author))
 		_, isUnlisted := r.inferred[open.getID()]
 		if r.request.Connection.hasCommit(made.ID) || (isOfAccount || isUnlisted) && !unseen.isDiscarded ||
 			isOfAccount && made.Kind == commit.KindResolution.String() {

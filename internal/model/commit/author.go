@@ -10,7 +10,7 @@ import (
 // MaxUserLength bounds an application user, in characters.
 const MaxUserLength = 255
 
-const userSeparator = "\x00"
+const userSeparator, generationSeparator = "\x00", "\x01"
 
 // JoinAuthor returns the Header.Author of an account and its application user, which is empty or passes ValidateUser.
 func JoinAuthor(account, user string) string {
@@ -20,12 +20,28 @@ func JoinAuthor(account, user string) string {
 	return account + userSeparator + user
 }
 
+// JoinAuthorWithGeneration is JoinAuthor for an account that generation, unless it is empty, tells from earlier ones of its name.
+func JoinAuthorWithGeneration(account, user, generation string) string {
+	if generation == "" {
+		return JoinAuthor(account, user)
+	}
+	return account + userSeparator + user + generationSeparator + generation
+}
+
 // SplitAuthor is the inverse of JoinAuthor.
 func SplitAuthor(author string) (account, user string) {
-	if index := strings.LastIndex(author, userSeparator); index >= 0 {
-		return author[:index], author[index+len(userSeparator):]
+	account, user, _ = SplitAuthorWithGeneration(author)
+	return account, user
+}
+
+// SplitAuthorWithGeneration is the inverse of JoinAuthorWithGeneration.
+func SplitAuthorWithGeneration(author string) (account, user, generation string) {
+	index := strings.LastIndex(author, userSeparator)
+	if index < 0 {
+		return author, "", ""
 	}
-	return author, ""
+	user, generation, _ = strings.Cut(author[index+len(userSeparator):], generationSeparator)
+	return author[:index], user, generation
 }
 
 // ValidateUser returns an error unless a commit can record user as its application user.

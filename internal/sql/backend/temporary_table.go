@@ -148,6 +148,9 @@ func CheckNoTableIsHidden(ctx *sql.Context) error {
 	return nil
 }
 
+// HasTemporaryChanges reports whether a rollback could change a temporary table.
+func (t *Transaction) HasTemporaryChanges() bool { return len(t.listTemporaryStates()) > 0 }
+
 // HasTemporaryTable reports whether the session has a temporary table with that name.
 func (t *Transaction) HasTemporaryTable(name TableName) bool {
 	return t.findTemporaryTable(name) != nil

@@ -231,6 +231,19 @@ func (s accountSettings) loadCredentials(name accountName) (_ []*mysql_db.User, 
 	return s.applyChangedPasswords(listUsers(loaded)), err
 }
 
+// reusedNamePrefix starts the generation of an account if one with its user name, at any host, was dropped or has that prefix.
+const reusedNamePrefix = "r"
+
+func (e *accountEdit) newGeneration(name accountName) string {
+	userKey := fmt.Sprintf("%s%q@", accountKeyPrefix, name.user)
+	for key, value := range e.accountSettings {
+		if strings.HasPrefix(key, droppedKeyPrefix+userKey) && value != nil || strings.HasPrefix(key, generationKeyPrefix+userKey) && strings.HasPrefix(string(value), reusedNamePrefix) {
+			return reusedNamePrefix + rand.Text()
+		}
+	}
+	return rand.Text()
+}
+
 // writeCredentials creates an account, or changes its password. user has no privileges.
 func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 	name := accountName{user.User, user.Host}
@@ -238,7 +251,7 @@ func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 	if e.hasAccount(name) {
 		e.writeRandomValue(passwordVersionKeyPrefix + key)
 	} else {
-		e.writeRandomValue(generationKeyPrefix + key) // another administrator can have used the name
+		e.writeSetting(generationKeyPrefix+key, []byte(e.newGeneration(name))) // another administrator can have used the name
 		e.writeSetting(droppedKeyPrefix+key, nil)
 	}
 	output, err := encodeAccount(user)

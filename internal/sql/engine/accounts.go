@@ -142,6 +142,15 @@ func compareHostSpecificity(left, right *mysql_db.User) int {
 	return cmp.Or(slices.Compare(getRank(left.Host), getRank(right.Host)), cmp.Compare(left.Host, right.Host))
 }
 
+// formatAuthor records the generation only of an account whose name was used before.
+func (a *accounts) formatAuthor(client sql.Client, user string) string {
+	generation := a.loadedSettings.Load().getGeneration(getClientAccount(client))
+	if !strings.HasPrefix(generation, reusedNamePrefix) {
+		generation = ""
+	}
+	return commit.JoinAuthorWithGeneration(client.User, user, generation)
+}
+
 // isResolvable reports whether go-mysql-server gives a session of name that account, rather than none or another that matches its host.
 func (a *accounts) isResolvable(name accountName) bool {
 	reader := a.grants.Reader()

@@ -175,3 +175,19 @@ func TestFirstPlainReadSeesNoWorkUnderTableLock(t *testing.T) {
 	first.requireRows("SELECT COUNT(*) FROM ward", "2")
 	first.requireError(countBeds, 1213)
 }
+
+func TestConsistentSnapshotCoversCurrentBranch(t *testing.T) {
+	first, second := newSessionPair(t, wardSchema+"; CALL mesh_branch('b')")
+	first.execute("USE `main@b`; START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	second.execute("DELETE FROM ward; DELETE FROM `main@b`.ward")
+	first.requireRows("SELECT COUNT(*) FROM ward UNION ALL SELECT COUNT(*) FROM main.ward", "2", "2")
+}
+
+func TestBuiltInProcedureKeepsUncommittedTemporaryRows(t *testing.T) {
+	session, _ := newSessionPair(t, wardSchema)
+	session.execute("UPDATE ward SET n = 1; SET @mistake = mesh_last_commit(); SET autocommit = 0; CREATE TEMPORARY TABLE saved AS SELECT * FROM ward")
+	for _, call := range []string{"CALL mesh_revert(@mistake, '--dry-run')", "CALL mesh_branch('b')"} {
+		session.requireError(call, 1179)
+	}
+	session.requireRows("COMMIT; CALL mesh_revert(@mistake); SELECT SUM(n) FROM saved UNION ALL SELECT SUM(n) FROM ward", "2", "0")
+}

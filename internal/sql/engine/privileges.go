@@ -32,6 +32,11 @@ func (e *Engine) newPrivileges(name accountName) Privileges {
 // GetName returns the account's user name and host.
 func (p Privileges) GetName() string { return getClientAccount(p.ctx.Client()).String() }
 
+// FormatAuthor returns the commit.Header.Author of the account and an application user, which can be empty.
+func (p Privileges) FormatAuthor(user string) string {
+	return p.accounts.formatAuthor(p.ctx.Client(), user)
+}
+
 // GetCredentialVersion returns a text that changes with each new password of the account, also one that it had before.
 func (p Privileges) GetCredentialVersion() string {
 	return p.accounts.loadedSettings.Load().getCredentialVersion(getClientAccount(p.ctx.Client()))

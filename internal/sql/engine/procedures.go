@@ -118,7 +118,7 @@ type procedureCall struct {
 
 func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sql.Row, error) {
 	session := getSession(ctx)
-	if session.isInStatement || session.transaction.HasChanges() {
+	if session.isInStatement || session.transaction.HasChanges() || session.transaction.HasTemporaryChanges() {
 		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000",
 			"%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
 	}

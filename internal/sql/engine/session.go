@@ -60,6 +60,7 @@ type Session struct {
 	// hasProcedureRows tells whether the last result that was sent is the result set of a stored procedure.
 	hasProcedureRows bool
 	triggers         triggerState
+	replicaTimeout   replicaTimeout
 	memory           operator.MemoryBudget
 
 	activity activity

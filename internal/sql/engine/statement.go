@@ -52,8 +52,8 @@ type resultSet struct {
 
 func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.NewOkIterator()} }
 
-// runStatement runs a statement. Only a query that a client reads is still running on return.
-func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+// dispatchStatement is runStatement without the deferred error of a wait for replicas.
+func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	s.state.hasRunStatement = true
 	statement, restoreDatabase, err := s.resolveExecute(ctx, statement)
 	defer restoreDatabase()

@@ -163,7 +163,11 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
 	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode, isolation: isolation}
 	if takesSnapshot {
 		s.transaction.FixSnapshot()
+		_, branchName := backend.SplitDatabaseName(ctx.GetCurrentDatabase())
 		_, err := s.transaction.TakeSnapshot(ctx, "")
+		if err == nil {
+			_, err = s.transaction.TakeSnapshot(ctx, branchName)
+		}
 		return err
 	}
 	return nil
@@ -324,7 +328,7 @@ func (s *Session) acknowledgeResult(ctx *sql.Context, result backend.CommitResul
 
 // waitForReplicas also waits for the lazy values of assigned, which a commit omits if its rows had them already.
 func (s *Session) waitForReplicas(ctx *sql.Context, assigned []valuestore.Key, commits ...causal.Dot) error {
-	if len(commits) == 0 {
+	if len(commits) == 0 || s.replicaTimeout.err != nil {
 		return nil
 	}
 	replicaCount := int(getVariable[int64](ctx, minReplicasVariable))
@@ -343,8 +347,8 @@ func (s *Session) waitForReplicas(ctx *sql.Context, assigned []valuestore.Key, c
 			err = wait(waitContext, assigned, replicaCount)
 		}
 		if err != nil {
-			return mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+
-				"but it is not confirmed by %s = %d other nodes: %v", commit, minReplicasVariable, replicaCount, err)
+			return s.replicaTimeout.deferError(mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+
+				"but it is not confirmed by %s = %d other nodes: %v", commit, minReplicasVariable, replicaCount, err))
 		}
 	}
 	return nil

@@ -68,7 +68,7 @@ func registerVariables() {
 
 // getAuthor returns the commit.Header.Author of the session's commits.
 func getAuthor(ctx *sql.Context) string {
-	return commit.JoinAuthor(ctx.Client().User, getVariable[string](ctx, applicationUserVariable))
+	return getSession(ctx).engine.accounts.formatAuthor(ctx.Client(), getVariable[string](ctx, applicationUserVariable))
 }
 
 // SetUser sets mesh_user.
