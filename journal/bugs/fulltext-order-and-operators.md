@@ -10,4 +10,4 @@
 
 **Test.** `TestFulltextSearchOrdersByRelevanceAndKeepsOperators`.
 
-**Cost.** Such a query reads its table twice, once for the statistics, and sorts its matches.
+**Cost.** Such a query reads its table twice, once for the statistics, and sorts its matches. A join is not sorted if an alias of its select list has the name of an unqualified column of `MATCH`, because the sort key would name the alias.

@@ -79,7 +79,9 @@ func orderByRelevance(statement sqlparser.Statement) {
 			return node
 		}
 		if match := findRequiredMatch(query.Where.Expr); match != nil && len(query.GroupBy) == 0 && query.Having == nil && !hasAggregate(query) {
-			query.OrderBy = sqlparser.OrderBy{{Expr: qualifyMatch(match, query.From), Direction: sqlparser.DescScr}}
+			if key := qualifyMatch(match, query); key != nil {
+				query.OrderBy = sqlparser.OrderBy{{Expr: key, Direction: sqlparser.DescScr}}
+			}
 		}
 		return node
 	})
@@ -104,16 +106,24 @@ func findRequiredMatch(condition sqlparser.Expr) *sqlparser.MatchExpr {
 	return nil
 }
 
-// qualifyMatch returns a copy of match in which no column can be taken for an alias of the select list, if from is one table.
-func qualifyMatch(match *sqlparser.MatchExpr, from sqlparser.TableExprs) *sqlparser.MatchExpr {
+// qualifyMatch returns a copy of match in which no column can be taken for an alias of the select list of query. It returns nil if one can,
+// and query has several tables.
+func qualifyMatch(match *sqlparser.MatchExpr, query *sqlparser.Select) *sqlparser.MatchExpr {
 	match = syntax.CopyTree(match, nil)
-	if tables := slices.Collect(syntax.ListTables(from)); len(tables) == 1 {
-		columns, _ := listArguments(match.Columns)
-		for _, column := range columns {
-			if name, isName := column.(*sqlparser.ColName); isName && name.Qualifier.IsEmpty() {
-				name.Qualifier.Name = sqlparser.NewTableIdent(syntax.GetAlias(tables[0]))
-			}
+	columns, _ := listArguments(match.Columns)
+	for _, column := range columns {
+		name, isName := column.(*sqlparser.ColName)
+		if !isName || !name.Qualifier.IsEmpty() || !slices.ContainsFunc(query.SelectExprs, func(selected sqlparser.SelectExpr) bool {
+			aliased, isExpression := selected.(*sqlparser.AliasedExpr)
+			return isExpression && aliased.As.Equal(name.Name)
+		}) {
+			continue
 		}
+		tables := slices.Collect(syntax.ListTables(query.From))
+		if len(tables) != 1 {
+			return nil
+		}
+		name.Qualifier.Name = sqlparser.NewTableIdent(syntax.GetAlias(tables[0]))
 	}
 	return match
 }

@@ -90,6 +90,7 @@ func TestFulltextSearchOrdersByRelevanceAndKeepsOperators(t *testing.T) {
 	root.requireRows("SELECT id FROM n WHERE "+match, "3", "5", "1", "2")
 	root.requireRows("SELECT id, 'x' AS body FROM n WHERE id > 0 AND ("+match+" > 0) LIMIT 2 OFFSET 1", "5 x", "1 x")
 	root.requireRows("SELECT (SELECT n.id FROM n JOIN n m ON m.id = n.id WHERE MATCH (n.body) AGAINST ('Mary Brien') LIMIT 1)", "3")
+	root.requireRows("SELECT id, 'x' AS body FROM n JOIN (SELECT 5 AS k) other ON id = k WHERE "+match, "5 x")
 	root.requireRows("SELECT COUNT(*) FROM n WHERE "+match+" LIMIT 1", "4")
 	root.requireRows("SELECT id FROM n WHERE "+match+" ORDER BY id LIMIT 1", "1")
 	for query, expected := range map[string]string{"+Mary +O''Brien": "3", "+Mary -O''Brien": "1,2", "+Mary +O’Bri*": "3", "+Mary.Smith": "1", "+ Mary Smith": "1,2,3"} {
