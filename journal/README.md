@@ -65,6 +65,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [Telling damage from a torn write, and repairing it](damage-and-repair.md)
 - [Searching a log of 10,000,000 commits](log-search.md)
 - [Making an operation cost what it changes](cost-of-a-change.md)
+- [What the fixes of format 5 cost](cost-of-format-5.md)
 - [Transactions larger than memory](large-transactions.md)
 - [An idle laptop's memory](idle-memory.md)
 - [Large values without a policy](large-values.md)
