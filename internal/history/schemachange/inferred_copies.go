@@ -28,8 +28,11 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 		target := catalog.Tables[id]
 		creation, clock := catalog.GetCreation(id, 0)
 		if clock <= sourceClock || !d.isLive(target) || target.IsLocal || d.view.GetTableCounts(id).Rows == 0 ||
-			slices.ContainsFunc(records, func(record copyRecord) bool { return record.Target == id && record.TargetColumn == 0 }) ||
-			!d.table.HasColumnMajority(func(column *schema.Column) bool { return !column.Hidden && target.GetColumn(column.Name) != nil }) {
+			slices.ContainsFunc(records, func(record copyRecord) bool { return record.Target == id && record.TargetColumn == 0 }) {
+			continue
+		}
+		columns := matchColumns(d.table, target)
+		if columns == nil {
 			continue
 		}
 		order, err := loadCommitOrder(d.ctx, d.view, creation)
@@ -38,15 +41,14 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 		} else if order == nil {
 			continue
 		}
-		copied := objectCopy{Copy{Source: d.table.ID, Target: id, EqualColumns: map[commit.ColumnID]commit.ColumnID{}}, order.isAncestor, d.view.GetNodeName(creation)}
-		for _, column := range d.table.Columns {
-			if other := target.GetColumn(column.Name); other != nil && !column.Hidden {
-				copied.SourceColumns, copied.EqualColumns[column.ID] = append(copied.SourceColumns, column.ID), other.ID
-			}
+		copied := objectCopy{
+			Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns}, order.isAncestor, d.view.GetNodeName(creation),
 		}
 		isCopy, err := d.sharesRows(newRowComparison(d.table, target, copied.Copy), copied.hasSeen)
 		if err == nil && !isCopy { // the rows can have other keys
-			copied.EqualColumns = nil
+			for _, position := range d.table.Primary.Positions {
+				delete(columns, d.table.Columns[position].ID)
+			}
 			isCopy, err = d.sharesRows(newRowComparison(d.table, target, copied.Copy), copied.hasSeen)
 		}
 		if err != nil {
@@ -56,6 +58,25 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 		}
 	}
 	return copies, nil
+}
+
+// matchColumns returns a Copy.EqualColumns by name if target has most names of source, or else by position if both have as many columns, or nil.
+func matchColumns(source, target *schema.Table) map[commit.ColumnID]commit.ColumnID {
+	hasNames := source.HasColumnMajority(func(column *schema.Column) bool { return !column.Hidden && target.GetColumn(column.Name) != nil })
+	if !hasNames && (len(source.Columns) != len(target.Columns) || len(source.Columns) == len(source.Primary.Positions)) {
+		return nil
+	}
+	columns := map[commit.ColumnID]commit.ColumnID{}
+	for position, column := range source.Columns {
+		other := target.GetColumn(column.Name)
+		if !hasNames {
+			other = target.Columns[position]
+		}
+		if other != nil && !column.Hidden {
+			columns[column.ID] = other.ID
+		}
+	}
+	return columns
 }
 
 // sharesRows reports whether at least half of the target's rows, or of those that the source had in the snapshot hasSeen, are in the other table.

@@ -94,17 +94,19 @@ func (s *source) hasRows(table *schema.Table) (bool, error) {
 	return hasRows, rows.Close()
 }
 
-// TraceColumnCopies records the columns that update, which is about to execute, fills from older ones, or in all rows from any other.
+// TraceColumnCopies records the columns that update, which is about to execute, fills from older ones or by a condition on them, or in all
+// rows from any other.
 func TraceColumnCopies(ctx *sql.Context, update *plan.UpdateSource) error {
 	tracer, assignments := assignmentTracer{ctx: ctx, root: update.Child}, update.UpdateExprs.ExplicitUpdateExprs()
 	for index, assignment := range assignments {
 		field, isField := assignment.Children()[0].(*expression.GetField)
-		if !isField || !tracer.hasInput(assignment.Children()[1]) {
+		if !isField {
 			continue
 		}
+		hasInput := tracer.hasInput(assignment.Children()[1])
 		for _, target := range tracer.listTables(tracer.findSource(field)) {
-			if column := target.definition.GetColumn(field.Name()); column != nil && column.IsStored {
-				if err := tracer.recordColumnCopy(update, assignment.Children()[1], assignments[:index], target, column); err != nil {
+			if column := target.definition.GetColumn(field.Name()); column != nil && column.IsStored && (hasInput || column.IsAdded) {
+				if err := tracer.recordColumnCopy(update, assignment, assignments[:index], target, column); err != nil {
 					return err
 				}
 			}
@@ -113,13 +115,15 @@ func TraceColumnCopies(ctx *sql.Context, update *plan.UpdateSource) error {
 	return nil
 }
 
-func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, operand sql.Expression, earlier []sql.Expression, target *table, column *schema.Column) error {
+func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, assignment sql.Expression, earlier []sql.Expression, target *table, column *schema.Column) error {
+	field, operand := assignment.Children()[0].(*expression.GetField), assignment.Children()[1]
 	for _, source := range t.listTables(update) {
 		from := source.definition
 		statement := schemachange.Copy{Source: from.ID, Target: target.definition.ID, TargetColumn: column.ID}
 		isLocal := from.IsLocal && from.ID == target.definition.ID && !source.IsTemporary()
 		for _, input := range from.Columns {
-			if (canMigrate(source, target) || isLocal) && input.IsStored && (input.ID != column.ID || from.ID != target.definition.ID) && t.readsColumn(operand, earlier, from, input) {
+			if (canMigrate(source, target) || isLocal) && input.IsStored && (input.ID != column.ID || from.ID != target.definition.ID) &&
+				(t.readsColumn(operand, earlier, from, input) || source == target && column.IsAdded && !isInUniqueIndex(from, input) && t.isInCondition(field, input.Name)) {
 				statement.SourceColumns = append(statement.SourceColumns, input.ID)
 			}
 		}
@@ -149,6 +153,13 @@ func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, operand sq
 		}
 	}
 	return nil
+}
+
+// isInUniqueIndex reports whether a condition on column can select one row, as an application's does, instead of the rows with a meaning.
+func isInUniqueIndex(table *schema.Table, column *schema.Column) bool {
+	return slices.ContainsFunc(table.Indexes, func(index *schema.Index) bool {
+		return index.Unique && slices.Contains(index.Positions, table.GetPosition(column.ID))
+	})
 }
 
 // readsColumn reports whether operand, or one of the earlier assignments that it uses, reads column.

@@ -34,6 +34,9 @@ func TestDropListsTheWritesThatItsCopyMissed(t *testing.T) {
 		{"CREATE TABLE doses (rx INT PRIMARY KEY, dose INT); INSERT INTO doses SELECT id, dose FROM rx WHERE dose > 0", edit, dropDoseColumn, []string{"[1]"}},
 		{"CREATE TABLE d (id INT PRIMARY KEY, mg INT); INSERT INTO d VALUES (1, 0); UPDATE d JOIN rx USING (id) SET d.mg = rx.dose", edit, dropDoseColumn, []string{"[1]"}},
 		{"ALTER TABLE rx ADD mg INT; UPDATE rx SET mg = 5 WHERE id = 1; UPDATE rx SET mg = 6 WHERE id = 2", edit, dropDoseColumn, []string{"[1]"}},
+		{"ALTER TABLE rx ADD is_high INT DEFAULT 0; UPDATE rx SET is_high = 1 WHERE dose > 6", edit, dropDoseColumn, []string{"[1]"}},
+		{"CREATE TABLE d (id INT PRIMARY KEY, n INT); ALTER TABLE rx ADD d INT; UPDATE rx JOIN d ON d.n = rx.dose SET rx.d = d.id", edit, dropDoseColumn, []string{"[1]"}},
+		{"CREATE TABLE n (a INT PRIMARY KEY, b TEXT, c INT); INSERT INTO n VALUES (1, 'a', 5), (2, 'b', 6), (3, 'c', 7)", edit, dropDoseTable, []string{"[1]"}},
 		// No write is missed.
 		{copyDoseTable, "INSERT INTO rx VALUES (4, 'd', 1); DELETE FROM rx WHERE id = 4", dropDoseTable, nil},
 		{copyDoseTable, edit, "REPLACE INTO rx2 SELECT * FROM rx;" + dropDoseTable, nil},
