@@ -35,6 +35,7 @@ func ChangeCatalog(pool concurrent.Pool, size StepSize, spilled *kv.Spill, base 
 // order of tables: the entries of a parent's index close the conflicts of earlier children.
 func RebuildTable(pool concurrent.Pool, size StepSize, spilled *kv.Spill, base State, table *schema.Table) (Delta, error) {
 	fold := NewSteppedFold(pool, size, &Delta{After: base}, spilled)
+	fold.lacksCounts = true
 	return fold.deriveTables([]*schema.Table{table}, nil, fold.counts)
 }
 

@@ -62,6 +62,8 @@ type SteppedFold struct {
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
+	// lacksCounts is true while a rebuild has not counted all tables, so that any parent can have a collision.
+	lacksCounts bool
 }
 
 type stepOutput struct {

@@ -16,13 +16,15 @@ func (f *SteppedFold) checkPendingChanges() (*FoldedRows, error) {
 	if err != nil {
 		return nil, err
 	}
+	after, readsRows := f.result.After, f.lacksCounts
 	for tableID, counts := range f.counts {
-		if after := f.result.After; after.IsScoped || counts.Colliding > 0 && len(after.Catalog.Tables[tableID].ReferencedBy) > 0 {
-			if after.Spilled = f.spilled; f.syncing.Wait() != nil {
-				return nil, f.Wait()
-			}
-			return folded, folded.checkConstraints(f.pool, after.withLayer(folded.writes))
+		readsRows = readsRows || after.IsScoped || counts.Colliding > 0 && len(after.Catalog.Tables[tableID].ReferencedBy) > 0
+	}
+	if readsRows {
+		if after.Spilled = f.spilled; f.syncing.Wait() != nil {
+			return nil, f.Wait()
 		}
+		return folded, folded.checkConstraints(f.pool, after.withLayer(folded.writes))
 	}
 	// Without a collision or a verdict, a check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
 	writes := maps.Clone(folded.writes)

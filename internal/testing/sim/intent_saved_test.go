@@ -137,6 +137,14 @@ func TestSavedStoreRegressions(t *testing.T) {
 	}
 }
 
+// TestSavedStoresOfFormat4 upgrades stores in which the child of a collision is rebuilt before its parent.
+func TestSavedStoresOfFormat4(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{20007, 20075} {
+		requireNoFailure(t, continueSavedHistory(t, filepath.Join(sampleDirectory, "../histories4"), seed, nil))
+	}
+}
+
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
