@@ -9,7 +9,7 @@ The migrations and identity testers, both models, found it. Two nodes added `is_
 **Rejected.** Counting every assignment: an ORM that saves a whole row would overwrite a concurrent edit with the unchanged default. So a backfill by such saves is still not seen, nor one whose `WHERE` omits the row.
 
 **Regression.** The first version took any expression with an input for derived. The core tester, a model, showed that Django's `bulk_update`, whose `CASE` compares the key, and user variables then erased a concurrent edit
-and lost a difference. Keys, variables and lists no longer count.
+and lost a difference. Keys, variables and lists no longer count. Nor does a constant, unless the condition reads the row: a late `SET c = default` hid a user's edit.
 
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
 

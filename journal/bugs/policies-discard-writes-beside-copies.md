@@ -19,6 +19,9 @@ competes with any other write of the reference. A change of policy or type super
 | Writing only the greatest of a prior value and the losers | One revert of two commits then lost a concurrent write (`-survey policies`, seed 438). |
 | Sorting prior values by clock | The revert of an update showed a merged edit that had lost to an older SQL write (seeds 548, 752). |
 
+**Regressions.** The upgrade opened a conflict for each revert of format 4 beside a concurrent edit, whose prior value has no clock; the core tester, a model, found it. Such a value opens none now. And a stale mark of an undone revert
+made a later revert skip the write that had returned (seeds 5000074, 5000820).
+
 **Cost.** 16 bytes in each copy under these policies, and up to 64 in a lowered `max` cell. The conflicts above. A change between the two policies reads the table.
 
 **Tests.** `testdata/policy_copies`, and `TestPolicyIntentHistories`, for which the intent oracle learned the policies.

@@ -123,8 +123,8 @@ func (v *Version) isUnsettledByPolicy(column *schema.Column, shown *Version) boo
 		return false
 	case v.namesOrigin(undoneSubject, shown), v.isOutcome() && shown.isOutcome(), shown.hasSubject(cascadeSubject), v.ignoresPolicy(), shown.ignoresPolicy():
 		return true
-	case v.Kind == commit.KindRevert && !v.hasClockMarks() && (v.Priority == commit.Pending || column.Policy == schema.PolicyMax):
-		return false // formats 1 to 4 wrote it beside a later edit
+	case v.Kind == commit.KindRevert && !v.hasClockMarks():
+		return false // formats 1 to 4 did not record the age of a prior value, which is nearly always older
 	case column.Policy == schema.PolicyMax:
 		return v.Kind != commit.KindSchema && compareValues(column, v, shown) > 0 && !shown.hasReplaced(v)
 	case v.Kind == commit.KindMerge && shown.isOwnWrite():

@@ -67,9 +67,12 @@ func (p *Planner) skipRevertedValues(column *schema.Column, prior []Version) []V
 	return prior
 }
 
-// undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that.
+// undoesWrite reports whether the revert of the write that written repeats has put version back. Formats 1 to 4 did not mark that. A revert can
+// have written that write again by undoing the other, so the two then stay in a conflict.
 func (p *Planner) undoesWrite(version, written *Version) bool {
-	if version.hasClockMarks() || version.Kind != commit.KindRevert || version.Priority != commit.Pending || version.isRestoredGreatest() {
+	if written.Kind == commit.KindRevert && !written.isDrafted() && written.hasClockMarks() {
+		return false
+	} else if version.hasClockMarks() || version.Kind != commit.KindRevert || version.Priority != commit.Pending || version.isRestoredGreatest() {
 		return version.namesOrigin(undoneSubject, written)
 	}
 	replaced, _ := p.getTimeline().readSuperseded(written.GetOrigin())

@@ -19,7 +19,7 @@ import (
 
 // traceBackfills records the added columns that assignments derive from another column of the row. An application that saves whole rows assigns all
 // columns, from constants, variables or a list, and means none of the unchanged ones. So any other assignment counts only if no original column is set
-// with it and, under a policy, if it reads a stored table: a constant is a difference, or could replace an edit without a conflict.
+// with it, and if it reads a stored table or its condition reads the row. Any other constant is the same on every node.
 func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 	var derived, all columnSet
 	setsOriginalColumn := false
@@ -38,7 +38,7 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 			if readsOwnRow {
 				derived.add(target.definition, column)
 			}
-			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum {
+			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum && t.isChosenByRow(field, target.definition) {
 				all.add(target.definition, column)
 			}
 		}
@@ -59,13 +59,27 @@ func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expre
 			if !strings.EqualFold(inspected.Table(), assigned.Table()) {
 				readsOtherTable = readsOtherTable || slices.ContainsFunc(t.listTables(t.findSource(inspected)), isReplicated)
 			} else if position := slices.Index(definition.Columns, definition.GetColumn(inspected.Name())); position >= 0 {
-				isKey := func(index *schema.Index) bool { return index.Unique && slices.Contains(index.Positions, position) }
-				readsOwnRow = readsOwnRow || !isKey(definition.Primary) && !slices.ContainsFunc(definition.Indexes, isKey)
+				readsOwnRow = readsOwnRow || !isInUniqueKey(definition, position)
 			}
 		}
 		return false
 	})
 	return readsOwnRow, readsOtherTable
+}
+
+// isChosenByRow reports whether the statement's condition reads a column of definition that is in no unique key, and is not assigned.
+func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definition *schema.Table) bool {
+	for position, column := range definition.Columns {
+		if !strings.EqualFold(column.Name, assigned.Name()) && !isInUniqueKey(definition, position) && t.isInCondition(assigned, column.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+func isInUniqueKey(definition *schema.Table, position int) bool {
+	hasColumn := func(index *schema.Index) bool { return index.Unique && slices.Contains(index.Positions, position) }
+	return hasColumn(definition.Primary) || slices.ContainsFunc(definition.Indexes, hasColumn)
 }
 
 // markBackfilled follows the running statement's update of a row to values.

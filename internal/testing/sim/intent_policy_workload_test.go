@@ -44,7 +44,7 @@ func (g *policyGenerator) generateWrite() (script, computedColumn string) {
 // TestPolicyIntentHistories requires that a policy hides a write only behind a concurrent SQL write that it prefers.
 func TestPolicyIntentHistories(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
 	}
 }

@@ -85,5 +85,5 @@ func escapesPolicy(column *schema.Column, hidden, shown Version) bool {
 		return !isUnmarkedPrior && hidden.Writer.Kind != commit.KindSchema && compareValues(column, hidden.Value, shown.Value) > 0 && !hasReplaced(shown, hidden)
 	}
 	isMergeBelowSQL := hidden.Writer.Kind == commit.KindMerge && shown.Writer.Kind == commit.KindWrite && shown.Origin.IsZero()
-	return hiddenClock > shownClock && !isMergeBelowSQL && (!isUnmarkedPrior || hidden.Priority != commit.Pending)
+	return hiddenClock > shownClock && !isMergeBelowSQL && !isUnmarkedPrior
 }
