@@ -99,6 +99,8 @@ func (c *mirroredConnection) chooseStatement(random *rand.Rand) string {
 func TestInterleavedTransactionsMatchMariaDB(t *testing.T) {
 	f := newFixture(t)
 	reference := f.startMariaDB()
+	// InnoDB purges rows and updates statistics in the background, which would change the rows that it locks. An open snapshot stops the purge.
+	f.connect(reference, "locks").execute("SET GLOBAL innodb_stats_auto_recalc = 0", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	var connections [2]mirroredConnection
 	for index := range connections {
 		connections[index] = mirroredConnection{actual: f.connect(f.clinic, "locks"), expected: f.connect(reference, "locks")}
@@ -130,5 +132,6 @@ func TestInterleavedTransactionsMatchMariaDB(t *testing.T) {
 		connections[0].endTransaction("COMMIT")
 		require.Equal(t, connections[0].expected.runScript(interleavingState), connections[0].actual.runScript(interleavingState), strings.Join(trace, "\n"))
 	}
+	t.Logf("%d of %d statements were compared", comparedCount, statementCount)
 	require.Greater(t, comparedCount, statementCount*3/4, "too many statements ended in a rollback")
 }
