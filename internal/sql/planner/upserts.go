@@ -104,7 +104,7 @@ func bindSourceColumns(ctx *sql.Context, insert *plan.InsertInto, projection *pl
 	for index, projected := range projections {
 		if _, isDefault := projected.(*sql.ColumnDefaultValue); !isDefault { // a default reads the inserted row
 			projections[index], _, _ = transform.Expr(ctx, projected, func(_ *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-				if _, isField := part.(*expression.GetField); isField {
+				if _, isField := part.(*expression.GetField); isField || typing.IsLiteral(part) { // one such as 0x41 replaces its field
 					return &rowRecorder{part, sourceRow}, transform.NewTree, nil
 				}
 				return part, transform.SameTree, nil
