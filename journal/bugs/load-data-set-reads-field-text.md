@@ -10,6 +10,8 @@
 
 **Rejected.** Leaving the name to the resolver of `VALUES`: `SET name = UPPER(name)` needs a field that is not inserted, and a view can rename the column.
 
-**Test.** `TestLoadDataMatchesMariaDB`.
+The first fix evaluated the default of an unassigned column from the table's description, where it is unresolved, so the load failed with error 1105. The SQL tester, a model, found that. Such a name now goes to the resolver of `VALUES`.
+
+**Test.** `TestLoadDataMatchesMariaDB`, `TestLoadDataSetReadsDefaults`.
 
 **Cost.** None.

@@ -57,6 +57,21 @@ func TestLoadDataMatchesMariaDB(t *testing.T) {
 	}
 }
 
+func TestLoadDataSetReadsDefaults(t *testing.T) {
+	f := newFixture(t)
+	clinic := f.connect(f.clinic, "main")
+	clinic.execute("CREATE TABLE t (id INT PRIMARY KEY, dose INT DEFAULT 10, unit VARCHAR(9) DEFAULT 'mg', label TEXT)",
+		"CREATE VIEW renamed AS SELECT id, dose AS amount, label FROM t")
+	for content, clauses := range map[string]string{
+		"1\n2\t20\n": "t (id, dose) SET label = CONCAT(dose > 9, dose, unit)",
+		"3\t5\n":     "t (id, dose) SET dose = DEFAULT, label = dose",
+		"4\n":        "renamed (id) SET label = amount + 1",
+	} {
+		clinic.execute("LOAD DATA LOCAL INFILE '" + registerFile(t, content) + "' INTO TABLE " + clauses)
+	}
+	require.Equal(t, "110mg; 120mg; 10; 11", clinic.queryText("SELECT label FROM t ORDER BY id"))
+}
+
 func TestLoadDataIsOneCommit(t *testing.T) {
 	const rowCount = 5000 // several batches, and more than 256 packets
 	f := newFixture(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sql/binder"
 	"meshdb/internal/sql/planner"
 	"meshdb/internal/sql/syntax"
 )
@@ -139,10 +140,11 @@ func (l *Load) resolveName(name sqlparser.ColIdent, fields []sqlparser.Expr, row
 	default:
 		return nil
 	}
+	readDefault := binder.DeferInsertedColumn(&sqlparser.ColName{Name: name}) // for a column that the row has not assigned
 	column := &planner.AssignedColumn{Column: l.columns[position], IgnoresErrors: l.Insert.Ignore != ""}
 	if index := l.Insert.Columns[:len(row)].FindColumn(name); index >= len(l.Insert.Columns)-len(l.assignments) {
 		if _, isDefault := row[index].(*sqlparser.Default); isDefault {
-			return column.ReadDefault()
+			return readDefault
 		} else if recorded[index] == nil {
 			recorded[index], row[index] = column, column.RecordValue(row[index])
 		}
@@ -150,7 +152,7 @@ func (l *Load) resolveName(name sqlparser.ColIdent, fields []sqlparser.Expr, row
 	} else if fieldIndex >= 0 && fieldIndex < len(fields) {
 		return column.ReadConstant(fields[fieldIndex])
 	}
-	return column.ReadDefault()
+	return readDefault
 }
 
 // decodeField converts a field of a file in a single-byte character set to UTF-8, unless its column is binary.

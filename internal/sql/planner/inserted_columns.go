@@ -65,14 +65,10 @@ func resolveInsertedColumn(ctx *sql.Context, insert *plan.InsertInto, earlierVal
 			return read, nil
 		}
 	}
-	return read, checkConstantDefault(ctx, column)
-}
-
-func checkConstantDefault(ctx *sql.Context, column *sql.Column) error {
 	if column.Default != nil && (readsInput(column.Default) || transform.InspectExpr(ctx, column.Default, isRandomCall)) {
-		return backend.NewUnsupportedError("reading the computed default of column "+column.Name+" in VALUES", "assign the column first")
+		return nil, backend.NewUnsupportedError("reading the computed default of column "+column.Name+" in VALUES", "assign the column first")
 	}
-	return nil
+	return read, nil
 }
 
 // AssignedColumn lets the later values of one row of an INSERT read the value that an earlier one gives to a column, by syntax
@@ -101,13 +97,6 @@ func (c *AssignedColumn) ReadConstant(literal sqlparser.Expr) sqlparser.Expr {
 		constant, err := operands[0].Eval(ctx, nil)
 		return c.newReader(&typing.Variable{Value: constant, ValueType: operands[0].Type(ctx)}), err
 	}, literal)
-}
-
-// ReadDefault returns the syntax of the column's default.
-func (c *AssignedColumn) ReadDefault() sqlparser.Expr {
-	return typing.InjectCall(c.Column.Name, func(ctx *sql.Context, _ ...sql.Expression) (sql.Expression, error) {
-		return c.newReader(nil), checkConstantDefault(ctx, c.Column)
-	})
 }
 
 func (c *AssignedColumn) newReader(assigned *typing.Variable) sql.Expression {
