@@ -124,7 +124,7 @@ The conflict's reason still says that the insert has become a row of its own. Th
 
 ## Open
 
-In each of these, a conflict holds the values. `TestOpenIntentHistoriesStillFail` replays the first three, and `TestOpenRandomHistoriesStillFail` the others.
+In each of these, a conflict holds the values. Seeds 150002028 and 150002395 have since been fixed; [what is still open](bugs/open-undo-failures.md) has its own list.
 
 | Seed | Reading |
 |---|---|
