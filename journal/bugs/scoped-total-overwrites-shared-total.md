@@ -8,6 +8,8 @@
 
 **Rejected.** Refusing every write after a read of a partial table would stop a trigger that lowers a shared stock for each prescription.
 
-**Open.** Whether a full scan follows owner keys is judged by the columns that it reads. So a total over all patients that also reads the owner key can still be stored in a row of the scope. A total that a client reads and sends back is not traced.
+**Failed attempt.** The first version refused a prescription whose trigger summed one patient's doses through another index, an audit row after a count that only the client got, and every variable after one held a total. The laptops tester, a model, found these. A total whose query names one owner now passes, a returned result is ignored, and variables are traced by name, also through calls.
+
+**Open.** `EXECUTE ... USING` a variable with a total is not traced. Whether a full scan follows owner keys is judged by the columns that it reads. So a total over all patients that also reads the owner key can still be stored in a row of the scope. A total that a client reads and sends back is not traced.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.

@@ -27,7 +27,8 @@ import (
 
 // absenceTest describes the reads of one table below such operators.
 type absenceTest struct {
-	isAggregated bool
+	// totalsOwners is true if one of them is aggregated, and no condition of its query names one owner.
+	totalsOwners bool
 	// ignoresOwner is true if one of them reads no column that can confine it to the rows of one owner.
 	ignoresOwner bool
 }
@@ -41,21 +42,100 @@ func (u *unknownResults) add(other unknownResults) {
 
 // statementScopeReads is what one statement has read of the tables of which the node has only a part.
 type statementScopeReads struct {
-	root  sql.Node
-	tests map[commit.TableID]absenceTest
+	root sql.Node
+	// assigned is the listAssignedVariables of root.
+	assigned []string
+	tests    map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
 	incompleteTables []commit.TableID
 	unknown          unknownResults
-	// usesVariables is true if root reads a user variable or a private table.
-	usesVariables bool
+	// fromVariables is a table of the sessionScopeReads.inVariables that the statement reads, or nil.
+	fromVariables *schema.Table
 }
 
 // sessionScopeReads outlasts a statement.
 type sessionScopeReads struct {
 	// inRoutines is from the queries of the triggers, functions and procedures of the running statement.
 	inRoutines unknownResults
-	// inVariables is from any statement of the session that has assigned variables or written a private table.
-	inVariables unknownResults
+	// inVariables has unknownResults.forSharedTables by the lowercase name of a user variable, or privateTables.
+	inVariables map[string]*schema.Table
+	// assigned has those names for what the client's running statement can assign.
+	assigned []string
+}
+
+// privateTables stands for all temporary and node-local tables among the names of variables.
+const privateTables = ""
+
+// SaveRoutineReads precedes a routine's statement. The caller runs discardLater if that has only returned its result to the client.
+func SaveRoutineReads(ctx *sql.Context) (discardLater func()) {
+	reads := &getTransaction(ctx).scopeReads
+	saved := reads.inRoutines
+	return func() { reads.inRoutines = saved }
+}
+
+// listAssignedVariables returns the names of the user variables that root, a statement, can assign.
+func listAssignedVariables(root sql.Node) (names []string) {
+	var targets []sql.Expression
+	switch root := root.(type) {
+	case *plan.Into:
+		targets = root.IntoVars
+	case *plan.Call:
+		targets = root.Params
+	case *plan.Set:
+		for _, assignment := range root.Exprs {
+			targets = append(targets, assignment.Children()[0])
+		}
+	}
+	for _, target := range targets {
+		if variable, isVariable := target.(*expression.UserVar); isVariable {
+			names = append(names, strings.ToLower(variable.Name))
+		}
+	}
+	return names
+}
+
+// startScopeReads begins a statement whose plan is root.
+func (t *Transaction) startScopeReads(root sql.Node) {
+	session, assigned := &t.scopeReads, listAssignedVariables(root)
+	t.Statement.scopeReads.root, t.Statement.scopeReads.assigned = root, assigned
+	if t.ProcedureDepth == 0 {
+		session.inRoutines, session.assigned = unknownResults{}, assigned
+	}
+	// A SET of constants leaves nothing of the earlier values.
+	if assignments, isSet := root.(*plan.Set); isSet && !slices.ContainsFunc(assignments.Exprs, func(assignment sql.Expression) bool {
+		_, isConstant := assignment.Children()[1].(*expression.Literal)
+		return !isConstant
+	}) {
+		for _, name := range assigned {
+			delete(session.inVariables, name)
+		}
+	}
+}
+
+// readVariable records that the running statement reads the variable with name.
+func (t *Transaction) readVariable(name string) {
+	if table := t.scopeReads.inVariables[name]; table != nil {
+		t.Statement.scopeReads.fromVariables = table
+		t.passOnResults(unknownResults{forSharedTables: table})
+	}
+}
+
+// passOnResults gives unknown, of the running statement, to the variables and routines that can receive its result.
+func (t *Transaction) passOnResults(unknown unknownResults) {
+	session, reads := &t.scopeReads, &t.Statement.scopeReads
+	if _, isCall := reads.root.(*plan.Call); isCall || t.ProcedureDepth > 0 && (t.Statement.IsQuery || t.Statement.assignsVariables) {
+		session.inRoutines.add(unknown)
+	}
+	names := slices.Concat(session.assigned, reads.assigned)
+	if t.Statement.assignsVariables && reads.assigned == nil && !t.Statement.IsQuery {
+		names = append(names, privateTables)
+	}
+	for _, name := range names {
+		if session.inVariables == nil {
+			session.inVariables = map[string]*schema.Table{}
+		}
+		session.inVariables[name] = cmp.Or(unknown.forSharedTables, session.inVariables[name])
+	}
 }
 
 // TraceScopeReads precedes the execution of node.
@@ -66,16 +146,17 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	tracer, reads := assignmentTracer{ctx: ctx}, &t.Statement.scopeReads
 	if reads.root == nil {
-		if reads.root, reads.usesVariables = node, t.scopeReads.inVariables.forSharedTables != nil && tracer.containsVariable(node); t.ProcedureDepth == 0 {
-			t.scopeReads.inRoutines = unknownResults{}
-		}
+		t.startScopeReads(node)
 	}
-	if t.Statement.IsQuery && t.ProcedureDepth == 0 && !t.Statement.assignsVariables {
+	if _, isCall := reads.root.(*plan.Call); t.Statement.IsQuery && t.ProcedureDepth == 0 && !t.Statement.assignsVariables && reads.assigned == nil && !isCall {
 		return nil
+	}
+	if t.scopeReads.inVariables[privateTables] != nil && tracer.hasPrivateTable(node) {
+		t.readVariable(privateTables)
 	}
 	var err error
 	addTest := func(tested sql.Node, isAggregated bool) {
-		err = cmp.Or(err, t.addAbsenceTests(ctx, tracer.listTables(tested), isAggregated))
+		err = cmp.Or(err, t.addAbsenceTests(ctx, tested, isAggregated))
 	}
 	switch node := node.(type) {
 	case *plan.GroupBy, *plan.Window:
@@ -105,6 +186,8 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 				tracer.containsExpression(operand, func(inspected sql.Expression) bool {
 					if subquery, isSubquery := inspected.(*plan.Subquery); isSubquery {
 						addTest(subquery.Query, false)
+					} else if variable, isVariable := inspected.(*expression.UserVar); isVariable {
+						t.readVariable(strings.ToLower(variable.Name))
 					}
 					return false
 				})
@@ -114,8 +197,10 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	return err
 }
 
-// addAbsenceTests records tables, which are all below one operator.
-func (t *Transaction) addAbsenceTests(ctx *sql.Context, tables []*table, isAggregated bool) error {
+// addAbsenceTests records the tables of query, which is the input of one operator.
+func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggregated bool) error {
+	tables, namesOwner := assignmentTracer{ctx: ctx}.listTables(query), false
+	tests := map[commit.TableID]absenceTest{}
 	for _, tested := range tables {
 		opened, err := t.open(ctx, tested.branchName)
 		if err != nil {
@@ -134,14 +219,36 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, tables []*table, isAggre
 			return slices.ContainsFunc(tables, func(other *table) bool { return other.definition.ID == child.Table.ID })
 		})
 		followsOwner := readsAll(rule.Positions) || readsAll(rule.Table.Primary.Positions) && (!isAggregated || isJoinedToChild)
-		reads := &t.Statement.scopeReads
-		if reads.tests == nil {
-			reads.tests = map[commit.TableID]absenceTest{}
-		}
-		previous := reads.tests[rule.Table.ID]
-		reads.tests[rule.Table.ID] = absenceTest{previous.isAggregated || isAggregated, previous.ignoresOwner || !followsOwner}
+		tests[rule.Table.ID] = absenceTest{ignoresOwner: tests[rule.Table.ID].ignoresOwner || !followsOwner}
+		namesOwner = namesOwner || comparesWithConstant(ctx, query, rule.Table.Columns[rule.Positions[0]].Name)
+	}
+	reads := &t.Statement.scopeReads
+	if reads.tests == nil {
+		reads.tests = map[commit.TableID]absenceTest{}
+	}
+	for id, test := range tests {
+		previous := reads.tests[id]
+		reads.tests[id] = absenceTest{previous.totalsOwners || isAggregated && !namesOwner, previous.ignoresOwner || test.ignoresOwner}
 	}
 	return nil
+}
+
+// comparesWithConstant reports whether query requires a column with columnName to equal a value that depends on none of its rows.
+func comparesWithConstant(ctx *sql.Context, query sql.Node, columnName string) bool {
+	tracer := assignmentTracer{ctx: ctx}
+	isAnyField := func(operand sql.Expression) bool { _, isField := operand.(*expression.GetField); return isField }
+	return tracer.queryContains(query, func(inspected sql.Expression) bool {
+		equality, isEquality := inspected.(expression.Equality)
+		if !isEquality || !equality.RepresentsEquality() {
+			return false
+		}
+		for _, operands := range [][2]sql.Expression{{equality.Left(), equality.Right()}, {equality.Right(), equality.Left()}} {
+			if field, isField := operands[0].(*expression.GetField); isField && strings.EqualFold(field.Name(), columnName) && !tracer.containsExpression(operands[1], isAnyField) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // recordScopeRead follows the opening of a scan.
@@ -220,16 +327,11 @@ func (t *Transaction) addIncompleteScan(table *schema.Table, test absenceTest) {
 	}
 	if test.ignoresOwner {
 		lasting = unknownResults{table, table}
-	} else if test.isAggregated {
+	} else if test.totalsOwners {
 		lasting.forSharedTables = table
 	}
 	reads.unknown.add(unknownResults{table, lasting.forAllTables})
-	if t.ProcedureDepth > 0 && (t.Statement.IsQuery || t.Statement.assignsVariables) {
-		t.scopeReads.inRoutines.add(lasting)
-	}
-	if t.Statement.assignsVariables {
-		t.scopeReads.inVariables.add(lasting)
-	}
+	t.passOnResults(lasting)
 }
 
 // checkScopeReads refuses to write a row of table that had the values before, which are nil for an insert, after a read with an unknown result.
@@ -240,9 +342,8 @@ func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) er
 	}
 	reads := &t.Statement.scopeReads
 	unknown := reads.unknown
-	if unknown.add(t.scopeReads.inRoutines); reads.usesVariables {
-		unknown.add(unknownResults{forSharedTables: t.scopeReads.inVariables.forSharedTables})
-	}
+	unknown.add(t.scopeReads.inRoutines)
+	unknown.add(unknownResults{forSharedTables: reads.fromVariables})
 	if unknown.forSharedTables == nil {
 		return nil
 	}

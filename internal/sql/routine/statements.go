@@ -57,7 +57,11 @@ func (s scope) compileSimpleStatement(tree sqlparser.Statement) step {
 func (s scope) compileSQL(tree sqlparser.Statement) step {
 	tree = s.bindStatement(tree)
 	return func(running *execution) error {
+		discardReads := backend.SaveRoutineReads(running.ctx)
 		result, err := running.runner.RunStatement(running.ctx, tree)
+		if result.isResultSet() {
+			discardReads()
+		}
 		if err == nil && !running.result.isResultSet() {
 			running.result = result
 		} else if err == nil && result.isResultSet() {

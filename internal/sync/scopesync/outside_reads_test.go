@@ -20,6 +20,8 @@ INSERT INTO visits VALUES (21, 2, 2, 'secret');
 CREATE VIEW uses AS SELECT drug, COUNT(*) AS use_count FROM visits GROUP BY drug;
 CREATE FUNCTION count_uses(counted INT) RETURNS INT READS SQL DATA RETURN (SELECT COUNT(*) FROM visits WHERE drug = counted);
 CREATE FUNCTION count_visits(counted INT) RETURNS INT READS SQL DATA RETURN (SELECT COUNT(*) FROM visits WHERE patient = counted);
+CREATE PROCEDURE set_total(n INT) UPDATE drugs SET total = n;
+CREATE PROCEDURE get_total(OUT n INT) SELECT COUNT(*) INTO n FROM visits;
 CREATE PROCEDURE store_total() BEGIN DECLARE n INT; SELECT COUNT(*) INTO n FROM visits; UPDATE drugs SET total = n; END`)
 	if script != "" {
 		server.Run(script)
@@ -42,6 +44,10 @@ func TestWriteThatDependsOnOutsideRowsIsRefused(t *testing.T) {
 		{afterVisit + "INSERT INTO audit (note) SELECT COUNT(*) FROM patients", insertVisit},
 		{"", "UPDATE drugs SET total = count_uses(id)"},
 		{"", "CALL store_total()"},
+		{"", "CALL set_total((SELECT COUNT(*) FROM visits))"},
+		{"", "CALL get_total(@n);\nUPDATE drugs SET total = @n"},
+		{"", "SET @n = count_uses(1);\nCALL set_total(@n)"},
+		{"", "SET @n = count_uses(1);\nSET @m = @n + 1;\nINSERT INTO drugs VALUES (3, '', @m)"},
 		{"", "UPDATE drugs JOIN uses ON drug = id SET total = use_count"},
 		{"", "INSERT INTO drugs SELECT 3, 'all', COUNT(*) FROM patients"},
 		{"", "INSERT INTO drugs VALUES (3, 'all', (SELECT MAX(id) FROM visits))"},
@@ -86,6 +92,10 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		{afterVisit + "BEGIN IF NOT EXISTS (SELECT 1 FROM allergies a JOIN drugs d ON d.name = a.name WHERE a.patient = NEW.patient) THEN UPDATE drugs SET total = total + 1; END IF; END", insertVisit},
 		{"CREATE TRIGGER on_deletion AFTER DELETE ON patients FOR EACH ROW INSERT INTO audit (note) SELECT COUNT(*) FROM visits WHERE patient = OLD.id",
 			"INSERT INTO patients (id, clinic) VALUES (3, 1);\nDELETE FROM patients WHERE id = 3"},
+		{afterVisit + "BEGIN DECLARE n INT; SELECT COUNT(*) INTO n FROM visits v JOIN allergies a ON a.patient = v.patient WHERE a.patient = NEW.patient AND v.drug = NEW.drug; " +
+			"UPDATE drugs SET total = total + 1; END", insertVisit},
+		{"CREATE PROCEDURE report() BEGIN SELECT COUNT(*) FROM visits; INSERT INTO audit (note) VALUES ('report'); END", "CALL report()"},
+		{"", "SELECT COUNT(*) INTO @n FROM visits;\nSET @m = 2;\nUPDATE drugs SET total = @m;\nSET @n = 3;\nUPDATE drugs SET total = total + @n"},
 		{"", "UPDATE patients SET total = count_visits(id) WHERE clinic = 1"},
 		{"", "UPDATE patients JOIN (SELECT patient, COUNT(*) AS n FROM visits GROUP BY patient) counts ON patient = id SET total = n WHERE clinic = 1"},
 		{"", "UPDATE patients SET total = 1 WHERE clinic = 1 AND id NOT IN (SELECT patient FROM allergies WHERE name = 'nuts')"},
