@@ -202,6 +202,9 @@ func (p *planner) completeTableDrop(id commit.TableID) error {
 
 func (p *planner) completeTableChange(table *tableState) (err error) {
 	change, shown := p.change, p.catalog.Tables[table.id]
+	if slices.Contains([]Kind{KindAddForeignKey, KindDropForeignKey, KindDropColumn, KindDropTable}, change.Kind) {
+		change.SeenForeignKeys = table.listForeignKeyIDs()
+	}
 	switch change.Kind {
 	case KindRenameTable:
 		return p.completeRenameTable(table)
@@ -216,7 +219,6 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 	case KindCreateIndex:
 		change.NewIndex, err = completeIndex(table, *change.NewIndex, shown.isIndexNameTaken)
 	case KindAddForeignKey:
-		change.SeenForeignKeys = table.listForeignKeyIDs()
 		change.NewForeignKey, err = p.completeForeignKey(table, *change.NewForeignKey, func(name string) bool {
 			return shown.GetForeignKey(name) != nil
 		})

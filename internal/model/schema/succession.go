@@ -71,18 +71,59 @@ func (c *Catalog) FindNameIndex(table *Table, databaseName, name string) int {
 	}))
 }
 
-// FindReplacingColumn returns the column id of table if it is live. Otherwise it returns the live column that has replaced it under the name
-// that it had at its drop, or nil.
+// FindReplacingColumn returns the column id of table if it is live. Otherwise it returns the live column that has replaced it under one of
+// its names, or nil.
 func (c *Catalog) FindReplacingColumn(table *Table, id commit.ColumnID) *Column {
 	state := c.state.tables[table.ID]
 	column := state.findColumn(id)
 	for column != nil && column.drop != nil {
-		column = c.findNextHolder(state, column.Name, c.getRecordClock(column.origin))
+		column = cmp.Or(c.findNextHolder(state, column.Name, c.getRecordClock(column.origin)), c.findHolderOfFormerName(state, column))
 	}
 	if column == nil || table.GetPosition(column.id) < 0 {
 		return nil
 	}
 	return table.Columns[table.GetPosition(column.id)]
+}
+
+// findHolderOfFormerName returns the column that took an earlier name of dropped, or nil. Unless the drop is of format 4, no other column may have been
+// added between the rename and the drop, since that can be the real replacement.
+func (c *Catalog) findHolderOfFormerName(table *tableState, dropped *columnState) *columnState {
+	var added []commit.ColumnID // since the last rename
+	name := dropped.created.Name
+	for _, record := range c.records {
+		for _, change := range record.Changes {
+			switch {
+			case change.Table != table.id:
+			case change.Kind == KindAddColumn && !slices.Contains(added, change.Column):
+				added = append(added, change.Column)
+			case change.Kind == KindModifyColumn && change.Column == dropped.id && change.NewColumn.Name != name:
+				added, name = nil, change.NewColumn.Name
+			case change.Kind == KindDropColumn && change.Column == dropped.id:
+				for _, held := range slices.Backward(dropped.heldNames) {
+					holder := c.findNextHolder(table, held, c.getRecordClock(dropped.origin))
+					if holder != nil && (change.SeenForeignKeys == nil || slices.Equal(added, []commit.ColumnID{holder.id})) {
+						return holder
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// IsDroppedByFormat4 reports whether changes of kind have dropped a column or foreign key of table, or with a zero id the table, and all are of
+// formats 1 to 4.
+func (c *Catalog) IsDroppedByFormat4(kind Kind, table commit.TableID, id uint64) (isDropped bool) {
+	for _, record := range c.records {
+		for index := range record.Changes {
+			if change := &record.Changes[index]; change.Kind == kind && change.Table == table && uint64(change.Column)|uint64(change.Object) == id {
+				if isDropped = change.SeenForeignKeys == nil; !isDropped {
+					return false
+				}
+			}
+		}
+	}
+	return isDropped
 }
 
 // FindCopiedColumn returns the ID of the first column of next that has had the last name of the column id of previous, or zero.

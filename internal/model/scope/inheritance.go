@@ -21,6 +21,10 @@ type lineage struct {
 	successions []schema.Succession
 }
 
+func (l lineage) isDroppedByFormat4(table *schema.Table) bool {
+	return table.Drop != nil && l.catalog.IsDroppedByFormat4(schema.KindDropTable, table.ID, 0)
+}
+
 // copyBinding returns the binding of next that has the columns of previous. It returns false if next lacks one.
 func (l lineage) copyBinding(previous binding, next *schema.Table) (binding, bool) {
 	copied := binding{table: next}
@@ -97,7 +101,8 @@ func (l lineage) bindTableRules(rules []TableRule, leadsToRoot func(*schema.Tabl
 		chain := l.followReference(rule.Table, rule.Columns, func(succession schema.Succession) bool {
 			// A table with a former name and other columns, or with a new reference to the root, can hold other data.
 			previous, next := succession.Previous, succession.Next
-			if rule.Kind == KindShared && (!succession.IsLastName && !l.catalog.HasOnlyColumnsOf(next, previous) || leadsToRoot(next) && !leadsToRoot(previous)) {
+			if rule.Kind == KindShared && (!succession.IsLastName && !l.catalog.HasOnlyColumnsOf(next, previous) && !l.isDroppedByFormat4(previous) ||
+				leadsToRoot(next) && !leadsToRoot(previous)) {
 				unshared[next] = previous
 				return false
 			}

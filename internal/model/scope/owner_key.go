@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
 
@@ -61,7 +62,7 @@ func newReferenceGraph(history lineage, roots []binding, rootClock causal.Clock)
 		return succession.Previous.Drop == nil || !isRebound[succession.Next]
 	})
 	for _, succession := range g.successions {
-		if len(g.keys[succession.Previous]) > 0 {
+		if len(g.keys[succession.Previous]) > 0 && !g.isDroppedByFormat4(succession.Previous) {
 			g.inheritKeys(succession)
 		}
 	}
@@ -170,6 +171,9 @@ type ownerChoice struct {
 func (g referenceGraph) chooseOwnerKey(table *schema.Table, rule boundRule) (choice ownerChoice) {
 	candidates := g.listCandidates(table, rule.kind == KindOwned)
 	choice.isOnlyCandidate = len(candidates) == 1
+	if all := candidates; len(all) > 1 {
+		candidates = slices.DeleteFunc(slices.Clone(all), func(listed candidate) bool { return rule.kind != KindOwned && g.isEndedByFormat4(table, listed, all) })
+	}
 	if rule.kind == KindOwned {
 		positions := g.findPositions(rule.binding)
 		if index := slices.IndexFunc(candidates, func(other candidate) bool { return slices.Equal(other.positions, positions) }); index >= 0 {
@@ -182,6 +186,23 @@ func (g referenceGraph) chooseOwnerKey(table *schema.Table, rule boundRule) (cho
 		choice.names = append(choice.names, listed.keys[len(listed.keys)-1].Name)
 	}
 	return choice
+}
+
+// isEndedByFormat4 reports whether format 4, which then followed the next key, has dropped the column or parent of listed, or its keys while another
+// of all tied with it. So an upgrade changes no table's owner key.
+func (g referenceGraph) isEndedByFormat4(table *schema.Table, listed candidate, all []candidate) bool {
+	isDropped := func(key connectedKey) bool {
+		return g.catalog.IsDroppedByFormat4(schema.KindDropForeignKey, key.declaredIn.ID, uint64(key.ID))
+	}
+	isTied := slices.ContainsFunc(all, func(other candidate) bool {
+		return other.keys[0].connectedAt == listed.keys[0].connectedAt && slices.ContainsFunc(other.keys, func(key connectedKey) bool { return !isDropped(key) })
+	})
+	return !slices.ContainsFunc(listed.keys, func(key connectedKey) bool {
+		hasLostColumn := listed.positions == nil && slices.ContainsFunc(key.columns, func(id commit.ColumnID) bool {
+			return g.catalog.IsDroppedByFormat4(schema.KindDropColumn, table.ID, uint64(id))
+		})
+		return !hasLostColumn && !g.isDroppedByFormat4(key.parent) && (!isTied || !isDropped(key))
+	})
 }
 
 // findFollowableKey returns the first key of chosen that has a live parent and can own rows. It returns nil if there is none, or two tie.

@@ -55,8 +55,8 @@ func (c *localCommit) checkScope() error {
 		return view.CheckFullNode("a change of accounts")
 	} else if slices.ContainsFunc(c.changes, changesDefinition) {
 		return view.CheckFullNode("a schema change")
-	} else if kind != commit.KindRevert && kind != commit.KindResolution {
-		return nil
+	} else if kind != commit.KindRevert && kind != commit.KindResolution || c.options.IsMarked {
+		return nil // a repair repeats what was planned with those rows
 	}
 	var operation commit.Operation
 	for reader := wire.NewReader(c.commit.Body); len(reader.Remaining()) > 0; {

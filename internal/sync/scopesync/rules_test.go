@@ -146,16 +146,17 @@ func TestRulePassesOnlyToSuccessor(t *testing.T) {
 		unshared    = "full_only: a shared table had its name"
 	)
 	for migration, expected := range map[string][2]string{
-		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs":                                                        {"drugs", "shared"},
-		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs;\nRENAME TABLE drugs TO remedies":                       {"remedies", "shared"},
-		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs (id INT PRIMARY KEY, code INT)":                                    {"old_drugs", "shared"},
-		renameDrugs + "CREATE TABLE drugs (id INT PRIMARY KEY, taken_by TEXT);\nDROP TABLE old_drugs":                                   {"drugs", unshared},
-		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs" + ownedTable:                                                      {"old_drugs", "owned by owner"},
-		restrict + "RENAME TABLE allergies TO old_allergies;\nCREATE TABLE allergies" + ownedTable:                                      {"allergies", "full_only"},
-		restrict + "RENAME TABLE allergies TO risks;\nDROP TABLE risks;\nCREATE TABLE risks" + ownedTable:                               {"risks", "full_only"},
-		restrict + "DROP TABLE allergies;\nCREATE TABLE allergies" + ownedTable + ";\nRENAME TABLE allergies TO risks":                  {"risks", "full_only"},
-		"ALTER TABLE patients DROP clinic;\nALTER TABLE patients ADD clinic BIGINT;\nALTER TABLE patients RENAME COLUMN clinic TO site": {"patients", "root"},
-		"ALTER TABLE patients RENAME COLUMN clinic TO site;\nALTER TABLE patients ADD clinic INT;\nALTER TABLE patients DROP site":      {"patients", "full_only"},
+		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs":                                                                 {"drugs", "shared"},
+		renameDrugs + "CREATE TABLE drugs LIKE old_drugs;\nDROP TABLE old_drugs;\nRENAME TABLE drugs TO remedies":                                {"remedies", "shared"},
+		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs (id INT PRIMARY KEY, code INT)":                                             {"old_drugs", "shared"},
+		renameDrugs + "CREATE TABLE drugs (id INT PRIMARY KEY, taken_by TEXT);\nDROP TABLE old_drugs":                                            {"drugs", unshared},
+		renameDrugs + "DROP TABLE old_drugs;\nCREATE TABLE old_drugs" + ownedTable:                                                               {"old_drugs", "owned by owner"},
+		restrict + "RENAME TABLE allergies TO old_allergies;\nCREATE TABLE allergies" + ownedTable:                                               {"allergies", "full_only"},
+		restrict + "RENAME TABLE allergies TO risks;\nDROP TABLE risks;\nCREATE TABLE risks" + ownedTable:                                        {"risks", "full_only"},
+		restrict + "DROP TABLE allergies;\nCREATE TABLE allergies" + ownedTable + ";\nRENAME TABLE allergies TO risks":                           {"risks", "full_only"},
+		"ALTER TABLE patients DROP clinic;\nALTER TABLE patients ADD clinic BIGINT;\nALTER TABLE patients RENAME COLUMN clinic TO site":          {"patients", "root"},
+		"ALTER TABLE patients RENAME COLUMN clinic TO site;\nALTER TABLE patients ADD clinic INT;\nALTER TABLE patients DROP site":               {"patients", "root"},
+		"ALTER TABLE patients RENAME COLUMN clinic TO site;\nALTER TABLE patients ADD clinic INT, ADD ward INT;\nALTER TABLE patients DROP site": {"patients", "full_only"},
 	} {
 		server, _ := newClinic(t)
 		server.Run(migration)
