@@ -47,7 +47,7 @@ def record_final_state(load: Load, recorder: Recorder) -> None:
                 record_snapshot(connection, "final")
                 for photo_id, tag in connection.run_query("SELECT id, tag FROM photos"):
                     record_photo(connection, photo_id, tag, True)
-            node.run_command("verify")
+            node.verify_files()
         except RequestError as error:
             recorder.append_entry("failure", message=f"reading the final state of {node.name} failed: {error.message}")
 

@@ -1,5 +1,6 @@
 """Checks a record. A snapshot's `events` name its transactions, and their recorded effects determine what it must show."""
 import collections
+import hashlib
 import math
 import re
 from typing import Any, Optional
@@ -11,7 +12,7 @@ EDITED_COLUMNS = {"patients": ["transfer", "phone", "last_seen"], "visits": ["no
 # The errors that the manual allows for this load. Any other one is a violation of `valid_requests`.
 EXPECTED_ERRORS = re.compile("|".join([
     r"^(2013|1213|1205|1180|1194|410|503) ", r"^1062 .*counters\.PRIMARY", "no longer has that state", "lazy value .* is not available",
-    "no such row: table patients", "mesh_fetch_row needs a link", "its directory is a copy that has no later write",
+    "no such row: table patients", "mesh_fetch_row needs a link", "it was restored or has lost writes",
     r"the link to \w+ has ended", "but its download failed", "the node is not ready",
 ]))
 
@@ -219,6 +220,9 @@ class Checker:
         events, disk = self.get_events(snapshot), (snapshot["node"], snapshot["generation"])
         is_past = snapshot["purpose"] == "as_of"
         promise, start = "as_of" if is_past else "durability", snapshot.get("as_of_time", snapshot["start"])
+        if "as_of_time" in snapshot:  # the time can be that of an earlier disk, whose rows it must then show
+            faults = [fault for fault in self.entries["disk"] + self.entries["repair"] if fault["node"] == disk[0] and fault["end"] < start]
+            disk = disk[0], max((fault["generation"] for fault in faults), default=0)
         if "as_of_tag" in snapshot:
             tag = snapshot["as_of_tag"]
             self.assert_promise(promise, tag in events, "lacks its own transaction", tag)
@@ -315,15 +319,23 @@ class Checker:
                     self.assert_promise("row_locks", owner == tag, tag, "and", owner, "both wrote", transaction["counter"])
 
     def check_photos(self) -> None:
-        """A read gives the written bytes or an error. At the end, an error needs the loss of the writer's disk."""
+        """A read gives the written bytes or an error. At the end, an error needs the loss of that value from its writer's disk."""
         for entry in self.entries["photo"]:
             for value, in entry.get("rows", []):
                 self.assert_promise("lazy_values", value == hash_bytes(generate_photo(entry["tag"])), entry)
             if entry["is_final"] and "error" in entry:
                 writer = self.transactions.get(entry["tag"], {"node": None})
-                is_explained = not writer.get("is_replicated") and any(
-                    fault["node"] == writer["node"] and fault["generation"] > writer["generation"] for fault in self.entries["disk"])
-                self.assert_promise("lazy_values", is_explained, entry)
+                self.assert_promise("lazy_values", not writer.get("is_replicated") and self.can_lose_photo(writer, entry["tag"]), entry)
+
+    def can_lose_photo(self, writer: Entry, tag: str) -> bool:
+        """Return whether the writer's disk was replaced by one without the photo, or `repair` has reported it as lost there."""
+        def is_later(entry: Entry) -> bool:
+            return bool(entry["node"] == writer["node"] and entry["generation"] > writer["generation"])
+        digest = hashlib.sha256(generate_photo(tag)).hexdigest()
+        is_replaced = any(is_later(fault) and fault["kind"] != "damage" and writer["end"] > fault["saved_until"]
+                          for fault in self.entries["disk"])
+        return is_replaced or any(is_later(repair) and key.startswith(digest)
+                                  for repair in self.entries["repair"] for key in repair["report"].get("lost_values", []))
 
     def check_errors(self) -> None:
         for entry in self.entries["failure"]:

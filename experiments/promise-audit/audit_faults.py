@@ -115,4 +115,4 @@ class Faults:
         node.disk_generation += 1
         report = json.loads(node.run_command("repair", "--json", "--peer", f"{HOST}:{peer.sync_port}"))
         node.recorder.append_entry("repair", node=node.name, generation=node.disk_generation, report=report)
-        node.run_command("verify")
+        node.verify_files()

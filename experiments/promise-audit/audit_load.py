@@ -172,6 +172,7 @@ def run_edit(transaction: Transaction, replica_count: int = 0, writes_local_row:
             transaction.increment_counter()
         if writes_local_row:
             transaction.run_query("INSERT INTO logins (tag) VALUES (%s)", transaction.tag)
+            transaction.run_query("UPDATE logins SET use_count = use_count + 1 ORDER BY id LIMIT 1")
             transaction.entry["has_local_row"] = True
 
 

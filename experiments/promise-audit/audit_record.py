@@ -40,7 +40,7 @@ SCHEMA = [
     f"CREATE TABLE referrals (id INT AUTO_INCREMENT PRIMARY KEY, tag VARCHAR(64), patient_id INT, {PATIENT_KEY})",
     f"CREATE TABLE allergies (patient_id INT, tag VARCHAR(64), PRIMARY KEY (patient_id, tag), {PATIENT_KEY})",
     f"CREATE TABLE photos (id INT AUTO_INCREMENT PRIMARY KEY, tag VARCHAR(64), patient_id INT, image LONGBLOB, {PATIENT_KEY})",
-    "CREATE TABLE logins (id INT AUTO_INCREMENT PRIMARY KEY, tag VARCHAR(64))",
+    "CREATE TABLE logins (id INT AUTO_INCREMENT PRIMARY KEY, tag VARCHAR(64), use_count INT NOT NULL DEFAULT 0)",
     "CALL mesh_set_local('logins')",
     "CALL mesh_set_policy('drugs', 'balance', 'sum')",
     "CALL mesh_set_policy('patients', 'balance', 'sum')",

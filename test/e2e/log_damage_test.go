@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,4 +41,29 @@ func TestRepairRestoresTheLostPolicyOfALazyValue(t *testing.T) {
 	require.Contains(t, laptop.runCommand("repair", "--peer", clinic.SyncAddress), "Lost, unless a peer received them: 1 commit")
 	require.Equal(t, "1", laptop.runSQL("SELECT COUNT(*) FROM letters WHERE body = REPEAT('x', 20000) AND scan = REPEAT('y', 20000)"))
 	clinic.requireFailure("lazy", "sql", "CREATE INDEX body_prefix ON letters (body(10))")
+}
+
+// TestDamageOfTheArrivalLogLosesNothing zeroes a sector among the first 30 kB of the newest table, which has the arrival records and the first commits. A start reads the last of them.
+func TestDamageOfTheArrivalLogLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int{5000, 15000, 25000} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			clinic, laptop := startLaptopWithUnsentNotes(t)
+			before := laptop.runSQL("SELECT NOW(6)")
+			laptop.runSQL(strings.Join(formatRange("INSERT INTO notes (body) VALUES (SHA1('%d'))", 0, 750), ";"))
+			laptop.stop()
+			paths, err := filepath.Glob(filepath.Join(laptop.Directory, "store", "*.sst"))
+			require.NoError(t, err)
+			damagetest.DamageAt(t, vfs.Default, slices.Max(paths), damagetest.ZeroSector, offset)
+			if output, err := laptop.RunCommand(laptop.ctx, "sql", formatCountAsOf(before)); err == nil {
+				require.Equal(t, "COUNT(*)\n50\n", output)
+			} else {
+				require.ErrorContains(t, err, "meshdb repair")
+			}
+			laptop.requireFailure("meshdb repair", "verify")
+			laptop.runCommand("repair", "--peer", clinic.SyncAddress)
+			require.Equal(t, "800", clinic.runSQL("SELECT COUNT(*) FROM notes"))
+			laptop.requireFailure("no longer has that state", "sql", formatCountAsOf(before))
+		})
+	}
 }
