@@ -131,8 +131,9 @@ func (r *storeRepair) describeLostRecord(record *merge.Record) (described lostRe
 		hasLostInsert := slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !version.IsDeletion() && isLost(version) })
 		isWhole := !row.HasVerdict(merge.VerdictOutside) && (hasLostInsert || !row.HasVerdict(merge.VerdictPartial))
 		described.hasLostInsert = described.hasLostInsert || hasLostInsert && isWhole
+		omitted := r.listWritersOfMissingValues(row)
 		for _, version := range slices.Concat(row.Versions, row.Strays) {
-			if described.held = append(described.held, version.GetReference()); isWhole && (hasLostInsert || isLost(version) && version.Kind == commit.KindWrite) {
+			if described.held = append(described.held, version.GetReference()); isWhole && (hasLostInsert || isLost(version) && version.Kind == commit.KindWrite && !slices.Contains(omitted, version.Dot)) {
 				described.lost = append(described.lost, version.GetReference())
 			}
 		}
