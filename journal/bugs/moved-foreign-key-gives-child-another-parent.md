@@ -14,7 +14,7 @@ migration has matched to other rows, but not one that was in a conflict, is conc
 **Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
 added to the same columns counts as a move.
 
-**Open.** Concurrent inserts of one key share an identity, and a copy has none of their tags. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
+**Open.** Concurrent inserts of one key share an identity, and a copy has none of their tags. The copy of an open collision gets no identity, so its children stay conflicts. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
 without one. Deriving that needs the children's conflicts to depend on the rows of a dropped table.
 
-**Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`.
+**Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`; `copy_joins_child_of_late_colliding_insert.py`, expected to fail.

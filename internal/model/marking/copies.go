@@ -98,7 +98,8 @@ func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.
 	}
 	original := cmp.Or(originals, new(merge.Record)).SelectRow(id.Generation)
 	marks := merge.ListInsertMarks(source, original, m.isRenamed)
-	if m.isParent && originals != nil {
+	// The copy of a collision has one of its inserts, which not every child means.
+	if m.isParent && originals != nil && !original.HasCollision(m.State.GetCatalog().Tables[source]) {
 		marks = append(marks, commit.Mark{Identity: merge.GetCopyIdentity(original.GetIdentity(original.BirthKey), source)})
 	}
 	return marks, nil

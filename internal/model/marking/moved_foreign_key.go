@@ -88,7 +88,7 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 		record, err := m.Snapshot.CopyRecord(table.ID, []byte(id.Key))
 		if hasHolder = true; err == nil {
 			holder := record.SelectRow(id.Generation)
-			hasParent = isMeant(holder) && (table == reference.key.Parent || !hasTakenKeySince(holder, creationClock))
+			hasParent = isMeant(holder) && !holder.HasCollision(table) && (table == reference.key.Parent || !hasTakenKeySince(holder, creationClock))
 		}
 		return err
 	})

@@ -133,6 +133,10 @@ func TestMovedForeignKeyKeepsEachChildWithItsParent(t *testing.T) {
 		node, _ := mergeScripts(t, visitSetup+";"+reuseKey+";"+visits, copyPatients, "DELETE FROM v")
 		node.root.requireRows(listConflicts)
 	})
+	t.Run("a collision is open", func(t *testing.T) {
+		node, _ := mergeScripts(t, visitSetup, "INSERT INTO p VALUES (5, 'Dan'); INSERT INTO v VALUES (1, 5), (3, 1)", "INSERT INTO p VALUES (5, 'Eve'); INSERT INTO v VALUES (2, 5)")
+		node.root.requireRows(copyPatients+";"+listBrokenKeys, "v [1]", "v [2]")
+	})
 	t.Run("the foreign key returns", func(t *testing.T) {
 		node, peer := mergeScripts(t, visitSetup+";"+reuseKey, strings.TrimSuffix(copyPatients, "; DROP TABLE p"), "SELECT 1")
 		peer.root.execute("INSERT INTO q VALUES (4, 'Ed');" + visits + ", (4, 4)")
