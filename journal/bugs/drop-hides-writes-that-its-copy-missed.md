@@ -18,9 +18,20 @@ out of the drop's coverage each later write that the target lacks. It infers an 
 | Let a branch's merge infer the missed commits from clocks | A repaired branch has other uncovered commits, which became conflicts. The drop names them as `Missed`. |
 | Keep every `foreign_key` conflict | Loading a dump drops parents before their children. Only a child whose value has another row is kept. |
 
+The core tester, a model, then found these faults of the first version. Each has a script in `test/knownbugs/testdata/fixed`.
+
+| Fault | Rule now |
+|---|---|
+| A backup just before the drop, or a reverted copy, replaced the migration's snapshot. | Only a copy to the same target repeats one, and a reverted record does not count. |
+| A column that was moved in key ranges, or with all others, was no copy. | Both are, unless the target has the source's column names. |
+| A row that had taken a deleted row's key passed for its copy. | Its values must be equal too. |
+| One set flag made a column the copy of another. | Half of the rows must be filled. |
+| A write of both columns was listed once the new one was edited again. | The target's history counts. |
+| Rows that were moved to a table with other rows were listed. | The deletions are compared with the rows that the target has gained. |
+
 **Cost.** One setting of about 30 bytes a node for each kind of copy, and a commit even if the copy has no row. A drop scans the source and the target again for each copy. A coverage is a prefix of each epoch, so the writes that follow a missed
 one in its epoch are listed too. Dropping a table lists what has changed since its backup.
 
-**Open.** An application's copy with other values is not recognized for a table under another name, nor, for a column, against writes that had seen its addition. A `DELETE` of the old rows replaces a missed edit, as any deletion does.
+**Open.** An edit that follows the copy in its own transaction counts as copied. So does one after a filtered copy into an older table. An application's copy with other values is not recognized for a table under another name, nor, for a column, against writes that had seen its addition. A `DELETE` of the old rows replaces a missed edit, as any deletion does.
 
 **Tests.** `TestRandomMigrations`, `TestDropListsTheWritesThatItsCopyMissed`, `TestDropListsTheWritesThatACopyOnABranchMissed`, `TestDropKeepsTheEditOfARestoredRowInAConflict`, `TestDropKeepsTheChildOfAReusedKeyInAConflict`.

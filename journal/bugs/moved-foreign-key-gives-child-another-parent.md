@@ -9,12 +9,18 @@ a renumbered one, a new one with a deleted patient's key, or the one that the la
 So the children of copies need no write, any other row matches only a child that names it, and the conversion can be undone when the foreign key returns. `ADD FOREIGN KEY` still adopts the children that a
 migration has matched to other rows, but not one that was in a conflict, is concurrent with a step, or means a row that took a used key during the migration. `TestRandomMigrations` found the last.
 
+The core tester, a model, found that the first version left every child in a conflict if the foreign key moved back, if the migration deleted only some old parents, or if another node had run it under format 4.
+A child now returns by the marks of its own reference, a deletion after the old foreign key's drop is the migration's, and a copy without an identity takes that of an equal one.
+
 **Rejected.** Giving a copy its original's identity, and each other row a new one, needs to know at each insert that the table will become a parent. Under a new name nothing says so.
 
 **Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
 added to the same columns counts as a move.
 
-**Open.** Concurrent inserts of one key share an identity, and a copy has none of their tags. The copy of an open collision gets no identity, so its children stay conflicts. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
+**Open.** A row that is concurrent with a new foreign key to a table of copies is a needless conflict, since a reference without a mark means the default identity (`new_foreign_key_to_copied_table_orphans_late_child.py`).
+So is each late child if only format 4 made the copy. Accepting the copy's identity too would need the same rule in scopes, and was not built.
+
+Concurrent inserts of one key share an identity, and a copy has none of their tags. The copy of an open collision gets no identity, so its children stay conflicts. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
 without one. Deriving that needs the children's conflicts to depend on the rows of a dropped table.
 
 **Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`; `copy_joins_child_of_late_colliding_insert.py`, expected to fail.

@@ -11,7 +11,10 @@ dropped and created again adopts only under `foreign_key_checks=0`, as in a dump
 **Rejected.** With "a value that no row has had" alone, emptying the tables and loading the children before their parents opens a conflict for each child. So a reference that is written without a parent,
 to a key that has a tombstone, now has a mark that says so.
 
-**Cost.** Deleting a parent under `foreign_key_checks=0` and inserting its key in a later transaction leaves its children in conflicts, which `keep` closes. Without checks, a child's insert
+The first version also left the children of a reloaded parent in conflicts, after `TRUNCATE` and `INSERT` under `foreign_key_checks=0`; the core tester, a model, found that. Without checks, an insert now adopts the children
+that the deletion of their parent had seen.
+
+**Cost.** Without checks, a child's insert
 reads its parent if that table has tombstones. After `gc` has removed them all, such a child gets no mark and stays a conflict.
 
 The open seeds 3592 of `TestRandomHistories`, 150006293 of the intent survey and 385 of the scoped comparison now pass. An adoption changed each history; their failures were not traced.

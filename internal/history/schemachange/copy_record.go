@@ -88,19 +88,26 @@ func decodeCopyRecord(key string, encoded []byte) (record copyRecord, _ error) {
 	return record, nil
 }
 
-// loadCopyRecords returns the records of the copies of source.
+// loadCopyRecords returns the records of the copies of source, except those of a reverted commit.
 func loadCopyRecords(view *store.View, source commit.TableID) (records []copyRecord, err error) {
 	scanErr := view.ScanSettings(formatCopyPrefix(source), func(key string, version store.SettingVersion) {
 		record, decodeErr := decodeCopyRecord(key, version.Value)
 		record.writer = version.Dot
-		records, err = append(records, record), cmp.Or(err, decodeErr)
+		revertKey := store.RevertKeyPrefix + version.Dot.String()
+		reverts, revertErr := view.ListSettings(revertKey)
+		if err = cmp.Or(err, decodeErr, revertErr); reverts[revertKey] == nil {
+			records = append(records, record)
+		}
 	})
 	return records, cmp.Or(scanErr, err)
 }
 
-// repeats reports whether r has copied again all that earlier did. A later copy of the rows to another table makes the earlier one a backup.
+// repeats reports whether r has copied again all that earlier did. A copy to another table can be the backup of a migration, so it
+// repeats only one to a table without a primary key.
 func (r *copyRecord) repeats(view *store.View, earlier *copyRecord) bool {
-	return r.IsComplete && r.TargetColumn == earlier.TargetColumn && (r.TargetColumn == 0 || r.Target == earlier.Target) &&
+	target := view.GetCatalog().Tables[earlier.Target]
+	isBackup := earlier.TargetColumn == 0 && target.Columns[target.Primary.Positions[0]].Hidden
+	return r.IsComplete && r.TargetColumn == earlier.TargetColumn && (isBackup || r.Target == earlier.Target) &&
 		(r.HasAllColumns || !slices.ContainsFunc(earlier.SourceColumns, func(id commit.ColumnID) bool { return !slices.Contains(r.SourceColumns, id) })) &&
 		view.Store.GetGraph().Expand(r.Snapshot).Covers(earlier.writer)
 }

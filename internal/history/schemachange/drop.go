@@ -45,6 +45,8 @@ type objectCopy struct {
 	hasSeen func(causal.Dot) bool
 	// node made the copy.
 	node string
+	// writer is the commit of the record, or zero.
+	writer causal.Dot
 }
 
 func (d *drop) listCopies() (copies []objectCopy, _ error) {
@@ -64,7 +66,7 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		if !slices.ContainsFunc(current, func(later copyRecord) bool { return later.repeats(d.view, &record) }) {
 			snapshot := d.view.Store.GetGraph().Expand(record.Snapshot)
 			hasSeen := func(dot causal.Dot) bool { return dot == record.writer || snapshot.Covers(dot) }
-			copies = append(copies, objectCopy{record.Copy, hasSeen, d.view.GetNodeName(record.writer)})
+			copies = append(copies, objectCopy{record.Copy, hasSeen, d.view.GetNodeName(record.writer), record.writer})
 		}
 	}
 	inferCopies := d.inferTableCopies
@@ -75,13 +77,19 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 	return append(copies, inferred...), err
 }
 
-// isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows replaces no single column.
+// isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows under their column names replaces no single column.
 func (d *drop) isCurrent(record *copyRecord) (bool, error) {
 	if d.column == nil && record.Target == d.table.ID ||
-		d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) || record.TargetColumn == 0 && record.HasAllColumns) {
+		d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) || record.TargetColumn == 0 && record.HasAllColumns && d.hasColumnNames(record.Target)) {
 		return false, nil
 	}
 	return d.hasResult(record, map[causal.Dot]bool{})
+}
+
+// hasColumnNames reports whether the table id has most column names of the dropped one.
+func (d *drop) hasColumnNames(id commit.TableID) bool {
+	target := d.view.GetCatalog().Tables[id]
+	return target != nil && d.table.HasColumnMajority(func(column *schema.Column) bool { return column.Hidden || target.GetColumn(column.Name) != nil })
 }
 
 // hasResult reports whether the target of record outlasts the drop, or a copy of that target does.

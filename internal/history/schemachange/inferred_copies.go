@@ -42,7 +42,7 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 			continue
 		}
 		copied := objectCopy{
-			Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns}, order.isAncestor, d.view.GetNodeName(creation),
+			Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns}, order.isAncestor, d.view.GetNodeName(creation), causal.Dot{},
 		}
 		isCopy, err := d.sharesRows(newRowComparison(d.table, target, copied.Copy), copied.hasSeen)
 		if err == nil && !isCopy { // the rows can have other keys
@@ -169,7 +169,7 @@ func (d *drop) inferColumnCopies(records []copyRecord) (copies []objectCopy, _ e
 			return nil, err
 		} else if hasSeen != nil {
 			copied := Copy{Source: d.table.ID, Target: d.table.ID, SourceColumns: []commit.ColumnID{d.column.ID}, TargetColumn: target.ID}
-			copies = append(copies, objectCopy{copied, hasSeen, d.view.GetNodeName(creation)})
+			copies = append(copies, objectCopy{Copy: copied, hasSeen: hasSeen, node: d.view.GetNodeName(creation)})
 		}
 	}
 	return copies, nil
@@ -187,8 +187,10 @@ func (d *drop) inferColumnSnapshot(target *schema.Column, order *commitOrder) (f
 		if present == nil || past[position].IsNull() {
 			return
 		}
-		rowCount++
 		filled, register := present[targetPosition], row.GetRegister(target.ID)
+		if converted, _ := target.Type.Coerce(past[position]); !bytes.Equal(converted, target.Fill) {
+			rowCount++
+		}
 		if len(register) == 0 || filled.IsNull() || bytes.Equal(filled, target.Fill) {
 			return
 		}
@@ -204,11 +206,11 @@ func (d *drop) inferColumnSnapshot(target *schema.Column, order *commitOrder) (f
 		}
 	})
 	switch {
-	case err != nil || filledCount == 0:
+	case err != nil || filledCount == 0 || 2*filledCount < rowCount:
 		return nil, err
 	case 10*equalCount >= 9*filledCount:
 		return order.isAncestor, nil
-	case 2*filledCount < rowCount || isConstant && filledCount > 1:
+	case isConstant && filledCount > 1:
 		return nil, nil
 	}
 	backfill, err := loadCommitOrder(d.ctx, d.view, first.Dot)

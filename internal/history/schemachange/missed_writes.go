@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -9,6 +10,7 @@ import (
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/commitlog"
 )
 
 // This file finds the writes that a copy has missed. A write after its snapshot is still carried over if the target has the same value,
@@ -35,7 +37,9 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 			}
 			changed.id, changed.values = merge.RowID{Key: string(birthKey), Generation: row.GetGeneration()}, comparison.convertValues(values)
 			if copied.Target == d.table.ID {
-				changed.compare(comparison, row, values)
+				if err := d.compareRow(changed, comparison, record, row, values); err != nil {
+					return err
+				}
 				d.addMissed(changed)
 			} else {
 				key := comparison.encodeSourceKey(values)
@@ -50,7 +54,7 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	return d.compareWithTarget(comparison, changes)
 }
 
-// hasMovedRows reports whether the node of copied has since deleted all rows of the table, or as many as the target has. Its deletions are
+// hasMovedRows reports whether the node of copied has since deleted all rows of the table, or as many as the target has gained. Its deletions are
 // then a step of the migration.
 func (d *drop) hasMovedRows(copied objectCopy) (bool, error) {
 	if d.column != nil || d.view.GetTableCounts(d.table.ID).Rows == 0 {
@@ -63,7 +67,17 @@ func (d *drop) hasMovedRows(copied objectCopy) (bool, error) {
 		}
 		return d.ctx.Err()
 	})
-	return deletionCount >= d.view.GetTableCounts(copied.Target).Rows, err
+	if err != nil || deletionCount == 0 {
+		return false, err
+	}
+	copiedCount := int64(0)
+	err = d.view.ScanRows(copied.Target, func(_ []byte, record *merge.Record) error {
+		if row := record.SelectLastRow(); row.IsShown() && (row.Versions[0].Dot == copied.writer || !copied.hasSeen(row.Versions[0].Dot)) {
+			copiedCount++
+		}
+		return d.ctx.Err()
+	})
+	return copiedCount > 0 && deletionCount >= copiedCount, err
 }
 
 // compareWithTarget completes changes, which is by rowComparison.encodeSourceKey, with the rows of another table.
@@ -87,7 +101,9 @@ func (d *drop) compareWithTarget(comparison *rowComparison, changes map[string][
 			key := comparison.encodeTargetKey(values)
 			for _, changed := range changes[key] {
 				if hasCopy[key] = true; !changed.isDeleted {
-					changed.compare(comparison, row, values)
+					if err := d.compareRow(changed, comparison, record, row, values); err != nil {
+						return err
+					}
 				} else if isStale, err := d.isStaleCopy(comparison.target, record, changed.id); err != nil {
 					return err
 				} else if isStale {
@@ -185,17 +201,41 @@ func (d *drop) findChanges(row *merge.Row, copied objectCopy, hasMovedRows bool)
 	return &changedRow{isDeleted: row.IsDeleted(), writes: writes}
 }
 
-// compare removes the writes that copied, a row of the target with values, has.
-func (c *changedRow) compare(comparison *rowComparison, copied *merge.Row, values []value.Value) {
+// compareRow removes the writes of changed that copied, a row of the target's record with values, has or has had.
+func (d *drop) compareRow(changed *changedRow, comparison *rowComparison, record *merge.Record, copied *merge.Row, values []value.Value) error {
+	if changed.compare(comparison, copied.Versions, values); len(changed.writes) == 0 {
+		return nil
+	}
+	rows := d.view.NewRowReader(comparison.target.ID)
+	defer rows.Close()
+	supersessions, err := rows.GetHistory(record.BirthKey, record)
+	if errors.Is(err, commitlog.ErrHistoryPending) {
+		return nil
+	}
+	for _, supersession := range supersessions {
+		if supersession.By.Kind == commit.KindWrite {
+			changed.compare(comparison, supersession.Versions, values)
+		}
+	}
+	return err
+}
+
+// compare is compareRow for some versions of the row.
+func (c *changedRow) compare(comparison *rowComparison, versions []merge.Version, values []value.Value) {
+	// A row that has taken a key is not the one that the target has under it.
+	hasEqualValues := true
+	for position, other := range comparison.targetPositions {
+		hasEqualValues = hasEqualValues && (other < 0 || bytes.Equal(c.values[position], values[other]))
+	}
 	c.writes = slices.DeleteFunc(c.writes, func(write lateWrite) bool {
 		position := comparison.source.GetPosition(write.column)
 		if position < 0 { // the row exists under its key
-			return write.column == commit.PresenceColumn || write.column == commit.KeyColumn
+			return write.column == commit.PresenceColumn || write.column == commit.KeyColumn && hasEqualValues
 		} else if other := comparison.targetPositions[position]; other >= 0 && bytes.Equal(c.values[position], values[other]) {
 			return true
 		}
-		return !write.isHidden && slices.ContainsFunc(copied.Versions, func(version merge.Version) bool {
-			return version.Dot == write.dot && comparison.isResult(position, &version)
+		return !write.isHidden && slices.ContainsFunc(versions, func(version merge.Version) bool {
+			return version.Dot == write.dot && len(version.Value) > 0 && comparison.isResult(position, &version)
 		})
 	})
 }

@@ -37,11 +37,15 @@ func (m *marker) adoptSeenChildren() error {
 			return err
 		}
 		err = m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
+			isReloaded, err := m.wasOrphanedKnowingly(reference, child)
+			if err != nil {
+				return err
+			}
 			// A child that was written for yet another row stays in its conflict.
-			_, err := m.adoptChild(reference, child, func(marks merge.ReferenceMarks, parents []parent) bool {
+			_, err = m.adoptChild(reference, child, func(marks merge.ReferenceMarks, parents []parent) bool {
 				wasOrphan := len(change.removed) == 0 && len(parents) == len(change.added)
 				own := marks.SelectSubject(merge.GetSubject(key, []byte(reference.encoded)))
-				return wasOrphan && (own.HasMissingParentMark() || isFirstHolder && len(own) == 0) || reference.acceptsAny(marks, shownParents...)
+				return wasOrphan && (isReloaded || own.HasMissingParentMark() || isFirstHolder && len(own) == 0) || reference.acceptsAny(marks, shownParents...)
 			})
 			return err
 		})
@@ -141,7 +145,8 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 		marks := child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey)
 		if err != nil || m.isAttached(reference, marks, parents) {
 			return err
-		} else if reference.acceptsAny(marks, parents...) {
+		} else if reference.acceptsAny(marks, parents...) ||
+			len(key.AbandonedTargets) > 0 && reference.acceptsAny(cascade.GetReferenceVersion(key, child).Marks.GetList(), parents...) { // as before the move
 			return m.attachChild(reference, child.GetID())
 		}
 		staysOrphan, err := m.meansAnotherParent(reference, child, parents)

@@ -30,6 +30,8 @@ type Snapshot interface {
 	HasConflicts(table commit.TableID) bool
 	HasTombstones(table commit.TableID) bool
 	IsEmpty(table commit.TableID) bool
+	// HasSeen reports whether the commit later is known to depend on earlier.
+	HasSeen(later, earlier causal.Dot) (bool, error)
 	// HasMarkedRows reports whether a row of table can have a tag, or another identity than the default for its key.
 	HasMarkedRows(table commit.TableID) bool
 }
@@ -79,13 +81,15 @@ type marker struct {
 	changedReferences []referencedValue
 	// parents caches the results of listParents.
 	parents map[referencedValue][]parent
+	// deletions caches the scans of listDeletions, by table and identity.
+	deletions map[commit.TableID]map[uint32][]causal.Dot
 }
 
 // Mark rewrites the body of local.
 func (r Request) Mark(local *commit.Commit) (Result, error) {
 	m := &marker{
 		Request: r, kind: local.Kind, operationIndexes: make(map[recordID]int, local.OperationCount),
-		parentChanges: map[referencedValue]*parentChange{}, parents: map[referencedValue][]parent{},
+		parentChanges: map[referencedValue]*parentChange{}, parents: map[referencedValue][]parent{}, deletions: map[commit.TableID]map[uint32][]causal.Dot{},
 	}
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0; {
 		encoded := reader.Remaining()

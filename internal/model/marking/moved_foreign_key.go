@@ -100,7 +100,7 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 		return false, err
 	}
 	return len(record.Versions) > 0 && !slices.ContainsFunc(slices.Collect(record.IterateRows()), func(row *merge.Row) bool {
-		return isMeant(row) && row.IsDeleted() && row.Versions[0].Clock > creationClock && m.Snapshot.IsEmpty(table.ID)
+		return isMeant(row) && row.IsDeleted() && row.Versions[0].Clock > creationClock && (row.Versions[0].Clock > former.DropClock || m.Snapshot.IsEmpty(table.ID))
 	}), nil
 }
 

@@ -46,3 +46,10 @@ func (m ReferenceMarks) convertOtherTargets(key *schema.ForeignKey, reference []
 
 // IsIdentityMark reports whether mark gives its row an identity.
 func IsIdentityMark(mark commit.Mark) bool { return mark.Subject == ownSubject }
+
+// repeatsIdentifiedCopy reports whether v is a copy without an identity, as in formats 3 and 4, of a row whose copy among presence has one.
+func (v *Version) repeatsIdentifiedCopy(presence []Version) bool {
+	return v.hasCopyRole(RoleCopy) && !slices.ContainsFunc(v.getMarks(), IsIdentityMark) && slices.ContainsFunc(presence, func(other Version) bool {
+		return other.Priority != commit.Pending && other.hasCopyRole(RoleCopy) && slices.ContainsFunc(other.getMarks(), IsIdentityMark)
+	})
+}

@@ -189,8 +189,11 @@ func (r *Row) hasKeyMarks() bool { return hasReferenceMarks(r.GetPresence()) || 
 func (r *Row) GetIdentity(key []byte) uint32 {
 	defaultMark := commit.Mark{Identity: GetDefaultIdentity(key, r.GetGeneration())}
 	var distinct ReferenceMarks
-	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
-		if (version.Priority != commit.Pending || r.Versions[0].Priority == commit.Pending && version.isKeyWrite()) && !version.HasFlag(FlagRowless) {
+	presence := selectGeneration(r.GetPresence(), r.GetGeneration())
+	for _, version := range presence {
+		if len(presence) > 1 && version.repeatsIdentifiedCopy(presence) {
+			continue
+		} else if (version.Priority != commit.Pending || r.Versions[0].Priority == commit.Pending && version.isKeyWrite()) && !version.HasFlag(FlagRowless) {
 			distinct = distinct.addMarks(append(version.getMarks().SelectSubject(ownSubject), defaultMark)[0])
 		}
 	}

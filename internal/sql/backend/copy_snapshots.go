@@ -30,7 +30,7 @@ func isNewer(catalog *schema.Catalog, table *schema.Table, id commit.ColumnID, o
 	return clock > otherClock
 }
 
-// recordRowCopy records insert if it takes most columns of source, or fills a newer, empty table from a scan of source.
+// recordRowCopy records insert if it takes most columns of source, or fills a newer, empty table from it.
 // origins is as in TraceCopies.
 func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.Column, source, target *table) error {
 	from, to := source.definition, target.definition
@@ -77,7 +77,7 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 		return nil
 	}
 	hasRows, err := opened.hasRows(to)
-	if err != nil || !usesMajority && (hasRows && !isUnfiltered || containsNode(t.ctx, insert.Source, isIndexLookup) && len(t.listTables(insert.Source)) == 1) {
+	if err != nil || !usesMajority && hasRows && !isUnfiltered {
 		return err
 	}
 	statement.IsComplete = isUnfiltered && !hasRows
@@ -212,11 +212,6 @@ func containsNode(ctx *sql.Context, root sql.Node, isMatch func(sql.Node) bool) 
 func isAggregation(node sql.Node) bool {
 	grouping, isGrouping := node.(*plan.GroupBy)
 	return isGrouping && len(grouping.GroupByExprs) == 0
-}
-
-func isIndexLookup(node sql.Node) bool {
-	_, isLookup := node.(*plan.IndexedTableAccess)
-	return isLookup
 }
 
 // isFilter reports whether node can omit rows of a table.

@@ -32,6 +32,7 @@ func TestNewRowAdoptsAChildThatWasWrittenWithoutAParent(t *testing.T) {
 	for _, script := range []string{
 		"DELETE FROM p;" + reload,
 		"TRUNCATE p;" + reload,
+		insertChildrenOfAda + "; TRUNCATE p; INSERT INTO p VALUES (1, 'Ada', 1)",
 		"INSERT INTO by_id VALUES (7, 5); INSERT INTO by_mrn VALUES (7, 5); UPDATE p SET id = 5, mrn = 5 WHERE id = 1",
 		insertChildrenOfAda + "; DROP TABLE p; CREATE TABLE p (id INT PRIMARY KEY, name TEXT, mrn INT UNIQUE); INSERT INTO p VALUES (1, 'Ada', 1)",
 	} {

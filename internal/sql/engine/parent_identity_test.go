@@ -120,7 +120,7 @@ func TestNewParentAdoptsOnlySeenChildren(t *testing.T) {
 	const replace = "SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', NULL)"
 	for _, adopt := range []string{
 		replace,
-		"SET foreign_key_checks = 0; BEGIN; DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 'Cy', NULL); COMMIT",
+		"SET foreign_key_checks = 0; DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 'Cy', NULL)",
 		"SET foreign_key_checks = 0; UPDATE p SET id = id - 1 ORDER BY id",
 		"CALL mesh_branch('b'); USE `main@b`;" + replace + "; REPLACE INTO p VALUES (1, 'Di', NULL); USE main; CALL mesh_merge('b')",
 	} {

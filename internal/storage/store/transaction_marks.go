@@ -17,7 +17,20 @@ import (
 )
 
 // markingSnapshot is the marking.Snapshot of a transaction.
-type markingSnapshot struct{ *RowReaders }
+type markingSnapshot struct {
+	*RowReaders
+	// ancestors caches the results of FindAncestors.
+	ancestors map[causal.Dot]*causal.CommitSet
+}
+
+func (s markingSnapshot) HasSeen(later, earlier causal.Dot) (_ bool, err error) {
+	if s.IsOnPath(earlier, later) {
+		return true, nil
+	} else if s.ancestors[later] == nil {
+		s.ancestors[later], err = s.FindAncestors(s.Store.lifetime, later, causal.Dot{Epoch: later.Epoch, Sequence: later.Sequence + 1})
+	}
+	return s.ancestors[later].Covers(earlier), err
+}
 
 func (s markingSnapshot) HasConflicts(table commit.TableID) bool {
 	return s.GetTableCounts(table).Conflicts > 0
@@ -47,7 +60,7 @@ func (t *Transaction) markOperations(local *localCommit) error {
 	readers := &RowReaders{View: t.view}
 	defer readers.Close()
 	request := marking.Request{
-		Snapshot: markingSnapshot{readers}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch(),
+		Snapshot: markingSnapshot{readers, map[causal.Dot]*causal.CommitSet{}}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch(),
 		AllowsOrphans: slices.Contains(local.options.AllowedConflicts, merge.ConflictForeignKey), IsScoped: t.view.state.IsScoped,
 		IsConcurrentWithMigration: t.isConcurrentWithMigration,
 	}
@@ -107,7 +120,7 @@ func (t *Transaction) markImport(local *localCommit, request marking.Request, ta
 		err := pool.Run(len(bodies), func(index int) (err error) {
 			readers, own := &RowReaders{View: t.view}, request
 			defer readers.Close()
-			own.Snapshot = markingSnapshot{readers}
+			own.Snapshot = markingSnapshot{readers, map[causal.Dot]*causal.CommitSet{}}
 			bodies[index], err = own.MarkInserts(table, bodies[index])
 			return err
 		})

@@ -41,8 +41,12 @@ func isPending(version Version) bool { return version.Priority == commit.Pending
 func (r Row) getIdentity(key string) (sum uint32) {
 	presence := r.listCurrent(new(schema.Column))
 	defaultIdentity, isAdded := getDefaultIdentity(key, presence[0].Generation), map[uint32]bool{}
-	for _, version := range slices.DeleteFunc(presence, isPending) {
-		if identity := append(listIdentities(version, 0), defaultIdentity)[0]; !isAdded[identity] {
+	presence = slices.DeleteFunc(presence, isPending)
+	hasIdentifiedCopy := slices.ContainsFunc(presence, func(version Version) bool { return hasCopyRole(version, roleCopy) && listIdentities(version, 0) != nil })
+	for _, version := range presence {
+		if hasIdentifiedCopy && hasCopyRole(version, roleCopy) && listIdentities(version, 0) == nil {
+			continue
+		} else if identity := append(listIdentities(version, 0), defaultIdentity)[0]; !isAdded[identity] {
 			isAdded[identity], sum = true, sum+identity
 		}
 	}

@@ -9,9 +9,7 @@ The control does not migrate.
 from harness import IS_CONTROL, create_cluster, report_result, sync_nodes
 
 FOREIGN_KEY = "CONSTRAINT owner FOREIGN KEY (patient_id) REFERENCES {} (id)"
-server, laptop = create_cluster(
-    2, "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(20))", f"CREATE TABLE prescriptions (id INT PRIMARY KEY, patient_id INT, {FOREIGN_KEY.format('patients')})"
-)
+server, laptop = create_cluster(2, "CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(20))", f"CREATE TABLE prescriptions (id INT PRIMARY KEY, patient_id INT, {FOREIGN_KEY.format('patients')})")
 server.run_query("INSERT INTO patients VALUES (3, 'Dan')")
 laptop.commit_statements("INSERT INTO patients VALUES (3, 'Eve')", "INSERT INTO prescriptions VALUES (1, 3)")
 if not IS_CONTROL:
