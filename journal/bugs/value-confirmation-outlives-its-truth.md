@@ -24,4 +24,5 @@ sent or offered once more if any server was revoked.
 **Also fixed.** The random test failed twice in about 4,000 histories with "could not get 1 of the values", although the server had it: the answer to a concurrent offer was still under way. `sync` now asks again before it fails.
 
 **Tests.** `TestEachPhotoIsOnAServerUnlessItIsOnlyHere`: of 100 histories, 4 fail without the write ID, 1 without the withdrawal by vector, 21 without the hash and 5 without the withdrawal at a revocation.
-`TestConfirmationEndsWithTheRevocationOfItsServer`, `TestWithdrawalIsDurableAndVoidsEarlierAnswers`, `TestPinsOfFormat4AreRead`.
+It runs 16 histories by default, and 4,000 passed once.
+`TestOldBundleDoesNotConfirmALaterWrite`, `TestBundleOfARestoredServerWithdrawsOnlyItsLostValues`, `TestConfirmationEndsWithTheRevocationOfItsServer`, `TestWithdrawalIsDurableAndVoidsEarlierAnswers`, `TestPinsOfFormat4AreRead`.

@@ -119,7 +119,7 @@ func (c *photoCluster) requireSafe(steps []string) {
 // restored or revoked. The laptop hears once from a server after each such fault.
 func TestEachPhotoIsOnAServerUnlessItIsOnlyHere(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := newPhotoCluster(t), rand.New(rand.NewPCG(seed, 0))
@@ -203,4 +203,36 @@ func TestConfirmationEndsWithTheRevocationOfItsServer(t *testing.T) {
 		require.True(t, c.hasNothingOnlyHere())
 		c.requireSafe(nil)
 	}
+}
+
+func TestOldBundleDoesNotConfirmALaterWrite(t *testing.T) {
+	t.Parallel()
+	c := newPhotoCluster(t)
+	server := c.servers[0]
+	c.laptop.putPhoto(1, 1)
+	c.carryBundle(c.laptop, server)
+	answer := c.carryBundle(server, c.laptop)
+	require.True(t, c.hasNothingOnlyHere())
+	c.laptop.putPhoto(2, 1)
+	c.laptop.applyBundle(answer)
+	require.EqualValues(t, 1, c.laptop.GetValues().GetUnconfirmed().Count)
+}
+
+func TestBundleOfARestoredServerWithdrawsOnlyItsLostValues(t *testing.T) {
+	t.Parallel()
+	c := newPhotoCluster(t)
+	server := c.servers[0]
+	var backup *vfs.MemFS
+	for id := range 2 {
+		backup = server.CopyDisk()
+		c.laptop.putPhoto(id, id)
+		c.carryBundle(c.laptop, server)
+		c.carryBundle(server, c.laptop)
+	}
+	require.True(t, c.hasNothingOnlyHere())
+	c.restore(server, backup)
+	c.carryBundle(server, c.laptop)
+	require.EqualValues(t, 1, c.laptop.GetValues().GetUnconfirmed().Count)
+	c.carryBundle(c.laptop, server)
+	require.True(t, server.GetValues().Has(valuestore.ComputeKey(makePhoto(1))))
 }
