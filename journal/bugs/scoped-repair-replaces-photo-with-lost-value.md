@@ -8,3 +8,5 @@ row but not the photo committed the reference again, and reads of the row then f
 **Fix.** It omits that commit's writes to the row, so the caption of the lost photo does not describe the earlier one, and reports the commit. A lost insert is still repeated, since it replaces nothing.
 
 **Test.** `TestScopedRepairRepeatsNoUpdateWhoseLazyValueIsLost`.
+
+The repair has since stopped repeating [other nodes' updates](scoped-repair-undoes-lost-deletions.md) at all, so that check was removed.

@@ -116,24 +116,20 @@ func TestRepairKeepsScopedEditsThatTheNewDownloadCannotShow(t *testing.T) {
 	require.Equal(t, "1; 3; 1", east.runSQL("SELECT id FROM patients WHERE allergy = 'nuts' UNION ALL SELECT id FROM letters"))
 }
 
-func TestRepairReturnsUpdatesAndDeletionsThatOnlyScopedNodesShow(t *testing.T) {
+func TestRepairOfScopedNodeRepeatsItsRevertAndNoPartOfAnotherNodesCommit(t *testing.T) {
 	c := newCluster(t)
 	east := c.initNode("east").startServer()
-	east.runSQL(scopeSchema + "; ALTER TABLE patients ADD balance INT NOT NULL DEFAULT 0; CALL mesh_set_policy('patients', 'balance', 'sum')")
-	laptop, other := c.joinScoped("laptop", "east", east), c.joinScoped("other", "east", east)
+	east.runSQL(scopeSchema + "; CREATE TABLE archive (id INT PRIMARY KEY)")
+	laptop := c.joinScoped("laptop", "east", east)
 	east.stop()
 	image := c.copyNode("image", east)
-	east.startServer().runSQL("UPDATE visits SET note = 'lost' WHERE id = 10; UPDATE patients SET balance = balance + 5, note = 'lost'; DELETE FROM patients WHERE id = 2")
+	east.startServer().runSQL("BEGIN; INSERT INTO archive VALUES (10); DELETE FROM visits WHERE id = 10; COMMIT; UPDATE patients SET clinic = 1 WHERE id = 3")
 	laptop.syncWith(east)
-	other.syncWith(east)
+	laptop.runCommand("revert", laptop.commitSQL("UPDATE visits SET note = 'mistake' WHERE id = 30"))
 	east.replaceDirectory(image.Directory)
-	east.startServer().runSQL("UPDATE patients SET note = 'restored' WHERE id = 1")
+	east.startServer()
 
-	for _, repaired := range []testNode{laptop, other} {
-		repaired.runCommand("repair", "--peer", east.SyncAddress)
-		repaired.requireScopeOf(east)
-	}
-	require.Equal(t, "10|lost; 30|v; 40|v", east.runSQL(listVisits))
-	require.Equal(t, "1|5; 3|0; 4|0", east.runSQL("SELECT id, balance FROM patients ORDER BY id"))
-	require.Equal(t, "update|patients|note", east.runSQL("SELECT kind, table_name, column_name FROM mesh_conflicts"))
+	laptop.runCommand("repair", "--peer", east.SyncAddress)
+	laptop.requireScopeOf(east)
+	require.Equal(t, "10|v; 20|v; 30|v; 40|v", east.runSQL(listVisits))
 }

@@ -23,5 +23,5 @@ func TestScopedRepairRepeatsNoUpdateWhoseLazyValueIsLost(t *testing.T) {
 	report := laptop.runCommand("repair", "--peer", east.SyncAddress)
 	require.NotContains(t, report, "No edit is lost")
 	laptop.requireScopeOf(east)
-	require.Equal(t, "1|b|held; 2|a|first", east.runSQL("SELECT id, CAST(LEFT(portrait, 1) AS CHAR), CAST(note AS CHAR) FROM patients WHERE id <= 2 ORDER BY id"))
+	require.Equal(t, "1|a|first; 2|a|first", east.runSQL("SELECT id, CAST(LEFT(portrait, 1) AS CHAR), CAST(note AS CHAR) FROM patients WHERE id <= 2 ORDER BY id"))
 }

@@ -26,18 +26,8 @@ var errScopedNeedsPeer = errors.New("a scoped node is rebuilt from a new downloa
 var errScopedNeedsSchema = errors.New("it writes to a table or column that the server lacks, so nothing was changed; " +
 	"repeat the lost schema changes on the server and repair again, or add --offline to discard those writes")
 
-// lostRows has each record of the damaged store with an insert, update or deletion that the peer lacks.
-type lostRows struct {
-	records map[derive.RowID]lostRecord
-	// base has commits that the store's last download included, and so all that it would have shown of them.
-	base causal.Coverage
-}
-
-type lostRecord struct {
-	// held has all of its versions, and lost those to commit again.
-	held, lost    []commit.Reference
-	hasLostInsert bool
-}
+// lostRows has the versions of each shown row whose insert the peer lacks.
+type lostRows map[derive.RowID][]commit.Reference
 
 // buildScopedReplacement continues after openClone.
 func (r *storeRepair) buildScopedReplacement(isUsable bool) (err error) {
@@ -111,12 +101,16 @@ func (r *storeRepair) isBaseLost() (bool, error) {
 func (r *storeRepair) findLostRows() (err error) {
 	view := r.target.AcquireView()
 	defer view.Release()
-	r.lostRows.records = map[derive.RowID]lostRecord{}
-	r.lostRows.base, err = view.GetNamedBaseCommits()
+	r.lostRows = lostRows{}
+	isLostInsert := func(version merge.Version) bool {
+		return version.Column == commit.PresenceColumn && !version.IsDeletion() && !r.evidence.ScopeBase.Covers(version.Dot)
+	}
 	for table := range view.GetCatalog().Tables {
 		err = errors.Join(err, view.ScanRows(table, func(key []byte, record *merge.Record) error {
-			if described := r.describeLostRecord(record); described.lost != nil {
-				r.lostRows.records[derive.RowID{Table: table, Key: string(key)}] = described
+			if id := (derive.RowID{Table: table, Key: string(key)}); slices.ContainsFunc(record.Versions, isLostInsert) {
+				for _, version := range record.Versions {
+					r.lostRows[id] = append(r.lostRows[id], version.GetReference())
+				}
 			}
 			return nil
 		}))
@@ -124,72 +118,26 @@ func (r *storeRepair) findLostRows() (err error) {
 	return err
 }
 
-// describeLostRecord omits the rows that are outside the scope. Of a row that the peer has, it takes only SQL writes, and none if values are withheld.
-func (r *storeRepair) describeLostRecord(record *merge.Record) (described lostRecord) {
-	isLost := func(version merge.Version) bool { return !r.evidence.ScopeBase.Covers(version.Dot) }
-	for row := range record.IterateRows() {
-		hasLostInsert := slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return !version.IsDeletion() && isLost(version) })
-		isWhole := !row.HasVerdict(merge.VerdictOutside) && (hasLostInsert || !row.HasVerdict(merge.VerdictPartial))
-		described.hasLostInsert = described.hasLostInsert || hasLostInsert && isWhole
-		omitted := r.listWritersOfMissingValues(row)
-		for _, version := range slices.Concat(row.Versions, row.Strays) {
-			if described.held = append(described.held, version.GetReference()); isWhole && (hasLostInsert || isLost(version) && version.Kind == commit.KindWrite && !slices.Contains(omitted, version.Dot)) {
-				described.lost = append(described.lost, version.GetReference())
-			}
-		}
-	}
-	return described
-}
-
-// addSuperseded completes operation, on the record that the new download has as stored. A download does not say what a write superseded. But a
-// version of the damaged store's base that it no longer held was superseded by a write that it does hold.
-func (l lostRows) addSuperseded(operation *evidence.Operation, described lostRecord, stored *merge.Record) {
-	for reference, write := range operation.Writes {
-		written := merge.Version{Column: write.Column, Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
-		if !slices.Contains(described.lost, reference) || write.Column.IsTermRegister() || write.Priority == commit.Pending {
-			continue
-		}
-		deletesRow := write.Column == commit.PresenceColumn && written.IsDeletion() && !written.HasFlag(merge.FlagRowless)
-		for _, version := range stored.Versions {
-			if (version.Column == write.Column || deletesRow) && version.Generation == write.Generation && l.base.Covers(version.Dot) &&
-				!slices.Contains(described.held, version.GetReference()) {
-				operation.Supersedes[version.GetReference()] = true
-			}
-		}
-	}
-}
-
-// restrictForeignCommits leaves, of other nodes' missing commits, only the writes of lostRows that no other node's repair has brought back.
+// restrictForeignCommits leaves, of other nodes' missing commits, only what they wrote in rows. A download does not say which versions a
+// write superseded, so a repeated update would conflict with them.
+// It omits the rows that another node's repair has brought back.
 func (r *storeRepair) restrictForeignCommits() error {
-	view, found, kept := r.target.AcquireView(), r.evidence, map[derive.RowID][]commit.Reference{}
+	view, found, kept := r.target.AcquireView(), r.evidence, lostRows{}
 	defer view.Release()
 	readers := view.NewRowReaders()
 	defer readers.Close()
-	operations := map[derive.RowID][]*evidence.Operation{}
-	for _, read := range found.Commits {
-		for id, operation := range read.Operations {
-			operations[id] = append(operations[id], operation)
-		}
-	}
-	for id, described := range r.lostRows.records {
-		if view.GetCatalog().Tables[id.Table] == nil {
-			continue
-		}
+	for id, references := range r.lostRows {
 		stored, err := readers.GetRow(id.Table, []byte(id.Key))
 		if err != nil {
 			return err
 		}
-		isSalvaged := func(reference commit.Reference) bool { return findSalvagedVersion(stored, reference) != nil }
-		if !described.hasLostInsert || !slices.ContainsFunc(described.lost, isSalvaged) {
-			kept[id] = slices.DeleteFunc(slices.Clone(described.lost), isSalvaged)
-		}
-		for _, operation := range operations[id] {
-			r.lostRows.addSuperseded(operation, described, stored)
+		if !slices.ContainsFunc(references, func(reference commit.Reference) bool { return findSalvagedVersion(stored, reference) != nil }) {
+			kept[id] = references
 		}
 	}
 	for dot, read := range found.Commits {
 		for id, operation := range read.Operations {
-			if kept[id] != nil && r.lostRows.records[id].hasLostInsert && found.IsOwnEpoch(dot.Epoch) {
+			if kept[id] != nil && found.IsOwnEpoch(dot.Epoch) {
 				kept[id] = slices.AppendSeq(kept[id], maps.Keys(operation.Supersedes))
 			}
 		}

@@ -60,8 +60,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runSeeds(t, []uint64{10, 23, 55, 99, 191, 332, 533}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
+// Without -seed it runs two histories, to keep the package's time low.
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runSeeds(t, []uint64{241}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runHistory := func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) }
+	if *firstSeed != 0 {
+		runSeeds(t, nil, runHistory)
+		return
+	}
+	for _, seed := range []uint64{1, 241} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runHistory(t, seed)
+		})
+	}
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
