@@ -13,6 +13,11 @@ is therefore not checked. Failing the first query whenever the snapshot cannot m
 Such a query runs on the old snapshot, and gets error 1213 only if its own rows differ. So does one beside another session's `LOCK TABLES`: the first version of this fix
 moved its snapshot to that session's partial work.
 
+**Regressions.** The SQL tester, a model, found that the first version failed ordinary work with error 1213 beside one steady writer: 95 of 102 transactions of inserts whose trigger looks up a busy row,
+and most reports into a temporary table. One write's read forbade the move that the next one demanded. Now a write's changed read lets the snapshot move, and fails only a later change or lock of those rows.
+Dropping such reads altogether would let a transaction delete a row that it has not archived. A write to temporary tables reads like a query, a query without any row lock is never checked,
+and the rows of an import count as one statement.
+
 **Cost.** More restarts and errors 1213. A write with a join or subquery reads its ranges twice more if anybody has committed meanwhile.
 
 **Tests.** `current_reads_test.go` in internal/sql/engine. `TestInterleavedTransactionsMatchMariaDB` failed at its first seed before the fix, and passes 400.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
@@ -47,23 +48,61 @@ func (t *Transaction) checkUnlockedReads(ctx context.Context) error {
 	return nil
 }
 
-// hasOutdatedObjects reports whether a view, trigger or routine was created, replaced or dropped since the snapshot.
+// RecordUsedObject makes the running write depend on the definition of a view or routine.
+func (t *Transaction) RecordUsedObject(used *schema.StoredObject) {
+	if !slices.Contains(t.attempt.usedObjects, used.ID) {
+		t.attempt.usedObjects = append(t.attempt.usedObjects, used.ID)
+	}
+}
+
+// hasOutdatedObjects reports whether an object that the attempt has used, or the triggers of a written table, have changed since the snapshot.
 func (t *Transaction) hasOutdatedObjects() bool {
 	return slices.ContainsFunc(t.sources, func(opened *source) bool {
 		latest := opened.GetView().Store.AcquireView()
 		defer latest.Release()
 		before, after := opened.GetView().GetCatalog(), latest.GetCatalog()
-		return before != after && !slices.Equal(listObjectIDs(before), listObjectIDs(after))
+		if before == after {
+			return false
+		}
+		written := opened.ListWrittenTables()
+		return !slices.Equal(t.listRelevantObjects(before, written), t.listRelevantObjects(after, written))
 	})
 }
 
-func listObjectIDs(catalog *schema.Catalog) (ids []schema.ID) {
+func (t *Transaction) listRelevantObjects(catalog *schema.Catalog, written []commit.TableID) (ids []schema.ID) {
 	for _, database := range catalog.Databases {
 		for _, object := range database.Objects {
-			ids = append(ids, object.ID)
+			isRelevant := slices.Contains(t.attempt.usedObjects, object.ID)
+			if object.Kind == schema.ObjectTrigger {
+				table := database.GetTable(object.GetTriggerTableName())
+				isRelevant = table != nil && slices.Contains(written, table.ID)
+			}
+			if isRelevant {
+				ids = append(ids, object.ID)
+			}
 		}
 	}
 	return ids
+}
+
+// StartTemporaryWrite precedes a write that names no stored target and has no locking clause. It reads the snapshot of the transaction's queries.
+func (t *Transaction) StartTemporaryWrite(ctx context.Context) (err error) {
+	needsCheck := false
+	if !t.IsSnapshotFixed() {
+		needsCheck, err = t.advanceForQuery(ctx)
+	}
+	t.attempt.writesOnlyTemporaryTables = !needsCheck
+	return err
+}
+
+// advanceForQuery moves to the latest snapshots if it can. Otherwise needsCheck is true if a row lock can be newer than they are.
+func (t *Transaction) advanceForQuery(ctx context.Context) (needsCheck bool, _ error) {
+	if !t.hasUsedTable || !t.isAnyTableHidden() { // else the latest snapshot can have the partial work of LOCK TABLES
+		if err := t.advanceSnapshots(ctx); !errors.Is(err, store.ErrSerialization) {
+			return false, err
+		}
+	}
+	return t.rowLocks.HasLocks(), nil
 }
 
 // IsSnapshotFixed is false under RepeatableRead until a query without locks has read a table, and again after each wait for a row lock.
@@ -74,15 +113,11 @@ func (t *Transaction) IsSnapshotFixed() bool {
 // FixSnapshot makes the queries of the transaction read the snapshots that it has.
 func (t *Transaction) FixSnapshot() { t.isSnapshotFixed = true }
 
-// StartPlainRead precedes a query without locks if the snapshot is not fixed. It moves to the latest snapshots. If it cannot,
-// needsCheck is true, and the caller must call CheckPlainRead when the query has ended.
+// StartPlainRead precedes a query without locks if the snapshot is not fixed. After advanceForQuery, if
+// needsCheck is true, the caller must call CheckPlainRead when the query has ended.
 func (t *Transaction) StartPlainRead(ctx context.Context) (needsCheck bool, err error) {
 	t.attempt.isPlainRead = true
-	if t.hasUsedTable && t.isAnyTableHidden() { // the latest snapshot can have the partial work of LOCK TABLES
-		t.attempt.checksPlainRead = true
-	} else if err = t.advanceSnapshots(ctx); errors.Is(err, store.ErrSerialization) {
-		t.attempt.checksPlainRead, err = true, nil
-	}
+	t.attempt.checksPlainRead, err = t.advanceForQuery(ctx)
 	return t.attempt.checksPlainRead, err
 }
 

@@ -157,6 +157,7 @@ func findObject[T any](
 		return converted, false, err
 	}
 	if object := definition.GetObject(kind, name); object != nil {
+		getTransaction(ctx).RecordUsedObject(object)
 		return convert(object), true, nil
 	}
 	return converted, false, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
 
@@ -41,8 +42,11 @@ type statementAttempt struct {
 	checksStaleness, isStale bool
 	// hasFailedWait is true after a timeout or deadlock, which no restart may hide.
 	hasFailedWait bool
-	// hasOlderSnapshot is true if the snapshot can be older than the statement, or than one of its locks on existing rows.
-	hasOlderSnapshot bool
+	// hasOlderSnapshot is true if the snapshot can be older than the statement, and hasNewLock if than one of its locks on existing rows.
+	hasOlderSnapshot, hasNewLock bool
+	writesOnlyTemporaryTables    bool
+	// usedObjects lists the views and routines that the attempt has resolved.
+	usedObjects []schema.ID
 	// isPlainRead is true after StartPlainRead, and checksPlainRead if that could not move the snapshots.
 	isPlainRead, checksPlainRead bool
 	// scannedTable and scannedKey name the row that a scan has last locked exclusively, which the statement usually writes next.
@@ -53,14 +57,17 @@ type statementAttempt struct {
 
 // StartStatement precedes each statement that can use a table, except those of triggers.
 func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) error {
-	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit}
+	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit, hasNewLock: t.IsImporting && t.attempt.hasNewLock}
 	t.rowLocks.IsPreferredVictim = !t.rowLocks.HasLocks()
 	for _, opened := range t.sources {
 		for _, read := range opened.statementReads {
 			opened.reads = opened.reads.AddRead(read)
 		}
-		opened.statementReads, opened.unlockedReads = opened.statementReads[:0], nil
-		t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || isolation == RepeatableRead && !opened.HasLatestSnapshot()
+		for _, read := range opened.statementWriteReads {
+			opened.writeReads = opened.writeReads.AddRead(read)
+		}
+		opened.statementReads, opened.statementWriteReads, opened.unlockedReads = opened.statementReads[:0], nil, nil
+		t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || isolation == RepeatableRead && !t.IsImporting && !opened.HasLatestSnapshot()
 		opened.isPinned, opened.isPinnedByStatement = opened.isPinned || opened.isPinnedByStatement, false
 	}
 	if isolation == ReadCommitted {
@@ -84,7 +91,9 @@ func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 	if t.Statement.WaitPolicy != IgnoreRowLocks {
 		t.endRanges()
 	}
-	if attempt := &t.attempt; t.Statement.WaitPolicy == WaitForRowLocks && attempt.hasOlderSnapshot && !attempt.isStale && attempt.restartCost < maxRestartCost {
+	attempt := &t.attempt
+	if needsCheck := attempt.hasNewLock || attempt.hasOlderSnapshot && !attempt.writesOnlyTemporaryTables; needsCheck &&
+		t.Statement.WaitPolicy == WaitForRowLocks && !attempt.isStale && attempt.restartCost < maxRestartCost {
 		attempt.isStale = t.Statement.IsWrite && t.hasOutdatedObjects() || t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
 	}
 	return t.attempt.isStale && (err == nil || !t.attempt.hasFailedWait)
@@ -101,7 +110,7 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	}
 	t.attempt = statementAttempt{checksStaleness: true, restartCost: t.attempt.restartCost + cost}
 	for _, opened := range t.sources {
-		opened.statementReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, false
+		opened.statementReads, opened.statementWriteReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
 	}
 	return cmp.Or(t.advanceSnapshots(ctx), ctx.Err())
 }
@@ -111,7 +120,7 @@ func (t *Transaction) advanceSnapshots(ctx context.Context) error {
 	for _, opened := range t.sources {
 		if opened.isPinned && !opened.HasLatestSnapshot() {
 			return store.ErrSerialization
-		} else if err := opened.AdvanceSnapshot(ctx, opened.reads); err != nil {
+		} else if err := opened.advanceSnapshot(ctx); err != nil {
 			return err
 		}
 	}
@@ -135,9 +144,7 @@ func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
 	}
 	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
 	if err == nil {
-		read := store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}}
-		getTransaction(ctx).recordRead(opened, read)
-		getTransaction(ctx).addUnlockedRead(opened, read)
+		getTransaction(ctx).recordUnlockedRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (l rowLocker) acquireLock(request rowlock.Request) error {
 func (l rowLocker) tryLock(request rowlock.Request) (isGranted bool) {
 	t, extensionCount := l.transaction, l.transaction.rowLocks.CountExtensions()
 	isGranted = t.rowLocks.TryAcquire(request)
-	t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || !l.isForNewEntry && t.rowLocks.CountExtensions() != extensionCount
+	t.attempt.hasNewLock = t.attempt.hasNewLock || !l.isForNewEntry && t.rowLocks.CountExtensions() != extensionCount
 	return isGranted
 }
 
@@ -128,7 +128,7 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 	case errors.Is(err, rowlock.ErrDeadlock):
 		return ErrDeadlock
 	case err == nil || l.ctx.Err() != nil:
-		t.attempt.hasOlderSnapshot, t.isSnapshotFixed = true, false
+		t.attempt.hasNewLock, t.isSnapshotFixed = true, false
 		return l.ctx.Err()
 	default:
 		return mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "Lock wait timeout exceeded; another transaction held a row lock for %s = %d seconds",
@@ -246,7 +246,9 @@ func (l rowLocker) checksStaleness() bool {
 }
 
 func (l rowLocker) checkRow(table *schema.Table, key []byte) error {
-	if l.transaction.attempt.rowCount++; !l.checksStaleness() {
+	if l.transaction.attempt.rowCount++; !l.isForNewEntry && l.source.isInOutdatedRead(table, key) {
+		return store.ErrSerialization
+	} else if !l.checksStaleness() {
 		return nil
 	}
 	return l.recordStaleness(l.source.IsRowCurrent(table, key))

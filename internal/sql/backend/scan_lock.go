@@ -160,12 +160,15 @@ func (r *trackedRange) finishRange() {
 	}
 	r.read.Keys = r.getKeys()
 	s, locks := r.scan, r.scan.locks
-	if s.isCheckedAtEnd() {
+	switch {
+	case s.isCheckedAtEnd() && locks == nil:
+		s.transaction.recordUnlockedRead(s.source, r.read)
+	case s.isCheckedAtEnd(): // the rows that SKIP LOCKED omits are about to change
 		s.transaction.addUnlockedRead(s.source, r.read)
-	} else if locks != nil && locks.checkRead(&r.read) != nil {
-		s.transaction.attempt.isStale = true // after a read error too, which the next attempt returns
-	}
-	if locks == nil || locks.waitsForRanges { // the rows that SKIP LOCKED omits are about to change
+	default:
+		if locks != nil && locks.checkRead(&r.read) != nil {
+			s.transaction.attempt.isStale = true // after a read error too, which the next attempt returns
+		}
 		s.transaction.recordRead(s.source, r.read)
 	}
 }

@@ -153,6 +153,8 @@ type Transaction struct {
 	ProcedureDepth int
 	// WritableBranch, unless it is empty, is the only branch that the session, or the running procedure of that branch, may change.
 	WritableBranch string
+	// IsImporting is true while the statements are the rows of one import, whose snapshot must only be as late as its start and its locks.
+	IsImporting bool
 	// ShowsHiddenKeys is true if a query sees the hidden key of a table as its last column and its primary key.
 	ShowsHiddenKeys bool
 	// ConflictListings holds what the session has read of mesh_conflicts.
@@ -226,6 +228,8 @@ type source struct {
 	isPinned, isPinnedByStatement bool
 	// unlockedReads has the reads of the running attempt that no lock keeps current.
 	unlockedReads store.ReadSet
+	// writeReads and statementWriteReads are like reads and statementReads; see recordUnlockedRead.
+	writeReads, statementWriteReads, outdatedReads store.ReadSet
 }
 
 // NewTransaction returns a transaction that holds nothing yet.

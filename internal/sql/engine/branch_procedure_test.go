@@ -22,6 +22,15 @@ func TestProcedureOfBranchChangesOnlyThatBranch(t *testing.T) {
 	}
 }
 
+func TestProcedureOfBranchPreparesForThatBranch(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE totals (n INT);\nDELIMITER //\nCREATE PROCEDURE run_text(source TEXT) BEGIN " +
+		"SET @text = source, @one = 1; PREPARE dynamic FROM @text; EXECUTE dynamic USING @one; END//\nCALL mesh_branch('trial')//")
+	session.execute("USE `main@trial`; INSERT INTO t VALUES (1), (2); CALL run_text('INSERT INTO main.totals SELECT COUNT(*) + ? FROM main.t')")
+	session.requireRows("SELECT n FROM totals UNION ALL SELECT n FROM main.totals", "3")
+	session.requireRows("PREPARE own FROM 'SELECT COUNT(*) FROM main.t'; EXECUTE own", "0")
+}
+
 func TestProcedureOfBranchCannotChangeOtherBranch(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE DATABASE lab; CALL mesh_branch('other'); CREATE PROCEDURE fill() INSERT INTO `main@other`.t VALUES (1);" +

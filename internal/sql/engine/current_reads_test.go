@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,7 @@ func TestSnapshotStartsAtFirstPlainRead(t *testing.T) {
 func TestPlainReadFailsIfSnapshotCannotMove(t *testing.T) {
 	for _, count := range []string{countBeds, "SET sql_select_limit = 1;" + countBeds, "SET @n = (" + countBeds + ")", "CALL remember((" + countBeds + "), 0)"} {
 		first, second := newSessionPair(t, wardSchema)
-		first.execute("BEGIN; INSERT INTO log SELECT 1, COUNT(*) FROM bed")
+		first.execute("BEGIN; INSERT INTO log VALUES (1, 0); SELECT (SELECT COUNT(*) FROM bed) FROM ward WHERE id = 2 FOR UPDATE")
 		second.execute(addBed)
 		first.requireRows("SELECT COUNT(*) FROM log", "1")
 		first.requireError(count, 1213)
@@ -61,7 +62,7 @@ func TestWriteReadsLatestRows(t *testing.T) {
 		"UPDATE ward_view SET n = count_beds() WHERE id = 1":                                                     storedCount,
 		"INSERT INTO ward VALUES (1, 0) ON DUPLICATE KEY UPDATE n = (" + countBeds + ")":                         storedCount,
 		"INSERT INTO log SELECT 1, COUNT(*) - 51 FROM bed":                                                       "SELECT n FROM log",
-		"CREATE TEMPORARY TABLE copied AS SELECT id FROM bed WHERE id < 9":                                       "SELECT id FROM copied",
+		"CREATE TEMPORARY TABLE copied AS SELECT id FROM bed WHERE id < 9 FOR UPDATE":                            "SELECT id FROM copied",
 		"SET @n = (SELECT id FROM bed WHERE ward_id = 1 FOR UPDATE SKIP LOCKED)":                                 "SELECT @n",
 		"SELECT id INTO @n FROM ward WHERE EXISTS (SELECT 1 FROM bed WHERE ward_id = ward.id) LIMIT 1 FOR SHARE": "SELECT @n",
 	} {
@@ -190,4 +191,66 @@ func TestBuiltInProcedureKeepsUncommittedTemporaryRows(t *testing.T) {
 		session.requireError(call, 1179)
 	}
 	session.requireRows("COMMIT; CALL mesh_revert(@mistake); SELECT SUM(n) FROM saved UNION ALL SELECT SUM(n) FROM ward", "2", "0")
+}
+
+func TestTemporaryWriteReadsSnapshotOfQueries(t *testing.T) {
+	for _, begin := range []string{"BEGIN;" + countBeds, "START TRANSACTION WITH CONSISTENT SNAPSHOT"} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute("CREATE TEMPORARY TABLE totals (id INT, total INT); INSERT INTO totals VALUES (1, 5);" + begin)
+		second.execute(addBed)
+		for _, write := range []string{
+			"CREATE TEMPORARY TABLE copied AS SELECT id FROM bed", "INSERT INTO totals SELECT id, n FROM bed WHERE ward_id = 1",
+			"UPDATE bed JOIN totals ON totals.id = ward_id SET total = 0", "DELETE x FROM totals x JOIN bed ON x.id = ward_id",
+		} {
+			first.requireRows(write+";"+countBeds+" UNION ALL SELECT total FROM totals", "0", "5")
+		}
+		first.requireError("UPDATE totals JOIN bed ON totals.id = ward_id SET bed.n = 1", 1213)
+	}
+	first, second := newSessionPair(t, wardSchema)
+	first.execute("BEGIN; CREATE TEMPORARY TABLE earlier AS " + countBeds)
+	second.execute(addBed)
+	first.requireRows("CREATE TEMPORARY TABLE later AS "+countBeds+"; SELECT * FROM later UNION ALL "+countBeds, "0", "0")
+
+	first, second = newSessionPair(t, wardSchema)
+	first.execute("BEGIN; INSERT INTO log VALUES (1, 0)")
+	second.execute(addBed)
+	first.requireRows(lockWard+"CREATE TEMPORARY TABLE copied AS "+countBeds+"; SELECT * FROM copied", "1")
+}
+
+func TestChangedReadOfEarlierWriteFailsOnlyChangeOfItsRows(t *testing.T) {
+	for statement, expected := range map[string]string{
+		"INSERT INTO setting VALUES (2); SELECT n FROM log WHERE id = 2": "1", "SELECT SUM(n) FROM ward": "1", "UPDATE ward SET n = 5 WHERE id = 2; SELECT SUM(n) FROM ward": "6",
+		"SELECT 1 FROM log; UPDATE ward SET n = (SELECT n + 1 FROM log) WHERE id = 1": "errno 1213", "INSERT INTO setting VALUES (2); DELETE FROM ward": "errno 1213",
+	} {
+		first, second := newSessionPair(t, wardSchema+"; CREATE TRIGGER look_up AFTER INSERT ON setting FOR EACH ROW INSERT INTO log SELECT NEW.id, n FROM ward WHERE id = 1")
+		first.execute("BEGIN; INSERT INTO setting VALUES (1)")
+		second.execute("UPDATE ward SET n = 1 WHERE id = 1")
+		if rows, err := first.run(statement + "; COMMIT"); strings.HasPrefix(expected, "errno") {
+			require.ErrorContains(t, err, expected, statement)
+		} else {
+			require.NoError(t, err, rows)
+			first.requireRows(statement[strings.LastIndex(statement, "SELECT"):], expected)
+		}
+	}
+}
+
+func TestUnusedObjectsDoNotMoveSnapshot(t *testing.T) {
+	first, second := newSessionPair(t, wardSchema)
+	first.execute("BEGIN;" + countBeds)
+	second.execute(addBed + "CREATE VIEW constants AS SELECT 1; DROP FUNCTION count_beds; CREATE TRIGGER fill BEFORE INSERT ON log FOR EACH ROW SET NEW.n = 7")
+	first.requireRows("UPDATE ward SET n = 1 WHERE id = 1;"+countBeds, "0")
+}
+
+func TestImportWithLookupTriggerKeepsItsSnapshot(t *testing.T) {
+	importer, other := newSessionPair(t, wardSchema+"; CREATE TRIGGER look_up BEFORE INSERT ON log FOR EACH ROW SET NEW.n = (SELECT n FROM ward WHERE id = 1)")
+	_, err := importer.LoadRows(t.Context(), "log", []string{"id"}, func(yield func(Record, error) bool) {
+		for _, id := range []string{"1", "2", "3"} {
+			if !yield(Record{Fields: []Field{{Text: id}}}, nil) {
+				return
+			}
+			other.execute("UPDATE ward SET n = n + 1 WHERE id = 1")
+		}
+	})
+	require.NoError(t, err)
+	other.requireRows("SELECT COUNT(*), COUNT(DISTINCT n) FROM log", "3 1")
 }

@@ -40,6 +40,7 @@ func (s *Session) findStoredFunction(ctx *sql.Context, databaseName, name string
 		return nil, err
 	}
 	object := database.GetObject(schema.ObjectFunction, name)
+	s.transaction.RecordUsedObject(object)
 	program, err := routine.Compile(ctx, databaseName, object.Statement, sql.NewSqlModeFromString(object.SQLMode))
 	if err != nil {
 		return nil, err

@@ -86,6 +86,8 @@ func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string
 		return 0, err
 	}
 	defer func() { _ = ctx.SetSessionVariable(ctx, "sql_mode", mode) }() // the variable has held it
+	s.transaction.IsImporting = true
+	defer func() { s.transaction.IsImporting = false }()
 	s.explicit.isBegun, insert.bindings = true, map[string]sqlparser.Expr{}
 	for record, err := range records {
 		if err != nil {

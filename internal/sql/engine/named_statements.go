@@ -6,6 +6,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/binder"
+	"meshdb/internal/sql/syntax"
 )
 
 // This file completes PREPARE and EXECUTE. go-mysql-server keeps only the tree of a prepared statement.
@@ -37,13 +41,33 @@ func (s *Session) runPrepare(ctx *sql.Context, statement parsedStatement, prepar
 		defer s.transaction.Rollback() // PREPARE opens no transaction
 	}
 	statement.tree = &sqlparser.Prepare{Name: prepare.Name, Expr: prepared.text}
-	result, err := s.storePrepared(ctx, statement, statement.tree)
+	result := newOkResult()
+	if _, branchName := backend.SplitDatabaseName(ctx.GetCurrentDatabase()); branchName != "" && s.transaction.ProcedureDepth > 0 && !isStoredDefinition(prepared.tree) {
+		err = prepareOnBranch(ctx, prepare.Name, prepared.text)
+	} else {
+		result, err = s.storePrepared(ctx, statement, statement.tree)
+	}
 	if err == nil {
 		s.state.preparedSources[prepare.Name] = preparedSource{prepared.text, ctx.GetCurrentDatabase()}
 	} else {
 		s.state.keptMemory.setBytes(key, preparedBytesPerCharacter*int64(len(s.state.preparedSources[prepare.Name].text)))
 	}
 	return result, err
+}
+
+func isStoredDefinition(tree sqlparser.Statement) bool {
+	definition, isDDL := tree.(*sqlparser.DDL)
+	return isDDL && definition.SubStatementPositionEnd > 0
+}
+
+// prepareOnBranch runs a PREPARE of a branch's procedure, whose names mean that branch. It leaves the binding to each execution.
+func prepareOnBranch(ctx *sql.Context, name, text string) error {
+	tree, _, _, err := syntax.Parse(ctx, text, ';', false, sql.LoadSqlMode(ctx).ParserOptions())
+	if err == nil {
+		syntax.QualifyWithBranch(&tree, ctx.GetCurrentDatabase())
+		ctx.PrepareQuery(name, binder.RewriteStatement(tree))
+	}
+	return err
 }
 
 // resolveExecute makes the database of its PREPARE current for an EXECUTE, until restoreDatabase. It replaces the EXECUTE
@@ -54,7 +78,7 @@ func (s *Session) resolveExecute(ctx *sql.Context, statement parsedStatement) (_
 		return statement, func() {}, nil
 	}
 	source, current := s.state.preparedSources[execute.Name], ctx.GetCurrentDatabase()
-	if definition, isDDL := statement.getExecutedTree(ctx).(*sqlparser.DDL); isDDL && definition.SubStatementPositionEnd > 0 {
+	if isStoredDefinition(statement.getExecutedTree(ctx)) {
 		statement, _, err = s.parseText(ctx, source.text, false)
 	}
 	if source.database == "" || source.database == current {

@@ -20,19 +20,22 @@ func (n *testNode) requirePassword(account, current, replaced string) {
 func TestOwnPasswordSyntax(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t)
-	node.root.execute("CREATE USER ada IDENTIFIED BY 'it''s; 0'; GRANT CREATE USER ON *.* TO ada")
+	node.root.execute("CREATE USER ada IDENTIFIED BY 'it''s; 0'")
 	ada := node.openSession("ada", "")
 	for index, format := range []string{
 		`ALTER USER USER() IDENTIFIED BY 'it''s; NEW' REPLACE 'it\'s; OLD'`,
 		`alter user if exists current_user identified by "it's; NEW"replace"it's; OLD"; SELECT 1`,
 		`ALTER USER 'ada'@'%' IDENTIFIED WITH caching_sha2_password BY 'it''s; NEW' REPLACE 'it''s; OLD'`,
-		`ALTER USER CURRENT_USER() IDENTIFIED BY 'it''s; NEW'`,
 		`SET PASSWORD='it''s; NEW' REPLACE 'it''s; OLD'`,
-		`SET PASSWORD = 'it''s; NEW'`,
 		`SET PASSWORD FOR ada = 'it''s; NEW' REPLACE 'it''s; OLD'`,
-		`SET PASSWORD FOR CURRENT_USER() = 'it''s; NEW'`,
 		`PREPARE rotation FROM "SET PASSWORD = 'it''s; NEW' REPLACE 'it''s; OLD'"; EXECUTE rotation`,
+		`ALTER USER CURRENT_USER() IDENTIFIED BY 'it''s; NEW'`,
+		`SET PASSWORD = 'it''s; NEW'`,
+		`SET PASSWORD FOR CURRENT_USER() = 'it''s; NEW'`,
 	} {
+		if !strings.Contains(format, "OLD") { // these come last, so the others run without any privilege
+			node.root.execute("GRANT CREATE USER ON *.* TO ada")
+		}
 		ada.execute(strings.NewReplacer("OLD", fmt.Sprint(index), "NEW", fmt.Sprint(index+1)).Replace(format))
 		node.requirePassword("ada", fmt.Sprint("it's; ", index+1), fmt.Sprint("it's; ", index))
 	}

@@ -83,7 +83,11 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-		properties = withRowLocks(properties, tree)
+		if properties = withRowLocks(properties, tree); !properties.LocksRows && writesOnlyTemporaryTables(ctx, tree) {
+			if err := s.transaction.StartTemporaryWrite(ctx); err != nil {
+				return resultSet{}, err
+			}
+		}
 		properties.IsWrite, properties.FailsWithAnyRow = true, !hasIgnoreKeyword(tree)
 		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
 			properties.BindsVariables = len(execute.VarList) > 0

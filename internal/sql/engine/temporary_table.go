@@ -9,10 +9,39 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sql/backend"
+	"meshdb/internal/sql/syntax"
 )
 
 func resolveTableName(ctx *sql.Context, name sqlparser.TableName) backend.TableName {
 	return backend.TableName{Database: cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), Name: name.Name.String()}
+}
+
+// writesOnlyTemporaryTables reports whether each target of tree certainly is a temporary table.
+func writesOnlyTemporaryTables(ctx *sql.Context, tree sqlparser.Statement) bool {
+	// isTemporary takes an empty alias or column for any.
+	isTemporary := func(from sqlparser.TableExprs, alias sqlparser.TableName, column string) bool {
+		for table := range syntax.ListTables(from) {
+			name, isNamed := table.Expr.(sqlparser.TableName)
+			if isNamed && (alias.IsEmpty() || alias.DbQualifier.IsEmpty() && syntax.IsSameName(syntax.GetAlias(table), alias.Name.String())) {
+				if found := backend.FindTemporaryDefinition(ctx, resolveTableName(ctx, name)); found != nil && (column == "" || found.GetColumn(column) != nil) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	switch tree := tree.(type) {
+	case *sqlparser.Insert:
+		return backend.FindTemporaryDefinition(ctx, resolveTableName(ctx, tree.Table)) != nil
+	case *sqlparser.Update:
+		return !slices.ContainsFunc(tree.Exprs, func(assignment *sqlparser.AssignmentExpr) bool {
+			return !isTemporary(tree.TableExprs, assignment.Name.Qualifier, assignment.Name.Name.String())
+		})
+	case *sqlparser.Delete:
+		return isTemporary(tree.TableExprs, sqlparser.TableName{}, "") &&
+			!slices.ContainsFunc(tree.Targets, func(target sqlparser.TableName) bool { return !isTemporary(tree.TableExprs, target, "") })
+	}
+	return false
 }
 
 // createTemporaryTable leaves the open transaction open. A rollback removes the rows of AS SELECT, and not the table.
@@ -27,8 +56,13 @@ func (s *Session) createTemporaryTable(ctx *sql.Context, statement parsedStateme
 	if definition.OptSelect == nil {
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
+	if properties = withRowLocks(properties, definition.OptSelect.Select); !properties.LocksRows {
+		if err := s.transaction.StartTemporaryWrite(ctx); err != nil {
+			return resultSet{}, err
+		}
+	}
 	// The query can read a permanent table of the same name, so the rows are inserted under a provisional one.
-	result, err := s.runWrite(ctx, withRowLocks(properties, definition.OptSelect.Select), func() (result resultSet, err error) {
+	result, err := s.runWrite(ctx, properties, func() (result resultSet, err error) {
 		s.transaction.DropTemporaryTable(name) // that of an earlier attempt
 		provisional := *definition
 		provisional.Table.Name, provisional.IfNotExists = sqlparser.NewTableIdent(backend.ProvisionalTableName), false
