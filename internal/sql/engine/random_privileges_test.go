@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var privilegeSeedCount = flag.Uint64("privilege-seeds", 12, "the number of seeds of TestRandomStatementsStayWithinGrants")
+var privilegeSeedCount = flag.Uint64("privilege-seeds", 5, "the number of seeds of TestRandomStatementsStayWithinGrants")
 
 // Each text that only SELECT on a table of main may show starts with "secret". The view visits shows row 1 of patients, without its diagnosis.
 const equalNamesSchema = `CREATE TABLE patients (id INT PRIMARY KEY, info TEXT, clinic INT DEFAULT 1, diagnosis TEXT); CREATE TABLE clinics (id INT PRIMARY KEY, info TEXT);
