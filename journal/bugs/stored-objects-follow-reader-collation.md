@@ -10,6 +10,8 @@
 
 **Rejected.** Taking the database's present collation: `ALTER DATABASE`, which the manual suggests after an upgrade, would change the views.
 
-**Test.** `TestStoredObjectsKeepTheCollationOfTheirCreator`, `TestObjectOfEarlierFormatTakesTheCollationAtItsCreation`.
+**Regressions.** The SQL tester, a model, found two. A view's `CAST` had its creator's collation, which the check for an illegal mix excused only for the reader's, so the view failed with error 1267; the check now excuses both. The assumed collation changed an earlier view for an application that always runs `SET NAMES`. Such an object now follows a caller that has set its collation, as it did before, so it stays dependent on the caller until it is created again.
+
+**Test.** `TestViewComparesItsCastWithAColumnForEveryReader`, `upgrade_changes_collation_of_view.py`, `TestStoredObjectsKeepTheCollationOfTheirCreator`, `TestObjectOfEarlierFormatTakesTheCollationAtItsCreation`.
 
 **Cost.** A field in `create_object`. Nothing tells an object of format 3 from one of format 4, so one of format 3 in a database with a declared collation keeps what format 4 gave it, `utf8mb4_0900_ai_ci`. A column's default expression still compares two literals in the writer's collation.

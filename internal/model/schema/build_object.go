@@ -62,9 +62,9 @@ func restoreObjectOrder(objects []*StoredObject, state databaseState) {
 // databaseCollation at its creation. That of formats 1 to 3 is empty, which stands for utf8mb4_0900_bin.
 func (o StoredObject) withCollation(databaseCollation string) StoredObject {
 	if o.Collation == "" && databaseCollation == "" {
-		o.Collation = sql.Collation_Default.Name()
+		o.Collation, o.IsCollationAssumed = sql.Collation_Default.Name(), true
 	} else if o.Collation == "" {
-		o.Collation = NewDatabaseCollation
+		o.Collation, o.IsCollationAssumed = NewDatabaseCollation, true
 	}
 	return o
 }

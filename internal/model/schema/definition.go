@@ -160,6 +160,8 @@ type StoredObject struct {
 	Definer string `json:",omitzero"`
 	// Collation is the collation_connection of its creator, which its literals have. A change of formats 1 to 4 lacks it.
 	Collation string `json:",omitzero"`
+	// IsCollationAssumed is true if the replay of such a change has set Collation.
+	IsCollationAssumed bool `json:",omitzero"`
 	// CreatedUnixMicros, Definer and Collation do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`
 }

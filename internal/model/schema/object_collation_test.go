@@ -21,7 +21,9 @@ func TestObjectOfEarlierFormatTakesTheCollationAtItsCreation(t *testing.T) {
 		require.NoError(t, n.apply(t, change))
 	}
 	for name, expected := range map[string]string{"earlier": "utf8mb4_0900_bin", "later": "utf8mb4_0900_ai_ci", "current": "utf8mb4_bin"} {
-		require.Equal(t, expected, n.catalog.GetDatabase("main").GetObject(schema.ObjectView, name).Collation, name)
+		view := n.catalog.GetDatabase("main").GetObject(schema.ObjectView, name)
+		require.Equal(t, expected, view.Collation, name)
+		require.Equal(t, name != "current", view.IsCollationAssumed, name)
 	}
 	checkCatalog(t, n.catalog, n.records)
 }

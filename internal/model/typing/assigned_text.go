@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -18,6 +19,8 @@ import (
 func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.Type) sql.Expression {
 	if _, isConverted := assigned.(*assignedText); isConverted {
 		return nil
+	} else if subquery, isSubquery := assigned.(*plan.Subquery); isSubquery && IsNumeric(columnType) && FindSelectedHexadecimal(subquery.Query, 0) != nil {
+		return nil // go-mysql-server reads its bytes as a number
 	}
 	switch sourceClass, columnClass := getClass(assigned.Type(ctx)), getClass(columnType); {
 	case isBinaryLiteral(assigned) && IsNumeric(columnType):

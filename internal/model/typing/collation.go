@@ -61,8 +61,8 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation va
 		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) || types.IsJSON(operandType) && isInStatement(ctx) {
 			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollationAsText(ctx, operandType))
 			resolved, lowest := sql.ResolveCoercibility(collation.CollationID, coercibility, next.CollationID, nextCoercibility)
-			if coercibility == nextCoercibility && collation.CollationID == ctx.GetCollation() &&
-				collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 {
+			if coercibility == nextCoercibility && collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 &&
+				isConnectionCollation(ctx, collation.CollationID, operands) {
 				resolved, lowest = next.CollationID, nextCoercibility // a derived table's text in the connection's utf8mb3 is converted to the superset
 			}
 			isKept, isNext := resolved == collation.CollationID && lowest == coercibility, resolved == next.CollationID && lowest == nextCoercibility

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -58,4 +59,20 @@ func (c *connectionText) WithChildren(_ *sql.Context, children ...sql.Expression
 func (c *connectionText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 	collation, coercibility := deriveCollation(ctx, c)
 	return collation.CollationID, coercibility
+}
+
+// GetViewCollation returns the collation of a view's creator if candidate is a call that has it in place of the connection's.
+func GetViewCollation(candidate sql.Expression) (_ sql.CollationID, isFound bool) {
+	if text, isText := candidate.(*connectionText); isText {
+		return text.id, true
+	}
+	return sql.Collation_Unspecified, false
+}
+
+// isConnectionCollation reports whether id is the connection's collation, or stands for it in one of operands.
+func isConnectionCollation(ctx *sql.Context, id sql.CollationID, operands []sql.Expression) bool {
+	return id == ctx.GetCollation() || transform.InspectExpr(ctx, expression.Tuple(operands), func(_ *sql.Context, part sql.Expression) bool {
+		own, isFound := GetViewCollation(part)
+		return isFound && own == id
+	})
 }

@@ -319,7 +319,7 @@ func (s scope) checkUse(read table, privilege sql.PrivilegeType) error {
 		return nil
 	}
 	s.visitedViews[key] = true
-	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.databaseName, read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
+	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(s.ctx, read.databaseName, read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
 	if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
 		if query, isSelect := definition.ViewSpec.ViewExpr.(*sqlparser.Select); isSelect && privilege != sql.PrivilegeType_Select {
 			var targets []table

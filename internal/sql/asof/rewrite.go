@@ -187,7 +187,7 @@ func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlpars
 		s.definer = s.FindDefiner(present.Definer)
 	}
 	options := sql.NewSqlModeFromString(view.SQLMode).ParserOptions()
-	tree, _, _, err := binder.Parse(s.Context, backend.GetViewStatement(qualifier, view), ';', false, options)
+	tree, _, _, err := binder.Parse(s.Context, backend.GetViewStatement(s.Context, qualifier, view), ';', false, options)
 	if err != nil {
 		return nil, err
 	}

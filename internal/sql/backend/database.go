@@ -232,7 +232,7 @@ func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDef
 		statement := &getTransaction(ctx).Statement
 		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
 		view := convertView(object)
-		view.CreateViewStatement = GetViewStatement(d.Name(), object)
+		view.CreateViewStatement = GetViewStatement(ctx, d.Name(), object)
 		if strings.Contains(strings.ToLower(view.TextDefinition), "union") {
 			statement.unionViewQueries = append(statement.unionViewQueries, view.TextDefinition)
 		}

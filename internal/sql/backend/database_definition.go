@@ -30,9 +30,9 @@ func IsSystemTable(name string) bool {
 }
 
 // GetViewStatement returns the CREATE VIEW that go-mysql-server binds for a view of databaseName. The binder finds that database in the view's name.
-func GetViewStatement(databaseName string, view *schema.StoredObject) string {
+func GetViewStatement(ctx *sql.Context, databaseName string, view *schema.StoredObject) string {
 	text := syntax.ReadDefinition(convertView(view).CreateViewStatement, getParserOptions(view)).QualifyName(databaseName).String()
-	return syntax.MarkCollation(text, GetObjectCollation(view))
+	return syntax.MarkCollation(text, GetObjectCollation(ctx, view))
 }
 
 // GetDatabaseCollation returns the default collation of a database.

@@ -79,6 +79,7 @@ func TestOnlyAHexadecimalLiteralIsAssignedAsANumber(t *testing.T) {
 	root.requireRows("UPDATE t SET i = CONCAT(bytes, '3'); SELECT i, identity(bytes), identity(0x41) FROM t WHERE i > 0", "123 12 65")
 	root.requireRows(`CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (65, 0);
 		INSERT INTO u (id) SELECT 0x41 AS code FROM t WHERE i > 0 ON DUPLICATE KEY UPDATE n = t.i; SELECT * FROM u`, "65 123")
+	root.requireRows("UPDATE u SET n = (SELECT 0x31); INSERT INTO u VALUES (66, (SELECT 0x32)); SELECT n FROM u ORDER BY id", "49", "50")
 	root.execute("DELIMITER $$\nCREATE PROCEDURE p() BEGIN DECLARE a, b INT DEFAULT 0x41; SELECT MAX(bytes) INTO b FROM t; SELECT a, b; END$$")
 	root.requireRows("CALL p()", "65 12")
 }

@@ -96,3 +96,11 @@ func (r routineRunner) ReplaceCollation(collation sql.CollationID) (restore func
 	r.session.triggers.collation = collation
 	return func() { r.session.triggers.collation = enclosing }
 }
+
+// GetChosenCollation implements backend.CollationSession.
+func (s *sessionState) GetChosenCollation() sql.CollationID {
+	if !s.hasChosenCollation {
+		return sql.Collation_Unspecified
+	}
+	return s.BaseSession.GetCollation()
+}

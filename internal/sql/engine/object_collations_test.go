@@ -37,3 +37,21 @@ func TestStoredObjectsKeepTheCollationOfTheirCreator(t *testing.T) {
 		}
 	}
 }
+
+func TestViewComparesItsCastWithAColumnForEveryReader(t *testing.T) {
+	names := []string{"utf8mb4 COLLATE utf8mb4_general_ci", "utf8mb4", "utf8mb3", "utf8mb4 COLLATE utf8mb4_unicode_ci"}
+	for _, created := range names {
+		root := newTestNode(t).root
+		root.execute("SET NAMES " + created + `; CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9), other VARCHAR(9) COLLATE utf8mb4_unicode_520_ci);
+			INSERT INTO t VALUES (1, '1', '1'); CREATE VIEW texts AS SELECT CAST(id AS CHAR) AS code FROM t;
+			CREATE VIEW joined AS SELECT code FROM t UNION SELECT CAST(id AS CHAR) FROM t;
+			CREATE VIEW matched AS SELECT id, other FROM t WHERE code = CAST(id AS CHAR) AND CONCAT(CAST(id AS CHAR), '') LIKE other AND other IN (CAST(id AS CHAR), 'x')`)
+		for _, used := range names {
+			root.execute("SET NAMES " + used)
+			root.requireRows("UPDATE matched SET other = '1'; SELECT id FROM matched", "1")
+			root.requireRows("SELECT * FROM joined", "1")
+			root.requireRows("SELECT id FROM t JOIN texts ON texts.code = t.other", "1")
+			root.requireError("SELECT id FROM matched JOIN t USING (id) WHERE t.code COLLATE utf8mb4_general_ci = t.other COLLATE utf8mb4_unicode_ci", 1267)
+		}
+	}
+}

@@ -42,6 +42,7 @@ func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value a
 	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
 		s.plans.Clear()
 	}
+	s.hasChosenCollation = s.hasChosenCollation || strings.EqualFold(name, connectionCollationVariable)
 	if synonym := variableSynonyms[strings.ToLower(name)]; synonym != "" {
 		if err := s.replaceSetting(ctx, synonym, value); err != nil {
 			return err

@@ -78,6 +78,7 @@ type sessionState struct {
 	strictWarning         *sql.Warning
 	warningCounts         warningCounts
 	keptMemory            sessionMemory
+	hasChosenCollation    bool
 	hasRunStatement       bool
 }
 

@@ -25,8 +25,22 @@ var comparingFunctions = strings.Fields(`find_in_set instr locate regexp_instr r
 func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
 	// A constant has the connection's collation, and in MySQL stays coercible as the column of a derived table.
 	return checkCollationMix(ctx, candidate, func(operand sql.Expression, collation sql.CollationID) bool {
-		return collation == ctx.GetCollation() && !a.readsCollatedColumn(ctx, operand, collation)
+		return !a.readsCollatedColumn(ctx, operand, collation) && a.isConnectionCollation(ctx, collation)
 	})
+}
+
+// isConnectionCollation reports whether collation is that of the connection, or of the creator of one of the statement's views.
+func (a aligner) isConnectionCollation(ctx *sql.Context, collation sql.CollationID) bool {
+	return collation == ctx.GetCollation() || slices.Contains(a.listViewCollations(), collation)
+}
+
+func listViewCollations(ctx *sql.Context, root sql.Node) (collations []sql.CollationID) {
+	VisitPlan(ctx, root, func(sql.Node) {}, func(_ sql.Node, held sql.Expression) {
+		if collation, isFound := typing.GetViewCollation(held); isFound {
+			collations = append(collations, collation)
+		}
+	})
+	return collations
 }
 
 // checkCollationMix refuses an operator that compares an illegal mix of collations, or combines the bits of binary strings. isIgnored is

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -28,7 +29,7 @@ func alignOperands(
 	}
 	return aligner{
 		types: map[sql.ColumnId]sql.Type{}, tables: map[sql.ColumnId]sql.TableId{}, isLiteral: map[sql.ColumnId]bool{}, floatScales: map[sql.ColumnId]int{},
-		selectsStoredColumn: map[sql.ColumnId]bool{},
+		selectsStoredColumn: map[sql.ColumnId]bool{}, listViewCollations: sync.OnceValue(func() []sql.CollationID { return listViewCollations(ctx, root) }),
 	}.alignNodes(ctx, root)
 }
 
@@ -44,6 +45,7 @@ type aligner struct {
 	isInView           bool
 	// selectsStoredColumn has the columns of derived tables that are a table's column.
 	selectsStoredColumn map[sql.ColumnId]bool
+	listViewCollations  func() []sql.CollationID
 }
 
 // firstDerivedID is above the IDs that the plan builder gives to tables. It can give one to two uses of a common table

@@ -86,8 +86,9 @@ func (t *routinesTable) readProcedure(ctx *sql.Context, partition sql.Partition,
 		return nil, err
 	}
 	listed, err := sql.RowIterToRows(ctx, rows)
-	if position := t.Schema(ctx).IndexOfColName("collation_connection"); position >= 0 && len(listed) > 0 {
-		listed[0][position] = backend.FindObjectCollation(ctx, databaseName, schema.ObjectProcedure, procedure.Name).Name()
+	object := backend.FindObject(ctx, databaseName, schema.ObjectProcedure, procedure.Name)
+	if position := t.Schema(ctx).IndexOfColName("collation_connection"); position >= 0 && len(listed) > 0 && object != nil {
+		listed[0][position] = object.Collation
 	}
 	return listed, err
 }

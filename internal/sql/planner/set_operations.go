@@ -22,7 +22,7 @@ func (a aligner) alignSetColumns(ctx *sql.Context, operation *plan.SetOp, root s
 	var merged []sql.Type
 	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
 	for i := range min(len(left), len(right)) {
-		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
+		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return a.isConnectionCollation(ctx, collation) }
 		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil && !backend.AllowsCollationMix(ctx) &&
 			(operation.Distinct || !hasOtherCollatedQuery(root, operation, i) && !a.isInView) {
 			return nil, transform.SameTree, err

@@ -60,8 +60,8 @@ type Program struct {
 	hasReturn bool
 	// collation is that of a variable that declares none.
 	collation sql.CollationID
-	// connectionCollation is that of the literals, or unspecified for the session's.
-	connectionCollation sql.CollationID
+	// object gives the literals their collation. It is nil for a program that the catalog lacks.
+	object *schema.StoredObject
 	// compileErr is the first error of Compile, after which the steps are meaningless.
 	compileErr error
 }
@@ -95,7 +95,7 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 	case definition != nil && definition.TriggerSpec != nil:
 		syntax.QualifyWithBranch(&definition.TriggerSpec.Body, cmp.Or(definition.Table.DbQualifier.String(), databaseName))
 		program.body = root.compileStatement(definition.TriggerSpec.Body)
-		program.connectionCollation = backend.FindObjectCollation(ctx, databaseName, schema.ObjectTrigger, definition.TriggerSpec.TrigName.Name.String())
+		program.object = backend.FindObject(ctx, databaseName, schema.ObjectTrigger, definition.TriggerSpec.TrigName.Name.String())
 	case definition != nil && definition.ProcedureSpec != nil:
 		syntax.QualifyWithBranch(&definition.ProcedureSpec.Body, databaseName)
 		for _, parameter := range definition.ProcedureSpec.Params {
@@ -105,7 +105,7 @@ func Compile(ctx *sql.Context, databaseName, text string, mode *sql.SqlMode) (*P
 		if last := len(program.parameters) - 1; syntax.IsFunction(definition) {
 			kind, program.parameters, program.result = schema.ObjectFunction, program.parameters[:last], program.parameters[last]
 		}
-		program.connectionCollation = backend.FindObjectCollation(ctx, databaseName, kind, definition.ProcedureSpec.ProcName.Name.String())
+		program.object = backend.FindObject(ctx, databaseName, kind, definition.ProcedureSpec.ProcName.Name.String())
 		if program.body = root.compileStatement(definition.ProcedureSpec.Body); program.result != nil && !program.hasReturn {
 			program.recordError(mysql.NewSQLError(errorNoReturn, "42000", "No RETURN found in FUNCTION %s", definition.ProcedureSpec.ProcName.Name))
 		}
@@ -123,8 +123,8 @@ func (p *Program) runBody(ctx *sql.Context, databaseName string, runner Runner) 
 		ctx.SetCurrentDatabase(databaseName)
 		defer ctx.SetCurrentDatabase(current)
 	}
-	if p.connectionCollation != sql.Collation_Unspecified {
-		defer runner.ReplaceCollation(p.connectionCollation)()
+	if p.object != nil {
+		defer runner.ReplaceCollation(backend.GetObjectCollation(ctx, p.object))()
 	}
 	running := &execution{ctx: ctx, runner: runner}
 	err := p.body(running)
