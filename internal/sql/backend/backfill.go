@@ -67,10 +67,10 @@ func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expre
 	return readsOwnRow, readsOtherTable
 }
 
-// isChosenByRow reports whether the statement's condition reads a column of definition that is in no unique key, and is not assigned.
+// isChosenByRow reports whether the statement's condition reads a column of definition other than assigned. A key counts: a migration may loop over rows.
 func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definition *schema.Table) bool {
-	for position, column := range definition.Columns {
-		if !strings.EqualFold(column.Name, assigned.Name()) && !isInUniqueKey(definition, position) && t.isInCondition(assigned, column.Name) {
+	for _, column := range definition.Columns {
+		if !strings.EqualFold(column.Name, assigned.Name()) && t.isInCondition(assigned, column.Name) {
 			return true
 		}
 	}

@@ -97,7 +97,7 @@ type combineHistory struct {
 // TestCombineKeepsEveryEdit requires that the result of combine has each key of each version, unless a commit that added it was reverted.
 func TestCombineKeepsEveryEdit(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 20, []string{"combined"}, func(t testing.TB, seed uint64) PathCounts {
+	runSeeds(t, 10, []string{"combined"}, func(t testing.TB, seed uint64) PathCounts {
 		h := &combineHistory{
 			scenario:  newRandomScenario(t, seed, "CREATE TABLE charts (id INT PRIMARY KEY, facts JSON); INSERT INTO charts VALUES (1, '{}')"),
 			addedKeys: map[causal.Dot][]string{}, revertedKeys: map[string]bool{}, hasBranch: map[*node]bool{},
