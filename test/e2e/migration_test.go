@@ -40,6 +40,12 @@ func TestLaptopReturnsAfterAMigration(t *testing.T) {
 			laptop.runSQL("UPDATE charts SET weight = 95 WHERE id = 2; UPDATE charts SET number = 104 WHERE id = 4")
 			group.syncAll()
 			group.requireRows("SELECT id, weight, fax FROM charts", "1|61|", "2|95|", "3|80|new fax", "4||")
+			// The UPDATE saw NULL, so only a resolution discards the value that does not fit.
+			group.requireConflicts("update charts [2] weight")
+			group.requireRows("SELECT detail LIKE '%heavy%' FROM mesh_conflicts", "1")
+			laptop.runCommand("resolve", laptop.findConflict("kind = 'update'"), "keep")
+			group.syncAll()
+			group.requireRows("SELECT weight FROM charts WHERE id = 2", "95")
 			group.requireConflicts()
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"meshdb/internal/app/api"
 	"meshdb/internal/base/concurrent"
 	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/measure"
@@ -94,11 +95,13 @@ func (d *driver) recordFinalState(ctx context.Context, isFull bool) {
 	d.recorder.RecordResponse(operation, outcome, err)
 }
 
-// verifyStore fails if the node's indexes, conflicts or hash chains differ from their recomputation.
+// verifyStore fails if the node's indexes, conflicts or hash chains differ from their recomputation, or a lazy value is damaged. A missing one
+// can have been on a destroyed disk, which only the checker can tell, from recordFinalPhotos.
 func (d *driver) verifyStore(ctx context.Context) error {
-	var response struct{ Problems []any }
+	var response api.VerifyResult
 	err := d.HTTP.Call(ctx, http.MethodPost, "/verify", struct{}{}, &response)
-	if err == nil && len(response.Problems) > 0 {
+	missingValueProblems := api.VerifyResult{MissingValues: response.MissingValues}.ListValueProblems()
+	if err == nil && len(response.Problems) > len(missingValueProblems) {
 		return fmt.Errorf("verify found %d problems, the first being %v", len(response.Problems), response.Problems[0])
 	}
 	return err
