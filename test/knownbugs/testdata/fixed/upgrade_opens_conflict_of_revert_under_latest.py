@@ -11,7 +11,7 @@ from nodes import advance_clock
 from queries import list_conflicts
 from releases import VersionedNode
 
-os.environ["MESHDB_FORMAT_3"] = os.environ.get("MESHDB_FORMAT_4", "/work/bin/meshdb-format4")
+os.environ["MESHDB_FORMAT_3"] = os.environ["MESHDB_FORMAT_4"]
 a = VersionedNode("a", is_format_3=not IS_CONTROL)
 a.commit_statements("CREATE TABLE patients (id INT PRIMARY KEY, risk VARCHAR(10) COMMENT 'mesh:merge=latest')", "INSERT INTO patients VALUES (1, 'none')")
 b = VersionedNode("b", a, is_format_3=not IS_CONTROL)
