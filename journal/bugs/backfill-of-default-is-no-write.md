@@ -11,6 +11,8 @@ The migrations and identity testers, both models, found it. Two nodes added `is_
 **Regression.** The first version took any expression with an input for derived. The core tester, a model, showed that Django's `bulk_update`, whose `CASE` compares the key, and user variables then erased a concurrent edit
 and lost a difference. Keys, variables and lists no longer count. Nor does a constant, unless the condition reads the row: a late `SET c = default` hid a user's edit.
 That fix also ignored a key in the condition, and its test was changed to match. A reviewer, a model, showed that this missed a migration that loops over rows, so a key counts there again.
+Another tester, a model, then showed that `SET phone = '555', allergy = NULL WHERE id = 1` on two added columns hid a concurrent allergy. A key now counts only for a sole assignment.
+A loop that fills several columns in one statement by key therefore still loses to a stale value: nothing tells it from a save.
 
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
 

@@ -14,7 +14,7 @@ None of these is fixed. The simulator found the seeds, and testers, all models, 
 
 `TestOpenRandomHistoriesStillFail` replays seeds 3582 and 4129. Both seem to undo one of two concurrent reverts that had returned a row.
 
-These failed among 120 seeds of each test from 7,000,000. No test replays them, and whether format 4 fails them is unknown.
+These failed among 120 seeds of each test from 7,000,000. No test replays them. 2acaf1fc fails 7000048, 7000069 and 7000019 too. It passes 7000024 and 7000094, so those may be regressions.
 
 | Test | Seed | Symptom |
 |---|---|---|

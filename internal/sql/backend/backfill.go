@@ -38,7 +38,7 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 			if readsOwnRow {
 				derived.add(target.definition, column)
 			}
-			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum && t.isChosenByRow(field, target.definition) {
+			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum && t.isChosenByRow(field, target.definition, len(assignments) == 1) {
 				all.add(target.definition, column)
 			}
 		}
@@ -67,10 +67,11 @@ func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expre
 	return readsOwnRow, readsOtherTable
 }
 
-// isChosenByRow reports whether the statement's condition reads a column of definition other than assigned. A key counts: a migration may loop over rows.
-func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definition *schema.Table) bool {
-	for _, column := range definition.Columns {
-		if !strings.EqualFold(column.Name, assigned.Name()) && t.isInCondition(assigned, column.Name) {
+// isChosenByRow reports whether the statement's condition reads a column of definition other than assigned. A key counts only for
+// the sole assignment: a migration may loop over rows, but an application saves several columns of a row by its key.
+func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definition *schema.Table, isSoleAssignment bool) bool {
+	for position, column := range definition.Columns {
+		if !strings.EqualFold(column.Name, assigned.Name()) && (isSoleAssignment || !isInUniqueKey(definition, position)) && t.isInCondition(assigned, column.Name) {
 			return true
 		}
 	}

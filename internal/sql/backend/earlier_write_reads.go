@@ -11,7 +11,8 @@ import (
 )
 
 // A write's joins, subqueries and triggers lock nothing, and show the client nothing, so a change of what they have read does not keep the
-// snapshot from moving. The transaction can then no longer change or lock those rows: it could delete one that it has not copied.
+// snapshot from moving. The transaction can then no longer change or lock those rows: it could delete one that it has not copied, or find none to delete
+// because another transaction has moved it too.
 
 // recordUnlockedRead is recordRead for a read without a lock.
 func (t *Transaction) recordUnlockedRead(opened *source, read store.Read) {
@@ -50,10 +51,19 @@ func (s *source) advanceSnapshot(ctx context.Context) (err error) {
 	return err
 }
 
-// isInOutdatedRead is true for every key of a table that was read through a secondary index.
-func (s *source) isInOutdatedRead(table *schema.Table, key []byte) bool {
-	return slices.ContainsFunc(s.outdatedReads, func(read store.Read) bool {
-		return read.Table.ID == table.ID && (read.Index != read.Table.Primary ||
-			bytes.Compare(key, read.Keys.Lower) >= 0 && (read.Keys.Upper == nil || bytes.Compare(key, read.Keys.Upper) < 0))
-	})
+// checkOutdatedReads fails if keys of index can have a row of one of outdatedReads. Only ranges of the primary key can be told apart.
+func (s *source) checkOutdatedReads(table *schema.Table, index *schema.Index, keys store.KeyRange) error {
+	isBelow := func(lower, upper []byte) bool { return upper == nil || bytes.Compare(lower, upper) < 0 }
+	for _, read := range s.outdatedReads {
+		if read.Table.ID == table.ID && (read.Index != read.Table.Primary || index != table.Primary || isBelow(keys.Lower, read.Keys.Upper) && isBelow(read.Keys.Lower, keys.Upper)) {
+			return store.ErrSerialization
+		}
+	}
+	return nil
+}
+
+// selectsWrittenRows reports whether s locks rows, or can select those of an UPDATE or DELETE. A join has no Statement.SearchedTable.
+func (s *Scan) selectsWrittenRows() bool {
+	statement := &s.transaction.Statement
+	return s.locks != nil || s.isSearch || statement.IsWrite && !statement.IsQuery && statement.InsertedTable == "" && statement.SearchedTable == ""
 }

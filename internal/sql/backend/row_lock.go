@@ -246,9 +246,12 @@ func (l rowLocker) checksStaleness() bool {
 }
 
 func (l rowLocker) checkRow(table *schema.Table, key []byte) error {
-	if l.transaction.attempt.rowCount++; !l.isForNewEntry && l.source.isInOutdatedRead(table, key) {
-		return store.ErrSerialization
-	} else if !l.checksStaleness() {
+	if l.transaction.attempt.rowCount++; len(l.source.outdatedReads) > 0 {
+		if err := l.source.checkOutdatedReads(table, table.Primary, store.GetPrefixRange(key)); err != nil {
+			return err
+		}
+	}
+	if !l.checksStaleness() {
 		return nil
 	}
 	return l.recordStaleness(l.source.IsRowCurrent(table, key))
