@@ -46,10 +46,12 @@ const randomLibraryDefinition = "EXPORTS\nProcessPrng = advapi32.SystemFunction0
 // setUpWine creates a wine prefix that lasts as long as the test, and returns the command line that runs a program in it.
 func setUpWine(t *testing.T) []string {
 	wine, server, prefix := harness.RequireProgram(t, "wine"), harness.RequireProgram(t, "wineserver"), t.TempDir()
-	environment := []string{"WINEPREFIX=" + prefix, "WINEDLLOVERRIDES=mscoree,mshtml=", "WINEDEBUG=-all"}
+	envArguments := []string{"WINEPREFIX=" + prefix, "WINEDLLOVERRIDES=mscoree,mshtml=", "WINEDEBUG=-all"}
+	// With a random address, about one heap in 1,000 covers the fixed one of wine's shared user data, and that process exits at its start.
+	envArguments = append(envArguments, harness.RequireProgram(t, "setarch"), "--addr-no-randomize")
 	// These commands leave daemons, which would hold the pipe of a captured output open.
 	runWithoutOutput := func(arguments ...string) {
-		require.NoError(t, exec.Command("env", append(environment, arguments...)...).Run(), arguments)
+		require.NoError(t, exec.Command("env", append(envArguments, arguments...)...).Run(), arguments)
 	}
 	// The first boot starts two service managers, so it ends before the test begins.
 	runWithoutOutput(wine, "wineboot", "--init")
@@ -60,5 +62,5 @@ func setUpWine(t *testing.T) []string {
 	definition := filepath.Join(prefix, "bcryptprimitives.def")
 	require.NoError(t, os.WriteFile(definition, []byte(randomLibraryDefinition), 0o600))
 	runProgram(t, nil, "x86_64-w64-mingw32-ld", "--shared", "--entry", "0", "-o", filepath.Join(prefix, "drive_c/windows/system32/bcryptprimitives.dll"), definition)
-	return append(append([]string{"env"}, environment...), wine)
+	return append(append([]string{"env"}, envArguments...), wine)
 }

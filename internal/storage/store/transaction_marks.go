@@ -29,6 +29,9 @@ func (s markingSnapshot) HasSeen(later, earlier causal.Dot) (_ bool, err error) 
 	} else if s.ancestors[later] == nil {
 		s.ancestors[later], err = s.FindAncestors(s.Store.lifetime, later, causal.Dot{Epoch: later.Epoch, Sequence: later.Sequence + 1})
 	}
+	if errors.Is(err, commitlog.ErrHistoryPending) { // the set then has the ancestors up to the gap
+		err = nil
+	}
 	return s.ancestors[later].Covers(earlier), err
 }
 
