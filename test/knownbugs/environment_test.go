@@ -49,7 +49,7 @@ func buildRelease(t *testing.T, commit string) string {
 	} else if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("the checkout lacks commit %s", commit)
 	}
-	archive, err := exec.Command("git", "-C", "../..", "archive", commit, "go.mod", "go.sum", "cmd", "internal").Output()
+	archive, err := exec.Command("git", "-C", "../..", "archive", commit).Output()
 	require.NoError(t, err)
 	sourceDirectory := t.TempDir()
 	extract := exec.Command("tar", "-xC", sourceDirectory)
