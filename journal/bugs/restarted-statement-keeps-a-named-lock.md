@@ -1,9 +1,15 @@
-# A restarted statement keeps a named lock
+# A restarted statement kept a named lock
 
-The SQL tester, a model, called `GET_LOCK` in a trigger of a write that restarted on a later snapshot. The lock was taken twice, so the client's one `RELEASE_LOCK` left it held.
-A restart for a stale locked row always did that; one for a changed lookup now does too.
+**Found by** the SQL tester, a model.
 
-**Not fixed.** A restart undoes user variables, and no named lock. Releasing each lock of the discarded attempt is wrong if that attempt has released it already, so the session must count
-`RELEASE_LOCK` too. The lock is freed when the connection closes, or by `RELEASE_ALL_LOCKS()`.
+**Symptom.** A trigger called `GET_LOCK` in a write that restarted on a later snapshot. The lock was taken twice, so the client's one `RELEASE_LOCK` left it held.
 
-**Test.** `restarted_statement_keeps_named_lock.py` in test/knownbugs, which is expected to fail.
+**Cause.** A restart undid user variables, and no named lock.
+
+**Fix.** The session counts its holds of each name, and a restart returns to the counts from before the statement. A lock that the discarded attempt released, and that another session has
+taken since, stays released. The five functions are now meshdb's own. A comparison with MySQL 8.4 showed three more faults of the library's: names that differ in case did not exclude each other,
+`RELEASE_ALL_LOCKS` counted a repeated lock once, and `RELEASE_LOCK` of a released lock returned 0 for NULL.
+
+**Test.** `TestRestartedStatementChangesNamedLocksOnce`, `TestNamedLocksIgnoreCase`, `restarted_statement_keeps_named_lock.py`.
+
+**Cost.** A `SET` that fails also undoes its `GET_LOCK`.

@@ -12,6 +12,7 @@ import (
 )
 
 var interleavingSeedCount = flag.Uint64("interleaving-seeds", 30, "the number of seeds of TestInterleavedTransactionsMatchMariaDB")
+var firstInterleavingSeed = flag.Uint64("first-interleaving-seed", 0, "the first seed of TestInterleavedTransactionsMatchMariaDB")
 
 const (
 	interleavingSchema = `CREATE TABLE setting (id INT PRIMARY KEY); CREATE TABLE ward (id INT PRIMARY KEY, n INT); CREATE TABLE job (id INT PRIMARY KEY, ward_id INT);
@@ -108,7 +109,7 @@ func TestInterleavedTransactionsMatchMariaDB(t *testing.T) {
 	}
 	connections[0].endTransaction(interleavingSchema)
 	statementCount, comparedCount := 0, 0
-	for seed := range *interleavingSeedCount {
+	for seed := *firstInterleavingSeed; seed < *firstInterleavingSeed+*interleavingSeedCount; seed++ {
 		random, trace := rand.New(rand.NewPCG(seed, 0)), []string{fmt.Sprint("seed ", seed)}
 		connections[0].endTransaction(interleavingRows)
 		for step := range 120 {

@@ -56,7 +56,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
 		if findMember(database.objects, change.NewObject.ID) == nil {
-			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, change.NewObject.withCollation(database.collation))
+			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, change.NewObject.withCollation(database.collation, e.isFoundedSinceFormat4()))
 			database.objects[len(database.objects)-1].target = findTriggerTarget(change.NewObject)
 		}
 		if database.isDropped {

@@ -60,13 +60,27 @@ func restoreObjectOrder(objects []*StoredObject, state databaseState) {
 
 // withCollation gives an object of formats 1 to 4 the collation of a connection that started in its database, whose collation was
 // databaseCollation at its creation. That of formats 1 to 3 is empty, which stands for utf8mb4_0900_bin.
-func (o StoredObject) withCollation(databaseCollation string) StoredObject {
+func (o StoredObject) withCollation(databaseCollation string, isFoundedSinceFormat4 bool) StoredObject {
+	if o.Collation == "" {
+		o.FollowsCaller = isFoundedSinceFormat4
+	}
 	if o.Collation == "" && databaseCollation == "" {
 		o.Collation, o.IsCollationAssumed = sql.Collation_Default.Name(), true
 	} else if o.Collation == "" {
 		o.Collation, o.IsCollationAssumed = NewDatabaseCollation, true
 	}
 	return o
+}
+
+// isFoundedSinceFormat4 reports whether the cluster has no change of formats 1 to 3, whose founder created main without a collation.
+func (e *editor) isFoundedSinceFormat4() (hasMain bool) {
+	for _, database := range e.databases {
+		if database.name == "main" && database.createdCollation == "" {
+			return false
+		}
+		hasMain = hasMain || database.name == "main"
+	}
+	return hasMain
 }
 
 // triggerTarget holds the names by which a trigger refers to its table. It is zero for another kind of object.

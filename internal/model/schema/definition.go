@@ -162,6 +162,8 @@ type StoredObject struct {
 	Collation string `json:",omitzero"`
 	// IsCollationAssumed is true if the replay of such a change has set Collation.
 	IsCollationAssumed bool `json:",omitzero"`
+	// FollowsCaller is true if that change is known to have format 4, in which an object had the collation of each caller.
+	FollowsCaller bool `json:",omitzero"`
 	// CreatedUnixMicros, Definer and Collation do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`
 }

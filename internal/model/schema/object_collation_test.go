@@ -27,3 +27,18 @@ func TestObjectOfEarlierFormatTakesTheCollationAtItsCreation(t *testing.T) {
 	}
 	checkCatalog(t, n.catalog, n.records)
 }
+
+func TestObjectFollowsItsCallerOnlyIfNoChangeCanHaveFormat3(t *testing.T) {
+	for mainCollation, expected := range map[string]bool{"": false, schema.NewDatabaseCollation: true} {
+		n := newNode(1)
+		require.NoError(t, n.apply(t, schema.CreateDatabase("main", mainCollation)))
+		require.NoError(t, n.apply(t, schema.AlterDatabase(n.catalog.GetDatabase("main").ID, "utf8mb4_general_ci")))
+		require.NoError(t, n.apply(t, schema.CreateDatabase("clinic", "")))
+		for name, collation := range map[string]string{"earlier": "", "current": "utf8mb4_bin"} {
+			view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: name, Collation: collation}
+			require.NoError(t, n.apply(t, schema.CreateObject(n.catalog.GetDatabase("clinic").ID, view)))
+			require.Equal(t, expected && collation == "", n.catalog.GetDatabase("clinic").GetObject(schema.ObjectView, name).FollowsCaller)
+		}
+		checkCatalog(t, n.catalog, n.records)
+	}
+}

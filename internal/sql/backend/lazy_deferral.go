@@ -106,6 +106,25 @@ func findScannedTable(node sql.Node) (scanned *table) {
 	return scanned
 }
 
+// FindLazyColumns returns the IDs of the lazy columns of node, if that is a stored table or its alias.
+func FindLazyColumns(node sql.Node) (lazy sql.ColSet) {
+	named, hasColumns := node.(plan.TableIdNode)
+	if alias, isAlias := node.(*plan.TableAlias); isAlias {
+		node = alias.Child
+	}
+	scanned := findScannedTable(node)
+	if !hasColumns || scanned == nil || !scanned.definition.MayHoldReferences {
+		return lazy
+	}
+	firstID, _ := named.Columns().Next(1)
+	for column, position := range scanned.positions {
+		if scanned.definition.Columns[position].MayHoldReferences {
+			lazy.Add(firstID + sql.ColumnId(column))
+		}
+	}
+	return lazy
+}
+
 func appendLazyColumns(columns []deferredColumn, node sql.Node) []deferredColumn {
 	if scanned := findScannedTable(node); scanned != nil && scanned.definition.MayHoldReferences {
 		for _, position := range scanned.readPositions {

@@ -100,6 +100,9 @@ func (v *lazyValue) loadContent(ctx context.Context) (any, error) {
 	definition := v.table.definition
 	loaded, err := source.GetView().LoadValue(ctx, definition, definition.AppendKey(nil, definition.Primary, v.row), definition.Columns[v.position], v.reference)
 	if missing, isMissing := errors.AsType[*store.MissingValueError](err); isMissing {
+		if !sqlContext.Session.(Session).CanClientSelect(v.table.getDatabaseName(), v.table.Name()) { // a view can exclude the row
+			return nil, history.NewError(history.ErrRefused, "a lazy value is not available on this node; connect to a node that holds it")
+		}
 		return nil, history.NewMissingValueError(history.EncodeKeyName(definition, v.row), missing)
 	} else if err != nil {
 		return nil, err

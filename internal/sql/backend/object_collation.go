@@ -8,15 +8,17 @@ import (
 
 // CollationSession is a session that knows whether its client has chosen collation_connection.
 type CollationSession interface {
-	// GetChosenCollation returns sql.Collation_Unspecified if the connection has the server's default.
-	GetChosenCollation() sql.CollationID
+	// GetConnectionCollation returns that of the client, also inside a stored program. isChosen is false for the server's default.
+	GetConnectionCollation() (_ sql.CollationID, isChosen bool)
 }
 
-// GetObjectCollation returns the collation of the literals of object. One whose creator's is unknown keeps following a client that has
-// chosen a collation, as it did in formats 1 to 4.
+// GetObjectCollation returns the collation of the literals of object. One whose creator's is unknown has the collation that
+// its own format gave this client.
 func GetObjectCollation(ctx *sql.Context, object *schema.StoredObject) sql.CollationID {
-	if session, isKnown := ctx.Session.(CollationSession); isKnown && object.IsCollationAssumed && session.GetChosenCollation() != sql.Collation_Unspecified {
-		return session.GetChosenCollation()
+	if session, isKnown := ctx.Session.(CollationSession); isKnown && object.IsCollationAssumed {
+		if collation, isChosen := session.GetConnectionCollation(); isChosen || object.FollowsCaller {
+			return collation
+		}
 	}
 	return parseCollation(object.Collation)
 }

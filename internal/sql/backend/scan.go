@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 
@@ -71,6 +72,8 @@ type Scan struct {
 	// condition is nil if every row is returned. It needs only the columns in testedColumns.
 	condition                      sql.Expression
 	testedColumns, untestedColumns []int
+	// eagerCondition has the conjuncts of condition that read no lazy column, and lazyCondition the others. Both are nil unless both exist.
+	eagerCondition, lazyCondition sql.Expression
 
 	remaining []keyRange
 	current   keyRange
@@ -85,24 +88,48 @@ type Scan struct {
 // AddCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
 func (s *Scan) AddCondition(ctx *sql.Context, condition sql.Expression) {
 	s.condition, s.testedColumns, s.untestedColumns = expression.JoinAnd(s.condition, condition), nil, nil
-	var tested []int
+	s.testedColumns, s.untestedColumns = s.partitionColumns(ctx, s.condition)
+	if s.eagerCondition, s.lazyCondition = nil, nil; !slices.ContainsFunc(s.testedColumns, s.isLazyColumn) {
+		return
+	}
+	var eager, lazy []sql.Expression
+	for _, conjunct := range expression.SplitConjunction(ctx, s.condition) {
+		if tested, _ := s.partitionColumns(ctx, conjunct); slices.ContainsFunc(tested, s.isLazyColumn) {
+			lazy = append(lazy, conjunct)
+		} else {
+			eager = append(eager, conjunct)
+		}
+	}
+	if len(eager) > 0 {
+		s.eagerCondition, s.lazyCondition = expression.JoinAnd(eager...), expression.JoinAnd(lazy...)
+	}
+}
+
+func (s *Scan) isLazyColumn(column int) bool {
+	return s.table.definition.Columns[s.table.positions[column]].MayHoldReferences
+}
+
+// partitionColumns divides the scan's columns by whether condition can read them.
+func (s *Scan) partitionColumns(ctx *sql.Context, condition sql.Expression) (tested, untested []int) {
+	var fields []int
 	hasSubquery := false
-	sql.Inspect(ctx, s.condition, func(_ *sql.Context, inspected sql.Expression) bool {
+	sql.Inspect(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *expression.GetField:
-			tested = append(tested, inspected.Index()-len(s.prefix))
+			fields = append(fields, inspected.Index()-len(s.prefix))
 		case *plan.Subquery:
 			hasSubquery = true
 		}
 		return true
 	})
 	for _, column := range s.table.readColumns {
-		if hasSubquery || slices.Contains(tested, column) {
-			s.testedColumns = append(s.testedColumns, column)
+		if hasSubquery || slices.Contains(fields, column) {
+			tested = append(tested, column)
 		} else {
-			s.untestedColumns = append(s.untestedColumns, column)
+			untested = append(untested, column)
 		}
 	}
+	return tested, untested
 }
 
 // Next implements sql.RowIter.
@@ -147,11 +174,19 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 		copy(s.row, s.prefix)
 	}
 	row, columns := s.row, s.table.readColumns
+	if s.eagerCondition != nil { // a row that fails it needs no lazy value
+		if err := s.table.decodeColumns(row[len(s.prefix):], values, s.testedColumns); err != nil {
+			return nil, err
+		}
+		if result, err := sql.EvaluateCondition(ctx, s.eagerCondition, row); err != nil || !sql.IsTrue(result) {
+			return nil, err
+		}
+	}
 	if s.condition != nil {
 		if err := s.decodeColumns(ctx, row[len(s.prefix):], values, s.testedColumns); err != nil {
 			return nil, err
 		}
-		if result, err := sql.EvaluateCondition(ctx, s.condition, row); err != nil || !sql.IsTrue(result) {
+		if result, err := sql.EvaluateCondition(ctx, cmp.Or(s.lazyCondition, s.condition), row); err != nil || !sql.IsTrue(result) {
 			return nil, err
 		}
 		columns = s.untestedColumns

@@ -24,6 +24,8 @@ type Session interface {
 	GetBackendTransaction() *Transaction
 	// CanSelect reports whether the account can read a table.
 	CanSelect(ctx *sql.Context, databaseName, tableName string) bool
+	// CanClientSelect is CanSelect for the client's own account, also while a definer's privileges apply.
+	CanClientSelect(databaseName, tableName string) bool
 }
 
 func getTransaction(ctx *sql.Context) *Transaction {

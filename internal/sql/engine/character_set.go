@@ -97,10 +97,7 @@ func (r routineRunner) ReplaceCollation(collation sql.CollationID) (restore func
 	return func() { r.session.triggers.collation = enclosing }
 }
 
-// GetChosenCollation implements backend.CollationSession.
-func (s *sessionState) GetChosenCollation() sql.CollationID {
-	if !s.hasChosenCollation {
-		return sql.Collation_Unspecified
-	}
-	return s.BaseSession.GetCollation()
+// GetConnectionCollation implements backend.CollationSession.
+func (s *sessionState) GetConnectionCollation() (_ sql.CollationID, isChosen bool) {
+	return s.BaseSession.GetCollation(), s.hasChosenCollation
 }

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -117,9 +116,7 @@ func New(options Options) (_ *Engine, err error) {
 		Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory),
 	}
 	ctx := sql.NewEmptyContext()
-	functions := slices.DeleteFunc(function.GetLockingFuncs(ctx, e.executor.LS), func(listed sql.Function) bool { return listed.FunctionName() == "get_lock" })
-	analyzer.Catalog.RegisterFunction(ctx,
-		append(functions, newGetLockFunction(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
+	analyzer.Catalog.RegisterFunction(ctx, append(listNamedLockFunctions(), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	analyzer.Catalog.AuthHandler = authorizationHandler{analyzer.Catalog.AuthHandler}
 	e.accounts = newAccounts(options, analyzer.Catalog.MySQLDb, e.releaseDroppedAccountLocks)

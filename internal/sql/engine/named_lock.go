@@ -1,55 +1,149 @@
 package engine
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 const namedLockRetryInterval = time.Millisecond
 
-// cancellableGetLock is GET_LOCK. go-mysql-server's waits without checking its context.
-type cancellableGetLock struct{ *function.GetLock }
-
-func newGetLockFunction(ctx *sql.Context, locks *sql.LockSubsystem) sql.Function {
-	create := function.CreateNewGetLock(ctx, locks)
-	return sql.Function2{Name: "get_lock", Fn: func(ctx *sql.Context, name, timeout sql.Expression) sql.Expression {
-		return &cancellableGetLock{create(ctx, name, timeout).(*function.GetLock)}
-	}}
+// namedLockCall is GET_LOCK or a related function. It keeps sessionState.namedLockCounts current.
+type namedLockCall struct {
+	name      string
+	arguments []sql.Expression
 }
 
-func (g *cancellableGetLock) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	rebuilt, err := g.GetLock.WithChildren(ctx, children...)
-	if err != nil {
-		return nil, err
+func listNamedLockFunctions() (functions []sql.Function) {
+	for name, argumentCount := range map[string]int{"get_lock": 2, "release_lock": 1, "is_free_lock": 1, "is_used_lock": 1, "release_all_locks": 0} {
+		functions = append(functions, sql.FunctionN{Name: name, Fn: func(_ *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+			if len(arguments) != argumentCount {
+				return nil, sql.ErrInvalidArgumentNumber.New(name, argumentCount, len(arguments))
+			}
+			return &namedLockCall{name, arguments}, nil
+		}})
 	}
-	return &cancellableGetLock{rebuilt.(*function.GetLock)}, nil
+	return functions
 }
 
-// Eval repeats an attempt that does not wait. A negative timeout never ends.
-func (g *cancellableGetLock) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	name, err := g.LeftChild.Eval(ctx, row)
-	if err != nil || name == nil {
+func (c *namedLockCall) FunctionName() string       { return c.name }
+func (*namedLockCall) Description() string          { return "uses the named locks of the node" }
+func (*namedLockCall) Resolved() bool               { return true }
+func (*namedLockCall) IsNonDeterministic() bool     { return true }
+func (*namedLockCall) IsNullable(*sql.Context) bool { return true }
+func (c *namedLockCall) Children() []sql.Expression { return c.arguments }
+
+func (c *namedLockCall) String() string {
+	texts := make([]string, len(c.arguments))
+	for index, argument := range c.arguments {
+		texts[index] = argument.String()
+	}
+	return fmt.Sprintf("%s(%s)", c.name, strings.Join(texts, ", "))
+}
+
+func (c *namedLockCall) Type(*sql.Context) sql.Type {
+	if c.name == "is_used_lock" || c.name == "release_all_locks" {
+		return types.Uint32
+	}
+	return types.Int8
+}
+
+func (c *namedLockCall) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &namedLockCall{c.name, children}, nil
+}
+
+func (c *namedLockCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	session := getSession(ctx)
+	if c.name == "release_all_locks" {
+		releasedCount := 0
+		for _, count := range session.state.namedLockCounts {
+			releasedCount += count
+		}
+		session.state.restoreNamedLocks(ctx, nil)
+		return uint32(releasedCount), nil
+	}
+	argument, err := evaluateAs(ctx, c.arguments[0], row, types.LongText)
+	if err != nil || argument == nil {
 		return nil, err
 	}
-	timeout, err := g.RightChild.Eval(ctx, row)
-	if err == nil && timeout != nil {
-		timeout, _, err = types.Float64.Convert(ctx, timeout)
+	name := strings.ToLower(argument.(string)) // as in MySQL
+	state, ownerID := session.engine.executor.LS.GetLockState(name)
+	switch {
+	case c.name == "get_lock":
+		return c.waitForLock(ctx, row, name)
+	case c.name == "is_free_lock":
+		return formatFlag(state != sql.LockInUse), nil
+	case state != sql.LockInUse:
+		return nil, nil
+	case c.name == "is_used_lock":
+		return ownerID, nil
 	}
+	return formatFlag(session.state.releaseNamedLock(ctx, name)), nil
+}
+
+func evaluateAs(ctx *sql.Context, argument sql.Expression, row sql.Row, target sql.Type) (any, error) {
+	result, err := argument.Eval(ctx, row)
+	if err == nil && result != nil {
+		result, _, err = target.Convert(ctx, result)
+	}
+	return result, err
+}
+
+func formatFlag(isSet bool) int8 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// waitForLock repeats an attempt that does not wait, because go-mysql-server's wait ignores its context. A negative timeout never ends.
+func (c *namedLockCall) waitForLock(ctx *sql.Context, row sql.Row, name string) (any, error) {
+	timeout, err := evaluateAs(ctx, c.arguments[1], row, types.Float64)
 	if err != nil || timeout == nil {
 		return nil, err
 	}
-	attempt, err := g.GetLock.WithChildren(ctx, expression.NewLiteral(name, g.LeftChild.Type(ctx)), expression.NewLiteral(int64(0), types.Int64))
-	if err != nil {
-		return nil, err
-	}
 	for start, seconds := time.Now(), timeout.(float64); ctx.Err() == nil; time.Sleep(namedLockRetryInterval) {
-		if isAcquired, err := attempt.Eval(ctx, nil); err != nil || isAcquired != int8(0) || seconds >= 0 && time.Since(start).Seconds() >= seconds {
-			return isAcquired, err
+		if isAcquired := getSession(ctx).state.tryNamedLock(ctx, name); isAcquired || seconds >= 0 && time.Since(start).Seconds() >= seconds {
+			return formatFlag(isAcquired), nil
 		}
 	}
 	return nil, ctx.Err()
+}
+
+func (s *sessionState) tryNamedLock(ctx *sql.Context, name string) (isAcquired bool) {
+	if isAcquired, _ = s.owner.engine.executor.LS.TryLock(ctx, name); isAcquired { // only a session's AddLock could fail
+		if s.namedLockCounts == nil {
+			s.namedLockCounts = map[string]int{}
+		}
+		s.namedLockCounts[name]++
+	}
+	return isAcquired
+}
+
+func (s *sessionState) releaseNamedLock(ctx *sql.Context, name string) (wasHeld bool) {
+	if s.namedLockCounts[name] == 0 {
+		return false
+	}
+	_ = s.owner.engine.executor.LS.Unlock(ctx, name) // it cannot fail for the holder
+	if s.namedLockCounts[name]--; s.namedLockCounts[name] == 0 {
+		delete(s.namedLockCounts, name)
+	}
+	return true
+}
+
+// restoreNamedLocks returns to saved, a copy of namedLockCounts. A released lock that another session has acquired stays released.
+func (s *sessionState) restoreNamedLocks(ctx *sql.Context, saved map[string]int) {
+	for name, count := range s.namedLockCounts {
+		for range count - saved[name] {
+			s.releaseNamedLock(ctx, name)
+		}
+	}
+	for name, count := range saved {
+		for range count - s.namedLockCounts[name] {
+			s.tryNamedLock(ctx, name)
+		}
+	}
 }

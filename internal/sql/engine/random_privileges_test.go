@@ -12,6 +12,7 @@ import (
 )
 
 var privilegeSeedCount = flag.Uint64("privilege-seeds", 5, "the number of seeds of TestRandomStatementsStayWithinGrants")
+var firstPrivilegeSeed = flag.Uint64("first-privilege-seed", 0, "the first seed of TestRandomStatementsStayWithinGrants")
 
 // Each text that only SELECT on a table of main may show starts with "secret". The view visits shows row 1 of patients, without its diagnosis.
 const equalNamesSchema = `CREATE TABLE patients (id INT PRIMARY KEY, info TEXT, clinic INT DEFAULT 1, diagnosis TEXT); CREATE TABLE clinics (id INT PRIMARY KEY, info TEXT);
@@ -75,7 +76,7 @@ func TestRandomStatementsStayWithinGrants(t *testing.T) {
 	tableGrants := []string{"INDEX", "SELECT", "INDEX", "UPDATE"}
 	const statementsPerSeed = 80
 	successCount := 0
-	for seed := range *privilegeSeedCount {
+	for seed := *firstPrivilegeSeed; seed < *firstPrivilegeSeed+*privilegeSeedCount; seed++ {
 		node, generator := newTestNode(t), nameGenerator{rand.New(rand.NewPCG(seed, 0))}
 		viewGrant, tableGrant := viewGrants[seed%3], tableGrants[seed%4]
 		node.root.execute(fmt.Sprintf("%s; GRANT %s ON main.visits TO analyst; GRANT %s ON main.patients TO analyst", equalNamesSchema, viewGrant, tableGrant))

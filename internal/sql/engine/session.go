@@ -78,6 +78,7 @@ type sessionState struct {
 	strictWarning         *sql.Warning
 	warningCounts         warningCounts
 	keptMemory            sessionMemory
+	namedLockCounts       map[string]int // the unreleased GET_LOCK calls for each name
 	hasChosenCollation    bool
 	hasRunStatement       bool
 }
@@ -88,6 +89,11 @@ func (s *sessionState) GetMemoryBudget() *operator.MemoryBudget { return &s.owne
 
 func (s *sessionState) CanSelect(ctx *sql.Context, databaseName, tableName string) bool {
 	return s.owner.engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{Database: databaseName, Table: tableName}, sql.PrivilegeType_Select)
+}
+
+// CanClientSelect implements backend.Session.
+func (s *sessionState) CanClientSelect(databaseName, tableName string) bool {
+	return s.findPrivileges(getClientAccount(s.Client())).HasPrivilege(sql.PrivilegeType_Select, databaseName, tableName)
 }
 
 func getSession(ctx *sql.Context) *Session { return ctx.Session.(*sessionState).owner }
@@ -166,7 +172,7 @@ func (s *Session) releaseLocks() {
 	s.rollback()
 	s.releaseTableLocks()
 	if s.state != nil {
-		_, _ = s.engine.executor.LS.ReleaseAll(s.newContext(context.Background(), "")) // GET_LOCK's; it cannot fail for their holder
+		s.state.restoreNamedLocks(s.newContext(context.Background(), ""), nil)
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -72,7 +73,9 @@ func (s *sessionState) saveStatementEffects(ctx *sql.Context) (restore func()) {
 	clear(s.replacedSettings)
 	info := s.GetLastQueryInfo()
 	lastInsertID, rowCount := info.LastInsertId.Load(), info.RowCount.Load()
+	namedLockCounts := maps.Clone(s.namedLockCounts)
 	return func() {
+		s.restoreNamedLocks(ctx, namedLockCounts)
 		info.LastInsertId.Store(lastInsertID)
 		info.RowCount.Store(rowCount)
 		s.ClearWarnings()

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/model/typing"
+	"meshdb/internal/sql/backend"
 	"meshdb/internal/sql/binder"
 )
 
@@ -25,8 +26,9 @@ func isLeakproof(ctx *sql.Context, condition sql.Expression, computedColumns sql
 }
 
 // findComputedColumns returns the aliases and derived columns of root that are more than a table's column. A condition that moves below one
-// takes its expression along.
-func findComputedColumns(ctx *sql.Context, root sql.Node) (computed sql.ColSet) {
+// takes its expression along. It includes lazy columns, whose read can fail.
+func findComputedColumns(ctx *sql.Context, root sql.Node) sql.ColSet {
+	computed := backend.FindLazyColumns(root)
 	for _, child := range root.Children() {
 		computed.UnionWith(findComputedColumns(ctx, child))
 	}
