@@ -30,8 +30,8 @@ The test of that found a third: an emptied founder with `--advertise` committed 
 
 **Cost.** One connection to each server for each loss. A server that accepts no packets delays the end by the dial's timeout.
 
-**Still possible.** With every other server out of reach, a witness can hold only part of the lost commits.
-So can the peer of an emptied laptop, of the only server, or of a directory that was copied without `meshdb backup`. The node then answers until a peer names more.
+**Still possible.** A witness can hold only part of the lost commits, and the node then answers until a peer names more.
+[A later rule](bugs/restored-node-trusts-partial-witness.md) accepts a laptop only after every server.
 
 **A store with only its manifest** made Pebble refuse to create a database, in `repair` and at a start. Such a manifest lists files that no longer exist,
 so recovery now removes it, and the loss is reported as for an empty directory.

@@ -30,6 +30,7 @@ func (n *Node) openKeyGenerator() (*autoincrement.Generator, error) {
 	}
 	if isCopy, _ := autoincrement.IsCopy(n.Store, identity); isCopy { // Open reports an error
 		n.recordRestore("")
+		n.requireServerCheck()
 	}
 	if n.isUnusedBackup {
 		identity = "" // the backup can have been copied into the directory of its original, whose file has stayed

@@ -50,6 +50,7 @@ func (n *Node) checkRestore() error {
 		startedAt, _ := time.Parse(time.RFC3339Nano, lines[0]) // zero for an empty or damaged mark
 		n.restoreProgress = &readiness.RestoreProgress{StartedAt: startedAt, AskedMembers: lines[1:]}
 		n.closers = append(n.closers, n.saveRestoreProgress)
+		n.requireServerCheck()
 		return nil
 	}
 	hasOtherMembers, err := membership.HasOtherMembers(n.Store)
@@ -67,6 +68,13 @@ func (n *Node) checkRestore() error {
 func (n *Node) recordRestore(id string) {
 	if err := n.Store.GetTimeline().RecordRestore(id); err != nil {
 		n.options.Logger.Warn("recording that the store can lack writes failed", "error", err)
+	}
+}
+
+// requireServerCheck sets the flag of readiness.SetServerCheck. A node with a full disk still starts.
+func (n *Node) requireServerCheck() {
+	if err := readiness.SetServerCheck(n.Store, true); err != nil {
+		n.options.Logger.Warn("recording that the next start must ask every server failed", "error", err)
 	}
 }
 

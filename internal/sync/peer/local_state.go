@@ -13,16 +13,19 @@ import (
 // loadState reads what saveState wrote.
 func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
 	loss, lossErr := readiness.LoadLoss(n.store)
+	acceptedCommits, acceptedErr := readiness.LoadAcceptedCommits(n.store)
+	needsServerCheck, checkErr := readiness.NeedsServerCheck(n.store)
+	n.isCheckingServers = needsServerCheck && n.listener != nil
 	var reports []*contactReport
 	source := n.store
 	n.contacts, err = loadContacts(source)
-	err = errors.Join(err, n.recordPastDisconnects())
+	err = errors.Join(err, acceptedErr, checkErr, n.recordPastDisconnects())
 	err = errors.Join(err, lossErr, localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
 	err = errors.Join(err, localstate.Load(source, reachabilityKey, &n.reachability), localstate.Load(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
-	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: source.IsEmpty()})
+	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: source.IsEmpty(), AcceptedCommits: acceptedCommits})
 	if loss != nil {
 		n.reportLoss(loss)
 	}

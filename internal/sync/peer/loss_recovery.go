@@ -88,7 +88,7 @@ func (n *Network) endLossIfRecoveredLocked() {
 // An attempt that began before the first call for this Loss does not show the latter.
 func (n *Network) hasAskedServersLocked() bool {
 	if n.listener == nil {
-		return true // a command dials only the peer that it was given
+		return true // a command dials only the peer that it was given; see readiness.SetServerCheck
 	}
 	// The commits that came back can name more servers. watchCommits enforces their membership next.
 	if members, err := n.members.GetRoster(); err != nil || n.isClosed || n.enforced.SettingsGeneration < members.SettingsGeneration {

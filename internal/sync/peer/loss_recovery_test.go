@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/readiness"
 
@@ -238,4 +240,43 @@ func TestBundleOfARestoredPeerWithASlowClockWithdrawsItsConfirmations(t *testing
 	server.sendBundle(laptop)
 	require.Empty(t, laptop.ListUnconfirmed())
 	requireConverged(server, laptop)
+}
+
+func TestStartAfterACommandHasEndedTheWaitAsksEveryServer(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	holder, witness, stale := clinic.addStoppedServer("holder"), clinic.addStoppedServer("witness"), clinic.addMember("stale")
+	stale.stop()
+	restored := serveBackup(clinic, stale, Options{})
+	restored.startWithoutListener()
+	witness.Pull(clinic.Node)
+	lost := clinic.writeNote(1)
+	holder.Pull(clinic.Node)
+	witness.startWithoutListener()
+	restored.sendBundle(witness)
+	witness.sendBundle(restored)
+	require.Nil(t, restored.network.GetLoss())
+
+	// While its configured peer works, a node without an advertised address dials no server.
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer unresponsive.Close()
+	restored.start(Options{Peers: []string{unresponsive.Addr().String()}})
+	restored.network.step(func(time.Duration) {
+		require.Contains(t, restored.network.dialers, holder.address)
+		require.Contains(t, restored.network.dialers, witness.address)
+	})
+	holder.start(Options{AdvertisedAddress: "self"})
+	waitUntil(t, "the commit returns", func() bool { return restored.GetGraph().Covers(lost) })
+}
+
+func TestAcceptedLossIsNotRenewedAfterARestart(t *testing.T) {
+	t.Parallel()
+	_, laptop, lost := restoreOldDisk(t)
+	require.NoError(t, readiness.RecordLostCommits(laptop.Store, "its files were damaged", lost))
+	laptop.startWithoutListener()
+	_, err := laptop.network.AcceptLoss()
+	require.NoError(t, err)
+	laptop.startWithoutListener()
+	require.Equal(t, []causal.Dot{lost}, laptop.network.GetReadiness().AcceptedCommits)
 }

@@ -84,6 +84,11 @@ func (n *Network) saveLoss() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	loss := n.GetLoss()
+	if n.listener == nil {
+		if err := readiness.SetServerCheck(n.store, true); err != nil {
+			return err
+		}
+	}
 	if err := readiness.SaveLoss(n.store, loss); err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 	if n.waitUntil(n.lifetime, func() bool { return !n.isAwaitingAnswerLocked() && n.hasFirstCopy() }) != nil {
 		return
 	}
+	n.finishServerCheck()
 	markStarted := func(time.Duration) { n.applyReadinessEventLocked(readiness.PeersAsked{}) }
 	if n.GetLoss() != nil {
 		n.step(markStarted)
@@ -63,6 +64,15 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 		n.workers.Go(n.watchPasswordChanges)
 	}
 	n.step(markStarted)
+}
+
+// finishServerCheck follows the answers of the peers at a start. A Loss that they have reported becomes durable first.
+func (n *Network) finishServerCheck() {
+	var wasChecking bool
+	n.updateDialer(func() { wasChecking, n.isCheckingServers = n.isCheckingServers, false })
+	if wasChecking && n.saveLoss() == nil {
+		_ = readiness.SetServerCheck(n.store, false) // after a failure, the next start repeats the check
+	}
 }
 
 // isWithinStartup reports whether a connection that opens now delays the start until its peer has answered.

@@ -29,6 +29,8 @@ type topology struct {
 	dialers                map[string]*dialer // by address
 	// isAskingServers is set by hasAskedServersLocked, until the Loss ends or grows.
 	isAskingServers bool
+	// isCheckingServers is set until the end of a start for which readiness.NeedsServerCheck holds.
+	isCheckingServers bool
 }
 
 // RankServers returns servers in the two orders in which self prefers them: around the ring from its own
@@ -71,7 +73,7 @@ func (n *Network) updateDialersLocked() {
 	} else if !n.followReferralLocked(kept) {
 		n.linkServersLocked(n.listSubstitutesLocked(), 1, visited, kept)
 	}
-	if n.GetLoss() != nil {
+	if n.GetLoss() != nil || n.isCheckingServers {
 		n.linkServersLocked(n.randomOrder, len(n.randomOrder), visited, kept)
 	}
 	for address, unneeded := range n.dialers {

@@ -15,6 +15,27 @@ const lossKey = "peer/lost-commits"
 // acceptedLossKey is the local key of the Commits of every Loss that an operator has ended.
 const acceptedLossKey = "peer/accepted-lost-commits"
 
+// serverCheckKey is the local key of the flag of SetServerCheck.
+const serverCheckKey = "peer/server-check"
+
+// SetServerCheck durably records whether the next start with a listener must ask every server in reach for lost commits.
+// That is needed by a copied directory, and after a command has ended a wait, since it dials only one peer.
+func SetServerCheck(target *store.Store, isNeeded bool) error {
+	return localstate.Save(target, serverCheckKey, isNeeded)
+}
+
+// NeedsServerCheck returns the flag of SetServerCheck.
+func NeedsServerCheck(source *store.Store) (isNeeded bool, _ error) {
+	err := localstate.Load(source, serverCheckKey, &isNeeded)
+	return isNeeded, err
+}
+
+// LoadAcceptedCommits returns the commits of all calls of SaveAcceptedLoss.
+func LoadAcceptedCommits(source *store.Store) (commits []causal.Dot, _ error) {
+	err := localstate.Load(source, acceptedLossKey, &commits)
+	return commits, err
+}
+
 // LoadLoss returns the stored Loss, or nil.
 func LoadLoss(source *store.Store) (loss *Loss, _ error) {
 	err := localstate.Load(source, lossKey, &loss)
@@ -55,8 +76,8 @@ func WithdrawLostCommits(target *store.Store, reason string) error {
 
 // SaveAcceptedLoss durably records that an operator has accepted loss.
 func SaveAcceptedLoss(target *store.Store, loss *Loss) error {
-	var commits []causal.Dot
-	if err := localstate.Load(target, acceptedLossKey, &commits); err != nil {
+	commits, err := LoadAcceptedCommits(target)
+	if err != nil {
 		return err
 	}
 	return localstate.Save(target, acceptedLossKey, append(commits, loss.Commits...))
@@ -64,8 +85,7 @@ func SaveAcceptedLoss(target *store.Store, loss *Loss) error {
 
 // IsLossAccepted reports whether an operator has accepted the loss of each of commits that source lacks.
 func IsLossAccepted(source *store.Store, commits []causal.Dot) (bool, error) {
-	var acceptedTips []causal.Dot
-	err := localstate.Load(source, acceptedLossKey, &acceptedTips)
+	acceptedTips, err := LoadAcceptedCommits(source)
 	graph := source.GetGraph()
 	accepted := graph.Expand(acceptedTips)
 	return !slices.ContainsFunc(commits, func(dot causal.Dot) bool { return !graph.Covers(dot) && !accepted.Covers(dot) }), err

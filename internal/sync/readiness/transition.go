@@ -33,11 +33,13 @@ func (e LossReported) apply(s State) State {
 	added := &Loss{Reason: e.Member + " holds commits that this node once had", Commits: e.Commits, NeedsSync: true, RecordedAt: e.At.Round(0)}
 	if previous := s.Loss; previous != nil {
 		added.Reason, added.NeedsWitness, added.WasEmpty = previous.Reason, previous.NeedsWitness, previous.WasEmpty
+		added.IsReported = previous.IsReported
 		added.Commits = slices.Concat(previous.Commits, e.Commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
 		added.Commits = slices.Compact(added.Commits)
 	} else {
 		added.NeedsWitness, added.WasEmpty, s.HasStartedEmpty = s.HasStartedEmpty, s.HasStartedEmpty, false
+		added.IsReported = true
 	}
 	s.Loss = added
 	return s
@@ -82,7 +84,7 @@ func (e CaughtUp) apply(s State) State {
 	if loss.NeedsSync && !e.PrecedesLoss {
 		updated := *loss
 		updated.AskedMembers = addMember(loss.AskedMembers, e.Member)
-		updated.NeedsSync = loss.NeedsWitness && !e.isWitness(loss, updated.AskedMembers)
+		updated.NeedsSync = (loss.NeedsWitness || loss.IsReported) && !e.isWitness(loss, updated.AskedMembers)
 		if !updated.NeedsSync || len(updated.AskedMembers) > len(loss.AskedMembers) {
 			s.Loss = &updated
 		}
@@ -90,21 +92,24 @@ func (e CaughtUp) apply(s State) State {
 	return s
 }
 
-// isWitness reports whether e.Member can tell this node what it did before a loss of unknown extent: it holds commits from
-// after the backup, it is a server that has lost none itself, or askedMembers are all members. Any other can have been offline meanwhile.
+// isWitness reports whether e.Member can tell this node what it did before a loss of unknown extent: it is a server that has
+// lost none itself, askedMembers are all members, or they include all servers and a peer holds commits from after the backup.
 func (e CaughtUp) isWitness(loss *Loss, askedMembers []string) bool {
-	hasAskedAll, hasOtherServer := true, false
+	hasAskedAll, hasAskedServers, hasOtherServer := true, true, false
 	for name, isServer := range e.Cluster.OtherMembers {
-		hasAskedAll, hasOtherServer = hasAskedAll && slices.Contains(askedMembers, name), hasOtherServer || isServer
+		isAsked := slices.Contains(askedMembers, name)
+		hasAskedAll, hasAskedServers, hasOtherServer = hasAskedAll && isAsked, hasAskedServers && (isAsked || !isServer), hasOtherServer || isServer
 	}
 	switch {
 	case hasAskedAll || e.Cluster.OtherMembers[e.Member] && !e.HasLostCommits:
 		return true
+	case !hasAskedServers:
+		return false // commits go to the servers first, so any other member can hold only a part
 	case loss.WasEmpty:
 		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.
 		return !e.Cluster.IsServer || !hasOtherServer
 	default:
-		return e.HasReturnedCommits || len(loss.Commits) > 0
+		return e.HasReturnedCommits || len(loss.Commits) > 0 || loss.IsReported
 	}
 }
 

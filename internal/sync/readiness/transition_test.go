@@ -2,6 +2,7 @@ package readiness
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,7 @@ func TestRestoredServerNeedsWitness(t *testing.T) {
 		"old bundle of a server":    {[]Event{CaughtUp{Member: "clinic", PrecedesLoss: true, Cluster: cluster}}, false},
 		"report after the catch-up": {[]Event{CaughtUp{Member: "clinic", Cluster: cluster}, LossReported{Member: "laptop", Commits: lost}}, false},
 		"server":                    {[]Event{CaughtUp{Member: "clinic", Cluster: cluster}}, true},
-		"laptop with later commits": {[]Event{LossReported{Member: "laptop", Commits: lost}, laptop}, true},
+		"laptop with later commits": {[]Event{LossReported{Member: "laptop", Commits: lost}, laptop}, false},
 		"every member":              {[]Event{laptop, restoredClinic}, true},
 		"operator":                  {[]Event{LossAccepted{}}, true},
 	} {
@@ -40,6 +41,33 @@ func TestRestoredServerNeedsWitness(t *testing.T) {
 				require.ErrorContains(t, err, loss.Reason)
 			}
 			require.Equal(t, loss, *initial.Loss, "Apply changed its receiver")
+		})
+	}
+}
+
+func TestLaptopIsAWitnessOnlyAfterEveryServer(t *testing.T) {
+	report := LossReported{Member: "laptop", Commits: []causal.Dot{{Epoch: 7, Sequence: 2}}}
+	for name, initial := range map[string]State{
+		"backup":         {Loss: &Loss{NeedsSync: true, NeedsWitness: true}},
+		"disk image":     {},
+		"emptied laptop": {HasStartedEmpty: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			isRecovered := func(members map[string]bool, peers ...string) bool {
+				state := initial.Apply(report).Apply(report)
+				for _, peer := range peers {
+					state = state.Apply(CaughtUp{Member: peer, HasLostCommits: strings.HasPrefix(peer, "restored"), Cluster: Cluster{OtherMembers: members}})
+				}
+				return state.Apply(CommitsReturned{}).Loss == nil
+			}
+			members := map[string]bool{"laptop": false, "absent": false}
+			require.True(t, isRecovered(members, "laptop"))
+			members["restored"] = true
+			require.False(t, isRecovered(members, "laptop"))
+			require.True(t, isRecovered(members, "laptop", "restored"))
+			members["clinic"] = true
+			require.False(t, isRecovered(members, "laptop", "restored"))
+			require.True(t, isRecovered(members, "laptop", "clinic"))
 		})
 	}
 }
