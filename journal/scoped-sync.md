@@ -76,4 +76,3 @@ user's credentials have a record of their own. An administrator splits older rec
 
 - Sealed copies are dropped all at once, or replaced when most of their commits are replicated.
 - The row form resends rows that only the laptop wrote, so the commit form usually wins after a large upload.
-- `repair` does not salvage the sealed copies of a damaged store.

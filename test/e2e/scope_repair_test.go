@@ -77,9 +77,10 @@ func TestRepairOfAScopedNodeKeepsItsCommitIDs(t *testing.T) {
 	east.stop()
 	laptop.removeManifests("store")
 	laptop.requireFailure("add --peer", "repair", "--offline")
-	laptop.requireFailure("name another --peer", "repair", "--peer", west.startServer().SyncAddress)
 
-	require.Contains(t, laptop.runCommand("repair", "--peer", east.startServer().SyncAddress), "No edit is lost")
+	require.Contains(t, laptop.runCommand("repair", "--peer", west.startServer().SyncAddress), "No edit is lost")
+	c.requireConverged(east.startServer(), west)
+	laptop.syncWith(east)
 	require.Equal(t, "1", east.runSQL("SELECT COUNT(*) FROM mesh_commits WHERE id = '"+unsent+"'"))
 	require.Equal(t, "10|laptop; 11|laptop; 20|laptop; 30|v; 40|v", east.runSQL(listVisits))
 	laptop.requireScopeOf(east)
@@ -116,7 +117,7 @@ func TestRepairKeepsScopedEditsThatTheNewDownloadCannotShow(t *testing.T) {
 	require.Equal(t, "1; 3; 1", east.runSQL("SELECT id FROM patients WHERE allergy = 'nuts' UNION ALL SELECT id FROM letters"))
 }
 
-func TestRepairOfScopedNodeRepeatsItsRevertAndNoPartOfAnotherNodesCommit(t *testing.T) {
+func TestRepairOfScopedNodeRepeatsItsRevertAndLosesNoRowToPartOfAnotherNodesCommit(t *testing.T) {
 	c := newCluster(t)
 	east := c.initNode("east").startServer()
 	east.runSQL(scopeSchema + "; CREATE TABLE archive (id INT PRIMARY KEY)")
@@ -131,5 +132,7 @@ func TestRepairOfScopedNodeRepeatsItsRevertAndNoPartOfAnotherNodesCommit(t *test
 
 	laptop.runCommand("repair", "--peer", east.SyncAddress)
 	laptop.requireScopeOf(east)
+	require.Equal(t, "delete visits [10]; update patients [3] clinic", east.runSQL(listRowConflicts))
+	east.runSQL("CALL mesh_resolve('" + east.runSQL("SELECT id FROM mesh_conflicts WHERE kind = 'delete'") + "', 'restore')")
 	require.Equal(t, "10|v; 20|v; 30|v; 40|v", east.runSQL(listVisits))
 }

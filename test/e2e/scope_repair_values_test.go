@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestScopedRepairRepeatsNoUpdateWhoseLazyValueIsLost(t *testing.T) {
+func TestScopedRepairKeepsReadableValueIfLazyValueIsLost(t *testing.T) {
 	c := newCluster(t)
 	east := c.initNode("east").startServer()
 	east.runSQL(scopeSchema + "; ALTER TABLE patients ADD portrait LONGBLOB COMMENT 'mesh:merge=lazy'; UPDATE patients SET portrait = REPEAT('a', 30000), note = 'first'")
@@ -23,5 +23,8 @@ func TestScopedRepairRepeatsNoUpdateWhoseLazyValueIsLost(t *testing.T) {
 	report := laptop.runCommand("repair", "--peer", east.SyncAddress)
 	require.NotContains(t, report, "No edit is lost")
 	laptop.requireScopeOf(east)
-	require.Equal(t, "1|a|first; 2|a|first", east.runSQL("SELECT id, CAST(LEFT(portrait, 1) AS CHAR), CAST(note AS CHAR) FROM patients WHERE id <= 2 ORDER BY id"))
+	require.Equal(t, "1|b|held; 2|a|not held", east.runSQL("SELECT id, CAST(LEFT(portrait, 1) AS CHAR), CAST(note AS CHAR) FROM patients WHERE id <= 2 ORDER BY id"))
+	require.Equal(t, "update patients [1] note; update patients [1] portrait; update patients [2] note; update patients [2] portrait", east.runSQL(listRowConflicts))
+	east.runCommand("conflicts")
+	laptop.syncWith(east)
 }

@@ -111,7 +111,7 @@ func (r *nodeRepair) repairStore() error {
 		Store: r.storeOptions, KeptDirectory: filepath.Join(r.branches.KeptDirectory, storeDirectoryName), IsOffline: r.IsOffline, BranchStores: branchStores,
 	}
 	if r.PeerAddress != "" {
-		options.Sync, options.QueryHeld = r.syncWithPeer, r.queryHeld
+		options.Sync, options.QueryHeld, options.DeliverSealedCopies = r.syncWithPeer, r.queryHeld, r.deliverSealedCopies
 	}
 	replacement, err := repair.Prepare(r.ctx, options)
 	if replacement == nil {
@@ -195,18 +195,35 @@ func (r *nodeRepair) syncWithPeer(target *store.Store) error {
 	return errors.Join(err, network.Close())
 }
 
-// queryHeld connects with an empty store, because the damaged one may not open.
-func (r *nodeRepair) queryHeld(epochs []causal.Epoch) (held scopelink.HeldCommits, err error) {
+func (r *nodeRepair) queryHeld(epochs []causal.Epoch) (held scopelink.HeldCommits, _ error) {
+	err := r.useTemporaryNetwork(nil, func(network *peer.Network) (err error) {
+		held, err = network.QueryHeld(r.ctx, r.PeerAddress, epochs)
+		return err
+	})
+	return held, err
+}
+
+func (r *nodeRepair) deliverSealedCopies(localValues map[string][]byte) error {
+	return r.useTemporaryNetwork(localValues, func(network *peer.Network) error { return network.DeliverSealedCopies(r.ctx, r.PeerAddress) })
+}
+
+// useTemporaryNetwork connects with a store that has only localValues, because the damaged one may not open.
+func (r *nodeRepair) useTemporaryNetwork(localValues map[string][]byte, use func(*peer.Network) error) (err error) {
 	options := r.storeOptions
 	options.Directory, options.FileSystem = storeDirectoryName, vfs.NewMem()
-	empty, err := store.Open(options)
+	temporary, err := store.Open(options)
 	if err != nil {
-		return held, err
+		return err
 	}
-	network, err := peer.Start(peer.Options{Store: empty, Identity: r.identity, Version: GetVersion(), IsTemporary: true})
-	if err == nil {
-		held, err = network.QueryHeld(r.ctx, r.PeerAddress, epochs)
-		err = errors.Join(err, network.Close())
+	defer func() { err = errors.Join(err, temporary.Close()) }()
+	for key, value := range localValues {
+		if err := temporary.SetLocal(key, value, false); err != nil {
+			return err
+		}
 	}
-	return held, errors.Join(err, empty.Close())
+	network, err := peer.Start(peer.Options{Store: temporary, Identity: r.identity, Version: GetVersion(), IsTemporary: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(network), network.Close())
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Sync func(*store.Store) error
 	// QueryHeld asks that peer which commits of epochs it holds. A scoped store needs it with Sync.
 	QueryHeld func(epochs []causal.Epoch) (scopelink.HeldCommits, error)
+	// DeliverSealedCopies sends that peer the sealed copies in the local values of a scoped store, unless it holds their commits.
+	DeliverSealedCopies func(localValues map[string][]byte) error
 	// IsOffline continues instead of failing with ErrNeedsPeer.
 	IsOffline bool
 	// BranchStores are those of the node's branches, whose logs have copies of its commits.

@@ -123,7 +123,7 @@ func (r *rewriter) assignClock(header *commit.Header) causal.Clock {
 }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks. A scoped node cannot tell such
-// a row from one outside its scope, so it omits none of its own edits.
+// a row from one outside its scope, so it omits no edit.
 func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
@@ -147,7 +147,7 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 			hasOmittedWrites = hasOmittedWrites || isOmitted
 			return isOmitted
 		})
-		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) && !r.isOwnScopedCommit(salvaged) {
+		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) && r.evidence.ScopeBase == nil {
 			continue
 		}
 		// Unless the edit supersedes a version that the server has, its row can be lost, and is then shown only if another repair returns it.
@@ -195,7 +195,7 @@ func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Opera
 		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
 		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
 		if !reference.ID.Dot.IsZero() && (r.branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
-			operation.Supersedes = append(operation.Supersedes, reference)
+			operation.Supersedes = append(append(operation.Supersedes, reference), r.listOtherCopies(stored, reference)...)
 		}
 	}
 	slices.SortFunc(operation.Supersedes, compareReferences)

@@ -2,7 +2,7 @@ package repair
 
 import (
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/storage/damage"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/sync/replication"
+	"meshdb/internal/sync/scopelink"
 )
 
 // A scoped store is replaced by a new download and its own commits. It needs that after damage, and when no server holds its
@@ -22,12 +23,9 @@ const lostBaseProblem = "its last download has commits that the servers have los
 
 var errScopedNeedsPeer = errors.New("a scoped node is rebuilt from a new download, so nothing was changed; add --peer with the address of a server")
 
-// errScopedNeedsSchema reports a scoped node's edit of a table or column that the peer has lost.
+// errScopedNeedsSchema reports a scoped node's version in a table or column that the peer has lost.
 var errScopedNeedsSchema = errors.New("it writes to a table or column that the server lacks, so nothing was changed; " +
 	"repeat the lost schema changes on the server and repair again, or add --offline to discard those writes")
-
-// lostRows has the versions of each shown row whose insert the peer lacks.
-type lostRows map[derive.RowID][]commit.Reference
 
 // buildScopedReplacement continues after openClone.
 func (r *storeRepair) buildScopedReplacement(isUsable bool) (err error) {
@@ -38,6 +36,8 @@ func (r *storeRepair) buildScopedReplacement(isUsable bool) (err error) {
 		r.report.Problems = append(r.report.Problems, lostBaseProblem)
 	} else if r.Sync == nil {
 		return errScopedNeedsPeer
+	} else if err := r.deliverSealedCopies(); err != nil {
+		return err
 	}
 	epochs, err := evidence.ListMentionedEpochs(r.ctx, r.damaged)
 	if err != nil {
@@ -97,78 +97,23 @@ func (r *storeRepair) isBaseLost() (bool, error) {
 	return lacksBase()
 }
 
-// findLostRows reads the open clone. The files alone would also yield rows that a later download removed.
-func (r *storeRepair) findLostRows() (err error) {
-	view := r.target.AcquireView()
-	defer view.Release()
-	r.lostRows = lostRows{}
-	isLostInsert := func(version merge.Version) bool {
-		return version.Column == commit.PresenceColumn && !version.IsDeletion() && !r.evidence.ScopeBase.Covers(version.Dot)
+// deliverSealedCopies gives the peer the commits in the sealed copies of a store that cannot sync.
+func (r *storeRepair) deliverSealedCopies() error {
+	entries, err := evidence.LoadLocalValues(r.ctx, r.damaged)
+	if err != nil {
+		return err
 	}
-	for table := range view.GetCatalog().Tables {
-		err = errors.Join(err, view.ScanRows(table, func(key []byte, record *merge.Record) error {
-			if id := (derive.RowID{Table: table, Key: string(key)}); slices.ContainsFunc(record.Versions, isLostInsert) {
-				for _, version := range record.Versions {
-					r.lostRows[id] = append(r.lostRows[id], version.GetReference())
-				}
-			}
-			return nil
-		}))
-	}
-	return err
-}
-
-// restrictForeignCommits leaves, of other nodes' missing commits, only what they wrote in rows. A download does not say which versions a
-// write superseded, so a repeated update would conflict with them.
-// It omits the rows that another node's repair has brought back.
-func (r *storeRepair) restrictForeignCommits() error {
-	view, found, kept := r.target.AcquireView(), r.evidence, lostRows{}
-	defer view.Release()
-	readers := view.NewRowReaders()
-	defer readers.Close()
-	for id, references := range r.lostRows {
-		stored, err := readers.GetRow(id.Table, []byte(id.Key))
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(references, func(reference commit.Reference) bool { return findSalvagedVersion(stored, reference) != nil }) {
-			kept[id] = references
+	values := map[string][]byte{}
+	for key, entry := range entries {
+		if scopelink.IsSealedCopyKey(key) {
+			values[key] = entry.Value
 		}
 	}
-	for dot, read := range found.Commits {
-		for id, operation := range read.Operations {
-			if kept[id] != nil && found.IsOwnEpoch(dot.Epoch) {
-				kept[id] = slices.AppendSeq(kept[id], maps.Keys(operation.Supersedes))
-			}
-		}
-	}
-	for dot, read := range found.Commits {
-		if found.IsOwnEpoch(dot.Epoch) {
-			continue
-		}
-		maps.DeleteFunc(read.Operations, func(id derive.RowID, operation *evidence.Operation) bool {
-			maps.DeleteFunc(operation.Writes, func(reference commit.Reference, _ commit.Write) bool { return !slices.Contains(kept[id], reference) })
-			return len(operation.Writes) == 0
-		})
-		if read.Header.Schema, read.Header.Settings = nil, nil; len(read.Operations) == 0 {
-			delete(found.Commits, dot)
-		}
+	if err := r.DeliverSealedCopies(values); err != nil && !r.IsOffline {
+		return fmt.Errorf("the sealed copies have commits that the server lacks, and delivering them failed, so nothing was changed; "+
+			"name another --peer, or add --offline to discard them: %w", err)
 	}
 	return nil
-}
-
-// findSalvagedVersion returns the version of stored that a repair has written in place of the one with reference, or nil.
-func findSalvagedVersion(stored *merge.Record, reference commit.Reference) *merge.Version {
-	for index, version := range stored.Versions {
-		if version.Column == reference.Column && version.Origin == reference.ID.Dot && version.Dot != version.Origin {
-			return &stored.Versions[index]
-		}
-	}
-	return nil
-}
-
-func (r *rewriter) isOwnScopedCommit(salvaged *salvagedCommit) bool {
-	return r.evidence.ScopeBase != nil && r.evidence.IsOwnEpoch(salvaged.Header.Dot.Epoch)
 }
 
 func (r *rewriter) isInScopeBase(reference commit.Reference) bool {
@@ -178,7 +123,7 @@ func (r *rewriter) isInScopeBase(reference commit.Reference) bool {
 // checkScopedSchema fails if the operation of salvaged on row writes to a column that table lacks, or table is nil. A scoped node cannot commit
 // the schema change again, and repeating it on the server gives the same IDs.
 func (r *rewriter) checkScopedSchema(table *schema.Table, salvaged *salvagedCommit, row derive.RowID) error {
-	if r.isOffline || !r.isOwnScopedCommit(salvaged) {
+	if r.isOffline || r.evidence.ScopeBase == nil {
 		return nil
 	}
 	for reference := range salvaged.Operations[row].Writes {

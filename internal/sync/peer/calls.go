@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -21,6 +22,8 @@ const (
 	procedureFetchRow = "fetch_row"
 	// procedureFindHeld takes a list of epochs from a scoped node.
 	procedureFindHeld = "find_held"
+	// procedureStageCopies takes a chunk of the sealed copies of a scoped node that is being repaired.
+	procedureStageCopies = "stage_copies"
 	// procedureUnwrapKey takes the envelope of a sealed copy from a full node.
 	procedureUnwrapKey = "unwrap_key"
 
@@ -89,6 +92,8 @@ func (n *Network) runProcedure(c *connection, call *replication.Call) ([]byte, e
 		held, err := n.scopeReplica.FindHeldCommits(epochs)
 		encoded, _ := json.Marshal(held) // cannot fail
 		return encoded, err
+	case call.Procedure == procedureStageCopies && c.isPeerScoped():
+		return nil, n.scopeReplica.ReceiveSealedCopies(n.lifetime, c.member, call.Argument)
 	case call.Procedure == procedureUnwrapKey && !c.isPeerScoped():
 		return n.scopeReplica.UnwrapKey(call.Argument)
 	case call.Procedure == procedureFetchRow && c.isPeerScoped() && json.Unmarshal(call.Argument, &request) == nil:
@@ -145,6 +150,39 @@ func (n *Network) QueryHeld(ctx context.Context, address string, epochs []causal
 		err = json.Unmarshal(result, &held)
 	}
 	return held, err
+}
+
+// DeliverSealedCopies sends this scoped node's sealed copies to the full node at address, unless that holds their commits.
+func (n *Network) DeliverSealedCopies(ctx context.Context, address string) error {
+	tips := n.scopeReplica.ListSealedTips()
+	if len(tips) == 0 {
+		return nil
+	}
+	var epochs []causal.Epoch
+	for _, tip := range tips {
+		epochs = append(epochs, tip.Epoch)
+	}
+	held, err := n.QueryHeld(ctx, address, epochs)
+	if err != nil || !slices.ContainsFunc(tips, func(tip causal.Dot) bool { return !held.Commits.Covers(tip) }) {
+		return err
+	}
+	c, err := n.dialForCalls(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer n.disconnect(c, errLinkReplaced)
+	copies, err := n.scopeReplica.OpenExport(ctx, replication.ScopeExportOptions{Member: c.member})
+	if err != nil {
+		return err
+	}
+	defer copies.Close()
+	for isLast := false; !isLast && err == nil; {
+		var chunk []byte
+		if chunk, isLast, err = copies.ReadChunk(); err == nil {
+			_, err = n.callPeer(ctx, c, procedureStageCopies, chunk)
+		}
+	}
+	return err
 }
 
 // FetchRow makes a connected full node pin a root row to this node's scope, and returns once the row is shown here.

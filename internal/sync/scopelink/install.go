@@ -86,7 +86,7 @@ func (r *Replica) InstallStaged(ctx context.Context, member string) (result repl
 	}
 	staged.close()
 	if err == nil && !r.IsScoped() && result.CommitCount == 0 {
-		err = fmt.Errorf("%w: they hold no missing commit", errCopyDeferred)
+		err = errNoMissingCommit
 	}
 	if !errors.Is(err, errCopyDeferred) && !errors.Is(err, disk.ErrFull) && ctx.Err() == nil || err == nil {
 		r.files.removeFiles(getStagedName(member))

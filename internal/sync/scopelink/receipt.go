@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -26,10 +27,19 @@ import (
 const (
 	receiptKey  = "scope/receipt"
 	envelopeKey = "scope/sealing-key"
+	blockPrefix = "scope/sealed/"
 	blockBytes  = 1 << 20
 )
 
-func getBlockKey(index uint64) string { return fmt.Sprintf("scope/sealed/%016x", index) }
+func getBlockKey(index uint64) string { return fmt.Sprintf("%s%016x", blockPrefix, index) }
+
+// IsSealedCopyKey reports whether a scoped node needs the local value with key to deliver its sealed copies.
+func IsSealedCopyKey(key string) bool {
+	return key == receiptKey || key == envelopeKey || strings.HasPrefix(key, blockPrefix)
+}
+
+// ListSealedTips returns the last commit of each path in the sealed copies of a scoped node.
+func (r *Replica) ListSealedTips() []causal.Dot { return r.receipt.Load().Tips }
 
 // copySummary describes all sealed copies of a node.
 type copySummary struct {

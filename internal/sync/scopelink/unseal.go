@@ -2,6 +2,7 @@ package scopelink
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ const (
 // errCopyDeferred reports copies that this node can apply only after a sync with another full node.
 var errCopyDeferred = errors.New("its sealed copies cannot be applied yet")
 
+var errNoMissingCommit = fmt.Errorf("%w: they hold no missing commit", errCopyDeferred)
+
 // UnwrapKey returns the sealing key in envelope, if this node is among its recipients.
 func (r *Replica) UnwrapKey(envelope []byte) ([]byte, error) {
 	own, err := bundle.ConvertPrivateKey(r.Members.GetIdentity())
@@ -45,6 +48,18 @@ func (r *Replica) UnwrapKey(envelope []byte) ([]byte, error) {
 		return nil, errors.New("the envelope holds no sealing key")
 	}
 	return key, nil
+}
+
+// ReceiveSealedCopies stages a chunk of the copies of member, and applies them after the last.
+func (r *Replica) ReceiveSealedCopies(ctx context.Context, member string, chunk []byte) error {
+	if isComplete, err := r.StageChunk(member, chunk); err != nil || !isComplete {
+		return err
+	}
+	result, err := r.InstallStaged(ctx, member)
+	if errors.Is(result.Deferral, errNoMissingCommit) {
+		return nil
+	}
+	return cmp.Or(err, result.Deferral)
 }
 
 // applyCopies applies, in order, the copies with commits that this node lacks.
