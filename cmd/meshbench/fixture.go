@@ -73,6 +73,7 @@ func (c *fixtureCommand) addReturnFlags(command *cobra.Command) {
 	flags.BoolVar(&c.specification.HasScopedLaptops, "scoped", c.specification.HasScopedLaptops, "the laptops hold only their clinic's patients; needs --clinics")
 	flags.IntVar(&c.runCount, "runs", 1, "timed runs")
 	flags.StringVar(&c.profileDirectory, "cpu-profiles", "", "write each node's CPU profile of the sync into this directory")
+	flags.BoolVar(&c.options.RecordsTimeline, "timeline", false, "report the phases of scoped laptops, and what each node does meanwhile")
 	flags.IntVar(&c.options.LaptopCoreCount, "laptop-cores", c.options.LaptopCoreCount, "cores of each laptop, or 0 for --cores")
 	flags.IntVar(&c.options.LaptopCorePoolSize, "laptop-core-pool", c.options.LaptopCorePoolSize, "cores that the laptops share, or 0 if each has its own")
 	flags.DurationVar(&c.options.Tail, "tail", 5*time.Second, "how long the edits continue after the sync")

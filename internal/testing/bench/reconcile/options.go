@@ -47,6 +47,8 @@ type Options struct {
 	IsCold bool
 	// IsEncrypted encrypts each node's copy of the fixture before it starts.
 	IsEncrypted bool
+	// RecordsTimeline adds a Timeline to the result.
+	RecordsTimeline bool
 	// ProfilePrefix, if not empty, is followed by NODE.pprof in the path of each node's CPU profile.
 	ProfilePrefix string
 }
@@ -99,6 +101,8 @@ func (f *Fixture) ValidateOptions(o Options) error {
 	case min(o.DailyEditCount, o.PhotoCount, o.LaptopCorePoolSize) < 0 || o.FsyncDelay < 0:
 		return fmt.Errorf("daily edits (%d), photos (%d), the laptops' core pool (%d) and the fsync delay (%v) must not be negative",
 			o.DailyEditCount, o.PhotoCount, o.LaptopCorePoolSize, o.FsyncDelay)
+	case o.RecordsTimeline && (!f.Specification.HasScopedLaptops || o.Fault != "" || o.isLaterSync()):
+		return errors.New("a timeline needs a return of scoped laptops without a fault, daily edits or photos")
 	case o.DailyEditCount > 0 && o.PhotoCount > 0:
 		return errors.New("a run has daily edits or photos, not both")
 	case o.isLaterSync() && (len(f.LaptopNames) > 1 || f.Specification.WorkloadDirectory != ""):

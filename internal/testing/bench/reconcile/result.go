@@ -54,13 +54,16 @@ type Result struct {
 	AcknowledgementDuringWait measure.Latency `json:"acknowledgement_during_wait,omitzero"`
 	Nodes                     []NodeResult    `json:"nodes"`
 
+	Timeline *Timeline `json:"timeline,omitempty"`
+
 	CheckedRows      int            `json:"checked_rows"`
 	CheckedConflicts map[string]int `json:"checked_conflicts"`
 }
 
 func (r *Result) addTransfers(transfers []transfer, duration time.Duration, conditions link.Conditions) {
 	r.Seconds = duration.Seconds()
-	for _, transfer := range transfers {
+	for index := range transfers {
+		transfer := &transfers[index]
 		r.BytesUp += transfer.bytesUp
 		r.BytesDown += transfer.bytesDown
 		r.CutCount += transfer.cutCount
@@ -116,6 +119,9 @@ func (r Result) String() string {
 	for _, node := range r.Nodes {
 		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB, read %.0f MB, wrote %.0f MB\n",
 			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes, node.ReadMegabytes, node.WrittenMegabytes)
+	}
+	if r.Timeline != nil {
+		text.WriteString(r.Timeline.String())
 	}
 	fmt.Fprintf(&text, "  correct          %d rows, conflicts %v\n", r.CheckedRows, r.CheckedConflicts)
 	return text.String()

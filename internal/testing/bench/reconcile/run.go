@@ -250,6 +250,9 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	if r.lastCommitIDs != nil {
 		group.Go(func() error { return r.measureWait(syncContext, start) })
 	}
+	if r.RecordsTimeline {
+		group.Go(func() error { return r.recordTimeline(syncContext, start, transfers) })
+	}
 	if r.prescription != nil {
 		group.Go(func() error { return r.measurePrescription(syncContext, start) })
 	}

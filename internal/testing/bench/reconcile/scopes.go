@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"strings"
 	"time"
@@ -105,7 +106,7 @@ func (r *run) measureWait(ctx context.Context, start time.Time) error {
 			} else if status.UnconfirmedCommitCount > 0 || status.Scope.LastDownload.Before(start) {
 				return fmt.Errorf("%s has not finished its upload and its first download", laptop.Name)
 			}
-			return server.QueryRowContext(ctx, "SELECT id FROM mesh_commits WHERE id = ?", r.lastCommitIDs[index]).Scan(new(string))
+			return r.findLastCommit(ctx, server, index)
 		})
 		if err != nil {
 			return err
@@ -113,4 +114,9 @@ func (r *run) measureWait(ctx context.Context, start time.Time) error {
 	}
 	r.result.WaitSeconds = time.Since(start).Seconds()
 	return nil
+}
+
+// findLastCommit returns sql.ErrNoRows until server lists the last commit of the laptop.
+func (r *run) findLastCommit(ctx context.Context, server *sql.DB, laptopIndex int) error {
+	return server.QueryRowContext(ctx, "SELECT id FROM mesh_commits WHERE id = ?", r.lastCommitIDs[laptopIndex]).Scan(new(string))
 }

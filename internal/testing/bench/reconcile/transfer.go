@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"meshdb/internal/app/cluster"
@@ -12,10 +13,14 @@ import (
 type transfer struct {
 	bytesUp, bytesDown int64
 	cutCount           int
+	// proxy and hasReturned are read by the timeline during the return.
+	proxy       atomic.Pointer[link.Link]
+	hasReturned atomic.Bool
 }
 
 // returnLaptop starts laptop if it is stopped, and reconciles it with the server that survives the run.
 func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, total *transfer) error {
+	defer total.hasReturned.Store(true)
 	if r.DailyEditCount > 0 {
 		if err := laptop.Restart(ctx); err != nil {
 			return err
@@ -42,7 +47,7 @@ func (r *run) returnLaptop(ctx context.Context, laptop *cluster.Node, total *tra
 // syncLaptop adds a sync of laptop with server to total. It dials again at once after each cut of its link.
 func (r *run) syncLaptop(ctx context.Context, laptop, server *cluster.Node, total *transfer) error {
 	// A sync that a fault interrupts reports no bytes, and neither does a prefetch, so the proxy counts them.
-	if r.Link == (link.Conditions{}) && r.SharedBitsPerSecond == 0 && r.CutInterval == 0 && r.Fault == "" && r.PhotoCount == 0 {
+	if r.Link == (link.Conditions{}) && r.SharedBitsPerSecond == 0 && r.CutInterval == 0 && r.Fault == "" && r.PhotoCount == 0 && !r.RecordsTimeline {
 		response, err := laptop.GetClient().SyncWith(ctx, server.SyncAddress)
 		total.bytesUp, total.bytesDown = response.BytesSent, response.BytesReceived
 		return err
@@ -54,6 +59,7 @@ func (r *run) syncLaptop(ctx context.Context, laptop, server *cluster.Node, tota
 		return err
 	}
 	defer proxy.Close()
+	total.proxy.Store(proxy)
 	for {
 		wasCut, err := r.syncUntilCut(ctx, laptop, proxy)
 		if err == nil || !wasCut || ctx.Err() != nil {
