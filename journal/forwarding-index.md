@@ -47,7 +47,7 @@ a value (`TestSavedStores`). [Insert tags](insert-tags.md) has the cost of a lar
 
 ## What remains
 
-- A fold in steps keeps its claims and rewritten forwardings in memory, so memory limits the number of key updates in one merge.
+- A commit is [linear in the rows that were inserted under its key](bugs/moved-rows-grow-commits-and-first-copies.md).
 - A scan looks up moved rows one at a time. Sorting a batch of birth keys would help a table whose rows have all moved.
 - Only live rows are forwarded. The history of a deleted row that had moved is found by its birth key or by a conflict, and not by its last key.
   Listing one key's conflicts scans those of the table, if any of its rows has marks.

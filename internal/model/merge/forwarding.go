@@ -139,8 +139,9 @@ func (r *Record) IterateRows() iter.Seq[*Row] {
 			_ = len(r.Versions) > 0 && yield(r.SelectRow(r.GetGeneration()))
 			return
 		}
-		for _, generation := range r.ListGenerations() {
-			if !yield(r.SelectRow(generation)) {
+		selector := NewRowSelector(r)
+		for _, generation := range selector.generations {
+			if !yield(selector.SelectRow(generation)) {
 				return
 			}
 		}

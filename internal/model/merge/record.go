@@ -118,12 +118,12 @@ func (r *Record) GetNextGeneration() (next uint32) {
 func (r *Record) ListGenerations() (generations []uint32) {
 	legacy := r.getLegacyGeneration()
 	for index := range r.Versions {
-		if version := &r.Versions[index]; (version.Generation >= legacy || version.isOfReservedColumn()) && !version.HasFlag(FlagRowless) && !slices.Contains(generations, version.Generation) {
+		if version := &r.Versions[index]; (version.Generation >= legacy || version.isOfReservedColumn()) && !version.HasFlag(FlagRowless) {
 			generations = append(generations, version.Generation)
 		}
 	}
 	slices.Sort(generations)
-	return generations
+	return slices.Compact(generations)
 }
 
 // ListDeletionsOf returns the presence versions that hide the row of the given generation.
@@ -146,8 +146,13 @@ func (r *Record) SelectRow(generation uint32) *Row {
 	if r.GetGeneration() == generation && r.HasOneRow() {
 		return r.asRow()
 	}
+	return r.selectRowFrom(r.Versions, generation, r.getLegacyGeneration())
+}
+
+// selectRowFrom is SelectRow for candidates, a subsequence of the record's versions with all that are of the row or cover it.
+func (r *Record) selectRowFrom(candidates []Version, generation, legacyGeneration uint32) *Row {
 	row := &Row{BirthKey: r.BirthKey, History: r.History, Verdicts: r.Verdicts, IsSuppressed: slices.Contains(r.ListSuppressed(), generation)}
-	row.Versions, row.Strays = r.splitRow(generation, nil, nil)
+	row.Versions, row.Strays = r.splitCandidates(candidates, generation, legacyGeneration, nil, nil)
 	row.Strays = slices.DeleteFunc(row.Strays, func(stray Version) bool { return stray.isReserveCopy() })
 	return row
 }
@@ -157,9 +162,13 @@ func (r *Record) SelectLastRow() *Row { return r.SelectRow(r.GetLastGeneration()
 
 // splitRow appends the versions of SelectRow to selected. It appends the row's strays to others and, unless that is nil, the other rows.
 func (r *Record) splitRow(generation uint32, selected, others []Version) (_, _ []Version) {
-	isLegacy, hasCopies := generation == r.getLegacyGeneration(), false
-	for index := range r.Versions {
-		version := &r.Versions[index]
+	return r.splitCandidates(r.Versions, generation, r.getLegacyGeneration(), selected, others)
+}
+
+func (r *Record) splitCandidates(candidates []Version, generation, legacyGeneration uint32, selected, others []Version) (_, _ []Version) {
+	isLegacy, hasCopies := generation == legacyGeneration, false
+	for index := range candidates {
+		version := &candidates[index]
 		if version.Generation == generation || isLegacy && version.Generation < generation && !version.HasFlag(flagExact) && !version.isOfReservedColumn() {
 			selected = append(selected, *version)
 			continue

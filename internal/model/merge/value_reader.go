@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/base/wire"
@@ -8,6 +9,9 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 )
+
+// minSelectorGeneration is the generation from which a ValueReader expects to read further rows of a record.
+const minSelectorGeneration = 2
 
 // ValueReader gives the same values as Record.Decode and Projection.GetValues, for selected columns only. It builds no
 // versions, because a register's highest is encoded first, and it stops after the last selected column. Only a row
@@ -21,6 +25,9 @@ type ValueReader struct {
 	needsKey, needsGenerated, needsTerms bool
 	projection                           Projection
 	row                                  Record
+	// selector, unless it is nil, is that of row, which was decoded from selectorEncoding.
+	selector         *RowSelector
+	selectorEncoding []byte
 }
 
 // NewValueReader returns a reader of the columns at positions, or of all columns if positions is nil.
@@ -79,8 +86,17 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 
 // ReadRow is Read for any row of the record at birthKey.
 func (r *ValueReader) ReadRow(birthKey []byte, generation uint32, encoded []byte) ([]value.Value, error) {
+	if r.selector != nil && bytes.Equal(encoded, r.selectorEncoding) {
+		return r.projection.GetValues(r.table, birthKey, r.selector.SelectRow(generation))
+	}
+	if r.selector = nil; generation >= minSelectorGeneration {
+		r.selectorEncoding = append(r.selectorEncoding[:0], encoded...)
+		encoded = r.selectorEncoding
+	}
 	if err := r.row.Decode(encoded); err != nil {
 		return nil, err
+	} else if generation >= minSelectorGeneration {
+		r.selector = NewRowSelector(&r.row)
 	}
 	return r.projection.GetValues(r.table, birthKey, r.row.SelectRow(generation))
 }

@@ -38,9 +38,9 @@ type foldOutput struct {
 	mayFormStaleCopy bool
 }
 
-// measure returns the memory of the output's index changes.
+// measure returns the memory of the output's index and claim changes.
 func (o *foldOutput) measure() int {
-	byteCount := 0
+	byteCount := o.claims.Measure()
 	for _, changes := range o.indexChanges {
 		byteCount += changes.Measure()
 	}

@@ -2,8 +2,11 @@ package derive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 
 	"meshdb/internal/base/wire"
@@ -35,44 +38,62 @@ func decodeClaimChange(changes *kv.Run, entry kv.Entry) (claim keyClaim, birthKe
 	return keyClaim{key[:encoded>>1], binary.BigEndian.Uint32(key[end:])}, key[encoded>>1 : end], encoded&1 != 0
 }
 
-// reportClaims records the keys whose holders the edit of the record at key can have changed.
+// reportClaims records the keys whose holders the edit of the record at key can have changed. A record can have any number of moved
+// rows, so it omits those that the edit has not changed.
 func (f *RowUpdater) reportClaims(key []byte) {
 	for _, claim := range f.before.claims {
-		addClaimChange(&f.output.claims, claim, key, false)
+		if !claim.isListed(f.after.claims) {
+			addClaimChange(&f.output.claims, claim.keyClaim, key, false)
+		}
 	}
 	for _, claim := range f.after.claims {
-		addClaimChange(&f.output.claims, claim, key, true)
+		if !claim.isListed(f.before.claims) {
+			addClaimChange(&f.output.claims, claim.keyClaim, key, true)
+		}
 	}
 	if f.row.Forwarding != nil {
 		addClaimChange(&f.output.claims, keyClaim{presentKey: key}, nil, false)
 	}
 }
 
-// planForwarding returns the tasks of the second fold for the claims in outputs, which a fold of original has produced.
-func planForwarding(original State, outputs []foldOutput) (tasks []FoldTask) {
+// combineClaims yields the sorted claim changes in outputs for each table.
+func combineClaims(outputs []foldOutput) iter.Seq2[*schema.Table, *kv.Run] {
 	claims := map[*schema.Table][]*kv.Run{}
-	var tables []*schema.Table
 	for index := range outputs {
 		if output := &outputs[index]; len(output.claims.Entries) > 0 {
-			if claims[output.table] == nil {
-				tables = append(tables, output.table)
-			}
 			claims[output.table] = append(claims[output.table], &output.claims)
 		}
 	}
-	for _, table := range tables {
-		changes := kv.CombineRuns(claims[table]...)
-		for groups := range slices.Chunk(groupByPresentKey(changes), FoldTaskOperationCount) {
-			tasks = append(tasks, FoldTask{Table: table, tableOperationCount: len(changes.Entries), chargedCount: len(groups), Run: func(updater *RowUpdater) (err error) {
-				before, after := newRowFinder(original, table, len(changes.Entries)), newRowFinder(updater.base, table, len(changes.Entries))
-				defer kv.CloseCursor(before.Cursor, &err)
-				defer kv.CloseCursor(after.Cursor, &err)
-				for index := 0; index < len(groups) && err == nil; index++ {
-					err = updater.updateForwarding(before, after, changes, groups[index])
-				}
-				return err
-			}})
+	return func(yield func(*schema.Table, *kv.Run) bool) {
+		for _, table := range slices.SortedFunc(maps.Keys(claims), compareTableIDs) {
+			if !yield(table, kv.CombineRuns(claims[table]...)) {
+				return
+			}
 		}
+	}
+}
+
+func compareTableIDs(left, right *schema.Table) int { return cmp.Compare(left.ID, right.ID) }
+
+// planForwarding returns the tasks of the second fold for the claims in outputs, which a fold of original has produced.
+func planForwarding(original State, outputs []foldOutput) (tasks []FoldTask) {
+	for table, changes := range combineClaims(outputs) {
+		tasks = append(tasks, planTableForwarding(original, table, changes, groupByPresentKey(changes))...)
+	}
+	return tasks
+}
+
+func planTableForwarding(original State, table *schema.Table, changes *kv.Run, allGroups [][]kv.Entry) (tasks []FoldTask) {
+	for groups := range slices.Chunk(allGroups, FoldTaskOperationCount) {
+		tasks = append(tasks, FoldTask{Table: table, tableOperationCount: len(changes.Entries), chargedCount: len(groups), Run: func(updater *RowUpdater) (err error) {
+			before, after := newRowFinder(original, table, len(changes.Entries)), newRowFinder(updater.base, table, len(changes.Entries))
+			defer kv.CloseCursor(before.Cursor, &err)
+			defer kv.CloseCursor(after.Cursor, &err)
+			for index := 0; index < len(groups) && err == nil; index++ {
+				err = updater.updateForwarding(before, after, changes, groups[index])
+			}
+			return err
+		}})
 	}
 	return tasks
 }
@@ -174,7 +195,7 @@ func (f *RowUpdater) deriveHiddenDuplicates(key []byte, before, after []merge.Ro
 // deriveForwardedKey is deriveRow for the stored forwarding of f.row.
 func (f *RowUpdater) deriveForwardedKey(key []byte) error {
 	holders := f.row.Forwarding.ListHolders()
-	shown, err := (&rowFinder{f.rows, f.base, f.Table}).loadHolder(key, holders[0])
+	shown, err := (&rowFinder{Cursor: f.rows, source: f.base, table: f.Table}).loadHolder(key, holders[0])
 	if err != nil {
 		return err
 	}
@@ -231,80 +252,6 @@ func ComputeForwarding(base State, table *schema.Table) (_ Delta, err error) {
 	layer := kv.Layer{}
 	layer.AddRun(kv.GetRowSpace(table.ID), &writes)
 	return Delta{Writes: layer, After: base.withLayer(layer)}, nil
-}
-
-// rowFinder reads rows of one table for index entries and constraints. The rows stay valid, and lack the large values that neither uses.
-// The caller closes Cursor.
-type rowFinder struct {
-	Cursor kv.Cursor
-	source State
-	table  *schema.Table
-}
-
-// newRowFinder returns a finder for about lookupCount rows.
-func newRowFinder(source State, table *schema.Table, lookupCount int) *rowFinder {
-	return &rowFinder{source.NewLookupCursor(kv.GetRowSpace(table.ID), lookupCount, source.Counts[table.ID].Rows), source, table}
-}
-
-func (r *rowFinder) decodeRecord(key, stored []byte) (*merge.Record, error) {
-	record := new(merge.Record)
-	return record, DecodeRow(record, &r.source, r.table.ID, key, stored, func(version *merge.Version) bool {
-		return len(record.GetRegister(version.Column)) > 1 || hasDerivedData(r.table, version.Column)
-	})
-}
-
-func (r *rowFinder) loadRecord(key []byte) (*merge.Record, error) {
-	return r.decodeRecord(bytes.Clone(key), bytes.Clone(r.Cursor.Lookup(key)))
-}
-
-func (r *rowFinder) loadHolder(presentKey []byte, id merge.RowID) (*merge.Row, error) {
-	record, err := r.loadRecord([]byte(id.Key))
-	if err != nil {
-		return nil, err
-	} else if row := record.SelectRow(id.Generation); row.IsVisible() && bytes.Equal(row.GetKey(record.BirthKey), presentKey) {
-		return row, nil
-	}
-	return nil, kv.MarkCorrupt(ErrBrokenForwarding)
-}
-
-// loadShownRow returns the row that presentKey shows, or nil.
-func (r *rowFinder) loadShownRow(presentKey []byte) (*merge.Row, error) {
-	record, err := r.loadRecord(presentKey)
-	if err != nil {
-		return nil, err
-	} else if record.Forwarding == nil {
-		return record.SelectResidentRow(), nil
-	}
-	return r.loadHolder(presentKey, record.Forwarding.ListHolders()[0])
-}
-
-// rankHolders returns the rows that have the key of record, which are claimants and its resident row, and the forwarding that it needs.
-func (r *rowFinder) rankHolders(record *merge.Record, claimants []merge.RowID) (holders []merge.IdentifiedRow, _ merge.Forwarding, _ error) {
-	resident := record.SelectResidentRow()
-	if resident != nil {
-		holders = append(holders, merge.IdentifiedRow{ID: merge.RowID{Key: string(record.BirthKey), Generation: resident.GetGeneration()}, Row: resident})
-	}
-	residentCount := len(holders)
-	for _, id := range claimants {
-		if resident != nil && id == holders[0].ID {
-			continue
-		} else if id.Key == string(record.BirthKey) {
-			// A resident row has no claim to withdraw when it leaves the key.
-			if row := record.SelectRow(id.Generation); !row.IsVisible() || !bytes.Equal(row.GetKey(record.BirthKey), record.BirthKey) {
-				continue
-			}
-		}
-		row, err := r.loadHolder(record.BirthKey, id)
-		if err != nil {
-			return nil, nil, err
-		}
-		holders = append(holders, merge.IdentifiedRow{ID: id, Row: row})
-	}
-	if len(holders) == residentCount {
-		return holders, nil, nil
-	}
-	merge.RankKeyHolders(holders)
-	return holders, merge.NewForwarding(r.table, holders), nil
 }
 
 // FindShownRow returns the ID of the row that table shows under presentKey, which is that of an index entry.

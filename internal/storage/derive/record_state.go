@@ -2,6 +2,7 @@ package derive
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -16,7 +17,7 @@ type recordState struct {
 	// resident is empty if the record has a merge.Forwarding, whose update derives the key's index entries.
 	resident  indexedRow
 	conflicts []rowConflict
-	claims    []keyClaim
+	claims    []rowClaim // in ascending order of generation
 
 	projection, otherProjection merge.Projection
 	rowConflicts                []merge.Conflict
@@ -36,6 +37,18 @@ type rowConflict struct {
 type keyClaim struct {
 	presentKey []byte
 	generation uint32
+}
+
+// rowClaim is a keyClaim with the hash of its row, which is zero for a record's only row.
+type rowClaim struct {
+	keyClaim
+	hash uint64
+}
+
+// isListed reports whether claims, which are those of a recordState, has the same row in the same state.
+func (c rowClaim) isListed(claims []rowClaim) bool {
+	index, isFound := slices.BinarySearchFunc(claims, c.generation, func(claim rowClaim, generation uint32) int { return cmp.Compare(claim.generation, generation) })
+	return isFound && c.hash != 0 && claims[index].hash == c.hash && bytes.Equal(claims[index].presentKey, c.presentKey)
 }
 
 // indexedRow is what the index entries of a key derive from.
@@ -82,7 +95,11 @@ func (f *RowUpdater) addRowState(state *recordState, row *merge.Row, isResident,
 	if isResident && f.row.Forwarding == nil {
 		f.setIndexedRow(&state.resident, row, values)
 	} else if row.IsVisible() {
-		state.claims = append(state.claims, keyClaim{row.GetKey(row.BirthKey), row.GetGeneration()})
+		claim := rowClaim{keyClaim: keyClaim{row.GetKey(row.BirthKey), row.GetGeneration()}}
+		if row.AsRecord() != &f.row {
+			claim.hash = row.HashContent()
+		}
+		state.claims = append(state.claims, claim)
 	}
 	if readsConflicts {
 		state.rowConflicts = row.AppendConflicts(state.rowConflicts[:0], f.Table, values)

@@ -2,9 +2,7 @@ package derive
 
 import (
 	"cmp"
-	"errors"
 	"maps"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +13,11 @@ import (
 	"meshdb/internal/storage/kv"
 )
 
-// kindKeyChange exists only in a spill. Per table: the keys that appeared in or disappeared from it.
-const kindKeyChange = 'k'
+// These kinds exist only in a spill, and have a space for each table.
+const (
+	kindKeyChange   = 'k' // the keys that appeared in or disappeared from the table
+	kindClaimChange = 'f' // see addClaimChange
+)
 
 // FoldStep passes tasks to run, in key order.
 type FoldStep func(run func(FoldTask) error) error
@@ -55,9 +56,8 @@ type SteppedFold struct {
 	isUnused func(*schema.Table, *schema.Index) bool
 
 	suppression SuppressionScope // as in FoldedRows
-	// claims has the claim changes of the combined steps, and forwardedRows the records that updateForwarding rewrote for them.
-	claims        []foldOutput
-	hasClaims     atomic.Bool
+	hasClaims   atomic.Bool
+	// forwardedRows has the records that updateForwarding rewrote, unless they have moved to the spill.
 	forwardedRows kv.Layer
 
 	counts    map[commit.TableID]TableCounts
@@ -145,6 +145,7 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 func (f *SteppedFold) Wait() error { return cmp.Or(f.workers.Wait(), f.syncing.Wait()) }
 
 // combinePending waits for the pending steps and returns their changes, except for rows, counts and conflicts.
+// A fold with claims spills all of those.
 func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	if err := f.workers.Wait(); err != nil {
 		return nil, err
@@ -156,12 +157,11 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 	}
 	f.pending = nil
 	f.pendingBytes.Store(0)
-	for _, output := range outputs {
-		if len(output.claims.Entries) > 0 {
-			f.claims = append(f.claims, foldOutput{table: output.table, claims: output.claims})
-		}
+	claims := kv.Layer{}
+	for table, changes := range combineClaims(outputs) {
+		claims.AddRun(getClaimSpace(table), changes)
 	}
-	folded, err := combineOutputs(f.pool, outputs, kv.Layer{})
+	folded, err := combineOutputs(f.pool, outputs, claims)
 	if err != nil {
 		return nil, err
 	}
@@ -209,34 +209,6 @@ func (d *Delta) SpillIndexWrites(pool concurrent.Pool, spilled *kv.Spill) error 
 	maps.DeleteFunc(d.Writes, func(target kv.Space, _ kv.SortedRuns) bool { return target.Kind == kv.KindIndex })
 	d.After.Layers = []kv.Layer{d.Writes}
 	return spilled.AddLayer(pool, indexes)
-}
-
-// updateForwarding runs the second fold of forwarding.go. Its records stay in memory, because they can replace those of the spill.
-func (f *SteppedFold) updateForwarding() error {
-	if err := f.workers.Wait(); err != nil || !f.hasClaims.Load() {
-		return err
-	} else if err := errors.Join(f.spillIndexChanges(), f.syncing.Wait()); err != nil {
-		return err
-	}
-	after := f.result.After
-	after.Spilled, f.forwardedRows = f.spilled, kv.Layer{}
-	for tasks := range slices.Chunk(planForwarding(f.result.After, f.claims), f.pool.Size) {
-		outputs, err := runFoldTasks(f.pool, after, tasks)
-		if err != nil {
-			return err
-		}
-		for target, runs := range takeRowWrites(outputs) {
-			f.forwardedRows[target] = append(f.forwardedRows[target], runs...)
-		}
-		for index := range outputs {
-			f.pendingBytes.Add(int64(outputs[index].measure()))
-		}
-		f.pending = append(f.pending, &stepOutput{tasks: outputs})
-		if err := f.limitPendingBytes(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Finish checks the constraints, and adds the fold to the result.

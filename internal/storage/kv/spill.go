@@ -16,8 +16,7 @@ import (
 // state can read as part of the database, and which Pebble finally ingests as they are.
 //
 // The tables of a space can overlap while they are added, the later ones taking precedence. After
-// MergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill. A table
-// that holds several spaces must overlap no other.
+// MergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill.
 type Spill struct {
 	mutex  sync.Mutex // guards files and tables while tables are added
 	files  Ingestion
@@ -32,6 +31,13 @@ func NewSpill(database *DB, tableBytes int, isUncompressed bool) *Spill {
 
 // AddLayer writes a layer to new tables, in parallel.
 func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
+	ranges, err := p.WriteLayer(pool, writes)
+	p.AddRanges(ranges)
+	return err
+}
+
+// WriteLayer is AddLayer for a caller that passes the result to AddRanges later.
+func (p *Spill) WriteLayer(pool concurrent.Pool, writes Layer) ([]StagedRange, error) {
 	var planned [][]TablePart
 	for _, target := range writes.listSpaces() {
 		planned = append(planned, splitLayer(Layer{target: writes[target]}, p.TableBytes, nil)...)
@@ -41,8 +47,7 @@ func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
 		written[index], err = p.files.writeTable(p.addPath(), planned[index])
 		return err
 	})
-	p.AddRanges(slices.Concat(written...))
-	return err
+	return slices.Concat(written...), err
 }
 
 // addPath returns the path for a new table. It is safe for concurrent use.
@@ -83,34 +88,62 @@ func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
 
 // MergeOverlaps completes the external sort of each space whose tables overlap.
 func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
-	var targets []Space
-	for target, tables := range p.Tables {
-		for index := 1; index < len(tables); index++ {
-			if bytes.Compare(tables[index-1].lastKey, tables[index].firstKey) >= 0 {
-				targets = append(targets, target)
-				break
-			}
-		}
-	}
+	return p.MergeSpaces(pool, slices.Collect(maps.Keys(p.Tables)))
+}
+
+// MergeSpaces is MergeOverlaps for the given spaces.
+func (p *Spill) MergeSpaces(pool concurrent.Pool, spaces []Space) error {
+	targets := slices.DeleteFunc(slices.Clone(spaces), func(target Space) bool { return !hasOverlap(p.Tables[target]) })
 	// The largest merges start first, so that the workers finish together.
 	slices.SortFunc(targets, func(left, right Space) int { return cmp.Compare(len(p.Tables[right]), len(p.Tables[left])) })
 	merged := make([][]StagedRange, len(targets))
 	err := pool.Run(len(targets), func(index int) (err error) {
-		merged[index], err = p.mergeTables(targets[index])
+		merged[index], err = p.mergeTables(targets[index], p.Tables[targets[index]])
 		return err
 	})
+	replacedPaths := map[string]bool{}
 	for index, target := range targets {
 		for _, input := range p.Tables[target] {
-			err = errors.Join(err, p.files.Database.Options.FileSystem.Remove(input.path))
+			replacedPaths[input.path] = true
 		}
 		p.Tables[target] = merged[index]
+	}
+	if err == nil {
+		err = p.copyRanges(replacedPaths)
+	}
+	for path := range replacedPaths {
+		err = errors.Join(err, p.files.Database.Options.FileSystem.Remove(path))
 	}
 	return err
 }
 
-func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
+func hasOverlap(tables []StagedRange) bool {
+	for index := 1; index < len(tables); index++ {
+		if bytes.Compare(tables[index-1].lastKey, tables[index].firstKey) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// copyRanges moves the ranges that remain in paths to new tables. They had shared a table with a merged space.
+func (p *Spill) copyRanges(paths map[string]bool) error {
+	for target, tables := range p.Tables {
+		for index, table := range slices.Backward(tables) {
+			if paths[table.path] {
+				copied, err := p.mergeTables(target, []StagedRange{table})
+				if err != nil {
+					return err
+				}
+				p.Tables[target] = slices.Replace(p.Tables[target], index, index+1, copied...)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Spill) mergeTables(target Space, tables []StagedRange) (merged []StagedRange, err error) {
 	var inputs []extsort.Input
-	tables := p.Tables[target]
 	// Ascending and disjoint tables are one input, which keeps one file open.
 	for start, end := 0, 0; start < len(tables); start = end {
 		for end++; end < len(tables) && bytes.Compare(tables[end-1].lastKey, tables[end].firstKey) < 0; {
