@@ -23,6 +23,6 @@ each range that an `UPDATE`, `DELETE` or locking read searches, and on inserted 
 
 **Cost.** More restarts and errors 1213. A write with a join or subquery reads its ranges twice more if anybody has committed meanwhile.
 In 8 s beside one steady writer, a transaction that counts one busy table and then writes with a subquery on another got 1213 in 234 of 274 runs; format 4, which stored the old value, in 1 of 176.
-`READ COMMITTED` avoids that. The shapes with a lookup trigger, a temporary table and `INSERT ... SELECT` had no error.
+That is [now avoided](write-after-outdated-query-gets-1213.md). The shapes with a lookup trigger, a temporary table and `INSERT ... SELECT` had no error.
 
 **Tests.** `current_reads_test.go` in internal/sql/engine. `TestInterleavedTransactionsMatchMariaDB` failed at its first seed before the fix, and passes 400.

@@ -136,10 +136,10 @@ func (t *Transaction) CancelPlainRead() {
 	t.attempt.isPlainRead, t.attempt.checksPlainRead = false, false
 }
 
-// CheckPlainRead fails with store.ErrSerialization unless the latest snapshot gives the query the same rows.
+// CheckPlainRead fails with store.ErrSerialization unless the latest snapshot gives the query the same rows, and so does one that was left.
 func (t *Transaction) CheckPlainRead(ctx context.Context) error {
 	t.endRanges()
-	return t.checkUnlockedReads(ctx)
+	return cmp.Or(t.attempt.leftSnapshotErr, t.checkUnlockedReads(ctx))
 }
 
 // notePlainRead follows each read of a stored or system table.

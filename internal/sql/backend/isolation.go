@@ -45,6 +45,10 @@ type statementAttempt struct {
 	// hasOlderSnapshot is true if the snapshot can be older than the statement, and hasNewLock if than one of its locks on existing rows.
 	hasOlderSnapshot, hasNewLock bool
 	writesOnlyTemporaryTables    bool
+	// hasOutdatedInput is true if a write is stale only in its unlocked reads, triggers, views or routines.
+	hasOutdatedInput bool
+	// leftSnapshotErr is set by recordLeftComparison.
+	leftSnapshotErr error
 	// usedObjects lists the views and routines that the attempt has resolved.
 	usedObjects []schema.ID
 	// isPlainRead is true after StartPlainRead, and checksPlainRead if that could not move the snapshots.
@@ -95,16 +99,22 @@ func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 	if needsCheck := attempt.hasNewLock || attempt.hasOlderSnapshot && !attempt.writesOnlyTemporaryTables; needsCheck &&
 		t.Statement.WaitPolicy == WaitForRowLocks && !attempt.isStale && attempt.restartCost < maxRestartCost {
 		attempt.isStale = t.Statement.IsWrite && t.hasOutdatedObjects() || t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
+		attempt.hasOutdatedInput = attempt.isStale && t.Statement.IsWrite
 	}
-	return t.attempt.isStale && (err == nil || !t.attempt.hasFailedWait)
+	return (attempt.isStale || attempt.leftSnapshotErr != nil) && (err == nil || !attempt.hasFailedWait)
 }
 
 // RestartStatement returns to savepoint, which precedes the statement, and moves to the latest snapshots. It keeps the row locks.
 // It fails with store.ErrSerialization if something that an earlier statement read has changed.
 func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint) error {
 	t.CloseCursors()
-	t.RollbackTo(savepoint)
-	cost := 1
+	if t.RollbackTo(savepoint); t.attempt.leftSnapshotErr != nil {
+		return t.attempt.leftSnapshotErr
+	}
+	cost, moveSnapshots := 1, t.advanceSnapshots
+	if t.attempt.hasOutdatedInput && t.isolation == RepeatableRead {
+		moveSnapshots = t.leaveSnapshots
+	}
 	if t.attempt.rowCount >= minLongAttemptRowCount {
 		cost = longRestartCost
 	}
@@ -112,15 +122,19 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	for _, opened := range t.sources {
 		opened.statementReads, opened.statementWriteReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
 	}
-	return cmp.Or(t.advanceSnapshots(ctx), ctx.Err())
+	return cmp.Or(moveSnapshots(ctx), ctx.Err())
 }
 
 func (t *Transaction) advanceSnapshots(ctx context.Context) error {
+	return t.moveSnapshots(func(opened *source) error { return opened.advanceSnapshot(ctx) })
+}
+
+func (t *Transaction) moveSnapshots(moveSnapshot func(*source) error) error {
 	unlockCount := t.provider.unlockCount.Load()
 	for _, opened := range t.sources {
 		if opened.isPinned && !opened.HasLatestSnapshot() {
 			return store.ErrSerialization
-		} else if err := opened.advanceSnapshot(ctx); err != nil {
+		} else if err := moveSnapshot(opened); err != nil {
 			return err
 		}
 	}
@@ -131,7 +145,9 @@ func (t *Transaction) advanceSnapshots(ctx context.Context) error {
 
 // recordRead makes a later move of the snapshot of opened depend on read.
 func (t *Transaction) recordRead(opened *source, read store.Read) {
-	if t.notePlainRead(); t.isolation == RepeatableRead {
+	if t.notePlainRead(); opened.HasLeftSnapshot() {
+		_ = t.recordLeftComparison(opened.IsReadUnchangedSinceLeaving(new(read))) // IsStale or CheckPlainRead reports it
+	} else if t.isolation == RepeatableRead {
 		opened.statementReads = opened.statementReads.AddRead(read)
 	}
 }
@@ -166,6 +182,7 @@ func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.Vi
 		return nil, err
 	}
 	t.notePlainRead()
+	_ = t.recordLeftComparison(!opened.HasLeftSnapshot(), nil) // as in recordRead
 	opened.isPinnedByStatement = t.isolation == RepeatableRead
 	return t.TakeSnapshot(ctx, branchName)
 }

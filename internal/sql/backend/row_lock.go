@@ -251,22 +251,22 @@ func (l rowLocker) checkRow(table *schema.Table, key []byte) error {
 			return err
 		}
 	}
-	if !l.checksStaleness() {
-		return nil
+	if err := l.transaction.recordLeftComparison(l.source.IsRowUnchangedSinceLeaving(table, key)); err != nil || !l.checksStaleness() {
+		return err
 	}
 	return l.recordStaleness(l.source.IsRowCurrent(table, key))
 }
 
 func (l rowLocker) checkRead(read *store.Read) error {
-	if !l.checksStaleness() {
-		return nil
+	if err := l.transaction.recordLeftComparison(l.source.IsReadUnchangedSinceLeaving(read)); err != nil || !l.checksStaleness() {
+		return err
 	}
 	return l.recordStaleness(l.source.IsReadCurrent(read))
 }
 
 // checkEntries is checkRead for the entries of index that start with prefix.
 func (l rowLocker) checkEntries(table *schema.Table, index *schema.Index, prefix []byte) error {
-	if !l.checksStaleness() {
+	if !l.checksStaleness() && !l.source.HasLeftSnapshot() {
 		return nil
 	}
 	isRowKey := index == table.Primary && isUniqueKey(index, prefix)

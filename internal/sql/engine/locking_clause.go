@@ -79,7 +79,7 @@ func hasOnlyLiterals(insert *sqlparser.Insert) bool {
 func (s *Session) evaluateQueryArguments(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (parsedStatement, error) {
 	needsQuery := func(argument sqlparser.Expr) bool {
 		clauses, _ := listLockingClauses(argument)
-		return len(clauses) > 0 || !s.transaction.IsSnapshotFixed() && canReadTable(argument)
+		return len(clauses) > 0 || (!s.transaction.IsSnapshotFixed() || s.transaction.HasLeftSnapshot()) && canReadTable(argument)
 	}
 	if !slices.ContainsFunc(call.Params, needsQuery) {
 		return statement, nil

@@ -17,9 +17,10 @@ import (
 // the first of them, so that a query after a lock sees what the lock's previous holder has committed.
 func (s *Session) startPlainRead(ctx *sql.Context, tree sqlparser.SQLNode) (needsCheck bool, _ error) {
 	if s.transaction.IsSnapshotFixed() || s.transaction.HasSnapshot() && !canReadTable(tree) {
-		return false, nil
+		return s.transaction.HasLeftSnapshot(), nil
 	}
-	return s.transaction.StartPlainRead(ctx)
+	needsCheck, err := s.transaction.StartPlainRead(ctx)
+	return needsCheck || s.transaction.HasLeftSnapshot(), err
 }
 
 func canReadTable(tree sqlparser.SQLNode) (canRead bool) {

@@ -60,13 +60,43 @@ func (t *Transaction) AdvanceSnapshot(ctx context.Context, reads ReadSet) error 
 	if err := t.validateWriteSet(ctx, latest); err != nil {
 		return err
 	}
-	if t.earlierHeads == nil && t.HasRowChanges() && t.view.mayLackRevertOf(latest) {
+	if t.earlierHeads == nil && (t.HasRowChanges() || t.leftView != nil) && t.view.mayLackRevertOf(latest) {
 		t.earlierHeads = t.view.GetHeads()
 	}
 	t.closeReaders()
 	t.view.Release()
 	t.view, t.pending.catalog = latest.Retain(), latest.GetCatalog()
 	return nil
+}
+
+// LeaveSnapshot is AdvanceSnapshot for a caller whose reads have changed. The caller must test what it then shows or changes
+// with IsReadUnchangedSinceLeaving and IsRowUnchangedSinceLeaving.
+func (t *Transaction) LeaveSnapshot(ctx context.Context) error {
+	if t.leftView == nil {
+		t.leftView = t.view.Retain()
+	}
+	return t.AdvanceSnapshot(ctx, nil)
+}
+
+// HasLeftSnapshot reports whether LeaveSnapshot was called.
+func (t *Transaction) HasLeftSnapshot() bool { return t.leftView != nil }
+
+// IsReadUnchangedSinceLeaving reports whether read has the same result in the snapshot that LeaveSnapshot left, if any.
+func (t *Transaction) IsReadUnchangedSinceLeaving(read *Read) (bool, error) {
+	if t.leftView == nil {
+		return true, nil
+	}
+	return t.hasSameResult(t.leftView, read)
+}
+
+// IsRowUnchangedSinceLeaving is IsRowCurrent for the snapshot that LeaveSnapshot left, if any.
+func (t *Transaction) IsRowUnchangedSinceLeaving(table *schema.Table, key []byte) (bool, error) {
+	if t.leftView == nil {
+		return true, nil
+	} else if !hasSameLayout(table, t.leftView.GetCatalog().Tables[table.ID]) {
+		return false, nil
+	}
+	return t.leftView.hasSameVersions(t.view, table, key)
 }
 
 func (t *Transaction) validateWriteSet(ctx context.Context, latest *View) error {

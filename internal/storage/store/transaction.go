@@ -35,6 +35,8 @@ type Transaction struct {
 	pending Savepoint
 	// earlierHeads, unless it is nil, has the heads of a snapshot in which the transaction wrote, and which it left for one with another revert.
 	earlierHeads []causal.Dot
+	// leftView is nil until LeaveSnapshot, and then the snapshot that its first call left.
+	leftView *View
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows *expectedRows
 	// file holds what does not fit in memory. The transaction and each of its iterators retain it.
@@ -147,10 +149,13 @@ func (t *Transaction) Rollback() {
 	}
 	t.file.Release()
 	t.view.Release()
+	if t.leftView != nil {
+		t.leftView.Release()
+	}
 	for _, unlock := range t.unlock {
 		unlock()
 	}
-	t.view = nil
+	t.view, t.leftView = nil, nil
 }
 
 func (t *Transaction) closeReaders() {
