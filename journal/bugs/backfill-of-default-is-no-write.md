@@ -12,7 +12,14 @@ The migrations and identity testers, both models, found it. Two nodes added `is_
 and lost a difference. Keys, variables and lists no longer count. Nor does a constant, unless the condition reads the row: a late `SET c = default` hid a user's edit.
 That fix also ignored a key in the condition, and its test was changed to match. A reviewer, a model, showed that this missed a migration that loops over rows, so a key counts there again.
 Another tester, a model, then showed that `SET phone = '555', allergy = NULL WHERE id = 1` on two added columns hid a concurrent allergy. A key now counts only for a sole assignment.
-A loop that fills several columns in one statement by key therefore still loses to a stale value: nothing tells it from a save.
+
+**Further shapes.** Testers, all models, then found a lost backfill through a stored function, and from part of a composite `UNIQUE` key. A loop that fills several columns by key was lost too, and a save
+by key and a soft-delete filter hid an edit. A key now only selects if the condition reads all of it, and then makes any filter beside it irrelevant. No shape tells the loop from a save, so a recorded fact does:
+the connection has added a column to the table. Counting every assignment of that connection was rejected, because a console user who adds a column and then saves a row would hide concurrent edits.
+A loop that runs on another connection than its `ALTER TABLE` is still a save: its statements and its connection equal an application's.
+
+The applications tester, a model, found that two recounts of a `sum` column through a connection pool passed for one backfill, and counted once. Such a value is now computed, so two conflict.
+Treating it as a difference, as format 4 did, would double a backfill that two busy servers run.
 
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
 

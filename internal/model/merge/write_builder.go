@@ -65,11 +65,10 @@ func (b *writeBuilder) isComputed(position int) bool {
 	return slices.Contains(b.ComputedPositions, position) && b.table.Columns[position].Policy != schema.PolicyMax
 }
 
-// isBackfill reports whether the update gives the column at position its first value, which does not depend on the Fill.
+// isBackfill reports whether the update gives the column at position its first value, which is no difference from the Fill.
 func (b *writeBuilder) isBackfill(position int) bool {
 	column := b.table.Columns[position]
-	return slices.Contains(b.BackfilledPositions, position) && !slices.Contains(b.ComputedPositions, position) &&
-		len(b.row.GetRegister(column.ID))+len(b.row.GetTerms(column)) == 0
+	return slices.Contains(b.BackfilledPositions, position) && len(b.row.GetRegister(column.ID))+len(b.row.GetTerms(column)) == 0
 }
 
 func (b *writeBuilder) addInsertedValues(values []value.Value) {
@@ -118,7 +117,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 				b.row.markBase(column, write)
 			}
 			b.markReplacedValues(column, write)
-			if hasChangeAt(column.KeyPositions, before, after) {
+			if hasChangeAt(column.KeyPositions, before, after) || b.keepsKeyGroupWrite(column) {
 				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(keyGroupSubject, markKeyGroup(b.table, after)))
 			}
 		}
@@ -136,6 +135,13 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	if len(b.row.GetPresence()) > 1 {
 		b.repeatImpliedVersions()
 	}
+}
+
+// keepsKeyGroupWrite reports whether the update leaves a version in column that would outrank its write, unless that has the mark of markKeyGroup too.
+func (b *writeBuilder) keepsKeyGroupWrite(column *schema.Column) bool {
+	return len(column.KeyPositions) > 0 && slices.ContainsFunc(b.row.getCurrentRegister(column), func(version Version) bool {
+		return version.isKeyGroupWrite() && !slices.Contains(b.operation.Supersedes, version.GetReference())
+	})
 }
 
 // inheritAnnotation applies to write, which repeats the value of column with its group. A computed value stays computed, and a NULL

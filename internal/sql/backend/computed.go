@@ -100,8 +100,8 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 			tracer.traceVariableWrite(node)
 		}
 		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
-		tracer.traceBackfills(node.UpdateExprs.ExplicitUpdateExprs())
 		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
+		tracer.traceBackfills(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
 		if tracer.traceInsert(node); tracer.hasPrivateTable(node.Destination) {
 			tracer.traceVariableWrite(node.Source)
@@ -424,15 +424,19 @@ func (t assignmentTracer) listReadColumns(root sql.Node) (read columnSet) {
 func (t *Transaction) recordEditedTable(table commit.TableID) {
 	if index, isFound := slices.BinarySearch(t.editedTables, table); !isFound {
 		t.editedTables = slices.Insert(t.editedTables, index, table)
+		t.provider.editedTables.Store(table, struct{}{})
 	}
 }
 
 // totalsEditedRows reports whether query counts or sums rows of a table that the session has written. Two nodes that each add a row, and store
 // the new total, have both missed a row. A migration that only derives totals gives the right ones on every node.
 func (t assignmentTracer) totalsEditedRows(query sql.Node) bool {
-	if !slices.ContainsFunc(t.listTables(query), func(read *table) bool { return slices.Contains(getTransaction(t.ctx).editedTables, read.definition.ID) }) {
-		return false
-	}
+	return slices.ContainsFunc(t.listTables(query), func(read *table) bool { return slices.Contains(getTransaction(t.ctx).editedTables, read.definition.ID) }) &&
+		t.hasTotal(query)
+}
+
+// hasTotal reports whether query counts or sums rows.
+func (t assignmentTracer) hasTotal(query sql.Node) bool {
 	return t.hasCountLookup(query) || t.queryContains(query, func(inspected sql.Expression) bool {
 		subquery, isSubquery := inspected.(*plan.Subquery)
 		function, isFunction := inspected.(sql.FunctionExpression)

@@ -19,6 +19,8 @@ const maxReadRowCount = 4096
 type readNumbers struct {
 	byTable  map[commit.TableID]*tableReads
 	rowCount int
+	// extendedTables has each table to which the session has added a column. An entry is true once a query has read that table since.
+	extendedTables map[commit.TableID]bool
 }
 
 // nodeReads holds what the queries of all sessions have read of one table since the process started. With a connection pool, another session
@@ -69,6 +71,9 @@ func isQuantity(table *schema.Table, position int) bool {
 // addColumns returns the entry to which a scan of scanned must add its rows, or nil if it reads no quantity.
 func (r *readNumbers) addColumns(scanned *table, provider *Provider) (reads *tableReads) {
 	definition := scanned.definition
+	if _, isExtended := r.extendedTables[definition.ID]; isExtended {
+		r.extendedTables[definition.ID] = true
+	}
 	for _, position := range scanned.quantityPositions {
 		if !slices.ContainsFunc(scanned.readPositions, func(readPosition int) bool {
 			return isComputedFrom(definition, definition.Columns[readPosition], definition.Columns[position])

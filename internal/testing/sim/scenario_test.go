@@ -164,7 +164,7 @@ func syncNodes(nodes []*node) {
 	}
 }
 
-// runSQL runs a script in one session, and prints its rows, warnings and errors.
+// runSQL runs a script in one session, or with the argument pooled in one for each statement, and prints its rows, warnings and errors.
 func (s *scenario) runSQL(n *node, script string) {
 	sqlEngine, err := engine.New(engine.Options{Store: n.Store, Accounts: storetest.UnsignedAccounts{Store: n.Store}, RootPassword: "unused", Branches: n.getBranches()})
 	require.NoError(s.t, err)
@@ -175,8 +175,12 @@ func (s *scenario) runSQL(n *node, script string) {
 	}
 	session, err := sqlEngine.NewSession(engine.RootAccount, database)
 	require.NoError(s.t, err)
-	defer session.Close()
+	defer func() { session.Close() }()
 	for statement, err := range engine.SplitScript(strings.NewReader(script)) {
+		if s.command.HasArg("pooled") && err == nil {
+			session.Close()
+			session, err = sqlEngine.NewSession(engine.RootAccount, database)
+		}
 		require.NoError(s.t, err)
 		result, err := session.Execute(context.Background(), statement.Text, engine.RowHandler{HandleRow: s.printRow})
 		if err != nil {
