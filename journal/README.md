@@ -127,6 +127,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 
 - [The reference and the simulator](simulator.md)
 - [An oracle of what authors meant](intent-oracle.md)
+- [Failures that were the checker's](oracle-corrections.md)
 - [Judging row identity against format 3](row-identity-gates.md)
 - [Comparing SQL with MariaDB](differential-testing.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)

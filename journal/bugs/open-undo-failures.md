@@ -4,24 +4,7 @@ None of these is fixed. The simulator found the seeds, and testers, all models, 
 
 ## Seeds
 
-`TestOpenIntentHistoriesStillFail` replays three of 900 histories of `-survey policies` from seed 5,000,000.
-
-| Seed | Reading |
-|---|---|
-| 5000300 | After garbage collection, `restore` of a row that a branch had replaced returns it without its cascaded child. No conflict is open. The policy is probably not the cause. |
-| 5000486 | The revert of a revert does not return a write that a `keep` had discarded. The oracle may be wrong. |
-| 5000619 | After concurrent reverts under `latest`, an undo does not show the prior value. |
-
 `TestOpenRandomHistoriesStillFail` replays seeds 3582 and 4129. Both seem to undo one of two concurrent reverts that had returned a row.
-
-These failed among 120 seeds of each test from 7,000,000. No test replays them. 2acaf1fc fails 7000048, 7000069 and 7000019 too. It passes 7000024 and 7000094, so those may be regressions.
-
-| Test | Seed | Symptom |
-|---|---|---|
-| `TestPolicyHistories` | 7000024, 7000048 | A prior value is omitted under `latest`. The check exempts only `max`. |
-| `TestPolicyHistories` | 7000094 | A collided row with a `latest` reference has a foreign key conflict that the reference model lacks. |
-| `TestHistories` | 7000069 | The reference model expects a second pending write of a group. |
-| `TestWideIntentHistories` | 7000019 | `restore` on a pruned node leaves a child in a `delete` conflict. |
 
 ## Scripts
 

@@ -202,12 +202,15 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 
 // undoesSameInsert reports whether deletion and target are concurrent reverts of one insert, which are one deletion.
 func (p *Planner) undoesSameInsert(deletion *Version, target *rowEffect) bool {
-	if target.Kind != commit.KindRevert || deletion.Kind != commit.KindRevert || !deletion.Origin.IsZero() || deletion.isDrafted() ||
-		deletion.Clock < target.Clock && !slices.Contains(target.concurrentCommits, deletion.Dot) {
+	if target.Kind != commit.KindRevert || deletion.Kind != commit.KindRevert || !deletion.Origin.IsZero() || deletion.isDrafted() {
 		return false
 	}
 	removed, _ := p.getTimeline().readSuperseded(deletion.Dot)
-	return slices.ContainsFunc(removed.GetPresence(), func(version Version) bool { return version.isCopyOf(target.Superseded.findLiveVersion()) })
+	insert, mayBeConcurrent := target.Superseded.findLiveVersion(), deletion.Clock >= target.Clock || slices.Contains(target.concurrentCommits, deletion.Dot)
+	// Two commits that superseded one version are concurrent, even if the log no longer shows that.
+	return slices.ContainsFunc(removed.GetPresence(), func(version Version) bool {
+		return version.isCopyOf(insert) && (mayBeConcurrent || version.GetID() == insert.GetID())
+	})
 }
 
 // hasValues reports whether the selected row or removed has a value in each cell that ever had one. A resolution can have discarded them.

@@ -16,6 +16,25 @@ func (p *Planner) isOlderWrite(version, written *Version) bool {
 		(p.stamp.Kind != commit.KindMerge && written.Kind != commit.KindMerge || version.Priority != commit.Direct)
 }
 
+// hadConflictWithPrior reports whether, without the reverted write, prior would hide version in a conflict that the policy does not settle.
+func (p *Planner) hadConflictWithPrior(column *schema.Column, version, prior *Version) bool {
+	if p.stamp.Kind != commit.KindRevert || !p.before.IsShown() || version.Priority == commit.Pending || prior.isDrafted() || compareVersions(version, prior) < 0 ||
+		!p.isExpected(&p.before.GetRegister(column.ID)[0]) || !version.competesWith(column, prior) {
+		return false
+	}
+	return p.countSupersessions(prior) <= 1 && (column.Policy != schema.PolicyMax || findGreatest(column, []Version{*prior, *version}).GetID() == prior.GetID())
+}
+
+// countSupersessions returns the number of retained commits that superseded version.
+func (p *Planner) countSupersessions(version *Version) (supersessionCount int) {
+	for _, record := range p.getTimeline().records {
+		if slices.ContainsFunc(record.Versions, func(other Version) bool { return other.GetReference() == version.GetReference() }) {
+			supersessionCount++
+		}
+	}
+	return supersessionCount
+}
+
 // markUndoneWrites supersedes the expected versions of column, and returns the result of skipRevertedValues for prior. Its marks name what target
 // first wrote there, and the writes that the superseded versions had undone.
 func (p *Planner) markUndoneWrites(column *schema.Column, prior []Version, target *rowEffect) []Version {
@@ -82,6 +101,11 @@ func (p *Planner) undoesWrite(version, written *Version) bool {
 // writeAmongConcurrentValues is writeAboveLosers for a column that merges by maximum, whose versions all stay candidates. If priority is derived, those had
 // lost to the replaced write, and so are no later edits to which a prior value yields.
 func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Version, priority commit.Priority) {
+	if priority == commit.Derived { // a copy yields to the prior value only from below it
+		for _, loser := range p.removeHighest(column, len(p.getCell(column)), func(version Version) bool { return p.hadConflictWithPrior(column, &version, &values[0]) }) {
+			p.rewrite(loser, commit.Pending)
+		}
+	}
 	hasLosers := priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending })
 	p.writeValues(column, values, priority)
 	for index, version := range p.getCell(column) {
@@ -99,11 +123,7 @@ func (p *Planner) isGreatestToRestore(column *schema.Column, prior []Version) bo
 	}
 	greatest, supersessionCount := findGreatest(column, prior), 0
 	if len(selectGeneration(p.row.GetRegister(column.ID), p.generation)) > 0 {
-		for _, record := range p.getTimeline().records {
-			if slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == greatest.GetReference() }) {
-				supersessionCount++
-			}
-		}
+		supersessionCount = p.countSupersessions(greatest)
 	}
 	return supersessionCount <= 1 && (greatest.Kind != commit.KindRevert || greatest.isRestoredGreatest())
 }

@@ -19,15 +19,17 @@ func markKeyGroup(table *schema.Table, values []value.Value) commit.Mark {
 	return commit.Mark{Subject: keyGroupSubject, Identity: hashNonzero(NewKeyVersion(table, values).Value)}
 }
 
-// compareKeyGroupMarks ranks a SQL write with the mark of markKeyGroup first, because the row shows the key of that write.
+// isKeyGroupWrite reports whether v is an effective SQL write with the mark of markKeyGroup.
+func (v *Version) isKeyGroupWrite() bool {
+	return v.Kind == commit.KindWrite && v.Priority == commit.Direct && v.hasSubject(keyGroupSubject)
+}
+
+// compareKeyGroupMarks ranks a version for which isKeyGroupWrite is true first, because the row shows the key of that write.
 func compareKeyGroupMarks(left, right *Version) int {
-	isFirst := func(version *Version) bool {
-		return version.Kind == commit.KindWrite && version.hasSubject(keyGroupSubject)
-	}
 	switch {
-	case left.Marks.IsEmpty() && right.Marks.IsEmpty() || left.Priority != commit.Direct || isFirst(left) == isFirst(right):
+	case left.Marks.IsEmpty() && right.Marks.IsEmpty() || left.isKeyGroupWrite() == right.isKeyGroupWrite():
 		return 0
-	case isFirst(left):
+	case left.isKeyGroupWrite():
 		return -1
 	}
 	return 1

@@ -22,8 +22,8 @@ type Tombstone struct {
 	IsComplete bool
 	// HasIncompleteRecord is true if the record of a deletion is retained, but lacks a value.
 	HasIncompleteRecord bool
-	// HasRetainedChildren is true if the row has the record of its only deletion. Garbage collection keeps that record
-	// and those of the rows that the deletion cascaded to together.
+	// HasRetainedChildren is true if the row has the record of its deletion, and its birth key has had no other. Garbage collection keeps that
+	// record and those of the rows that the deletion cascaded to together. Another deletion of the key can retain the record alone.
 	HasRetainedChildren bool
 	// IsAmbiguous is true if a resolution discarded a concurrent insert of the row with other values. A reference can mean either.
 	IsAmbiguous bool
@@ -47,6 +47,7 @@ func (t *Timeline) GetRowTombstone(table *schema.Table, generation uint32) Tombs
 	tombstone := Tombstone{Deletions: t.UnfoldDeletions(generation), IsComplete: true, generation: generation}
 	row := t.row.SelectRow(generation)
 	removed, discarded := t.collectRemoved(&tombstone)
+	tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && !t.hasOtherDeletion(tombstone.writers[0])
 	t.addUndoneCauses(&tombstone, row)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.writers, by) })
 	t.applyLastValues(&tombstone, &removed)
@@ -202,6 +203,15 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	sortVersions(removed.Versions)
 	sortVersions(discarded.Versions)
 	return removed, discarded
+}
+
+// hasOtherDeletion reports whether a commit other than writer has a current or retained deletion of any row of the record.
+func (t *Timeline) hasOtherDeletion(writer causal.Dot) bool {
+	isOther := func(version Version) bool {
+		return !isColumn(version.Column) && version.Value != nil && version.Dot != writer && version.isEffectiveDeletion()
+	}
+	return slices.ContainsFunc(t.row.GetPresence(), isOther) ||
+		slices.ContainsFunc(t.records, func(record Supersession) bool { return slices.ContainsFunc(record.Versions, isOther) })
 }
 
 // selectContent returns the versions of the given generation, except its deletions.

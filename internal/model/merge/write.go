@@ -130,8 +130,15 @@ func (d *Draft) replacePresence(operation *commit.Operation) {
 }
 
 // MoveDuplicate adds a step that gives the selected row, a hidden duplicate, the primary key in values. It ranks below the row that SQL moved there.
+// The columns in a group with the key are written again, so that a concurrent edit of one is a conflict.
 func (d *Draft) MoveDuplicate(values []value.Value) {
 	d.beginStep()
+	before, err := new(Projection).GetHiddenValues(d.table, d.row.BirthKey, &d.row)
+	for _, column := range d.table.Columns {
+		if len(column.KeyPositions) > 0 && (err != nil || hasChangeAt(column.KeyPositions, before, values)) {
+			d.rewriteSelected(func(version *Version) bool { return version.Column == column.ID })
+		}
+	}
 	moved, register := NewKeyVersion(d.table, values), slices.Clone(d.row.GetRegister(commit.KeyColumn))
 	moved.Marks = commit.NewMarks(d.row.markSeenTags(tagSubject, 0))
 	d.supersedeRegister(commit.KeyColumn)

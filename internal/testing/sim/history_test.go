@@ -33,3 +33,9 @@ func TestHistoryReplaysFromItsSeed(t *testing.T) {
 		return nil
 	})
 }
+
+// In this history an update of a collision demotes two copies of one group's write.
+func TestUpdateKeepsOneOfEqualCopies(t *testing.T) {
+	t.Parallel()
+	RunHistory(t, 7000069)
+}

@@ -38,6 +38,9 @@ func (g *keyGenerator) generateWrite() (script, computedColumn string) {
 // checkGroups returns each patient, outside any update conflict, whose key nobody has written or accepted together with her drug and dose.
 func (g *keyGenerator) checkGroups(next *event) (losses []intent.Loss) {
 	patients := next.After.findTable("patients")
+	if next.Kind == eventWrite || next.Kind == eventBranchWrite {
+		g.recordMovedDuplicates(next.After)
+	}
 	for _, row := range patients.Rows {
 		shown := [3]int{patients.getNumber(row, "id"), patients.getNumber(row, "drug"), patients.getNumber(row, "dose")}
 		if next.Kind != eventListing && next.Kind != eventRevert && next.Kind != eventMerge {
@@ -51,10 +54,27 @@ func (g *keyGenerator) checkGroups(next *event) (losses []intent.Loss) {
 	return losses
 }
 
+// recordMovedDuplicates adds the hidden duplicates of listed to writtenRows, because a key update writes each row that has the key.
+func (g *keyGenerator) recordMovedDuplicates(listed *listing) {
+	for _, open := range listed.observed.Conflicts {
+		if open.IsDuplicateKey && open.Table == "patients" {
+			numbers := map[string]int{}
+			for _, held := range open.Values {
+				numbers[held.Name] = held.Number
+			}
+			g.writtenRows[[3]int{open.Key, numbers["drug"], numbers["dose"]}] = true
+		}
+	}
+}
+
 // TestKeyIntentHistories requires that a primary key column follows the rules of groups and of computed values.
 func TestKeyIntentHistories(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{11000720, 11000723, 11001578, 12005651}
 	for seed := range uint64(24) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "keys", seed, nil)) })
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"meshdb/internal/testing/sim/intent"
 )
 
@@ -46,15 +44,10 @@ func (g *policyGenerator) generateWrite() (script, computedColumn string) {
 // TestPolicyIntentHistories requires that a policy hides a write only behind a concurrent SQL write that it prefers.
 func TestPolicyIntentHistories(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820} {
+	for _, seed := range []uint64{
+		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820,
+		5000300, 5000486, 5000619, 11000082, 11000455, 11001724, 12001467, 12002628, 12002757,
+	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
-	}
-}
-
-// TestOpenIntentHistoriesStillFail replays the histories of journal/bugs/open-undo-failures.md, each of which is expected to fail.
-func TestOpenIntentHistoriesStillFail(t *testing.T) {
-	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{5000300: intent.MissingChild, 5000486: intent.LostWrite, 5000619: intent.InexactUndo} {
-		require.Equal(t, []string{string(kind)}, surveyHistory(t, "policies", seed, nil).FailureKinds, "seed %d", seed)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/testing/sim/reference"
 )
@@ -83,10 +84,24 @@ func (r *replica) checkPriorValues(target *commit.Commit, revert causal.Dot) {
 				slices.ContainsFunc(changed.Versions[id][column.ID], func(kept reference.Version) bool { return kept.ID == prior[0].ID }) {
 				continue
 			}
-			require.True(r.t, reverted.Versions[id].HoldsValue(column, prior[0].Value),
+			require.True(r.t, reverted.Versions[id].HoldsValue(column, prior[0].Value) || r.isPriorValueElsewhere(revert, id, column, prior[0]),
 				"revert %s omits the prior value of column %s of %s", revert, column.Name, reverted.DescribeRow(id))
 		}
 	}
+}
+
+// isPriorValueElsewhere reports whether, before revert, a separation has moved prior to another row, or another revert has replaced it in a column
+// with the policy latest.
+func (r *replica) isPriorValueElsewhere(revert causal.Dot, id reference.RowID, column *schema.Column, prior reference.Version) bool {
+	before, after := r.getStatesAround(revert)
+	for other, row := range after.Versions {
+		if other.Table == id.Table && value.IsNullKey([]byte(other.Key)) && slices.ContainsFunc(row[column.ID], func(moved reference.Version) bool {
+			return moved.Origin == cmp.Or(prior.Origin, prior.ID.Dot) && slices.Equal(moved.Value, prior.Value)
+		}) {
+			return len(before.Versions[id][commit.SeparationColumn]) > 0
+		}
+	}
+	return column.Policy == schema.PolicyLatest && slices.ContainsFunc(before.Versions[id][column.ID], func(version reference.Version) bool { return version.UndoesWrite(prior) })
 }
 
 // checkEditsKept requires that a revert or merge displaces no direct version for which isEdit is true.

@@ -47,10 +47,10 @@ func TestSumRegressions(t *testing.T) {
 	}
 }
 
-// TestPolicyRegressions replays histories of TestPolicyHistories after whose resolution another conflict has the resolved one's ID.
+// TestPolicyRegressions replays histories of TestPolicyHistories that have failed.
 func TestPolicyRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{95, 326} {
+	for _, seed := range []uint64{95, 326, 7000024, 7000048, 7000094} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorkload(t, seed, workload.Policies) })
 	}
 }

@@ -13,7 +13,7 @@ type Request struct {
 	// values holds what the request wrote, and priors the cells that it overwrote or deleted.
 	values []Value
 	priors []Cell
-	// heldFacts lists, for a revert, the facts that conflicts held before it. Undoing it does not end them.
+	// heldFacts lists, for a revert, the facts that conflicts held or a policy hid before it. Undoing it does not end them.
 	heldFacts []*fact
 	// revertedBy lists the reverts of the request.
 	revertedBy []*Request

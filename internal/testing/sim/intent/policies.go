@@ -40,6 +40,11 @@ func (o *Oracle) isSettled(written Value, shown *Observation, knows Knowledge) b
 	return false
 }
 
+// isOnlyOutranked reports whether the request has left the write of written in effect, and its policy prefers another.
+func (s Step) isOnlyOutranked(written Value) bool {
+	return s.isSettled(written, s.After, s.Knows) && !s.isReplaced(written)
+}
+
 // isRevived reports whether f had been reverted when the author of later wrote, so that later has not replaced it.
 func (f *fact) isRevived(later *fact) bool {
 	return slices.ContainsFunc(f.author.revertedBy, later.author.hasSeen)

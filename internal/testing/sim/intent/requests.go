@@ -76,11 +76,12 @@ func (s Step) addLocations(isWrite bool) {
 }
 
 // addPriors records the cells that the request overwrote or deleted. One that a revert, merge or resolution only moved to a
-// conflict is left out, since a later resolution can discard it.
+// conflict, or that a policy then hid, is left out, since a later resolution can discard it. It stays the fact of its own author.
 func (s Step) addPriors() {
 	for _, cell := range s.Before.Cells {
 		// A resolution can have given another row the same value.
-		if s.isRemoved(cell.Value) && !slices.Contains(s.After.Cells, cell) && (s.Request.isWrite || s.After.countHeld(cell.Value) == 0) {
+		if s.isRemoved(cell.Value) && !slices.Contains(s.After.Cells, cell) &&
+			(s.Request.isWrite || s.After.countHeld(cell.Value) == 0 && !s.isOnlyOutranked(cell.Value)) {
 			s.Request.priors = append(s.Request.priors, cell)
 		}
 	}
@@ -251,7 +252,8 @@ func (s Step) RecordRevert(targets ...*Request) {
 		}
 	}
 	s.Request.heldFacts = slices.DeleteFunc(s.listKnownFacts(), func(known *fact) bool {
-		return s.Before.countHeld(known.Value) == 0 || s.After.countShown(known.Value) > 0
+		wasOutranked := known.kind == factValue && !s.Before.ShowsValue(known.Value) && s.isSettled(known.Value, s.Before, s.knewBefore)
+		return !wasOutranked && (s.Before.countHeld(known.Value) == 0 || s.After.countShown(known.Value) > 0)
 	})
 	for _, open := range s.After.Conflicts {
 		for _, held := range open.Values {

@@ -3,6 +3,7 @@ package reference
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -46,7 +47,7 @@ func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation)
 }
 
 // NormalizeOperations returns what operations, which ran on s, say of their own rows: without marks, flags, ranges, acceptances and guards.
-// Of a term it keeps the difference.
+// Of a term it keeps the difference, and of equal pending copies of one write the first.
 func (s *State) NormalizeOperations(operations []commit.Operation) (normalized []commit.Operation) {
 	for _, operation := range operations {
 		written, record := commit.Operation{Table: operation.Table, Key: operation.Key}, s.records[RowID{Table: operation.Table, Key: string(operation.Key)}]
@@ -71,7 +72,9 @@ func (s *State) NormalizeOperations(operations []commit.Operation) (normalized [
 				write.Value, _ = value.MustParseType("decimal(40,10)").Coerce(decodeTerm(write.Value).difference.Encode())
 			}
 			write.Marks = commit.Marks{}
-			written.Writes = append(written.Writes, write)
+			if write.Priority != commit.Pending || !slices.ContainsFunc(written.Writes, func(other commit.Write) bool { return reflect.DeepEqual(other, write) }) {
+				written.Writes = append(written.Writes, write)
+			}
 		}
 		if SortOperation(&written); len(written.Writes) > 0 {
 			normalized = append(normalized, written)

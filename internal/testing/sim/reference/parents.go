@@ -251,9 +251,9 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 	if isInPrimaryKey(key) && len(child[commit.KeyColumn]) > 0 {
 		authors = listEqualVersions(child[commit.KeyColumn])
 	}
-	for _, column := range slices.Backward(key.Columns) {
-		if len(child[column.ID]) > 0 {
-			authors = listEqualVersions(child[column.ID])
+	for _, position := range slices.Backward(key.ChildIndex.Positions[:key.ColumnCount]) {
+		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
+			authors = child.listEqualReferences(key.Child.Columns[position], shown)
 		}
 	}
 	return slices.ContainsFunc(authors, func(author Version) bool {

@@ -34,6 +34,11 @@ func (v Version) ignoresPolicy() bool {
 	return len(listIdentities(v, keyGroupSubject)) > 0 || len(listIdentities(v, contestedSubject)) > 0 && v.Priority == commit.Pending
 }
 
+// UndoesWrite reports whether the revert of the write that other repeats wrote v.
+func (v Version) UndoesWrite(other Version) bool {
+	return slices.Contains(listIdentities(v, undoneSubject), other.hashOrigin())
+}
+
 func hasReplaced(later, earlier Version) bool {
 	replaced := listIdentities(later, replacedSubject)
 	return slices.Contains(replaced, earlier.hashOrigin()) || later.getOrigin() != earlier.getOrigin() && haveCommonTag(replaced, listIdentities(earlier, undoneSubject))
@@ -74,7 +79,7 @@ func escapesPolicy(column *schema.Column, hidden, shown Version) bool {
 	if column.HasUpdateConflicts() || column.OnUpdate.IsSet() || haveSameValue(column, hidden.Value, shown.Value) {
 		return false
 	}
-	if slices.Contains(listIdentities(hidden, undoneSubject), shown.hashOrigin()) || hidden.isOutcome() && shown.isOutcome() ||
+	if hidden.UndoesWrite(shown) || hidden.isOutcome() && shown.isOutcome() ||
 		len(listIdentities(shown, cascadeSubject)) > 0 || shown.ignoresPolicy() || hidden.ignoresPolicy() {
 		return true
 	}
