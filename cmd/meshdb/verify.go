@@ -15,7 +15,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --data DIR",
 		Short: "Check files, indexes, conflicts and hash chains",
 		Long: `Verify the checksums of the node's and its branches' files. Recompute the indexes and conflicts from the rows,
-and the hash chains from the log. Exit non-zero if anything is damaged or differs, or if a server lacks a lazy value.`,
+and the hash chains from the log. Exit non-zero if anything is damaged or differs, or if a server has lost a lazy value.`,
 		Example: "  meshdb verify --data north",
 	}, func(i *invocation) error {
 		var report api.VerifyResult
@@ -28,6 +28,9 @@ and the hash chains from the log. Exit non-zero if anything is damaged or differ
 		err = i.printResult(report, func() {
 			for _, problem := range report.Problems {
 				i.printLine("%s", problem)
+			}
+			if count := report.MissingValues.Count - report.LostValues.Count; count > 0 {
+				i.printLine("Yet to arrive from other nodes: %s; see mesh_missing_values.", terminal.FormatCount(count, "lazy value"))
 			}
 			i.printLine("Checked %d rows, %d index entries, %d conflicts and %d commits: %s.", report.RowCount,
 				report.IndexEntryCount, report.ConflictCount, report.CommitCount, terminal.FormatCount(len(report.Problems), "problem"))

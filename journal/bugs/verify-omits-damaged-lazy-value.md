@@ -6,6 +6,6 @@
 
 **Fix.** Each damaged file is a problem, and on a server so is each missing value that a table or conflict shows. The error names a sync as the remedy.
 
-**Cost.** A server cannot tell a deleted file from a photo that a laptop has yet to upload, so `verify` fails for both. A marker for each held value would tell them apart, but not after the loss of the whole directory.
+**Cost.** `verify` then also failed for a photo that a laptop had yet to upload, which [a later fix](verify-fails-for-photo-in-transit.md) ends.
 
 **Test.** `TestVerifyReportsDamagedAndMissingValues`.

@@ -48,6 +48,8 @@ type VerifyResult struct {
 	// DamagedValues has the lazy values whose files failed this check, and MissingValues those that a server's tables and conflicts then show, and that it lacks.
 	DamagedValues valuestore.Totals `json:"damaged_values,omitzero"`
 	MissingValues valuestore.Totals `json:"missing_values,omitzero"`
+	// LostValues has those of MissingValues that the server once held. The others have yet to arrive, which is no problem.
+	LostValues valuestore.Totals `json:"lost_values,omitzero"`
 }
 
 // ListValueProblems returns the last of Problems: those that a sync can end, and a repair cannot.
@@ -55,8 +57,8 @@ func (r VerifyResult) ListValueProblems() (problems []string) {
 	if count := r.DamagedValues.Count; count > 0 {
 		problems = append(problems, "damaged, and to be fetched again from another node: "+terminal.FormatCount(count, "lazy value"))
 	}
-	if count := r.MissingValues.Count; count > 0 {
-		problems = append(problems, "this server lacks "+terminal.FormatCount(count, "lazy value")+"; see mesh_missing_values")
+	if count := r.LostValues.Count; count > 0 {
+		problems = append(problems, "this server lacks "+terminal.FormatCount(count, "lazy value")+" that it once held; see mesh_missing_values")
 	}
 	return problems
 }
@@ -123,7 +125,7 @@ func (s *Server) verifyStore(c *call) (VerifyResult, error) {
 		problems = append(problems, "checking the files: "+err.Error())
 	}
 	values, verifyErr := s.node.Network.GetValues().Verify(c.getContext())
-	missing, err := s.node.Network.GetValues().CountMissingShown(c.getContext())
+	missing, lost, err := s.node.Network.GetValues().CountMissingShown(c.getContext())
 	if err = errors.Join(verifyErr, err); err != nil {
 		problems = append(problems, "checking the lazy values: "+err.Error())
 	}
@@ -136,7 +138,7 @@ func (s *Server) verifyStore(c *call) (VerifyResult, error) {
 	report, err := view.Verify(c.getContext(), func(doneRowCount, totalRowCount int64) {
 		s.verification.Store(&Progress{DoneRowCount: doneRowCount, TotalRowCount: totalRowCount})
 	})
-	result := VerifyResult{report, values.Damaged, missing}
+	result := VerifyResult{report, values.Damaged, missing, lost}
 	result.Problems = append(append(problems, report.Problems...), result.ListValueProblems()...)
 	return result, err
 }

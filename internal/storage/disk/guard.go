@@ -41,6 +41,8 @@ type Writer uint64
 
 const (
 	WriterCommit Writer = 16
+	// WriterFetchedValue stores a lazy value for as long as a statement reads it.
+	WriterFetchedValue Writer = 10
 	// WriterScopeExport writes the scope index and the files of outgoing downloads, so that a node that accepts no commit still sends.
 	WriterScopeExport Writer = 8
 	writerIngestion   Writer = 5

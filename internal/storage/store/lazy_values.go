@@ -37,6 +37,10 @@ func (v *Values) checkSpace(byteCount int) error {
 	return v.guard.Load().CheckSpace(disk.WriterCommit, byteCount)
 }
 
+func (v *Values) checkReserve(byteCount int) error {
+	return v.guard.Load().CheckSpace(disk.WriterFetchedValue, byteCount)
+}
+
 // MissingValueError reports a lazy value whose content the node neither holds nor could fetch.
 type MissingValueError struct {
 	Table  *schema.Table

@@ -101,7 +101,7 @@ func (o Options) withDefaults() Options {
 	if o.Values == nil {
 		directory := o.FileSystem.PathJoin(o.FileSystem.PathDir(o.Directory), valuestore.DirectoryName)
 		o.Values = new(Values)
-		o.Values.files = valuestore.Open(valuestore.Options{FileSystem: o.FileSystem, Directory: directory, CheckSpace: o.Values.checkSpace})
+		o.Values.files = valuestore.Open(valuestore.Options{FileSystem: o.FileSystem, Directory: directory, CheckSpace: o.Values.checkSpace, CheckReserve: o.Values.checkReserve})
 	}
 	if o.Now == nil {
 		o.Now = time.Now

@@ -21,6 +21,8 @@ type cache struct {
 	elements map[Key]*list.Element
 	order    list.List // of Key, least recently used first
 	totals   Totals
+	// inReserve has the values that OpenPartial has put in the disk's reserve.
+	inReserve []Key
 }
 
 func (c *cache) add(key Key) {
@@ -79,6 +81,10 @@ func (s *Store) TrimCache(maxBytes int64) error {
 			return nil
 		}
 		err := s.loadCacheLocked()
+		s.cache.inReserve = slices.DeleteFunc(s.cache.inReserve, func(key Key) bool {
+			_, isPinned := s.pins[key]
+			return isPinned || s.isRemovableLocked(key) && s.removeValueLocked(key) == nil
+		})
 		for element := s.cache.order.Front(); element != nil && s.cache.totals.Bytes > maxBytes && err == nil; {
 			key := element.Value.(Key)
 			if element = element.Next(); s.isRemovableLocked(key) {

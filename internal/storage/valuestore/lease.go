@@ -51,7 +51,14 @@ func (l *Lease) Pin(keys ...Key) error {
 }
 
 // PinForBranch is Pin for a write to a branch, which no server needs to confirm.
-func (l *Lease) PinForBranch(keys ...Key) error { return l.pinAll(keys, l.store.addBranchPin) }
+func (l *Lease) PinForBranch(keys ...Key) error {
+	return l.pinAll(keys, func(key Key) error { return l.store.addPin(key, PinOfBranch) })
+}
+
+// PinCopies is Pin for values that another node has written. They are offered to servers, and count as unconfirmed only once one needs them.
+func (l *Lease) PinCopies(keys ...Key) error {
+	return l.pinAll(keys, func(key Key) error { return l.store.addPin(key, PinUnneeded) })
+}
 
 func (l *Lease) pinAll(keys []Key, pin func(Key) error) error {
 	if len(keys) == 0 {

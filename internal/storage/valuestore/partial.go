@@ -20,11 +20,20 @@ type Partial struct {
 }
 
 // OpenPartial continues the partial file of key, or starts one. A value has one open Partial at most.
-func (s *Store) OpenPartial(key Key) (*Partial, error) {
-	if err := s.prepareWrite(key.Length); err != nil {
+// mayUseReserve is for a value that a statement reads. If it needs the reserve, TrimCache removes it once it is not leased.
+func (s *Store) OpenPartial(key Key, mayUseReserve bool) (*Partial, error) {
+	err := s.prepareWrite(key.Length)
+	usesReserve := err != nil && mayUseReserve && s.checkReserve != nil && s.checkReserve(int(key.Length)) == nil
+	if usesReserve {
+		err = s.createDirectories()
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
+	if usesReserve {
+		s.cache.inReserve = append(s.cache.inReserve, key)
+	}
 	isOpen := s.openPartials[key]
 	s.openPartials[key] = true
 	s.mutex.Unlock()
@@ -32,7 +41,7 @@ func (s *Store) OpenPartial(key Key) (*Partial, error) {
 		return nil, fmt.Errorf("the value %s is already being received", key)
 	}
 	partial := &Partial{store: s, key: key}
-	err := partial.openFile()
+	err = partial.openFile()
 	if err != nil && s.fileSystem.Remove(s.getPath(key, partialSuffix)) == nil {
 		err = partial.openFile()
 	}

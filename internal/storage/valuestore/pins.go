@@ -23,10 +23,11 @@ const (
 	// PinUnconfirmed is the state after each write to the node.
 	PinUnconfirmed PinState = iota
 	// PinUnneeded follows a server's answer that it neither holds nor references the value. A branch can still need this only copy.
+	// It is also the state of Lease.PinCopies.
 	PinUnneeded
 	// PinConfirmed follows a server's answer that it holds the value.
 	PinConfirmed
-	// PinOfBranch is the state of a value that only branches have written. No peer learns of it.
+	// PinOfBranch is the state of a value that only branches have written, or show. No peer learns of it.
 	PinOfBranch
 )
 
@@ -166,14 +167,18 @@ func (s *Store) addWriter(key Key) error {
 	return nil
 }
 
-// addBranchPin leaves an existing pin as it is.
-func (s *Store) addBranchPin(key Key) error {
+// addPin leaves an existing pin as it is, except that another state replaces PinOfBranch.
+func (s *Store) addPin(key Key, state PinState) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isPinned := s.pins[key]; isPinned {
+	if pin, isPinned := s.pins[key]; isPinned && (pin.State != PinOfBranch || state == PinOfBranch) {
 		return nil
 	}
-	return s.writePinLocked(Pin{Key: key, State: PinOfBranch})
+	err := s.writePinLocked(Pin{Key: key, State: state})
+	if err == nil && state != PinOfBranch {
+		s.publishPinLocked(key)
+	}
+	return err
 }
 
 func (s *Store) removeWriterLocked(key Key) {

@@ -47,13 +47,15 @@ type Options struct {
 	Directory  string
 	// CheckSpace, if set, returns an error if the disk has no room for byteCount more bytes.
 	CheckSpace func(byteCount int) error
+	// CheckReserve, if set, is CheckSpace with a part of the disk's reserve; see OpenPartial.
+	CheckReserve func(byteCount int) error
 }
 
 // Store is a directory of values. It is safe for concurrent use, and has nothing to close.
 type Store struct {
-	fileSystem vfs.FS
-	directory  string
-	checkSpace func(byteCount int) error
+	fileSystem               vfs.FS
+	directory                string
+	checkSpace, checkReserve func(byteCount int) error
 
 	// removalMutex is locked exclusively by whatever removes intact values, and shared by SuspendRemovals.
 	removalMutex   sync.RWMutex
@@ -83,7 +85,7 @@ type Store struct {
 // Open opens the store in options.Directory, which need not exist.
 func Open(options Options) *Store {
 	s := &Store{
-		fileSystem: options.FileSystem, directory: options.Directory, checkSpace: options.CheckSpace,
+		fileSystem: options.FileSystem, directory: options.Directory, checkSpace: options.CheckSpace, checkReserve: options.CheckReserve,
 		pins: map[Key]Pin{}, pinsChanged: make(chan struct{}), leaseCounts: map[Key]int{}, writerCounts: map[Key]int{},
 		unsyncedCounts: map[Key]int{}, openPartials: map[Key]bool{}, sweeps: map[*Sweep]bool{}, lost: map[Key]bool{},
 	}
@@ -102,6 +104,10 @@ func (s *Store) prepareWrite(byteCount int64) error {
 			return err
 		}
 	}
+	return s.createDirectories()
+}
+
+func (s *Store) createDirectories() error {
 	s.creationMutex.Lock()
 	defer s.creationMutex.Unlock()
 	if s.isCreated {

@@ -74,7 +74,7 @@ func TestAnswerAboutEarlierWriteConfirmsNothing(t *testing.T) {
 func TestPartialResumesAndRestartsAfterWrongBytes(t *testing.T) {
 	fileSystem, key := vfs.NewMem(), ComputeKey(makeContent(1))
 	appendBlock := func(expectedOffset int64, block []byte) *Partial {
-		partial, err := openStore(fileSystem).OpenPartial(key)
+		partial, err := openStore(fileSystem).OpenPartial(key, false)
 		require.NoError(t, err)
 		require.Equal(t, expectedOffset, partial.GetOffset())
 		require.NoError(t, partial.Append(block))

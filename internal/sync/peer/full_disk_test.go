@@ -8,7 +8,9 @@ import (
 
 	"meshdb/internal/storage/disk"
 	"meshdb/internal/storage/store/storetest"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/membership"
+	"meshdb/internal/sync/valuesync"
 )
 
 func TestLaptopWithAFullDiskUploadsItsLazyValues(t *testing.T) {
@@ -30,4 +32,29 @@ func TestLaptopWithAFullDiskUploadsItsLazyValues(t *testing.T) {
 	keys, err := server.GetValues().List()
 	require.NoError(t, err)
 	require.Len(t, keys, valueCount)
+}
+
+func TestLaptopWithAFullDiskReadsLazyValues(t *testing.T) {
+	t.Parallel()
+	var fileSystem storetest.FillableDisk
+	server, laptop := createScanServer(t), newTestNode(t, "laptop", fileSystem.Configure)
+	for index := range 3 {
+		server.Write(func(writer *storetest.Writer) { writer.Insert("scans", index, makePhoto(index)) })
+	}
+	require.NoError(t, laptop.join(server.invite(membership.InviteOptions{Name: "laptop"}), server.address))
+	disconnect, err := laptop.network.connectForValues(laptop.getContext(), server.address)
+	require.NoError(t, err)
+	defer disconnect()
+	var keys []valuestore.Key
+	for index := range 3 {
+		keys = append(keys, valuestore.ComputeKey(makePhoto(index)))
+		lease := laptop.GetValues().NewLease()
+		lease.Add(keys[index])
+		require.NoError(t, laptop.network.values.Fetch(laptop.getContext(), valuesync.Reference{Key: keys[index]}))
+		require.True(t, laptop.GetValues().Has(keys[index]))
+		lease.Release()
+		fileSystem.IsFull.Store(true)
+	}
+	require.True(t, laptop.GetValues().Has(keys[0]), "the cache stays")
+	require.False(t, laptop.GetValues().Has(keys[1]), "a value in the reserve stays only while it is read")
 }

@@ -54,6 +54,9 @@ const (
 	// A referred laptop waits up to valueLinkDialTimeout for a link to a server for lazy values, and closes it after valueLinkIdleTimeout without one.
 	valueLinkDialTimeout = 10 * time.Second
 	valueLinkIdleTimeout = time.Minute
+	// A laptop scans the lazy values of its branches at branchValueInterval, or branchValueRetryInterval after a failure.
+	branchValueInterval      = time.Hour
+	branchValueRetryInterval = time.Minute
 	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer
 	// catch-up costs more than the state sync that replaces it.
 	deliveryTimeout = 10 * time.Second

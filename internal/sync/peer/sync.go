@@ -119,11 +119,15 @@ func (n *Network) finishOneShot(c *connection, options SyncOptions, returnEarly 
 	}) {
 		return
 	}
-	if c.values.HasServer() && n.usesLazyValues() {
+	if (c.values.HasServer() || c.values.NeedsCopies() && !n.isTemporary && !c.isPeerTemporary) && n.usesLazyValues() {
 		if !options.WaitsForValues {
 			defer time.AfterFunc(valueGracePeriod, returnEarly).Stop()
 		}
-		if err := c.values.Complete(n.lifetime); options.WaitsForValues {
+		err := c.values.Complete(n.lifetime)
+		if err == nil {
+			n.keepBranchValues()
+		}
+		if options.WaitsForValues {
 			n.disconnect(c, err)
 		}
 	}

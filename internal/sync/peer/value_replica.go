@@ -76,6 +76,11 @@ func isSurvivingVersion(view *store.View, lazy store.LazyValue) (bool, error) {
 	return slices.ContainsFunc(record.Versions, func(version merge.Version) bool { return version.Dot == lazy.Commit && version.Column == lazy.Column }), err
 }
 
+func (r valueReplica) HasServer() bool {
+	members, err := r.members.GetRoster()
+	return err != nil || len(members.ListServers("")) > 0
+}
+
 func (r valueReplica) ListOwnTips() []causal.Dot { return r.listOwnTips() }
 
 func (r valueReplica) FindWriter(dot causal.Dot) (member string, isApplied bool) {

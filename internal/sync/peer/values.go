@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"meshdb/internal/base/concurrent"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/localstate"
 	"meshdb/internal/sync/membership"
@@ -36,6 +37,41 @@ func (n *Network) startValueExchange(members *membership.Roster) {
 	}
 	if self.IsServer && n.listener != nil {
 		n.workers.Go(func() { n.values.WatchLocalWrites(n.lifetime) })
+	} else if n.listener != nil {
+		n.workers.Go(n.keepBranchValuesPeriodically)
+	}
+}
+
+// keepBranchValues is valuesync.Exchange.KeepBranchValues. A failure is logged.
+func (n *Network) keepBranchValues() (hasSucceeded bool) {
+	if !n.usesLazyValues() {
+		return true
+	}
+	err := n.values.KeepBranchValues(n.lifetime)
+	if err != nil && n.lifetime.Err() == nil {
+		n.logger.Warn("fetching the lazy values of branches failed", "error", err)
+	}
+	return err == nil
+}
+
+// keepBranchValuesPeriodically calls keepBranchValues whenever its interval has passed and a lasting link has caught up.
+func (n *Network) keepBranchValuesPeriodically() {
+	hasCaughtUp := func() bool {
+		for link, c := range n.connections {
+			if !c.isOneShot && c.values != nil && link.HasCaughtUp() {
+				return true
+			}
+		}
+		return false
+	}
+	for n.waitUntil(n.lifetime, hasCaughtUp) == nil {
+		interval := branchValueRetryInterval
+		if n.keepBranchValues() {
+			interval = branchValueInterval
+		}
+		if concurrent.Sleep(n.lifetime, interval) != nil {
+			return
+		}
 	}
 }
 

@@ -77,7 +77,11 @@ func (d *download) markAwaitedLocked() {
 }
 
 func (d *download) receiveValue(ctx context.Context) error {
-	partial, err := d.link.exchange.values.OpenPartial(d.reference.Key)
+	e := d.link.exchange
+	e.mutex.Lock()
+	mayUseReserve := d.isAwaited && !e.self.IsServer
+	e.mutex.Unlock()
+	partial, err := e.values.OpenPartial(d.reference.Key, mayUseReserve)
 	if err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (d *download) receiveValue(ctx context.Context) error {
 	}
 	err = partial.Finish(selectSuppliers(d.link.peer, response.Suppliers)...)
 	if isResumed && errors.Is(err, valuestore.ErrHashMismatch) {
-		d.link.exchange.update(d.assignIDLocked)
+		e.update(d.assignIDLocked)
 		return d.receiveValue(ctx)
 	}
 	return err

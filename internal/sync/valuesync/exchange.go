@@ -32,6 +32,9 @@ type Reference struct {
 
 // Replica is the node's rows and commits.
 type Replica interface {
+	HeldRecords
+	// HasServer reports whether the cluster has a server, as far as this node knows.
+	HasServer() bool
 	// ScanReferences visits the references of the latest view: all, or only those that a table or conflict shows.
 	ScanReferences(ctx context.Context, includesHistory bool, visit func(Reference)) error
 	// ScanBranchReferences visits those that a table or conflict of a branch shows.

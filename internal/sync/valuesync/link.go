@@ -60,11 +60,10 @@ func (e *Exchange) Connect(peer Member, peerGeneration uint64, transport Transpo
 	l.lifetime, l.stop = context.WithCancelCause(e.lifetime)
 	e.update(func() {
 		e.links = append(e.links, l)
-		if !peer.IsServer {
+		if l.startLoopLocked(l.offerPinsContinuously); !peer.IsServer {
 			return
 		}
 		l.confirmations = e.getConfirmationsLocked(peer.Name, peerGeneration)
-		l.startLoopLocked(l.offerPinsContinuously)
 		if e.self.IsServer {
 			l.supply.unqueried = e.missing.listNewest()
 			l.startLoopLocked(l.lookUpContinuously)
@@ -165,7 +164,7 @@ func (l *Link) HasServer() bool { return l.peer.IsServer || l.exchange.self.IsSe
 
 func (l *Link) isToServer() bool { return l.peer.IsServer }
 
-// Complete returns once each end that is a server holds all the values that it needs and the other has.
+// Complete returns once each end that is a server holds all the values that it needs and the other has, or until the copies of NeedsCopies are stored.
 func (l *Link) Complete(ctx context.Context) error {
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()

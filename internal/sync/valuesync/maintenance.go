@@ -72,21 +72,18 @@ func (e *Exchange) RefetchLost(ctx context.Context) error {
 
 // CountLacking returns the totals of the values that the tables and conflicts of this node and its branches show, and that values lacks.
 func (e *Exchange) CountLacking(ctx context.Context, values *valuestore.Store) (lacking valuestore.Totals, _ error) {
-	isCounted := map[valuestore.Key]bool{}
-	count := func(reference Reference) {
-		if !isCounted[reference.Key] && !values.Has(reference.Key) {
-			isCounted[reference.Key] = true
-			lacking.Add(reference.Key)
-		}
-	}
-	err := errors.Join(e.replica.ScanReferences(ctx, false, count), e.replica.ScanBranchReferences(ctx, count))
+	err := e.scanLacking(ctx, values, lacking.Add)
 	return lacking, err
 }
 
-// CountMissingShown is CountLacking for the store of a server. A laptop lacks values by design, so for one it returns zero.
-func (e *Exchange) CountMissingShown(ctx context.Context) (valuestore.Totals, error) {
-	if !e.self.IsServer {
-		return valuestore.Totals{}, nil
+// scanLacking visits each value of CountLacking once.
+func (e *Exchange) scanLacking(ctx context.Context, values *valuestore.Store, visit func(valuestore.Key)) error {
+	isVisited := map[valuestore.Key]bool{}
+	visitReference := func(reference Reference) {
+		if !isVisited[reference.Key] && !values.Has(reference.Key) {
+			isVisited[reference.Key] = true
+			visit(reference.Key)
+		}
 	}
-	return e.CountLacking(ctx, e.values)
+	return errors.Join(e.replica.ScanReferences(ctx, false, visitReference), e.replica.ScanBranchReferences(ctx, visitReference))
 }

@@ -110,6 +110,7 @@ func (e *Exchange) recordArrival(key valuestore.Key) {
 	if !e.self.IsServer {
 		return
 	}
+	e.recordHeld(key)
 	for _, link := range e.listLinks(func(*Link) bool { return true }) {
 		wasOffered, err := link.closeOffer(key)
 		if link.logFailure(err); wasOffered || link.peer.IsServer {
@@ -122,7 +123,7 @@ func (e *Exchange) recordArrival(key valuestore.Key) {
 
 // WatchLocalWrites makes a server notice, until ctx ends, the missing values that are written here. It starts with a scan.
 func (e *Exchange) WatchLocalWrites(ctx context.Context) {
-	if err := e.scanOnce(ctx); err != nil && ctx.Err() == nil {
+	if _, err := e.updateHeldRecords(ctx); err != nil && ctx.Err() == nil {
 		e.logger.Warn("listing the missing lazy values failed", "error", err)
 	}
 	for lastNumber := uint64(0); e.self.IsServer; {
@@ -130,6 +131,8 @@ func (e *Exchange) WatchLocalWrites(ctx context.Context) {
 		for _, pin := range pins {
 			if lastNumber = pin.Number; e.isMissing(pin.Key) && e.values.Has(pin.Key) {
 				e.recordArrival(pin.Key)
+			} else if pin.State == valuestore.PinUnconfirmed && e.values.Has(pin.Key) {
+				e.recordHeld(pin.Key)
 			}
 		}
 		select {

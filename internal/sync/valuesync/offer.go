@@ -50,7 +50,7 @@ func (l *Link) offerPinsContinuously() error {
 // offerNewPins returns once a peer that is a server has answered for all present pins.
 func (l *Link) offerNewPins(ctx context.Context) (pinsChanged <-chan struct{}, _ error) {
 	if !l.peer.IsServer {
-		return nil, nil
+		return l.offerCopies(ctx)
 	}
 	e := l.exchange
 	e.mutex.Lock()

@@ -71,6 +71,8 @@ func (l *Link) runQuery(query *replication.ValueQuery) (states []replication.Val
 		l.forgetConfirmations()
 		_, err := l.offerNewPins(l.lifetime)
 		return nil, err
+	case query.Kind == replication.QueryOfferUnconfirmed && !e.self.IsServer && !e.self.IsScoped:
+		return make([]replication.ValueState, len(query.Keys)), l.storeCopies(query)
 	case query.Kind == replication.QueryHeld && !l.peer.IsScoped:
 	case query.Kind == replication.QueryHeld || query.Kind == replication.QuerySuppliers && l.peer.IsScoped || !e.self.IsServer:
 		err = fmt.Errorf("%s does not answer a value query of kind %d from %s", e.self.Name, query.Kind, l.peer.Name)

@@ -100,7 +100,7 @@ func (d *driver) recordFinalState(ctx context.Context, isFull bool) {
 func (d *driver) verifyStore(ctx context.Context) error {
 	var response api.VerifyResult
 	err := d.HTTP.Call(ctx, http.MethodPost, "/verify", struct{}{}, &response)
-	missingValueProblems := api.VerifyResult{MissingValues: response.MissingValues}.ListValueProblems()
+	missingValueProblems := api.VerifyResult{LostValues: response.LostValues}.ListValueProblems()
 	if err == nil && len(response.Problems) > len(missingValueProblems) {
 		return fmt.Errorf("verify found %d problems, the first being %v", len(response.Problems), response.Problems[0])
 	}
