@@ -32,6 +32,6 @@ The core tester, a model, then found these faults of the first version. Each has
 **Cost.** One setting of about 30 bytes a node for each kind of copy, and a commit even if the copy has no row. A drop scans the source and the target again for each copy. A coverage is a prefix of each epoch, so the writes that follow a missed
 one in its epoch are listed too. Dropping a table lists what has changed since its backup.
 
-**Open.** An edit that follows the copy in its own transaction counts as copied. So does one after a filtered copy into an older table. An application's copy with other values is not recognized for a table under another name, nor, for a column, against writes that had seen its addition. A `DELETE` of the old rows replaces a missed edit, as any deletion does.
+[More shapes](drop-misses-indirect-copies.md) followed.
 
 **Tests.** `TestRandomMigrations`, `TestDropListsTheWritesThatItsCopyMissed`, `TestDropListsTheWritesThatACopyOnABranchMissed`, `TestDropKeepsTheEditOfARestoredRowInAConflict`, `TestDropKeepsTheChildOfAReusedKeyInAConflict`.

@@ -12,14 +12,21 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
-	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
 
-// Apply is store.Transaction.ChangeSchema for a statement that also drops the tables alsoDropped.
-func Apply(ctx context.Context, transaction *store.Transaction, change schema.Change, alsoDropped ...commit.TableID) error {
+// Origin describes the statement and the connection that make a change.
+type Origin struct {
+	// DroppedTables lists the tables that the statement drops.
+	DroppedTables []commit.TableID
+	// Copies lists those that the connection can have made through its client.
+	Copies []Copy
+}
+
+// Apply is store.Transaction.ChangeSchema for a change of origin.
+func Apply(ctx context.Context, transaction *store.Transaction, change schema.Change, origin Origin) error {
 	view, catalog := transaction.GetView(), transaction.GetCatalog()
 	if table := catalog.Tables[change.Table]; change.Kind == schema.KindDropColumn && table != nil && table.IsLocal {
 		records, err := loadCopyRecords(view, table.ID)
@@ -37,9 +44,13 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 		if table == nil || table.IsLocal {
 			return nil, nil
 		}
-		d := drop{ctx: ctx, view: view, table: table, missed: map[causal.Dot]bool{}, contested: map[merge.RowID]bool{}}
+		d := drop{
+			ctx: ctx, view: view, rows: view.NewRowReaders(), table: table, connectionCopies: origin.Copies,
+			ancestors: map[causal.Dot]*causal.CommitSet{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
+		}
+		defer d.rows.Close()
 		d.isLive = func(other *schema.Table) bool {
-			return catalog.Tables[other.ID].Drop == nil && !slices.Contains(alsoDropped, other.ID) &&
+			return catalog.Tables[other.ID].Drop == nil && !slices.Contains(origin.DroppedTables, other.ID) &&
 				(change.Kind != schema.KindDropDatabase || other.DatabaseID != change.Database)
 		}
 		if change.Column != 0 {

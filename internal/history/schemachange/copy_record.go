@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
+	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/store"
 )
 
@@ -27,36 +28,91 @@ type Copy struct {
 	HasAllColumns bool `json:",omitzero"`
 	// IsComplete is true if the statement reads each row of Source, and Target keeps no result of an earlier copy.
 	IsComplete bool `json:",omitzero"`
+	// IsByClient is true if a connection has read Source by queries, and has then filled Target with values from its client or from variables.
+	IsByClient bool `json:",omitzero"`
+	// PrecedesOwnWrite is true if the transaction has changed Source afterwards.
+	PrecedesOwnWrite bool `json:",omitzero"`
+	// Snapshot is the version vector that was read.
+	Snapshot []causal.Dot
+}
+
+func (c *Copy) hasSameTarget(other Copy) bool {
+	return c.Target == other.Target && c.TargetColumn == other.TargetColumn
 }
 
 // copyRecord is the value of a replicated setting. Each node has one for the statements with equal tables and columns: that of the last
 // complete copy, or else of the first, since a migration can copy in batches.
 type copyRecord struct {
 	Copy
-	// Snapshot is the version vector that the statement read.
-	Snapshot []causal.Dot
 
-	writer causal.Dot
+	key string
+	// writer and clock are those of the record's commit. lastRun is the last commit that has run such a statement.
+	writer  causal.Dot
+	clock   causal.Clock
+	lastRun merge.Stamp
 }
+
+// The key of a record has these suffixes in the record with PrecedesOwnWrite, and in the setting that each later statement writes.
+const ownWriteSuffix, lastRunSuffix = "/edited", "/last"
 
 func formatCopyPrefix(source commit.TableID) string {
 	return fmt.Sprintf("%s%x/", store.CopyKeyPrefix, source)
 }
 
-// RecordCopy adds the record of a statement, which transaction is about to run, to its commit. A scoped node cannot migrate.
+func formatCopyKey(view *store.View, statement Copy) string {
+	columns := fmt.Append(nil, statement.SourceColumns)
+	if statement.IsByClient {
+		columns = append(columns, "client"...)
+	}
+	return fmt.Sprintf("%s%x/%x/%x/%s", formatCopyPrefix(statement.Source), statement.Target, statement.TargetColumn, xxhash.Sum64(columns), view.Store.GetOptions().Node)
+}
+
+// RecordCopy adds the record of a statement of transaction to its commit. Without a Snapshot, the statement reads that of transaction. A
+// scoped node cannot migrate.
 func RecordCopy(transaction *store.Transaction, statement Copy) error {
 	view := transaction.GetView()
 	if view.GetState().IsScoped {
 		return nil
 	}
-	key := fmt.Sprintf("%s%x/%x/%x/%s", formatCopyPrefix(statement.Source), statement.Target, statement.TargetColumn,
-		xxhash.Sum64(fmt.Append(nil, statement.SourceColumns)), view.Store.GetOptions().Node)
-	if isRecorded, err := transaction.HasSetting(key); err != nil || isRecorded && !statement.IsComplete {
-		return err
+	key := formatCopyKey(view, statement)
+	if statement.PrecedesOwnWrite {
+		key += ownWriteSuffix
+	} else if statement.IsComplete {
+		transaction.UnsetSetting(key + ownWriteSuffix)
 	}
-	encoded, err := json.Marshal(copyRecord{Copy: statement, Snapshot: view.GetVector()})
+	isRecorded, err := transaction.HasSetting(key)
+	if err != nil {
+		return err
+	} else if isRecorded && !statement.IsComplete {
+		if !statement.PrecedesOwnWrite && !statement.IsByClient && statement.Target != 0 && statement.Target != statement.Source {
+			transaction.SetSetting(commit.Setting{Key: key + lastRunSuffix, Value: []byte("{}")})
+		}
+		return nil
+	} else if statement.Snapshot == nil {
+		statement.Snapshot = view.GetVector()
+	}
+	encoded, err := json.Marshal(statement)
 	transaction.SetSetting(commit.Setting{Key: key, Value: encoded})
 	return err
+}
+
+// RecordClearing records a statement that sets column to NULL in all rows of table or, if column is zero, deletes all rows. The record has no
+// Target. It is that of the last such statement for a column, and of the first since a copy for a table.
+func RecordClearing(transaction *store.Transaction, table commit.TableID, column commit.ColumnID) error {
+	if column != 0 {
+		return RecordCopy(transaction, Copy{Source: table, SourceColumns: []commit.ColumnID{column}, IsComplete: true})
+	}
+	records, err := loadCopyRecords(transaction.GetView(), table)
+	var last copyRecord
+	for _, record := range records {
+		if record.clock > last.clock && (record.Target != 0 || record.SourceColumns == nil) && record.Target != table {
+			last = record
+		}
+	}
+	if err != nil || last.Target == 0 && !transaction.HasPendingSetting(formatCopyPrefix(table)) {
+		return err
+	}
+	return RecordCopy(transaction, Copy{Source: table, IsComplete: true})
 }
 
 // ListCopySettings returns the last value of each record in commits, for their merge. They are of a branch with the given base, which
@@ -68,7 +124,7 @@ func ListCopySettings(commits []commit.Commit, base []causal.Dot) (settings []co
 				continue
 			}
 			record, err := decodeCopyRecord(setting.Key, setting.Value)
-			if commits[index].Kind != commit.KindMerge && err == nil {
+			if commits[index].Kind != commit.KindMerge && err == nil && record.Source != 0 {
 				record.Snapshot = append(record.Snapshot, base...)
 				setting.Value, err = json.Marshal(record)
 			}
@@ -92,14 +148,21 @@ func decodeCopyRecord(key string, encoded []byte) (record copyRecord, _ error) {
 func loadCopyRecords(view *store.View, source commit.TableID) (records []copyRecord, err error) {
 	scanErr := view.ScanSettings(formatCopyPrefix(source), func(key string, version store.SettingVersion) {
 		record, decodeErr := decodeCopyRecord(key, version.Value)
-		record.writer = version.Dot
+		record.key, record.writer, record.clock, record.lastRun = key, version.Dot, version.Clock, merge.Stamp{Dot: version.Dot, Clock: version.Clock}
 		revertKey := store.RevertKeyPrefix + version.Dot.String()
 		reverts, revertErr := view.ListSettings(revertKey)
 		if err = cmp.Or(err, decodeErr, revertErr); reverts[revertKey] == nil {
 			records = append(records, record)
 		}
 	})
-	return records, cmp.Or(scanErr, err)
+	for index := range records {
+		record := &records[index]
+		lastKey := strings.TrimSuffix(record.key, ownWriteSuffix) + lastRunSuffix
+		if last := slices.IndexFunc(records, func(other copyRecord) bool { return other.key == lastKey }); last >= 0 && records[last].clock > record.clock {
+			record.lastRun = records[last].lastRun
+		}
+	}
+	return slices.DeleteFunc(records, func(record copyRecord) bool { return record.Source == 0 }), cmp.Or(scanErr, err)
 }
 
 // repeats reports whether r has copied again all that earlier did. A copy to another table can be the backup of a migration, so it

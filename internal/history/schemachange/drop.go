@@ -16,14 +16,20 @@ import (
 type drop struct {
 	ctx    context.Context
 	view   *store.View
+	rows   *store.RowReaders
 	table  *schema.Table
 	column *schema.Column
 	// isLive reports whether a table of view outlasts the statement.
-	isLive func(*schema.Table) bool
+	isLive           func(*schema.Table) bool
+	connectionCopies []Copy
+	// clearings has the records of RecordClearing for the dropped object.
+	clearings []copyRecord
+	// ancestors caches those of the commits that omitReadWrites tests.
+	ancestors map[causal.Dot]*causal.CommitSet
 
 	// missed holds the commits with a write that a copy lacks. contested holds the rows that need a conflict although the drop covers their writes.
 	missed    map[causal.Dot]bool
-	contested map[merge.RowID]bool
+	contested store.ContestedRows
 }
 
 // inspectRows fills d.contested, and returns the commits that the drop must not cover.
@@ -47,6 +53,8 @@ type objectCopy struct {
 	node string
 	// writer is the commit of the record, or zero.
 	writer causal.Dot
+	// lastRun is the last commit that has run a recorded statement with this target, or zero.
+	lastRun merge.Stamp
 }
 
 func (d *drop) listCopies() (copies []objectCopy, _ error) {
@@ -54,36 +62,88 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	var current []copyRecord
+	var statements, current []copyRecord
+	for _, copied := range d.connectionCopies {
+		if copied.Source == d.table.ID {
+			records = append(records, copyRecord{Copy: copied})
+		}
+	}
 	for _, record := range records {
+		if record.Target == 0 && (d.column == nil && record.SourceColumns == nil || d.column != nil && slices.Contains(record.SourceColumns, d.column.ID)) {
+			d.clearings = append(d.clearings, record)
+		} else if !record.IsByClient {
+			statements = append(statements, record)
+		}
 		if isCurrent, err := d.isCurrent(&record); err != nil {
 			return nil, err
 		} else if isCurrent {
 			current = append(current, record)
 		}
 	}
-	for _, record := range current {
-		if !slices.ContainsFunc(current, func(later copyRecord) bool { return later.repeats(d.view, &record) }) {
-			snapshot := d.view.Store.GetGraph().Expand(record.Snapshot)
-			hasSeen := func(dot causal.Dot) bool { return dot == record.writer || snapshot.Covers(dot) }
-			copies = append(copies, objectCopy{record.Copy, hasSeen, d.view.GetNodeName(record.writer), record.writer})
-		}
-	}
 	inferCopies := d.inferTableCopies
 	if d.column != nil {
 		inferCopies = d.inferColumnCopies
 	}
-	inferred, err := inferCopies(records)
-	return append(copies, inferred...), err
+	if copies, err = inferCopies(statements); err != nil {
+		return nil, err
+	}
+	inferredCount := len(copies)
+	for _, record := range current {
+		if slices.ContainsFunc(current, func(later copyRecord) bool { return later.repeats(d.view, &record) }) {
+			continue
+		}
+		copied := d.newObjectCopy(record)
+		if !record.IsByClient {
+			for _, other := range statements {
+				if other.hasSameTarget(record.Copy) && other.lastRun.Clock > copied.lastRun.Clock {
+					copied.lastRun = other.lastRun
+				}
+			}
+			copies = append(copies, copied)
+		} else if index := slices.IndexFunc(copies[:inferredCount], func(inferred objectCopy) bool { return inferred.hasSameTarget(record.Copy) }); index >= 0 {
+			hasSeen := copies[index].hasSeen // the inferred copy can compare values, and the record has what was read
+			copies[index].hasSeen = func(dot causal.Dot) bool { return hasSeen(dot) && copied.hasSeen(dot) }
+		} else if !slices.ContainsFunc(statements, func(statement copyRecord) bool { return statement.hasSameTarget(record.Copy) }) {
+			if isOlder, err := d.hasRowsOlderThanTarget(record.Copy); err != nil {
+				return nil, err
+			} else if isOlder {
+				copies = append(copies, copied)
+			}
+		}
+	}
+	return copies, nil
 }
 
-// isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows under their column names replaces no single column.
+func (d *drop) newObjectCopy(record copyRecord) objectCopy {
+	snapshot := d.view.Store.GetGraph().Expand(record.Snapshot)
+	copied := objectCopy{Copy: record.Copy, node: d.view.Store.GetOptions().Node, writer: record.writer}
+	copied.hasSeen = func(dot causal.Dot) bool {
+		return dot == record.writer && !record.PrecedesOwnWrite || snapshot.Covers(dot)
+	}
+	if !record.writer.IsZero() {
+		copied.node = d.view.GetNodeName(record.writer)
+	}
+	return copied
+}
+
+// hasRowsOlderThanTarget reports whether the dropped table had a row when the target of copied was created. Otherwise there was nothing to migrate.
+func (d *drop) hasRowsOlderThanTarget(copied Copy) (isOlder bool, _ error) {
+	_, creationClock := d.view.GetCatalog().GetCreation(copied.Target, copied.TargetColumn)
+	err := d.view.ScanRows(d.table.ID, func(_ []byte, record *merge.Record) error {
+		isOlder = isOlder || slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool { return version.Clock < creationClock || version.IsDeletion() })
+		return d.ctx.Err()
+	})
+	return isOlder, err
+}
+
+// isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows under their column names replaces no single
+// column. Nor does a client's use of whole rows, unless its connection makes the drop.
 func (d *drop) isCurrent(record *copyRecord) (bool, error) {
-	if d.column == nil && record.Target == d.table.ID ||
-		d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) || record.TargetColumn == 0 && record.HasAllColumns && d.hasColumnNames(record.Target)) {
+	if d.column == nil && record.Target == d.table.ID || d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) ||
+		record.HasAllColumns && (record.IsByClient && !record.writer.IsZero() || record.TargetColumn == 0 && d.hasColumnNames(record.Target))) {
 		return false, nil
 	}
-	return d.hasResult(record, map[causal.Dot]bool{})
+	return d.hasResult(record, map[string]bool{})
 }
 
 // hasColumnNames reports whether the table id has most column names of the dropped one.
@@ -93,14 +153,14 @@ func (d *drop) hasColumnNames(id commit.TableID) bool {
 }
 
 // hasResult reports whether the target of record outlasts the drop, or a copy of that target does.
-func (d *drop) hasResult(record *copyRecord, visited map[causal.Dot]bool) (bool, error) {
+func (d *drop) hasResult(record *copyRecord, visited map[string]bool) (bool, error) {
 	target := d.view.GetCatalog().Tables[record.Target]
-	if target == nil || visited[record.writer] {
+	if target == nil || visited[record.key] {
 		return false, nil
 	} else if d.isLive(target) && (record.TargetColumn == 0 || findLiveColumn(target, record.TargetColumn) != nil) {
 		return true, nil
 	}
-	visited[record.writer] = true
+	visited[record.key] = true
 	records, err := loadCopyRecords(d.view, record.Target)
 	for _, next := range records {
 		if err == nil && (record.TargetColumn == 0 || slices.Contains(next.SourceColumns, record.TargetColumn)) {

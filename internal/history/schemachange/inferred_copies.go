@@ -42,7 +42,8 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 			continue
 		}
 		copied := objectCopy{
-			Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns}, order.isAncestor, d.view.GetNodeName(creation), causal.Dot{},
+			Copy:    Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns},
+			hasSeen: order.isAncestor, node: d.view.GetNodeName(creation),
 		}
 		isCopy, err := d.sharesRows(newRowComparison(d.table, target, copied.Copy), copied.hasSeen)
 		if err == nil && !isCopy { // the rows can have other keys

@@ -21,23 +21,31 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	comparison := newRowComparison(d.table, d.view.GetCatalog().Tables[copied.Target], copied.Copy)
 	changes := map[string][]*changedRow{}
 	var projection merge.Projection
-	hasMovedRows, err := d.hasMovedRows(copied)
+	isClearing, err := d.newClearingTest(copied)
 	if err != nil {
 		return err
 	}
 	err = d.view.ScanRows(d.table.ID, func(birthKey []byte, record *merge.Record) error {
-		for row := range record.IterateRows() {
-			changed := d.findChanges(row, copied, hasMovedRows)
+		for present := range record.IterateRows() {
+			row, clearing, err := d.rewindClearing(record, present, isClearing)
+			if err != nil {
+				return err
+			}
+			changed := d.findChanges(row, present, copied, isClearing)
 			if changed == nil {
 				continue
 			}
+			changed.clearing = clearing
 			values, err := projection.GetHiddenValues(d.table, birthKey, row)
 			if err != nil {
 				return err
 			}
 			changed.id, changed.values = merge.RowID{Key: string(birthKey), Generation: row.GetGeneration()}, comparison.convertValues(values)
 			if copied.Target == d.table.ID {
-				if err := d.compareRow(changed, comparison, record, row, values); err != nil {
+				if values, err = projection.GetHiddenValues(d.table, birthKey, present); err == nil {
+					err = d.compareRow(changed, copied, comparison, record, present, values)
+				}
+				if err != nil {
 					return err
 				}
 				d.addMissed(changed)
@@ -51,37 +59,11 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	if err != nil || len(changes) == 0 {
 		return err
 	}
-	return d.compareWithTarget(comparison, changes)
-}
-
-// hasMovedRows reports whether the node of copied has since deleted all rows of the table, or as many as the target has gained. Its deletions are
-// then a step of the migration.
-func (d *drop) hasMovedRows(copied objectCopy) (bool, error) {
-	if d.column != nil || d.view.GetTableCounts(d.table.ID).Rows == 0 {
-		return true, nil
-	}
-	deletionCount := int64(0)
-	err := d.view.ScanDeletedRows(d.table.ID, func(_ []byte, record *merge.Record) error {
-		if slices.ContainsFunc(record.SelectLastRow().ListDeletions(), func(dot causal.Dot) bool { return !copied.hasSeen(dot) && d.view.GetNodeName(dot) == copied.node }) {
-			deletionCount++
-		}
-		return d.ctx.Err()
-	})
-	if err != nil || deletionCount == 0 {
-		return false, err
-	}
-	copiedCount := int64(0)
-	err = d.view.ScanRows(copied.Target, func(_ []byte, record *merge.Record) error {
-		if row := record.SelectLastRow(); row.IsShown() && (row.Versions[0].Dot == copied.writer || !copied.hasSeen(row.Versions[0].Dot)) {
-			copiedCount++
-		}
-		return d.ctx.Err()
-	})
-	return copiedCount > 0 && deletionCount >= copiedCount, err
+	return d.compareWithTarget(copied, comparison, changes)
 }
 
 // compareWithTarget completes changes, which is by rowComparison.encodeSourceKey, with the rows of another table.
-func (d *drop) compareWithTarget(comparison *rowComparison, changes map[string][]*changedRow) error {
+func (d *drop) compareWithTarget(copied objectCopy, comparison *rowComparison, changes map[string][]*changedRow) error {
 	var projection merge.Projection
 	hasCopy, writers := map[string]bool{}, map[causal.Dot]bool{}
 	err := d.view.ScanRows(comparison.target.ID, func(birthKey []byte, record *merge.Record) error {
@@ -101,7 +83,7 @@ func (d *drop) compareWithTarget(comparison *rowComparison, changes map[string][
 			key := comparison.encodeTargetKey(values)
 			for _, changed := range changes[key] {
 				if hasCopy[key] = true; !changed.isDeleted {
-					if err := d.compareRow(changed, comparison, record, row, values); err != nil {
+					if err := d.compareRow(changed, copied, comparison, record, row, values); err != nil {
 						return err
 					}
 				} else if isStale, err := d.isStaleCopy(comparison.target, record, changed.id); err != nil {
@@ -113,6 +95,9 @@ func (d *drop) compareWithTarget(comparison *rowComparison, changes map[string][
 		}
 		return d.ctx.Err()
 	})
+	if err == nil && copied.lastRun.Dot.IsZero() && !copied.IsByClient {
+		copied.lastRun, err = d.findLastInsert(copied.Target, copied.node)
+	}
 	for key, rows := range changes {
 		// The row that has taken the key of a deleted one stands for both.
 		isReplaced := slices.ContainsFunc(rows, func(changed *changedRow) bool { return !changed.isDeleted })
@@ -120,7 +105,12 @@ func (d *drop) compareWithTarget(comparison *rowComparison, changes map[string][
 			if changed.isDeleted && comparison.hasKey() && (!hasCopy[key] || isReplaced) {
 				continue
 			}
-			changed.writes = slices.DeleteFunc(changed.writes, func(write lateWrite) bool { return writers[write.dot] })
+			changed.writes = slices.DeleteFunc(changed.writes, func(write lateWrite) bool {
+				return writers[write.dot] && !write.followsCopy || write.isCleared && writers[changed.clearing] && changed.clearing != copied.writer
+			})
+			if err == nil && !hasCopy[key] {
+				err = d.omitReadWrites(changed, copied, comparison, nil)
+			}
 			d.addMissed(changed)
 		}
 	}
@@ -140,7 +130,9 @@ func (d *drop) isStaleCopy(target *schema.Table, copied *merge.Record, original 
 func (d *drop) addMissed(changed *changedRow) {
 	for _, write := range changed.writes {
 		if write.isHidden {
-			d.contested[changed.id] = true
+			d.contested.Add(changed.id)
+		} else if write.isCleared || len(d.clearings) > 0 { // a coverage without the write would lack a later clearing of its epoch
+			d.contested.Add(changed.id, write.version)
 		} else if d.missed[write.dot] = true; !write.origin.IsZero() {
 			d.missed[write.origin] = true
 		}
@@ -151,6 +143,8 @@ func (d *drop) addMissed(changed *changedRow) {
 type changedRow struct {
 	id        merge.RowID
 	isDeleted bool
+	// clearing is the result of rewindClearing. The other fields describe the row before that commit.
+	clearing causal.Dot
 	// values is the result of rowComparison.convertValues.
 	values []value.Value
 	// writes holds those that are not known to be carried over.
@@ -163,10 +157,15 @@ type lateWrite struct {
 	dot, origin causal.Dot
 	// isHidden is true for an earlier write of a row that the later commit dot has restored.
 	isHidden bool
+	// followsCopy is true if dot has run the copy before the write.
+	followsCopy bool
+	// isCleared is true if changedRow.clearing has superseded the write. version is set only if the drop follows a clearing.
+	isCleared bool
+	version   merge.Version
 }
 
-// findChanges returns nil if copied has read all that the drop hides of row.
-func (d *drop) findChanges(row *merge.Row, copied objectCopy, hasMovedRows bool) *changedRow {
+// findChanges returns nil if copied has read all that the drop hides of row, which is the result of rewindClearing for present.
+func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, isClearing clearingTest) *changedRow {
 	var writes []lateWrite
 	var restoration causal.Dot
 	for index := range row.Versions {
@@ -185,10 +184,15 @@ func (d *drop) findChanges(row *merge.Row, copied objectCopy, hasMovedRows bool)
 			restoration = version.Dot
 		}
 		if isCopied || d.column == nil && (isPresence || version.Column == commit.KeyColumn) {
-			if version.IsDeletion() && isPresence && (version.HasFlag(merge.FlagRowless) || hasMovedRows && d.view.GetNodeName(version.Dot) == copied.node) {
+			if isDeletion(version) && version.HasFlag(merge.FlagRowless) || isClearing(version) {
 				continue
 			}
-			write := lateWrite{column: column, dot: version.Dot}
+			write := lateWrite{column: column, dot: version.Dot, followsCopy: version.Dot == copied.writer}
+			write.isCleared = !slices.ContainsFunc(present.Versions, func(other merge.Version) bool { return other.GetReference() == version.GetReference() })
+			if write.isCleared || len(d.clearings) > 0 {
+				write.version = *version
+				write.version.Value, write.version.Marks = bytes.Clone(version.Value), commit.NewMarks(slices.Clone(version.Marks.GetList()))
+			}
 			if !version.Origin.IsZero() && !copied.hasSeen(version.Origin) {
 				write.origin = version.Origin
 			}
@@ -201,14 +205,13 @@ func (d *drop) findChanges(row *merge.Row, copied objectCopy, hasMovedRows bool)
 	return &changedRow{isDeleted: row.IsDeleted(), writes: writes}
 }
 
-// compareRow removes the writes of changed that copied, a row of the target's record with values, has or has had.
-func (d *drop) compareRow(changed *changedRow, comparison *rowComparison, record *merge.Record, copied *merge.Row, values []value.Value) error {
-	if changed.compare(comparison, copied.Versions, values); len(changed.writes) == 0 {
-		return nil
+// compareRow removes the writes of changed that counterpart, a row of the target's record with values, has or has had.
+func (d *drop) compareRow(changed *changedRow, copied objectCopy, comparison *rowComparison, record *merge.Record, counterpart *merge.Row, values []value.Value) error {
+	changed.compare(comparison, counterpart.Versions, values)
+	if err := d.omitReadWrites(changed, copied, comparison, counterpart); err != nil || len(changed.writes) == 0 {
+		return err
 	}
-	rows := d.view.NewRowReader(comparison.target.ID)
-	defer rows.Close()
-	supersessions, err := rows.GetHistory(record.BirthKey, record)
+	supersessions, err := d.rows.GetHistory(comparison.target.ID, record.BirthKey, record)
 	if errors.Is(err, commitlog.ErrHistoryPending) {
 		return nil
 	}
@@ -234,7 +237,7 @@ func (c *changedRow) compare(comparison *rowComparison, versions []merge.Version
 		} else if other := comparison.targetPositions[position]; other >= 0 && bytes.Equal(c.values[position], values[other]) {
 			return true
 		}
-		return !write.isHidden && slices.ContainsFunc(versions, func(version merge.Version) bool {
+		return !write.isHidden && !write.followsCopy && slices.ContainsFunc(versions, func(version merge.Version) bool {
 			return version.Dot == write.dot && len(version.Value) > 0 && comparison.isResult(position, &version)
 		})
 	})

@@ -25,7 +25,7 @@ func (d *drop) contestOpenRows(isCopied bool) error {
 			return err
 		}
 		for _, id := range unreviewed {
-			d.contested[id] = true
+			d.contested.Add(id)
 		}
 	}
 	if d.column == nil {
@@ -39,7 +39,7 @@ func (d *drop) contestOpenRows(isCopied bool) error {
 		defer rows.Close()
 		record, err := rows.GetRow(open.RowKey)
 		if err == nil && record.SelectRow(open.Generation).IsDeleted() {
-			d.contested[open.GetRowID()] = true
+			d.contested.Add(open.GetRowID())
 		}
 		return err
 	})
@@ -84,7 +84,7 @@ func (d *drop) contestDoubtfulChildren(key *schema.ForeignKey) error {
 			if err != nil {
 				return err
 			} else if hasHolder && !hasParent {
-				d.contested[merge.RowID{Key: string(birthKey), Generation: child.GetGeneration()}] = true
+				d.contested.Add(merge.RowID{Key: string(birthKey), Generation: child.GetGeneration()})
 			}
 		}
 		return d.ctx.Err()

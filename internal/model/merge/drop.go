@@ -166,9 +166,12 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 }
 
 // ContestDrop adds a step for a commit that changes the draft's table to after. A migration cannot have carried the selected row over, so the step
-// writes to what the commit drops, and a schema conflict holds that.
-func (d *Draft) ContestDrop(after *schema.Table) {
-	if after.Drop != nil {
+// writes to what the commit drops, and a schema conflict holds that. missed lists the versions that a copy lacks, which can be superseded.
+func (d *Draft) ContestDrop(after *schema.Table, missed []Version) {
+	if len(missed) > 0 {
+		d.rewriteMissed(missed)
+		return
+	} else if after.Drop != nil {
 		d.Affirm()
 		return
 	}
@@ -176,4 +179,21 @@ func (d *Draft) ContestDrop(after *schema.Table) {
 	d.rewriteSelected(func(version *Version) bool {
 		return d.table.GetPosition(version.Column) >= 0 && after.GetPosition(version.Column) < 0 && !version.Value.IsNull()
 	})
+}
+
+// rewriteMissed adds a step that writes the values of missed again, or else the row's deletion or an affirmation.
+func (d *Draft) rewriteMissed(missed []Version) {
+	missed = slices.DeleteFunc(slices.Clone(missed), func(version Version) bool { return d.table.GetPosition(version.Column.GetOwner()) < 0 })
+	if len(missed) == 0 && d.row.IsShown() {
+		d.Affirm()
+		return
+	}
+	d.beginStep()
+	superseded := slices.DeleteFunc(slices.Clone(missed), func(version Version) bool { return d.row.findVersion(version.GetReference()) >= 0 })
+	d.rewriteSelected(func(version *Version) bool {
+		return len(missed) == 0 && version.isEffectiveDeletion() || slices.ContainsFunc(missed, func(other Version) bool { return other.GetReference() == version.GetReference() })
+	})
+	for _, version := range superseded {
+		d.rewrite(version, commit.Direct)
+	}
 }

@@ -18,6 +18,9 @@ func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Colum
 	tracer, transaction := assignmentTracer{ctx: ctx}, getTransaction(ctx)
 	sources := tracer.listTables(insert.Source)
 	for _, target := range tracer.listTables(insert.Destination) {
+		if err := tracer.traceTemporaryTables(insert.Source, target, 0); err != nil {
+			return err
+		}
 		for _, source := range sources {
 			if err := tracer.recordRowCopy(insert, origins, source, target); err != nil {
 				return err

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"cmp"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -30,7 +32,11 @@ func isNewer(catalog *schema.Catalog, table *schema.Table, id commit.ColumnID, o
 	return clock > otherClock
 }
 
-// recordRowCopy records insert if it takes most columns of source, or fills a newer, empty table from it.
+func isNewerThanAny(catalog *schema.Catalog, table *schema.Table, id commit.ColumnID, other *schema.Table, otherIDs []commit.ColumnID) bool {
+	return slices.ContainsFunc(otherIDs, func(otherID commit.ColumnID) bool { return isNewer(catalog, table, id, other, otherID) })
+}
+
+// recordRowCopy records insert if it takes values of source, unless it looks up a few of them for an older or filled table with other keys.
 // origins is as in TraceCopies.
 func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.Column, source, target *table) error {
 	from, to := source.definition, target.definition
@@ -72,16 +78,64 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 	if err != nil {
 		return err
 	}
-	isUnfiltered, isTargetNewer := !containsNode(t.ctx, insert.Source, isFilter), isNewer(opened.GetCatalog(), to, 0, from, 0)
-	if !isTargetNewer && (!usesMajority || !isUnfiltered) {
-		return nil
-	}
 	hasRows, err := opened.hasRows(to)
-	if err != nil || !usesMajority && hasRows && !isUnfiltered {
+	keepsKey := slices.EqualFunc(from.Primary.Positions, to.Primary.Positions, func(position, targetPosition int) bool {
+		return statement.EqualColumns[from.Columns[position].ID] == to.Columns[targetPosition].ID
+	})
+	if err != nil || !usesMajority && !keepsKey && (hasRows || !isNewer(opened.GetCatalog(), to, 0, from, 0)) && t.looksUpRows(insert.Source) {
 		return err
 	}
-	statement.IsComplete = isUnfiltered && !hasRows
+	statement.IsComplete = !hasRows && !containsNode(t.ctx, insert.Source, isFilter)
+	return t.recordStatement(opened, statement)
+}
+
+// looksUpRows reports whether query selects its rows by constant values of an index, as an application does for one entity.
+func (t assignmentTracer) looksUpRows(query sql.Node) bool {
+	return containsNode(t.ctx, query, func(node sql.Node) bool {
+		access, isIndexed := node.(*plan.IndexedTableAccess)
+		if !isIndexed || !access.IsStatic() {
+			return false
+		}
+		lookup, _, err := access.GetLookup(t.ctx, nil)
+		ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+		return err == nil && len(ranges) > 0 && !slices.ContainsFunc(ranges, func(keys sql.MySQLRange) bool {
+			return keys[0].Type() != sql.RangeType_ClosedClosed || !reflect.DeepEqual(sql.GetMySQLRangeCutKey(keys[0].LowerBound), sql.GetMySQLRangeCutKey(keys[0].UpperBound))
+		})
+	})
+}
+
+func (t assignmentTracer) recordStatement(opened *source, statement schemachange.Copy) error {
+	running := &getTransaction(t.ctx).Statement
+	running.copiedTables = append(running.copiedTables, statement.Target)
+	opened.copies = slices.DeleteFunc(opened.copies, func(other schemachange.Copy) bool {
+		return other.Source == statement.Source && other.Target == statement.Target && other.TargetColumn == statement.TargetColumn && slices.Equal(other.SourceColumns, statement.SourceColumns)
+	})
+	opened.copies = append(opened.copies, statement)
 	return schemachange.RecordCopy(opened.Transaction, statement)
+}
+
+// TraceClearing records a DELETE, which is about to execute, if its input rows are all those of a table.
+func TraceClearing(ctx *sql.Context, rows sql.Node) error {
+	tracer := assignmentTracer{ctx: ctx}
+	if containsNode(ctx, rows, isFilter) {
+		return nil
+	} else if tables := tracer.listTables(rows); len(tables) == 1 {
+		return tracer.recordClearing(tables[0], 0)
+	}
+	return nil
+}
+
+func (t assignmentTracer) recordClearing(target *table, column commit.ColumnID) error {
+	if !canMigrate(target, target) {
+		return nil
+	}
+	opened, err := getTransaction(t.ctx).openForWrite(t.ctx, target.branchName)
+	if err != nil {
+		return err
+	} else if hasRows, err := opened.hasRows(target.definition); err != nil || !hasRows {
+		return err
+	}
+	return schemachange.RecordClearing(opened.Transaction, target.definition.ID, column)
 }
 
 // hasRows reports whether the transaction sees a row in table.
@@ -105,14 +159,29 @@ func TraceColumnCopies(ctx *sql.Context, update *plan.UpdateSource) error {
 		}
 		hasInput := tracer.hasInput(assignment.Children()[1])
 		for _, target := range tracer.listTables(tracer.findSource(field)) {
-			if column := target.definition.GetColumn(field.Name()); column != nil && column.IsStored && (hasInput || column.IsAdded) {
-				if err := tracer.recordColumnCopy(update, assignment, assignments[:index], target, column); err != nil {
-					return err
-				}
+			column, err := target.definition.GetColumn(field.Name()), error(nil)
+			switch {
+			case column == nil || !column.IsStored:
+			case isNull(assignment.Children()[1]) && !containsNode(ctx, update.Child, isFilter):
+				err = tracer.recordClearing(target, column.ID)
+			case hasInput || column.IsAdded:
+				err = cmp.Or(tracer.recordColumnCopy(update, assignment, assignments[:index], target, column), tracer.traceTemporaryTables(update, target, column.ID))
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isNull reports whether operand is the literal NULL, which the planner can have wrapped in conversions.
+func isNull(operand sql.Expression) bool {
+	for len(operand.Children()) == 1 {
+		operand = operand.Children()[0]
+	}
+	literal, isLiteral := operand.(*expression.Literal)
+	return isLiteral && literal.Value() == nil
 }
 
 func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, assignment sql.Expression, earlier []sql.Expression, target *table, column *schema.Column) error {
@@ -137,16 +206,14 @@ func (t assignmentTracer) recordColumnCopy(update *plan.UpdateSource, assignment
 		slices.Sort(statement.SourceColumns)
 		isUnfiltered := !containsNode(t.ctx, update.Child, isFilter)
 		statement.IsComplete = isUnfiltered && !t.readsColumn(operand, earlier, target.definition, column)
-		fillsNewerColumn := slices.ContainsFunc(statement.SourceColumns, func(id commit.ColumnID) bool {
-			return isNewer(opened.GetCatalog(), target.definition, column.ID, from, id)
-		})
+		fillsNewerColumn := isNewerThanAny(opened.GetCatalog(), target.definition, column.ID, from, statement.SourceColumns)
 		// A write of a node-local table makes no commit otherwise, so only the first of a migration is recorded.
 		isRecorded := statement.IsComplete || fillsNewerColumn
 		if isLocal {
 			isRecorded, statement.IsComplete = statement.IsComplete && fillsNewerColumn, false
 		}
 		if isRecorded {
-			err = schemachange.RecordCopy(opened.Transaction, statement)
+			err = t.recordStatement(opened, statement)
 		}
 		if err != nil {
 			return err

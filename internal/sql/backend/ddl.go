@@ -49,7 +49,8 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 	}
 	for _, change := range changes {
 		before := source.GetCatalog()
-		if err := schemachange.Apply(ctx, source.Transaction, change, getTransaction(ctx).Statement.droppedTables...); err != nil {
+		origin := schemachange.Origin{DroppedTables: getTransaction(ctx).Statement.droppedTables, Copies: getTransaction(ctx).clientCopies.listCopies(branchName)}
+		if err := schemachange.Apply(ctx, source.Transaction, change, origin); err != nil {
 			return err
 		}
 		planned := source.GetLastChange()

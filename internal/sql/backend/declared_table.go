@@ -201,6 +201,9 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 		return 0, err
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, t.branchName)
+	if err == nil {
+		err = assignmentTracer{ctx: ctx}.recordClearing(t.table, 0)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -56,6 +56,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 	if err := w.lockNewEntries(table, before, after, hasNewKey); err != nil {
 		return err
 	}
+	if err := w.traceWrite(table, before, after); err != nil {
+		return err
+	}
 	if before != nil && hasNewKey {
 		if err := w.checkMovedReferences(table, before, after); err != nil {
 			return err
@@ -71,6 +74,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 
 func (w rowWriter) deleteRow(table *schema.Table, before []value.Value) error {
 	if err := w.checkScopeReads(table, before); err != nil {
+		return err
+	}
+	if err := w.traceWrite(table, before, nil); err != nil {
 		return err
 	}
 	if err := w.source.Delete(table, table.AppendKey(nil, table.Primary, before)); err != nil {

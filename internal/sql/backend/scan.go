@@ -31,6 +31,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	}
 	if t.past == nil {
 		scan.recordRead()
+		scan.recordClientRead(lookup.IsEmpty())
 	}
 	if lookup.IsEmptyRange {
 		return scan, nil

@@ -40,6 +40,8 @@ type temporaryTable struct {
 	isChanged        bool
 	lastKey          uint64 // of AUTO_INCREMENT
 	replacedRowCount int
+	// inputs lists the reads of replicated tables from which statements have filled the table.
+	inputs []tableRead
 }
 
 // IsTemporary implements sql.TemporaryTable.
@@ -167,7 +169,7 @@ func (t *Transaction) DropTemporaryTable(name TableName) {
 func (t *Transaction) TruncateTemporaryTable(name TableName) {
 	emptied := t.findTemporaryTable(name)
 	emptied.replaceTransaction(t.provider.store.BeginDetached(emptied.GetCatalog()))
-	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount = true, 0, 0
+	emptied.isChanged, emptied.lastKey, emptied.replacedRowCount, emptied.inputs = true, 0, 0, nil
 }
 
 // DropTemporaryTables removes all of the session's temporary tables.

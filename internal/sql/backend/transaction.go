@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/history/schemachange"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -133,6 +134,8 @@ type Statement struct {
 	hasFunctionTotal bool
 	// copySources has, by the table of an INSERT, the one that TraceCopies found.
 	copySources map[commit.TableID]commit.TableID
+	// copiedTables lists the targets of the statement's recorded copies.
+	copiedTables []commit.TableID
 	// droppedTables lists those of DROP TABLE.
 	droppedTables []commit.TableID
 }
@@ -186,6 +189,7 @@ type Transaction struct {
 	// editedTables holds the tables in which the session has written a row.
 	editedTables []commit.TableID
 	readNumbers  readNumbers
+	clientCopies clientCopies
 
 	rowLocks    *rowlock.Owner
 	isolation   Isolation
@@ -225,6 +229,8 @@ type source struct {
 	allowsOrphans, allowsDuplicates, allowsInvalidRows bool
 	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
 	lockedColumns columnSet
+	// copies lists those that the transaction's statements have made, until it changes their source.
+	copies []schemachange.Copy
 	// reads is what the earlier statements have read. If isPinned, that can be anything.
 	reads, statementReads         store.ReadSet
 	isPinned, isPinnedByStatement bool

@@ -50,6 +50,23 @@ var migrations = []migration{
 	{"table by an application", []string{
 		createPeople, applicationStep + `SELECT CONCAT('INSERT INTO people VALUES (', id, ',"', name, '","', note, '")') FROM patients`, dropForeignKey, addForeignKey, dropPatients,
 	}, "people", "note", 0},
+	{"truncated table", []string{
+		createPeople, "INSERT INTO people SELECT * FROM patients", dropForeignKey, addForeignKey, "TRUNCATE patients", dropPatients,
+	}, "people", "note", 0},
+	{"table through a temporary one", []string{
+		"CREATE TEMPORARY TABLE staging AS SELECT * FROM patients", createPeople, "INSERT INTO people SELECT * FROM staging", dropForeignKey, addForeignKey, dropPatients,
+	}, "people", "note", 0},
+	{"converted table by an application", []string{
+		"CREATE TABLE people (remark VARCHAR(40), id INT PRIMARY KEY, name VARCHAR(20), source INT)",
+		applicationStep + `SELECT CONCAT('INSERT INTO people VALUES ("', note, '!",', id, ',"', name, '", 1)') FROM patients`, dropForeignKey, addForeignKey, dropPatients,
+	}, "people", "remark", 0},
+	{"cleared column", []string{addRemark, "UPDATE patients SET remark = note", "UPDATE patients SET note = NULL", dropNote}, "patients", "remark", 0},
+	{"column through a temporary table", []string{
+		"CREATE TEMPORARY TABLE staging AS SELECT id, CONCAT(note, '!') AS text FROM patients", addRemark, "UPDATE patients JOIN staging USING (id) SET remark = text", dropNote,
+	}, "patients", "remark", 0},
+	{"converted column by an application", []string{
+		addRemark, applicationStep + `SELECT CONCAT('UPDATE patients SET remark = "', note, '!" WHERE id = ', id) FROM patients`, dropNote,
+	}, "patients", "remark", 0},
 	{"column", []string{addRemark, "UPDATE patients SET remark = note", dropNote}, "patients", "remark", 0},
 	{"converted column in batches", []string{
 		addRemark, "UPDATE patients SET remark = CONCAT(note, '!') WHERE id <= 3", "UPDATE patients SET remark = CONCAT(note, '!') WHERE id > 3", dropNote,
@@ -158,7 +175,7 @@ func (h *migrationHistory) runWrite(index int) {
 	hasForeignKey := strings.Contains(session.execute("SHOW CREATE TABLE visits")[0], "REFERENCES `patients`")
 	switch choice := h.random.IntN(6); {
 	case choice == 0 && len(h.notes) < editableCount:
-		if tryStatement("UPDATE patients SET note = '%s' WHERE id = %d", note, []int{1, 4, 2, 5, 3, 6}[len(h.notes)]) {
+		if tryStatement("UPDATE patients SET note = '%s' WHERE id = %d", note, []int{1, 4, 2, 5, 3, 6}[len(h.notes)]) && session.execute("SELECT ROW_COUNT()")[0] == "1" {
 			h.notes = append(h.notes, note)
 		}
 	case choice <= 1:

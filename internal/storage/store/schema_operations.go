@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -31,8 +30,9 @@ func (t *Transaction) addSchemaOperations() error {
 		err = t.view.ScanRows(before.ID, func(key []byte, record *merge.Record) error {
 			draft.Reset(before, record, commit.KindSchema)
 			for _, generation := range record.ListGenerations() {
-				if draft.SelectRow(generation); contested[merge.RowID{Key: string(key), Generation: generation}] {
-					draft.ContestDrop(after)
+				draft.SelectRow(generation)
+				if missed, isContested := contested[merge.RowID{Key: string(key), Generation: generation}]; isContested {
+					draft.ContestDrop(after, missed)
 				}
 				for _, column := range retyped {
 					draft.ConvertShownValue(column, merge.FindColumn(after, column.ID))
@@ -51,14 +51,16 @@ func (t *Transaction) addSchemaOperations() error {
 }
 
 // findContestedRows returns the rows of ContestDrop and the hidden duplicates of a table, if its change from before to after drops it or a column.
-func (t *Transaction) findContestedRows(before, after *schema.Table) (map[merge.RowID]bool, error) {
+func (t *Transaction) findContestedRows(before, after *schema.Table) (ContestedRows, error) {
 	if after.Drop == nil && len(after.DroppedColumns) == len(before.DroppedColumns) {
 		return nil, nil
 	}
-	rows := map[merge.RowID]bool{}
+	rows := ContestedRows{}
 	for _, contested := range t.pending.contestedRows {
 		if contested.table == before.ID {
-			maps.Copy(rows, contested.rows)
+			for id, missed := range contested.rows {
+				rows.Add(id, missed...)
+			}
 		}
 	}
 	if t.view.GetTableCounts(before.ID).Forwarded == 0 {
@@ -66,7 +68,7 @@ func (t *Transaction) findContestedRows(before, after *schema.Table) (map[merge.
 	}
 	return rows, t.view.ScanConflicts(before, func(conflict Conflict) error {
 		if conflict.IsHiddenDuplicate() {
-			rows[conflict.GetRowID()] = true
+			rows.Add(conflict.GetRowID())
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -25,7 +26,21 @@ type migrationState struct {
 
 type contestedRows struct {
 	table commit.TableID
-	rows  map[merge.RowID]bool
+	rows  ContestedRows
+}
+
+// ContestedRows has, by row, the missed versions for merge.Draft.ContestDrop.
+type ContestedRows map[merge.RowID][]merge.Version
+
+// Add adds a row, and those of missed that it lacks.
+func (r ContestedRows) Add(id merge.RowID, missed ...merge.Version) {
+	versions := r[id]
+	for _, version := range missed {
+		if !slices.ContainsFunc(versions, func(other merge.Version) bool { return other.GetReference() == version.GetReference() }) {
+			versions = append(versions, version)
+		}
+	}
+	r[id] = versions
 }
 
 type distrustedReferences struct {
@@ -35,8 +50,18 @@ type distrustedReferences struct {
 
 // SetSetting adds a replicated setting to the transaction's commit, in place of an earlier one with its key.
 func (t *Transaction) SetSetting(setting commit.Setting) {
-	others := slices.DeleteFunc(slices.Clone(t.pending.settings), func(other commit.Setting) bool { return other.Key == setting.Key })
-	t.pending.settings = slices.Clip(append(others, setting))
+	t.UnsetSetting(setting.Key)
+	t.pending.settings = slices.Clip(append(t.pending.settings, setting))
+}
+
+// UnsetSetting undoes SetSetting.
+func (t *Transaction) UnsetSetting(key string) {
+	t.pending.settings = slices.Clip(slices.DeleteFunc(slices.Clone(t.pending.settings), func(setting commit.Setting) bool { return setting.Key == key }))
+}
+
+// HasPendingSetting reports whether SetSetting has written a key with prefix.
+func (t *Transaction) HasPendingSetting(prefix string) bool {
+	return slices.ContainsFunc(t.pending.settings, func(setting commit.Setting) bool { return strings.HasPrefix(setting.Key, prefix) })
 }
 
 // HasSetting reports whether the snapshot or SetSetting has written key.
@@ -71,7 +96,7 @@ func (t *Transaction) ChangeSchemaExcept(change schema.Change, listMissed func(*
 }
 
 // ContestDrop makes a schema conflict hold what the transaction drops of rows, which are of table; see merge.Draft.ContestDrop.
-func (t *Transaction) ContestDrop(table commit.TableID, rows map[merge.RowID]bool) {
+func (t *Transaction) ContestDrop(table commit.TableID, rows ContestedRows) {
 	t.pending.contestedRows = slices.Clip(append(t.pending.contestedRows, contestedRows{table, rows}))
 }
 

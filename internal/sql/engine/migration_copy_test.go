@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	editDose        = "UPDATE rx SET dose = 987 WHERE id = 1"
+	listDoseDetails = "SELECT row_key, detail LIKE '%987%' FROM mesh_conflicts ORDER BY CAST(row_key AS CHAR)"
+	// An application reads the rows, and writes converted values.
+	convertDoseTable  = "CREATE TABLE n (code TEXT, n BIGINT, unit TEXT, k INT PRIMARY KEY); SELECT * FROM rx; INSERT INTO n VALUES ('A', 50, 'mg', 7), ('B', 60, 'mg', 8), ('C', 70, 'mg', 9)"
+	convertDoseColumn = "ALTER TABLE rx ADD mg INT; SELECT id, dose FROM rx; UPDATE rx SET mg = 50 WHERE id = 1; UPDATE rx SET mg = 60 WHERE id = 2; UPDATE rx SET mg = 70 WHERE id = 3"
+)
+
+// runDropAfterEdit runs copying, write and drop in four ways: write comes from a peer or another connection, and drop from the connection of
+// copying or from the peer.
+func runDropAfterEdit(t *testing.T, setup, copying, write, drop string, check func(session testSession, isSameConnection bool)) {
+	for _, isRemoteWrite := range []bool{false, true} {
+		for _, isSameConnection := range []bool{false, true} {
+			node, peer := mergeScripts(t, doseSetup+";"+setup, copying, "SELECT 1")
+			if isRemoteWrite {
+				peer.root.execute(write)
+			} else {
+				node.openSession("root", "main").execute(write)
+			}
+			node.syncWith(peer)
+			session := peer.root
+			if isSameConnection {
+				session = node.root
+			}
+			session.execute(drop)
+			node.syncWith(peer)
+			check(session, isSameConnection)
+			session.requireRows("CALL mesh_resolve_all('keep');" + listConflicts)
+		}
+	}
+}
+
+func TestDropListsTheEditThatAnyCopyMissed(t *testing.T) {
+	const none, older = "SELECT 1", "RENAME TABLE rx TO old; INSERT INTO old VALUES (9, 'z', 1); CREATE TABLE tmp LIKE old; INSERT INTO tmp VALUES (1, 'a', 5), (2, 'b', 6), (3, 'c', 7)"
+	const phones = "CREATE TABLE amounts (k INT AUTO_INCREMENT PRIMARY KEY, rx INT, amount INT); INSERT INTO amounts (rx, amount) VALUES (1, 1)"
+	for _, test := range [][3]string{
+		{older, "INSERT INTO old SELECT id + 10, drug, dose FROM tmp WHERE id < 2", "DROP TABLE tmp"},
+		{phones, "INSERT INTO amounts (rx, amount) SELECT id, dose FROM rx WHERE dose > 0", dropDoseColumn},
+		{"CREATE TABLE d (id INT PRIMARY KEY, mg INT); INSERT INTO d VALUES (9, 0)", "INSERT INTO d SELECT id, dose FROM rx WHERE id = 1", dropDoseColumn},
+		{none, "ALTER TABLE rx ADD mg INT; CREATE TEMPORARY TABLE c AS SELECT id, dose * 10 n FROM rx; UPDATE rx JOIN c USING (id) SET mg = n; DROP TABLE c", dropDoseColumn},
+		{none, "CREATE TEMPORARY TABLE c AS SELECT * FROM rx; CREATE TEMPORARY TABLE d AS SELECT id, dose FROM c; ALTER TABLE rx ADD mg INT; UPDATE rx SET mg = (SELECT dose + 1 FROM d WHERE d.id = rx.id)", dropDoseColumn},
+		{phones, "CREATE TEMPORARY TABLE c AS SELECT * FROM rx; INSERT INTO amounts (rx, amount) SELECT id, dose FROM c", dropDoseTable},
+		{none, convertDoseTable, dropDoseTable},
+		{none, convertDoseColumn, dropDoseColumn},
+		{none, "SELECT * FROM rx;" + "CREATE TABLE n (k INT PRIMARY KEY, v TEXT); INSERT INTO n VALUES (1, 'a5'); INSERT INTO n VALUES (2, 'b6')", dropDoseTable},
+		{none, copyDoseTable, "TRUNCATE rx;" + dropDoseTable},
+		{none, copyDoseTable, "DELETE FROM rx;" + dropDoseTable},
+		{none, "CREATE TABLE n AS SELECT drug, dose + 1 FROM rx", "DELETE FROM rx;" + dropDoseTable},
+		{none, "CREATE TABLE rx2 LIKE rx; INSERT INTO rx2 SELECT * FROM rx WHERE id < 2", "INSERT INTO rx2 SELECT * FROM rx WHERE id >= 2; TRUNCATE rx;" + dropDoseTable},
+		{none, convertDoseTable, "INSERT INTO n VALUES ('D', 1, 'mg', 1); TRUNCATE rx;" + dropDoseTable},
+		{none, copyDoseColumn, "UPDATE rx SET dose = NULL;" + dropDoseColumn},
+	} {
+		t.Run(test[1]+";"+test[2], func(t *testing.T) {
+			write := editDose
+			if test[0] == older {
+				write = "UPDATE tmp SET dose = 987 WHERE id = 1"
+			}
+			runDropAfterEdit(t, test[0], test[1], write, test[2], func(session testSession, _ bool) { session.requireRows(listDoseDetails, "[1] 1") })
+			runDropAfterEdit(t, test[0], test[1], none, test[2], func(session testSession, _ bool) { session.requireRows(listDoseDetails) })
+		})
+	}
+}
+
+func TestDropListsTheEditThatItsConnectionMissedInWholeRows(t *testing.T) {
+	const saveRows = "ALTER TABLE rx ADD mg INT; SELECT * FROM rx; UPDATE rx SET drug = 'a', dose = 5, mg = 50 WHERE id = 1"
+	runDropAfterEdit(t, "SELECT 1", saveRows, editDose, dropDoseColumn, func(session testSession, isSameConnection bool) {
+		require.Equal(t, isSameConnection, len(session.execute(listDoseDetails)) == 1)
+	})
+}
+
+func TestClearingHidesNoMissedInsertOrDeletion(t *testing.T) {
+	const writes = "DELETE FROM rx WHERE id = 2; INSERT INTO rx VALUES (4, 'd', 987); UPDATE rx SET id = 8 WHERE id = 3"
+	runDropAfterEdit(t, "SELECT 1", "CREATE TABLE rx2 (k INT, id INT, drug TEXT, dose INT, PRIMARY KEY (k, id)); INSERT INTO rx2 SELECT 0, rx.* FROM rx", writes, "TRUNCATE rx;"+dropDoseTable,
+		func(session testSession, _ bool) {
+			session.requireRows(listDoseDetails, "[2] 0", "[4] 1", "[8] 0")
+		})
+}
+
+func TestDropListsTheEditThatFollowsTheCopyInItsTransaction(t *testing.T) {
+	const createTable, copyRows = "CREATE TABLE rx2 LIKE rx; BEGIN;", "INSERT INTO rx2 SELECT * FROM rx"
+	const addColumn, copyValues = "ALTER TABLE rx ADD mg INT; BEGIN;", "UPDATE rx SET mg = dose * 10"
+	const fillTemporary, copyTemporary = "CREATE TEMPORARY TABLE c AS SELECT id, dose * 10 n FROM rx;", "UPDATE rx JOIN c USING (id) SET mg = n"
+	for script, expected := range map[string][]string{
+		createTable + copyRows + ";" + editDose + "; COMMIT;" + dropDoseTable:                                                           {"[1]"},
+		createTable + copyRows + "; DELETE FROM rx WHERE id = 2; COMMIT;" + dropDoseTable:                                               {"[2]"},
+		createTable + copyRows + " WHERE id > 1; COMMIT; BEGIN;" + copyRows + " WHERE id = 1;" + editDose + "; COMMIT;" + dropDoseTable: {"[1]"},
+		addColumn + copyValues + ";" + editDose + "; COMMIT;" + dropDoseColumn:                                                          {"[1]"},
+		addColumn + fillTemporary + editDose + ";" + copyTemporary + "; COMMIT;" + dropDoseColumn:                                       {"[1]"},
+		createTable + editDose + ";" + copyRows + "; COMMIT;" + dropDoseTable:                                                           nil,
+		createTable + copyRows + "; DELETE FROM rx; COMMIT;" + dropDoseTable:                                                            nil,
+		createTable + copyRows + ";" + editDose + "; UPDATE rx2 SET dose = 987 WHERE id = 1; COMMIT;" + dropDoseTable:                   nil,
+		addColumn + editDose + ";" + copyValues + "; COMMIT;" + dropDoseColumn:                                                          nil,
+		addColumn + copyValues + ";" + editDose + ";" + copyValues + "; COMMIT;" + dropDoseColumn:                                       nil,
+		addColumn + copyValues + "; UPDATE rx SET dose = 1, mg = 10; COMMIT;" + dropDoseColumn:                                          nil,
+		addColumn + copyValues + "; UPDATE rx SET dose = NULL; COMMIT;" + dropDoseColumn:                                                nil,
+		addColumn + copyValues + ", dose = NULL; COMMIT;" + dropDoseColumn:                                                              nil,
+	} {
+		t.Run(script, func(t *testing.T) {
+			newTestNode(t).root.requireRows(doseSetup+";"+script+";"+listSchemaConflict, expected...)
+		})
+	}
+}
+
+func TestDropAfterOrdinaryWorkOpensNoConflict(t *testing.T) {
+	const loadStaging = "INSERT INTO total SELECT id + 100, UPPER(drug), dose * 2 FROM rx WHERE dose > 5; TRUNCATE rx;"
+	const moveRow = "BEGIN; INSERT INTO total (drug, dose) SELECT drug, dose + 1 FROM rx; DELETE FROM rx; COMMIT;"
+	const createTotal = "CREATE TABLE total (id INT AUTO_INCREMENT PRIMARY KEY, drug TEXT, dose INT);"
+	for _, test := range [][3]string{
+		{"SELECT * FROM rx", editDose, dropDoseTable},
+		{"SELECT * FROM rx; UPDATE rx SET drug = 'e'", editDose, dropDoseColumn},
+		{"SELECT * FROM rx; ALTER TABLE rx ADD flag INT DEFAULT 0", editDose, dropDoseColumn},
+		{"ALTER TABLE rx ADD code TEXT; SELECT id, drug FROM rx; UPDATE rx SET code = 'A' WHERE id = 1; UPDATE rx SET code = 'B' WHERE id = 2", "SELECT 1", dropDoseColumn},
+		{"ALTER TABLE rx ADD flag INT; SELECT * FROM rx; UPDATE rx SET flag = 1 WHERE id = 2; UPDATE rx SET dose = 0 WHERE id = 3", editDose, dropDoseColumn},
+		{"CREATE TABLE b (id INT PRIMARY KEY, x INT); INSERT INTO b VALUES (1, 0), (2, 0), (3, 1)", editDose, dropDoseTable},
+		{createTotal + "INSERT INTO total VALUES (1, '', 0); INSERT INTO total (dose) SELECT dose FROM rx WHERE id = 2", editDose, dropDoseColumn},
+		{"CREATE TEMPORARY TABLE report AS SELECT * FROM rx; SELECT * FROM report", editDose, dropDoseTable},
+		{createTotal + loadStaging + "INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 9);" + loadStaging, "INSERT INTO rx VALUES (6, 'f', 1), (7, 'g', 9)", loadStaging + dropDoseTable},
+		{"CREATE TABLE old LIKE rx; BEGIN; INSERT INTO old SELECT * FROM rx WHERE id = 1; DELETE FROM rx WHERE id = 1; COMMIT",
+			"BEGIN; INSERT INTO old SELECT * FROM rx WHERE id = 2; DELETE FROM rx WHERE id = 2; COMMIT", dropDoseTable},
+		{createTotal + moveRow + "INSERT INTO rx VALUES (4, 'd', 1);" + moveRow + "DELETE FROM total;", "INSERT INTO rx VALUES (6, 'f', 1)", moveRow + dropDoseTable},
+	} {
+		t.Run(test[0]+";"+test[2], func(t *testing.T) {
+			runDropAfterEdit(t, "SELECT 1", test[0], test[1], test[2], func(session testSession, _ bool) { session.requireRows(listConflicts) })
+		})
+	}
+}
+
+func TestClearedEditOfABranchOrASumIsListed(t *testing.T) {
+	const onBranch, merge = "CALL mesh_branch('b'); USE `main@b`;", "; USE main; CALL mesh_merge('b');"
+	for _, steps := range [][2]string{{copyDoseTable, "TRUNCATE rx;" + dropDoseTable}, {copyDoseColumn, "UPDATE rx SET dose = NULL;" + dropDoseColumn}} {
+		require.Contains(t, newTestNode(t).root.execute(doseSetup+";"+steps[0]+";"+editDose+";"+onBranch+steps[1]+merge+listDoseDetails), "[1] 1")
+		newTestNode(t).root.requireRows(doseSetup + ";" + steps[0] + ";" + onBranch + steps[1] + merge + listConflicts)
+		newTestNode(t).root.requireRows(doseSetup+"; ALTER TABLE rx MODIFY dose INT COMMENT 'mesh:merge=sum';"+steps[0]+
+			"; UPDATE rx SET dose = dose + 982 WHERE id = 1;"+steps[1]+";"+listSchemaConflict, "[1]")
+	}
+}

@@ -1,0 +1,34 @@
+# A drop lost the writes that an indirect copy had missed
+
+A tester, a model, found four shapes in which an edit between a migration's copy and its drop was in no table and no conflict: a filtered copy into an older table, a copy through a
+temporary table, an edit in the copy's own transaction, and a `TRUNCATE` before the drop. An application's copy with converted values was known to be a fifth.
+
+**Cause.** [The first fix](drop-hides-writes-that-its-copy-missed.md) recorded only statements that look like a migration, and compared only the rows' present versions.
+
+**Fix.** Each of these facts is now recorded when it happens.
+
+| Fact | Use |
+|---|---|
+| A statement writes values of another table. Only a lookup of a few columns for a table with other keys is exempt. | The age of the target no longer matters. |
+| A temporary table holds columns that were read at a snapshot. | A statement that reads it copies those columns, as of that snapshot. |
+| A connection has queried columns at a snapshot, and then gives an empty, newer table or column its first values. | Its own drop covers only that snapshot. So does any drop, once it has filled most rows. |
+| A transaction changes a row after it has copied the table. | Its own commit is compared by value. |
+| A statement clears a whole table or column. | The drop compares the rows as they were before, and writes each missed value again, so that a conflict holds it. |
+
+**Rejected.**
+
+| Rule | Counterexample |
+|---|---|
+| A drop covers only what preceded the newest table or column. | A plain `DROP` on a busy server, and each table of a dump's reload, would list every write since. |
+| A newer table with the same keys is a copy. | Any two tables of a dump with the keys 1 to n. Its connection reads nothing, which the recorded fact shows. |
+| Any query followed by a write is a copy, for any later drop. | An ORM reads whole rows. The first values of each new column would make every older column a source for good. |
+| List each cleared write after the first snapshot. | A staging table that is filled, copied and truncated daily. A cleared write counts as read if its row's copy, or else the last run of the statement, had seen it. |
+| Leave a missed write out of the coverage, as without a clearing. | A coverage is a prefix of each epoch, so a later `TRUNCATE` listed every row. |
+
+**Cost.** A repeated `INSERT ... SELECT` adds a setting of about 70 bytes to its commit. Unfiltered `SET c = NULL` makes a commit even if no value changes. A query updates one map entry for each scan. More
+drops list rows: after a recurring `INSERT ... SELECT` of the dropped column that scans its table, or after a connection has queried it and filled something newer. A branch that clears and drops lists all cleared rows if one write was missed.
+
+**Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it reads whole rows for a column that
+another connection drops; writes that are concurrent with such a column's backfill are still listed. After batches without a common key and a clearing, an edit between the batches counts as read.
+
+**Tests.** `TestDropListsTheEditThatAnyCopyMissed`, `TestDropListsTheEditThatFollowsTheCopyInItsTransaction`, `TestClearingHidesNoMissedInsertOrDeletion`, `TestDropAfterOrdinaryWorkOpensNoConflict`, and six more migrations in `TestRandomMigrations`.
