@@ -9,3 +9,11 @@ Found by the console tester, a model. A collision on the second page was kept wi
 **Test.** `TestConsoleLeavesOpenACollisionThatItDidNotShow`.
 
 **Cost.** A dry run no longer suffices to resolve such collisions in bulk. The console resolves collisions a page at a time.
+
+## Two ways around that fix
+
+The next console tester, a model, found both.
+
+- A bulk `keep` of `foreign_key` conflicts accepted the collision's child. The collision then had no uncertain child, and a second bulk `keep` decided it. Now any child protects a collision, and an unshown child is accepted only
+  together with its parent's decision. `TestBulkResolutionsJoinNoUnshownCollisionInSteps` shows it.
+- A login that had listed nothing fell back to the listings of its account, and so to a colleague's. A collision now needs the client's own listing; `new_login_uses_colleagues_listing.py` shows it. A connection pool must list and resolve on one connection.

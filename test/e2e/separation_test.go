@@ -89,3 +89,17 @@ func TestConsoleExchangesAndDeletesAHiddenDuplicate(t *testing.T) {
 	b.requireText("main", "No open conflicts")
 	require.Equal(t, "3|Ann", clinic.runSQL("SELECT * FROM patients"))
 }
+
+func TestBulkResolutionsJoinNoUnshownCollisionInSteps(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE patients (id INT PRIMARY KEY, name TEXT); "+
+		"CREATE TABLE visits (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id))")
+	clinic.runSQL("INSERT INTO patients VALUES (7, 'Ann'); INSERT INTO visits VALUES (1, 7)")
+	laptop.runSQL("INSERT INTO patients VALUES (7, 'Bob')")
+	laptop.syncWith(clinic)
+	clinic.requireFailure("resolve the parent's conflict first", "resolve", "--kind", "foreign_key", "keep")
+
+	clinic.runCommand("conflicts", "--kind", "foreign_key")
+	clinic.runCommand("resolve", "--kind", "foreign_key", "keep")
+	clinic.requireFailure("belong to only one of those inserts", "resolve", "--kind", "update", "keep")
+	require.Equal(t, "1", clinic.runSQL("SELECT COUNT(*) FROM mesh_conflicts"))
+}

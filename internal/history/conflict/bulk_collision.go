@@ -1,16 +1,22 @@
 package conflict
 
 import (
+	"meshdb/internal/history"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 )
 
 // A preview names a conflict without its values, so it cannot tell its reader that two inserts are different entities.
 
-// isShownToAuthor reports whether the request's author was shown open, and not only its count.
+type childID struct {
+	key *schema.ForeignKey
+	row merge.RowID
+}
+
+// isShownToAuthor reports whether the request's author was shown open, and not only its count. Another client of the account can be another person.
 func (r *resolution) isShownToAuthor(open *openConflict) bool {
 	_, hasRevision := r.request.Revisions[open.getID()]
-	return hasRevision || r.ownListings.find(open.getID()) != nil
+	return hasRevision || r.clientListings.find(open.getID()) != nil
 }
 
 // checkBulkDecision refuses to declare the inserts of row one entity in a bulk resolution, if that gives them each other's children,
@@ -20,10 +26,8 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 		return nil
 	}
 	isShown := r.isShownToAuthor(open)
-	isSkippable := r.request.SkipsChanged && !isShown
-	if isShown && r.request.isPreviewed() {
-		return nil
-	} else if isSkippable && len(r.request.Revisions) > 0 { // the request comes from a page of a listing
+	isSkippable, isDecided := r.request.SkipsChanged && !isShown, isShown && r.request.isPreviewed()
+	if isSkippable && len(r.request.Revisions) > 0 { // the request comes from a page of a listing
 		return r.skipConflict(open)
 	}
 	values, err := new(merge.Projection).GetValues(row.table, row.record.BirthKey, row.stored)
@@ -32,28 +36,46 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 	}
 	var childTable *schema.Table
 	err = visitChildren(r.parents, row.table, row.stored, values, func(key *schema.ForeignKey, child *merge.Row) error {
-		if childTable == nil && child.HasUncertainParent(key, row.stored) {
-			childTable = key.Child
+		// A child whose conflict was accepted still belongs to one insert.
+		if childTable = key.Child; isDecided {
+			if r.decidedChildren == nil {
+				r.decidedChildren = map[childID]bool{}
+			}
+			r.decidedChildren[childID{key, child.GetID()}] = true
 		}
 		return nil
 	})
-	if err != nil || childTable == nil {
+	if err != nil || childTable == nil || isDecided {
 		return err
 	} else if isSkippable {
 		return r.skipConflict(open)
 	}
-	return row.refuse("was inserted on several nodes, and rows of table " + childTable.Name + " belong to only one of those inserts; " +
+	return row.refuse("was inserted on several nodes, and rows of table " + childTable.Name + " can belong to only one of those inserts; " +
 		"resolve conflict " + open.getID() + " by itself, or list it and pass the preview token of a dry run")
 }
 
 // skipUndecidedChild leaves open, a foreign_key conflict, to the decision on its parent's collision, which checkBulkDecision can have skipped.
 func (r *resolution) skipUndecidedChild(open *openConflict) error {
-	if r.request.filter == nil || !r.request.SkipsChanged || r.isShownToAuthor(open) && !r.hasSkipped {
+	if r.request.filter == nil || r.isShownToAuthor(open) && !r.hasSkipped {
 		return nil
 	} else if err := r.loadDetail(open); err != nil || open.detail.Cause != causeConcurrentInserts {
 		return err
+	} else if !r.request.SkipsChanged {
+		r.unshownChildren = append(r.unshownChildren, open)
+		return nil
 	}
 	return r.skipConflict(open)
+}
+
+// checkUnshownChildren refuses to give the row of a collision a child that was not shown, unless the resolution has decided that collision.
+func (r *resolution) checkUnshownChildren() error {
+	for _, open := range r.unshownChildren {
+		if !r.decidedChildren[childID{getForeignKey(&open.Conflict), open.GetRowID()}] {
+			return history.NewRowError(open.name, "%s refers to a key that was inserted on several nodes, and can belong to only one of those inserts; "+
+				"resolve the parent's conflict first, or list conflict %s", open.name, open.getID())
+		}
+	}
+	return nil
 }
 
 // skipConflict makes the next attempt at the resolution omit open.

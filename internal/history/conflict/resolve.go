@@ -153,7 +153,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) error {
 			return err
 		}
 	}
-	if err := cmp.Or(r.checkChosenKeys(selected), r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
+	if err := cmp.Or(r.checkUnshownChildren(), r.checkChosenKeys(selected), r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected)); err != nil {
 		return err
 	} else if err := r.checkOwnedEffects(); err != nil {
 		return err

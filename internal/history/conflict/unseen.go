@@ -13,6 +13,8 @@ import (
 type unseenCheck struct {
 	// listings says when each conflict was last shown: to the client, or else its account, or else another account.
 	listings listingRecords
+	// clientListings is the part of listings that was shown to this client.
+	clientListings listingRecords
 	// The next four are set for a bulk resolution; see counted.go. ownListings and ownCounts are those of the client, or else of its account.
 	ownListings, ownCounts, counts listingRecords
 	lastCount                      *listingRecord
@@ -26,6 +28,10 @@ type unseenCheck struct {
 	changed []*openConflict
 	// hasSkipped is true if an earlier attempt at the resolution has left a conflict open.
 	hasSkipped bool
+	// unshownChildren lists the conflicts of collisions' children that a bulk resolution accepts although they were not shown, and
+	// decidedChildren holds the children of the collisions that it decides.
+	unshownChildren []*openConflict
+	decidedChildren map[childID]bool
 }
 
 // unseenCommit is a commit of a conflict that its listing does not cover.
@@ -51,6 +57,7 @@ func (r *resolution) chooseListings(selected []selectedConflict) error {
 	if filter := r.request.filter; filter != nil && filter.NeedsLog() {
 		r.lastAuthorListing = slices.Concat(account, client).findLastAuthorListing(*filter)
 	}
+	r.clientListings = client
 	own, oldestShownIndex := client, client.findOldestShown(selected)
 	if r.listings = slices.Concat(client, account); oldestShownIndex < 0 {
 		own, oldestShownIndex = account, account.findOldestShown(selected)

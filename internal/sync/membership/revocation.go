@@ -137,12 +137,29 @@ func (r *Registry) Revoke(ctx context.Context, name, author string, listKeptReco
 	return result.Commit, err
 }
 
-// CountRevocations returns a number that grows with each revocation.
-func (m *Roster) CountRevocations() (count int) {
-	for _, revocations := range m.revocations {
-		count += len(revocations)
+// CountRevocations returns, for each name with revoked credentials, a number that grows with each revocation of any. The name can
+// have passed to another node since.
+func (m *Roster) CountRevocations() map[string]int {
+	counts := map[string]int{}
+	for name, revocations := range m.revocations {
+		counts[name] = len(revocations)
 	}
-	return count
+	for _, enrolled := range m.enrolments {
+		if m.checkIssuers(enrolled) != nil {
+			counts[enrolled.GetLeaf().Name]++
+		}
+	}
+	return counts
+}
+
+// HasValidKey reports whether name has an enrolment of nodeKey that is not revoked.
+func (m *Roster) HasValidKey(name string, nodeKey []byte) bool {
+	for _, enrolled := range m.enrolments {
+		if leaf := enrolled.GetLeaf(); leaf.Name == name && bytes.Equal(leaf.NodeKey, nodeKey) && m.CheckRevocations(enrolled) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // hasValidAdministratorEnrolment also considers the enrolments of name that a conversion has outranked.

@@ -220,7 +220,7 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
 		if isCurrent || mayShowLoss {
-			n.recordConfirmedLocked(report.Writer, now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
+			n.recordConfirmedLocked(reader.Writer.GetLeaf(), now, &contactVectors{confirmed: header.Vector}, commonCount, isAhead)
 		}
 		if isNewLoss {
 			n.applyReadinessEventLocked(readiness.LossReported{Member: report.Writer, Commits: slices.DeleteFunc(header.Base, graph.Covers), At: n.getWallTime()})

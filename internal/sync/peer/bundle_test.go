@@ -208,7 +208,7 @@ func TestNodeAnswersABundleWriterWhoseEnrolmentItLacks(t *testing.T) {
 	require.ErrorIs(t, err, membership.ErrUnknownMember)
 	hub.writeNotes(1)
 	hub.network.step(func(now time.Duration) {
-		hub.network.recordConfirmedLocked("site", now, &contactVectors{confirmed: founder.GetGraph().GetVector()}, 0, true)
+		hub.network.recordConfirmedLocked(&membership.Certificate{Name: "site"}, now, &contactVectors{confirmed: founder.GetGraph().GetVector()}, 0, true)
 	})
 	refused, _ := hub.writeBundle("site")
 	require.ErrorIs(t, site.tryApplyBundle(refused), bundle.ErrOutOfOrder)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/storage/store/storetest"
 )
 
 // sendBundle writes a bundle for recipient, applies it there, and returns it.
@@ -180,4 +181,40 @@ func TestOnlyCopyOfARevokedMembersCommitIsUnconfirmed(t *testing.T) {
 	})
 	server.syncWith(office)
 	require.Empty(t, server.ListUnconfirmed())
+}
+
+func TestConfirmationsEndWhenTheirServerIsReplacedUnderItsName(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		c := newPhotoCluster(t)
+		north, south := c.servers[0], c.servers[1]
+		ofSouth := south.Write(func(writer *storetest.Writer) { writer.Insert("photos", 2, nil) })
+		c.laptop.putPhoto(1, 1)
+		c.syncLaptop(south)
+		require.True(t, c.hasNothingOnlyHere())
+		c.destroySouth()
+		north.start(Options{AdvertisedAddress: "self"})
+		north.network.WaitUntilReady(north.getContext())
+		replacement := north.addStoppedServer("south")
+		north.restartAsCommand()
+		replacement.Pull(north.Node)
+		replacement.restartAsCommand()
+		if c.servers = append(c.servers, replacement); isRestarted {
+			c.laptop.stop()
+			c.laptop.Pull(north.Node)
+			c.laptop.restartAsCommand()
+		} else {
+			c.laptop.Pull(north.Node)
+		}
+		waitUntil(t, "the photo and the commits of both nodes are only here", func() bool {
+			unconfirmed := c.laptop.ListUnconfirmed()
+			return c.laptop.GetValues().GetUnconfirmed().Count == 1 && len(unconfirmed) > 1 &&
+				slices.ContainsFunc(unconfirmed, func(commits causal.Range) bool { return commits.Contains(ofSouth) })
+		})
+		c.syncLaptop(replacement)
+		c.laptop.restartAsCommand()
+		require.True(t, c.laptop.network.withdrawConfirmations())
+		require.True(t, c.hasNothingOnlyHere(), "the replacement's confirmations count")
+		c.requireSafe(nil)
+	}
 }

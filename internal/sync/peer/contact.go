@@ -20,6 +20,9 @@ const contactKeyPrefix = "peer/last-contact/"
 // format3ContactKeyPrefix is contactKeyPrefix before format 4, whose value has the confirmed vector in place of its count.
 const format3ContactKeyPrefix = "peer/contact/"
 
+// nodeKeyPrefix, with a member's name, is the local key of contact.nodeKey.
+const nodeKeyPrefix = "peer/contact-key/"
+
 // contact is what this node last learned from a member directly.
 type contact struct {
 	contactedAt time.Time
@@ -28,6 +31,8 @@ type contact struct {
 	version   string
 	// vectors is nil once they are stored; see loadConfirmed.
 	vectors *contactVectors
+	// nodeKey is that of the node which sent vectors. It is nil if they are of an earlier process; see loadContactKey.
+	nodeKey []byte
 	// confirmedCount counts the confirmed commits that this node held too. isAhead means that there were others.
 	confirmedCount int64
 	isAhead        bool
@@ -97,7 +102,7 @@ func (n *Network) getContactLocked(member string) contact {
 // recordContactLocked copies a connection's state, unless another has heard from the member since.
 func (n *Network) recordContactLocked(c *connection) {
 	if commitCount, isCompared := c.link.CountConfirmed(); isCompared && !c.isPeerTemporary && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
-		n.recordConfirmedLocked(c.member, c.lastReceivedAt, c.vectors, commitCount, false)
+		n.recordConfirmedLocked(c.Peer.GetLeaf(), c.lastReceivedAt, c.vectors, commitCount, false)
 		recorded := n.contacts[c.member]
 		recorded.lost, recorded.linkedAt = c.link.ListLostByPeer(), recorded.contactedAt
 		recorded.unreceived = c.link.ListUnreceived()
@@ -105,15 +110,25 @@ func (n *Network) recordContactLocked(c *connection) {
 	}
 }
 
-func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration, vectors *contactVectors, commitCount int64, isAhead bool) {
-	recorded := n.contacts[member]
+func (n *Network) recordConfirmedLocked(member *membership.Certificate, confirmedAt time.Duration, vectors *contactVectors, commitCount int64, isAhead bool) {
+	recorded := n.contacts[member.Name]
+	recorded.nodeKey = member.NodeKey
 	if confirmedAt != recorded.confirmedAt {
 		recorded.contactedAt = n.wallClock.convertInstant(confirmedAt)
 	}
 	recorded.isReported = recorded.isReported && recorded.confirmedCount == commitCount
 	recorded.confirmedCount, recorded.isAhead = commitCount, isAhead
 	recorded.vectors, recorded.confirmedAt, recorded.isUnsaved = vectors, confirmedAt, true
-	n.contacts[member] = recorded
+	n.contacts[member.Name] = recorded
+}
+
+// loadContactKey returns the key of the node whose vector loadConfirmed returns, or nil if that is unknown.
+func (n *Network) loadContactKey(member string) []byte {
+	nodeKey := n.getContact(member).nodeKey
+	if nodeKey == nil {
+		nodeKey, _ = n.store.GetLocal(nodeKeyPrefix + member)
+	}
+	return nodeKey
 }
 
 func (n *Network) recordGreetingLocked(member string, received greeting) {
@@ -153,6 +168,9 @@ func (n *Network) saveContacts() error {
 	for member, recorded := range unsaved {
 		delete(unsaved, member)
 		err := errors.Join(n.saveLinkTime(member, recorded.linkedAt), n.saveUnreceived(member, recorded.unreceived))
+		if recorded.nodeKey != nil {
+			err = errors.Join(err, n.store.SetLocal(nodeKeyPrefix+member, recorded.nodeKey, false))
+		}
 		if err := errors.Join(err, n.store.SetLocal(contactKeyPrefix+member, recorded.encode(), false)); err != nil {
 			return err
 		}

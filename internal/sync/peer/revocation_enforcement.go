@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"meshdb/internal/sync/localstate"
@@ -9,8 +10,8 @@ import (
 	"meshdb/internal/sync/replication"
 )
 
-// revocationCountKey is the local key of the Roster.CountRevocations for which withdrawConfirmations last succeeded.
-const revocationCountKey = "peer/revocation-count"
+// revocationCountKey is the local key of the Roster.CountRevocations for which withdrawAfterRevocations last succeeded.
+const revocationCountKey = "peer/revocation-counts"
 
 // loadCurrentRoster is Registry.GetRoster for the writers of all connections, of which only one loads a changed roster.
 func (n *Network) loadCurrentRoster() (*membership.Roster, error) {
@@ -44,13 +45,19 @@ func (n *Network) authorizeMessages(c *connection, messages []replication.Messag
 	})
 }
 
-// withdrawAfterRevocations calls withdrawConfirmations unless that has succeeded, in any process, since the last revocation in members.
+// withdrawAfterRevocations withdraws the confirmations of the members that were revoked since it last succeeded, in any process.
 func (n *Network) withdrawAfterRevocations(members *membership.Roster) {
-	var handledCount int
-	if localstate.Load(n.store, revocationCountKey, &handledCount) == nil && handledCount == members.CountRevocations() || !n.withdrawConfirmations() {
+	counts, handledCounts := members.CountRevocations(), map[string]int{}
+	err := localstate.Load(n.store, revocationCountKey, &handledCounts)
+	if err == nil && maps.Equal(counts, handledCounts) {
 		return
 	}
-	if err := localstate.Save(n.store, revocationCountKey, members.CountRevocations()); err != nil {
-		n.logger.Warn("recording the count of revocations failed", "error", err)
+	// A pin names its holder, so the answers of a replacement under the same name are withdrawn too, and asked for again.
+	revoked := slices.DeleteFunc(slices.Collect(maps.Keys(counts)), func(name string) bool { return counts[name] == handledCounts[name] })
+	if err = n.values.ForgetServers(revoked); n.withdrawConfirmations() && err == nil {
+		err = localstate.Save(n.store, revocationCountKey, counts)
+	}
+	if err != nil {
+		n.logger.Warn("withdrawing the confirmations of revoked members failed", "error", err)
 	}
 }
