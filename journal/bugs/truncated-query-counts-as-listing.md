@@ -4,6 +4,6 @@ Found by the clients tester, a model. A resolution then discarded an allergy tha
 
 **Cause.** The engine noted each row as shown, and `POST /query` dropped rows afterwards.
 
-**Fix.** `RowHandler.KeepsRow` decides first. A `SELECT` inside a stored procedure still lists all its rows.
+**Fix.** `RowHandler.KeepsRow` decides first.
 
 **Test.** `TestATruncatedQueryListsOnlyTheConflictsThatItReturns`.

@@ -46,6 +46,8 @@ type call struct {
 	user       string // the application user
 	// listings is nil unless the caller has a login.
 	listings *conflict.ConnectionListings
+	// listingReceipts describes the listings of conflicts that the response holds.
+	listingReceipts []conflict.ListingReceipt
 	// hasWritten is true once the status can no longer change.
 	hasWritten bool
 	err        error // of the routed handler
@@ -151,9 +153,13 @@ func (c *call) readJSON(request any) error {
 	return failure
 }
 
-func (c *call) writeJSON(status int, response any) {
+func (c *call) beginJSON() {
 	_ = http.NewResponseController(c).SetWriteDeadline(time.Now().Add(transferTimeout))
 	c.Header().Set("Content-Type", "application/json")
+}
+
+func (c *call) writeJSON(status int, response any) {
+	c.beginJSON()
 	c.WriteHeader(status)
 	// Only a lost connection fails this, and then the error cannot be reported.
 	_ = json.NewEncoder(c).Encode(response)

@@ -16,10 +16,6 @@ type BulkResolveRequest struct {
 	conflict.Request
 }
 
-func (c *call) getViewer() conflict.Viewer {
-	return conflict.Viewer{Account: c.account.Name, Connection: c.listings}
-}
-
 func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	query := c.readParameters()
 	filter := conflict.Filter{
@@ -30,20 +26,22 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	page, isPoll := query.getPage(), query.getBoolean("poll")
 	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
 		listing, err := conflict.List(c.getContext(), view, filter, page)
-		if err != nil || isPoll {
-			return listing, err
+		if err == nil && !isPoll {
+			c.deferListing(listing.GetReceipt(view))
 		}
-		return listing, listing.RecordShown(view, c.getViewer())
+		return listing, err
 	})
 }
 
 func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 	return readView(s, c.readParameters(), func(view *store.View) (conflict.Conflict, error) {
 		open, err := conflict.Get(view, c.request.PathValue("id"))
-		if err != nil {
-			return open, err
+		if err == nil {
+			receipt := conflict.NewListingReceipt(view, false)
+			receipt.ShownIDs = []string{open.ID}
+			c.deferListing(receipt)
 		}
-		return open, c.getViewer().RecordShown(view, []string{open.ID})
+		return open, err
 	})
 }
 

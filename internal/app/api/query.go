@@ -120,7 +120,11 @@ func (s *Server) openSession(c *call, target Target) (*engine.Session, error) {
 func (s *Server) answerQuery(c *call) error {
 	slot := &resultSlot{slots: s.resultSlots}
 	defer slot.release()
-	return respondToBody(func(c *call, request QueryRequest) (QueryResult, error) { return s.runQuery(c, request, slot) })(c)
+	var request QueryRequest
+	if err := c.readJSON(&request); err != nil {
+		return err
+	}
+	return respondWithListings(s, func(c *call) (QueryResult, error) { return s.runQuery(c, request, slot) })(c)
 }
 
 func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (QueryResult, error) {
@@ -139,6 +143,9 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 		return response, err
 	}
 	defer session.Close()
+	if c.listings != nil {
+		session.InheritListings(c.listings)
+	}
 	if request.IsReadOnly {
 		session.RefuseFunctionWrites()
 	}
@@ -149,7 +156,7 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 	if err != nil {
 		return response, err
 	}
-	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit), slot: slot}, scriptProgress{}
+	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit), slot: slot, call: c}, scriptProgress{}
 	for index, statement := range statements {
 		result, err := collector.runStatement(c.getContext(), session, statement.Text)
 		progress.recordStatement(session, index+1, result.hasLocalChange, err)
@@ -231,6 +238,7 @@ type rowCollector struct {
 	rowLimit  int
 	byteCount int
 	slot      *resultSlot
+	call      *call
 }
 
 func (r *rowCollector) runStatement(ctx context.Context, session *engine.Session, statement string) (StatementResult, error) {
@@ -240,7 +248,8 @@ func (r *rowCollector) runStatement(ctx context.Context, session *engine.Session
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	summary, err := session.Execute(ctx, statement, engine.RowHandler{
-		Disconnect: cancel,
+		Disconnect:   cancel,
+		DeferListing: r.call.deferListing,
 		HandleColumns: func(columns []engine.Column) error {
 			result.Columns, result.Rows = convertColumns(columns), []Row{}
 			return nil

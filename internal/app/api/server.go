@@ -87,8 +87,8 @@ func (s *Server) addRoutes() {
 		{"GET", "/related-rows", s.allowReader, s.requireReady(respond(s.listRelatedRows))},
 		{"GET", "/history", s.allowReader, s.requireReady(s.writeRowHistory)},
 		{"GET", "/values/{sha256}", s.allowReader, s.requireReady(s.writeLazyValue)},
-		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
-		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respond(s.getConflict))},
+		{"GET", "/conflicts", s.allowReader, s.requireReady(respondWithListings(s, s.listConflicts))},
+		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respondWithListings(s, s.getConflict))},
 		{"GET", "/branches", allowAccount, s.requireReady(respond(s.listBranches))},
 		{"GET", "/branches/{name}/diff", s.allowReader, s.requireReady(respond(s.diffBranch))},
 

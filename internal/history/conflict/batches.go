@@ -230,7 +230,7 @@ func (p *batchPlan) skipConflicts(changed []*openConflict) {
 func (a *batchAttempt) commitOperations() (Result, error) {
 	r := a.current
 	if r.request.DryRun && r.request.isCountedByPreview() && r.request.filter != nil {
-		if err := r.request.getViewer().recordListing(r.view, nil, listingCount{Filter: r.request.filter}); err != nil {
+		if err := r.request.getViewer().RecordListing(r.view, newCountReceipt(r.view, listingCount{Filter: r.request.filter})); err != nil {
 			return Result{}, err
 		}
 	}

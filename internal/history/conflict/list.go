@@ -151,16 +151,17 @@ type Listing struct {
 	filter Filter
 }
 
-// RecordShown is Viewer.RecordShown for a listing of view.
-func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
-	ids := make([]string, len(l.Conflicts))
+// GetReceipt returns the receipt of l, a listing of view.
+func (l *Listing) GetReceipt(view *store.View) ListingReceipt {
+	var counted listingCount
+	if l.filter.RowKey == "" && l.filter.DuplicatesOf == "" { // no bulk resolution has such a filter
+		counted.Filter = &l.filter
+	}
+	receipt := newCountReceipt(view, counted)
 	for index := range l.Conflicts {
-		ids[index] = l.Conflicts[index].ID
+		receipt.ShownIDs = append(receipt.ShownIDs, l.Conflicts[index].ID)
 	}
-	if l.filter.RowKey != "" || l.filter.DuplicatesOf != "" { // no bulk resolution has such a filter
-		return viewer.RecordShown(view, ids)
-	}
-	return viewer.recordListing(view, ids, listingCount{Filter: &l.filter})
+	return receipt
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {

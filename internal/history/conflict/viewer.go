@@ -39,6 +39,13 @@ func (c *ConnectionListings) RecordCommit(dot causal.Dot) {
 	}
 }
 
+// CopyListings returns the listings of c, without its commits, for a connection that acts for the same client.
+func (c *ConnectionListings) CopyListings() ConnectionListings {
+	listingMutex.Lock()
+	defer listingMutex.Unlock()
+	return ConnectionListings{encoded: maps.Clone(c.encoded)}
+}
+
 func (c *ConnectionListings) hasCommit(dot causal.Dot) bool {
 	return c != nil && slices.Contains(c.commits, dot)
 }
@@ -73,26 +80,35 @@ func readListings(source *store.Store, key string) (listingRecords, error) {
 	return decodeListings(source.GetLocal(key))
 }
 
-// RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
-func (v Viewer) RecordShown(view *store.View, ids []string) error {
-	return v.recordListing(view, ids, listingCount{})
+// ListingReceipt describes one listing. It holds no view, so it can wait until the response has been sent.
+type ListingReceipt struct {
+	BranchName string
+	// ShownIDs names the conflicts that the response holds, of which there can be none.
+	ShownIDs []string
+	vector   causal.Vector
+	counted  listingCount
 }
 
-// RecordShownWithAuthors is RecordShown for a query that has read the result of ReadAuthors, or the Commits of a conflict.
-func (v Viewer) RecordShownWithAuthors(view *store.View, ids []string) error {
-	return v.recordListing(view, ids, listingCount{HasUnknownAuthorFilter: true})
+// NewListingReceipt returns the receipt, without ShownIDs, of a listing of view. hasReadAuthors is true for a query that has read the
+// result of ReadAuthors, or the Commits of a conflict.
+func NewListingReceipt(view *store.View, hasReadAuthors bool) ListingReceipt {
+	return newCountReceipt(view, listingCount{HasUnknownAuthorFilter: hasReadAuthors})
 }
 
-// recordListing is RecordShown for a listing that has also counted the conflicts which pass counted.Filter, unless that is nil.
-func (v Viewer) recordListing(view *store.View, shownIDs []string, counted listingCount) error {
-	vector := view.DescribeShownCommits()
-	shown := &listingRecord{vector: vector, isShown: true, conflicts: hashIDs(shownIDs)}
-	openCount := view.GetTotalCounts().Conflicts
-	counted.OpenCount, counted.AreAllShown = openCount, int64(len(shown.conflicts)) == openCount
+// newCountReceipt is NewListingReceipt for a listing that has also counted the conflicts which pass counted.Filter, unless that is nil.
+func newCountReceipt(view *store.View, counted listingCount) ListingReceipt {
+	counted.OpenCount = view.GetTotalCounts().Conflicts
 	if counted.HasUnknownAuthorFilter || counted.Filter != nil && counted.Filter.NeedsLog() {
 		counted.PendingPositions = view.GetGaps().ListPositions()
 	}
-	count := &listingRecord{vector: vector, count: counted}
+	return ListingReceipt{BranchName: view.Store.GetOptions().BranchName, vector: view.DescribeShownCommits(), counted: counted}
+}
+
+// RecordListing records that the viewer has received a listing. view is the listed one, or a later view of its store.
+func (v Viewer) RecordListing(view *store.View, receipt ListingReceipt) error {
+	shown := &listingRecord{vector: receipt.vector, isShown: true, conflicts: hashIDs(receipt.ShownIDs)}
+	count := &listingRecord{vector: receipt.vector, count: receipt.counted}
+	count.count.AreAllShown = int64(len(shown.conflicts)) == count.count.OpenCount
 	return v.updateListings(view, func(client, account *listingRecords) error {
 		for _, records := range []*listingRecords{client, account} {
 			if err := records.removeClosed(view); err != nil {

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"context"
-	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,7 +25,9 @@ type ConflictScan struct {
 // pendingListing holds the conflicts that the running statement has read from view. A join, subquery, limit or aggregate can
 // still remove one, so it counts as shown only once its ID or detail is in a value that leaves the statement.
 type pendingListing struct {
-	view *store.View
+	// view is nil, and receipt is set, once the statement that read it has ended.
+	view    *store.View
+	receipt conflict.ListingReceipt
 	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read and not yet shown.
 	isShown     map[string]bool
 	idsByDetail map[uint64][]string
@@ -85,24 +86,51 @@ func (l *pendingListing) markIDsShown(text string) {
 	}
 }
 
-// RecordListings records what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
-func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
-	for _, listing := range t.pendingListings {
-		var shownIDs []string
+// SuspendedListings holds what a statement has read of mesh_conflicts, apart from its snapshots.
+type SuspendedListings []*pendingListing
+
+// SuspendListings removes what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
+func (t *Transaction) SuspendListings() (suspended SuspendedListings) {
+	suspended, t.pendingListings = t.pendingListings, nil
+	for _, listing := range suspended {
+		if listing.view != nil {
+			listing.view, listing.receipt = nil, conflict.NewListingReceipt(listing.view, listing.hasReadAuthors)
+		}
+	}
+	return suspended
+}
+
+// ResumeListings makes suspended a part of the running statement, which returns its rows.
+func (t *Transaction) ResumeListings(suspended SuspendedListings) {
+	t.pendingListings = append(t.pendingListings, suspended...)
+}
+
+// ListReceipts returns a receipt for each listing.
+func (s SuspendedListings) ListReceipts() (receipts []conflict.ListingReceipt) {
+	for _, listing := range s {
+		receipt := listing.receipt
 		for id, isShown := range listing.isShown {
 			if isShown {
-				shownIDs = append(shownIDs, id)
+				receipt.ShownIDs = append(receipt.ShownIDs, id)
 			}
 		}
-		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}
-		recordShown := viewer.RecordShown
-		if listing.hasReadAuthors {
-			recordShown = viewer.RecordShownWithAuthors
-		}
-		err = errors.Join(err, recordShown(listing.view, shownIDs))
+		receipts = append(receipts, receipt)
 	}
-	t.pendingListings = nil
-	return err
+	return receipts
+}
+
+// RecordListings records what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
+func (t *Transaction) RecordListings(ctx *sql.Context) error {
+	for _, receipt := range t.SuspendListings().ListReceipts() {
+		view, err := t.TakeSnapshot(ctx, receipt.BranchName)
+		if err == nil {
+			err = conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}.RecordListing(view, receipt)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ForgetListings follows a reset of the connection, whose next user has seen no conflict and no preview.

@@ -6,6 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"meshdb/internal/history/conflict"
 )
 
 // This file is the interface through which the rest of the process runs SQL.
@@ -29,6 +31,8 @@ type RowHandler struct {
 	// KeepsRow, if set, is called for each row before HandleRow, and reports whether the caller's client will receive it.
 	// A row of mesh_conflicts counts as listed only then.
 	KeepsRow func(row []sqltypes.Value) bool
+	// DeferListing, if set, receives each listing of mesh_conflicts in the result set, which the session then does not record.
+	DeferListing func(conflict.ListingReceipt)
 	// Disconnect is called from another goroutine if the other functions stay blocked after KILL, and must make them return.
 	Disconnect func()
 }
@@ -54,6 +58,23 @@ type executionKey struct{}
 func isRowKept(ctx context.Context, row []sqltypes.Value) bool {
 	running, _ := ctx.Value(executionKey{}).(execution)
 	return running.handler.KeepsRow == nil || running.handler.KeepsRow(row)
+}
+
+// deferListings passes the listings of the finished statement to RowHandler.DeferListing, and returns false if that is not set.
+func (s *Session) deferListings(ctx context.Context) bool {
+	running, _ := ctx.Value(executionKey{}).(execution)
+	if running.handler.DeferListing == nil {
+		return false
+	}
+	for _, receipt := range s.transaction.SuspendListings().ListReceipts() {
+		running.handler.DeferListing(receipt)
+	}
+	return true
+}
+
+// InheritListings makes the session's resolutions count as those of the client that has listings. It precedes the first statement.
+func (s *Session) InheritListings(listings *conflict.ConnectionListings) {
+	s.transaction.ConflictListings = listings.CopyListings()
 }
 
 func recordLocalChange(ctx context.Context) {

@@ -94,7 +94,6 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	client := getClient(connection)
 	database := client.session.state.GetCurrentDatabase()
 	client.session.resetState(client.session.state.Client())
-	client.session.transaction.ForgetListings()
 	clear(client.prepared)
 	updateStatusFlags(client.session.newContext(context.Background(), ""), connection)
 	// After an error the library would send an OK too, which the client takes for the answer to its next command.

@@ -42,7 +42,10 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	result.rows, s.resultColumns = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows), result.columns
 	last, err := result.sendFullBatches(ctx, s.describePlannedColumns(ctx, result.columns), send)
 	if closeErr := result.rows.Close(ctx); err == nil {
-		err = cmp.Or(closeErr, s.transaction.RecordListings(ctx))
+		err = closeErr
+	}
+	if err == nil && (len(last.Fields) == 0 || !s.deferListings(ctx)) {
+		err = s.transaction.RecordListings(ctx)
 	}
 	if err != nil {
 		return err

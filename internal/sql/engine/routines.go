@@ -59,10 +59,12 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 		return nil, err
 	}
 	defer s.restrictToBranch(call.Database().Name())()
-	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{session: s, program: program})
+	var returned backend.SuspendedListings
+	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{session: s, program: program, returnedListings: &returned})
 	if err != nil {
 		return nil, err
 	}
+	s.transaction.ResumeListings(returned)
 	call.SetSchema(result.Columns)
 	s.hasProcedureRows = !s.isInStatement && !types.IsOkResultSchema(result.Columns)
 	return sql.RowsToRowIter(result.Rows...), nil
@@ -89,6 +91,8 @@ type routineRunner struct {
 	plans map[sqlparser.Statement]triggerPlan
 	// isTrigger is true for the body of a trigger, which was authorized when it was created.
 	isTrigger bool
+	// returnedListings is set for a procedure, and receives the listings of its result set. They count once the CALL returns their rows.
+	returnedListings *backend.SuspendedListings
 }
 
 // GetCondition hides from handlers the errors for which the triggering statement runs again.
@@ -102,7 +106,7 @@ func (r routineRunner) GetCondition(err error) *mysql.SQLError {
 	return condition
 }
 
-func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) (_ routine.Result, err error) {
+func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement, returnsRows bool) (_ routine.Result, err error) {
 	s := r.session
 	if s.transaction.ProcedureDepth >= maxCallDepth {
 		return routine.Result{}, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
@@ -125,10 +129,14 @@ func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) 
 		return routine.Result{}, err
 	}
 	rows, err := result.readRows(ctx)
+	if err == nil && returnsRows && r.returnedListings != nil && !s.isInStatement && len(result.columns) > 0 && !types.IsOkResultSchema(result.columns) {
+		*r.returnedListings = append(*r.returnedListings, s.transaction.SuspendListings()...)
+		return routine.Result{Columns: result.columns, Rows: rows}, nil
+	}
 	for _, row := range rows {
 		s.transaction.NoteOutput(row...)
 	}
-	if err == nil {
+	if err == nil && !s.isInStatement { // otherwise the enclosing statement still adds to its listing
 		err = s.transaction.RecordListings(ctx)
 	}
 	return routine.Result{Columns: result.columns, Rows: rows}, err

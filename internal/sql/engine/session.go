@@ -147,6 +147,7 @@ func (s *Session) resetState(client sql.Client) {
 	s.commandMutex.Lock()
 	defer s.commandMutex.Unlock()
 	s.releaseResources()
+	s.transaction.ForgetListings()
 	if s.state == nil {
 		name := getClientAccount(client)
 		s.account.Store(&sessionAccount{name, s.engine.accounts.loadedSettings.Load().getGeneration(name)})

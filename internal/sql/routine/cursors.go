@@ -51,7 +51,7 @@ func (c *cursor) openRows(running *execution) error {
 	if c.remaining != nil {
 		return sql.ErrCursorAlreadyOpen.New(c.name)
 	}
-	result, err := running.runner.RunStatement(running.ctx, c.query)
+	result, err := running.runner.RunStatement(running.ctx, c.query, false)
 	for index := 0; err == nil && index < len(result.Rows); index++ {
 		err = c.charge.AddBytes(running.ctx, operator.EstimateRowBytes(result.Rows[index]))
 	}

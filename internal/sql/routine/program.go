@@ -33,7 +33,8 @@ func (r Result) isResultSet() bool { return len(r.Columns) > 0 && !types.IsOkRes
 
 // Runner is the session in which a Program runs.
 type Runner interface {
-	RunStatement(*sql.Context, sqlparser.Statement) (Result, error)
+	// RunStatement takes returnsRows=true if the result set of tree becomes that of the program, and false if it goes to variables.
+	RunStatement(ctx *sql.Context, tree sqlparser.Statement, returnsRows bool) (Result, error)
 	// ReplaceCollation makes collation that of the connection, until restore.
 	ReplaceCollation(collation sql.CollationID) (restore func())
 	// GetCondition returns err as a client would get it, or nil if no handler may catch it.

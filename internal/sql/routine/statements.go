@@ -58,7 +58,7 @@ func (s scope) compileSQL(tree sqlparser.Statement) step {
 	tree = s.bindStatement(tree)
 	return func(running *execution) error {
 		discardReads := backend.SaveRoutineReads(running.ctx)
-		result, err := running.runner.RunStatement(running.ctx, tree)
+		result, err := running.runner.RunStatement(running.ctx, tree, true)
 		if result.isResultSet() {
 			discardReads()
 		}
@@ -113,7 +113,7 @@ func (s scope) cutTargets(query sqlparser.SelectStatement) (targets []target) {
 func (e *execution) evaluateQuery(query sqlparser.Statement) (Result, error) {
 	counts := e.ctx.GetLastQueryInfo()
 	rowCount, foundCount := counts.RowCount.Load(), counts.FoundRows.Load()
-	result, err := e.runner.RunStatement(e.ctx, query)
+	result, err := e.runner.RunStatement(e.ctx, query, false)
 	if selection, isSelect := query.(*sqlparser.Select); !isSelect || len(selection.From) > 0 {
 		rowCount, foundCount = int64(len(result.Rows)), counts.FoundRows.Load()
 	}

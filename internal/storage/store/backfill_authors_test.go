@@ -26,7 +26,7 @@ func TestBackfillDoesNotWidenAResolutionByAuthor(t *testing.T) {
 		defer view.Release()
 		listing, err := conflict.List(t.Context(), view, filter, history.Page{})
 		require.NoError(t, err)
-		require.NoError(t, listing.RecordShown(view, conflict.Viewer{}))
+		require.NoError(t, conflict.Viewer{}.RecordListing(view, listing.GetReceipt(view)))
 		return listing
 	}
 	require.Equal(t, 1, listConflicts().UnattributedCount)
@@ -49,7 +49,7 @@ func TestPendingHistoryDoesNotRefuseAResolutionOfKnownAuthors(t *testing.T) {
 	pullRows(t, laptop, clinic)
 	filter, view := conflict.Filter{AuthorFilter: history.AuthorFilter{Account: "laptop"}}, laptop.AcquireView()
 	listing, err := conflict.List(t.Context(), view, filter, history.Page{})
-	require.NoError(t, errors.Join(err, listing.RecordShown(view, conflict.Viewer{})))
+	require.NoError(t, errors.Join(err, conflict.Viewer{}.RecordListing(view, listing.GetReceipt(view))))
 	view.Release()
 	require.NoError(t, laptop.Backfill(t.Context(), readGap(t, laptop, clinic)[:10]))
 	result, err := conflict.ResolveAll(t.Context(), laptop.Store, filter, conflict.Request{Action: conflict.ActionKeep})
