@@ -14,12 +14,11 @@ Such a query runs on the old snapshot, and gets error 1213 only if its own rows 
 moved its snapshot to that session's partial work.
 
 **Regressions.** The SQL tester, a model, found that the first version failed ordinary work with error 1213 beside one steady writer: 95 of 102 transactions of inserts whose trigger looks up a busy row,
-and most reports into a temporary table. One write's read forbade the move that the next one demanded. Now a write's changed read lets the snapshot move, and fails only a later change or lock of those rows.
+and most reports into a temporary table. One write's read forbade the move that the next one demanded. In the second version a write's changed read let the snapshot move, and failed only a later change or lock of those rows.
 Dropping such reads altogether would let a transaction delete a row that it has not archived. A write to temporary tables reads like a query, a query without any row lock is never checked,
 and the rows of an import count as one statement.
 
-That second version recorded a payment twice, as another tester, a model, showed: two transactions copied a row, and the `DELETE` of the later one found no row, so nothing checked its outdated read. The check is now on
-each range that an `UPDATE`, `DELETE` or locking read searches, and on inserted keys (`TestWriteThatFindsNoRowFailsInAnOutdatedRead`). A read through a secondary index stands for its whole table.
+That second version recorded a payment twice, and was [replaced](snapshot-moves-past-read-of-a-write.md).
 
 **Cost.** More restarts and errors 1213. A write with a join or subquery reads its ranges twice more if anybody has committed meanwhile.
 In 8 s beside one steady writer, a transaction that counts one busy table and then writes with a subquery on another got 1213 in 234 of 274 runs; format 4, which stored the old value, in 1 of 176.

@@ -36,11 +36,12 @@ func (t *Transaction) endRanges() {
 	}
 }
 
-// checkUnlockedReads fails with store.ErrSerialization if one of the attempt's reads has another result in the latest view.
+// checkUnlockedReads fails with store.ErrSerialization if one of the attempt's reads has another result in the latest view, unless it repeats an earlier write's.
 func (t *Transaction) checkUnlockedReads(ctx context.Context) error {
 	for _, opened := range t.sources {
 		for index := range opened.unlockedReads {
-			if isCurrent, err := opened.IsReadCurrent(&opened.unlockedReads[index]); !isCurrent || err != nil || ctx.Err() != nil {
+			read := &opened.unlockedReads[index]
+			if isCurrent, err := opened.IsReadCurrent(read); err != nil || ctx.Err() != nil || !isCurrent && (t.attempt.hasNewLock || !opened.repeatsChangedRead(read)) {
 				return cmp.Or(err, ctx.Err(), store.ErrSerialization)
 			}
 		}
@@ -95,14 +96,14 @@ func (t *Transaction) StartTemporaryWrite(ctx context.Context) (err error) {
 	return err
 }
 
-// advanceForQuery moves to the latest snapshots if it can. Otherwise needsCheck is true if a row lock can be newer than they are.
+// advanceForQuery moves to the latest snapshots if it can. Otherwise needsCheck is true if a lock on existing rows can be newer than they are.
 func (t *Transaction) advanceForQuery(ctx context.Context) (needsCheck bool, _ error) {
-	if !t.hasUsedTable || !t.isAnyTableHidden() { // else the latest snapshot can have the partial work of LOCK TABLES
-		if err := t.advanceSnapshots(ctx); !errors.Is(err, store.ErrSerialization) {
-			return false, err
-		}
+	if t.hasUsedTable && t.isAnyTableHidden() { // the latest snapshot can have the partial work of LOCK TABLES
+		return t.rowLocks.HasLocks(), nil
+	} else if err := t.advanceSnapshots(ctx); !errors.Is(err, store.ErrSerialization) {
+		return false, err
 	}
-	return t.rowLocks.HasLocks(), nil
+	return t.attempt.hasNewLock || t.attempt.hadNewLock || slices.ContainsFunc(t.sources, func(opened *source) bool { return opened.hasLockedExistingRows }), nil
 }
 
 // IsSnapshotFixed is false under RepeatableRead until a query without locks has read a table, and again after each wait for a row lock.

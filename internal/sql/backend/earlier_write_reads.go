@@ -3,16 +3,13 @@ package backend
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 
-	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/store"
 )
 
-// A write's joins, subqueries and triggers lock nothing, and show the client nothing, so a change of what they have read does not keep the
-// snapshot from moving. The transaction can then no longer change or lock those rows: it could delete one that it has not copied, or find none to delete
-// because another transaction has moved it too.
+// A write's joins, subqueries and triggers lock nothing, but its changes depend on their rows, so the snapshot never moves past a change of those.
+// InnoDB would have delayed that change until the commit. So a later statement that only reads that table again keeps the snapshot, and needs no error.
 
 // recordUnlockedRead is recordRead for a read without a lock.
 func (t *Transaction) recordUnlockedRead(opened *source, read store.Read) {
@@ -21,49 +18,45 @@ func (t *Transaction) recordUnlockedRead(opened *source, read store.Read) {
 		t.recordRead(opened, read)
 	} else if t.isolation == RepeatableRead {
 		opened.statementWriteReads = opened.statementWriteReads.AddRead(read)
+		if opened.HasLeftSnapshot() && slices.ContainsFunc(opened.reads, func(earlier store.Read) bool { return canOverlap(&earlier, &read) }) {
+			_ = t.recordLeftComparison(opened.IsReadUnchangedSinceLeaving(new(read))) // IsStale reports it
+		}
 	}
 }
 
-// maxAdvanceCount bounds the attempts of advanceSnapshot, each of which a new commit can fail.
-const maxAdvanceCount = 8
-
-// advanceSnapshot moves each of writeReads that has changed to outdatedReads.
-func (s *source) advanceSnapshot(ctx context.Context) (err error) {
-	for range maxAdvanceCount {
-		if err = s.AdvanceSnapshot(ctx, slices.Concat(s.reads, s.writeReads)); !errors.Is(err, store.ErrSerialization) {
-			return err
-		}
-		var current store.ReadSet
-		for _, read := range s.writeReads {
-			if isCurrent, readErr := s.IsReadCurrent(&read); readErr != nil {
-				return readErr
-			} else if isCurrent {
-				current = append(current, read)
-			} else {
-				s.outdatedReads = s.outdatedReads.AddRead(read)
-			}
-		}
-		if len(current) == len(s.writeReads) {
-			return err
-		}
-		s.writeReads = current
+// keepWriteReads follows a statement. If that has taken a new lock, the lock's previous holder can have changed the rows of earlier reads.
+func (s *source) keepWriteReads(hasNewLock bool) {
+	if hasNewLock {
+		s.repeatableReads, s.hasLockedExistingRows = nil, true
 	}
-	return err
+	for _, read := range s.statementWriteReads {
+		s.writeReads, s.repeatableReads = s.writeReads.AddRead(read), s.repeatableReads.AddRead(read)
+	}
+	s.statementWriteReads = nil
 }
 
-// checkOutdatedReads fails if keys of index can have a row of one of outdatedReads. Only ranges of the primary key can be told apart.
-func (s *source) checkOutdatedReads(table *schema.Table, index *schema.Index, keys store.KeyRange) error {
+func (s *source) advanceSnapshot(ctx context.Context) error {
+	if s.HasLeftSnapshot() { // each use of the rows of reads is compared with the snapshot that was left
+		return s.AdvanceSnapshot(ctx, s.writeReads)
+	}
+	return s.AdvanceSnapshot(ctx, slices.Concat(s.reads, s.writeReads))
+}
+
+// repeatsChangedRead reports whether an earlier write has read rows of the table of read that have changed since. It is false for a table that
+// the transaction has written, because the author of that change can have relied on not finding those writes.
+func (s *source) repeatsChangedRead(read *store.Read) bool {
+	return !slices.Contains(s.ListWrittenTables(), read.Table.ID) && slices.ContainsFunc(s.repeatableReads, func(earlier store.Read) bool {
+		if earlier.Table.ID != read.Table.ID {
+			return false
+		}
+		isCurrent, err := s.IsReadCurrent(&earlier)
+		return !isCurrent && err == nil
+	})
+}
+
+// canOverlap reports whether two reads can have a row in common. Only ranges of the primary key can be told apart.
+func canOverlap(left, right *store.Read) bool {
 	isBelow := func(lower, upper []byte) bool { return upper == nil || bytes.Compare(lower, upper) < 0 }
-	for _, read := range s.outdatedReads {
-		if read.Table.ID == table.ID && (read.Index != read.Table.Primary || index != table.Primary || isBelow(keys.Lower, read.Keys.Upper) && isBelow(read.Keys.Lower, keys.Upper)) {
-			return store.ErrSerialization
-		}
-	}
-	return nil
-}
-
-// selectsWrittenRows reports whether s locks rows, or can select those of an UPDATE or DELETE. A join has no Statement.SearchedTable.
-func (s *Scan) selectsWrittenRows() bool {
-	statement := &s.transaction.Statement
-	return s.locks != nil || s.isSearch || statement.IsWrite && !statement.IsQuery && statement.InsertedTable == "" && statement.SearchedTable == ""
+	return left.Table.ID == right.Table.ID && (left.Index != left.Table.Primary || right.Index != right.Table.Primary ||
+		isBelow(left.Keys.Lower, right.Keys.Upper) && isBelow(right.Keys.Lower, left.Keys.Upper))
 }

@@ -45,6 +45,8 @@ type statementAttempt struct {
 	// hasOlderSnapshot is true if the snapshot can be older than the statement, and hasNewLock if than one of its locks on existing rows.
 	hasOlderSnapshot, hasNewLock bool
 	writesOnlyTemporaryTables    bool
+	// hadNewLock is true if hasNewLock was in an earlier attempt.
+	hadNewLock bool
 	// hasOutdatedInput is true if a write is stale only in its unlocked reads, triggers, views or routines.
 	hasOutdatedInput bool
 	// leftSnapshotErr is set by recordLeftComparison.
@@ -61,16 +63,16 @@ type statementAttempt struct {
 
 // StartStatement precedes each statement that can use a table, except those of triggers.
 func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) error {
-	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit, hasNewLock: t.IsImporting && t.attempt.hasNewLock}
+	previous := t.attempt
+	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit}
+	t.attempt.hasOlderSnapshot = t.IsImporting && (previous.hasNewLock || previous.hasOlderSnapshot) // its batches are one statement
 	t.rowLocks.IsPreferredVictim = !t.rowLocks.HasLocks()
 	for _, opened := range t.sources {
 		for _, read := range opened.statementReads {
 			opened.reads = opened.reads.AddRead(read)
 		}
-		for _, read := range opened.statementWriteReads {
-			opened.writeReads = opened.writeReads.AddRead(read)
-		}
-		opened.statementReads, opened.statementWriteReads, opened.unlockedReads = opened.statementReads[:0], nil, nil
+		opened.keepWriteReads(previous.hasNewLock || previous.hadNewLock)
+		opened.statementReads, opened.unlockedReads = opened.statementReads[:0], nil
 		t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || isolation == RepeatableRead && !t.IsImporting && !opened.HasLatestSnapshot()
 		opened.isPinned, opened.isPinnedByStatement = opened.isPinned || opened.isPinnedByStatement, false
 	}
@@ -118,7 +120,7 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	if t.attempt.rowCount >= minLongAttemptRowCount {
 		cost = longRestartCost
 	}
-	t.attempt = statementAttempt{checksStaleness: true, restartCost: t.attempt.restartCost + cost}
+	t.attempt = statementAttempt{checksStaleness: true, hadNewLock: t.attempt.hadNewLock || t.attempt.hasNewLock, restartCost: t.attempt.restartCost + cost}
 	for _, opened := range t.sources {
 		opened.statementReads, opened.statementWriteReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
 	}
@@ -147,7 +149,8 @@ func (t *Transaction) moveSnapshots(moveSnapshot func(*source) error) error {
 func (t *Transaction) recordRead(opened *source, read store.Read) {
 	if t.notePlainRead(); opened.HasLeftSnapshot() {
 		_ = t.recordLeftComparison(opened.IsReadUnchangedSinceLeaving(new(read))) // IsStale or CheckPlainRead reports it
-	} else if t.isolation == RepeatableRead {
+	}
+	if t.isolation == RepeatableRead {
 		opened.statementReads = opened.statementReads.AddRead(read)
 	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // A write's joins, subqueries and triggers need the latest rows, also if an earlier query's rows have changed. The transaction then leaves
-// its snapshot, and in all else behaves as if it had stayed: a statement that shows, locks or changes anything that differs between the two fails.
+// its snapshot, and in all else behaves as if it had stayed: a statement that shows, locks or changes anything that differs between the two fails,
+// and so does a write that reads other rows than a query has.
 
 // leaveSnapshots is advanceSnapshots for a write whose unlocked reads are outdated.
 func (t *Transaction) leaveSnapshots(ctx context.Context) error {
@@ -21,8 +22,7 @@ func (t *Transaction) leaveSnapshots(ctx context.Context) error {
 		if err := opened.advanceSnapshot(ctx); !errors.Is(err, store.ErrSerialization) {
 			return err
 		}
-		opened.reads, opened.writeReads = nil, nil // each later use is compared with the snapshot that they have read
-		return opened.LeaveSnapshot(ctx)
+		return opened.LeaveSnapshot(ctx, opened.writeReads)
 	})
 }
 

@@ -246,11 +246,7 @@ func (l rowLocker) checksStaleness() bool {
 }
 
 func (l rowLocker) checkRow(table *schema.Table, key []byte) error {
-	if l.transaction.attempt.rowCount++; len(l.source.outdatedReads) > 0 {
-		if err := l.source.checkOutdatedReads(table, table.Primary, store.GetPrefixRange(key)); err != nil {
-			return err
-		}
-	}
+	l.transaction.attempt.rowCount++
 	if err := l.transaction.recordLeftComparison(l.source.IsRowUnchangedSinceLeaving(table, key)); err != nil || !l.checksStaleness() {
 		return err
 	}

@@ -128,11 +128,6 @@ func (r *trackedRange) extendRange(entryKey []byte, isOneRow bool) error {
 		return nil
 	}
 	r.lastEntryKey, r.isComplete = append(r.lastEntryKey[:0], entryKey...), entryKey == nil
-	if len(r.scan.source.outdatedReads) > 0 && r.scan.selectsWrittenRows() {
-		if err := r.scan.source.checkOutdatedReads(r.read.Table, r.read.Index, r.getKeys()); err != nil {
-			return err
-		}
-	}
 	locks := r.scan.locks
 	if locks == nil || !locks.waitsForRanges {
 		return nil

@@ -237,7 +237,10 @@ type source struct {
 	// unlockedReads has the reads of the running attempt that no lock keeps current.
 	unlockedReads store.ReadSet
 	// writeReads and statementWriteReads are like reads and statementReads; see recordUnlockedRead.
-	writeReads, statementWriteReads, outdatedReads store.ReadSet
+	writeReads, statementWriteReads store.ReadSet
+	// repeatableReads has the writeReads since the last lock on existing rows, if hasLockedExistingRows.
+	repeatableReads       store.ReadSet
+	hasLockedExistingRows bool
 }
 
 // NewTransaction returns a transaction that holds nothing yet.

@@ -74,10 +74,6 @@ func TestWriteReadsLatestRows(t *testing.T) {
 		first, second = newSessionPair(t, wardSchema)
 		first.execute("BEGIN;" + countBeds)
 		second.execute(addBed)
-		if strings.HasPrefix(write, "INSERT") || strings.HasPrefix(write, "UPDATE ward") { // it only reads bed
-			first.requireRows(write+";"+check, "1")
-			write = countBeds
-		}
 		first.requireError(write, 1213)
 		first.requireError("SELECT id FROM copied", 1146)
 	}
@@ -221,9 +217,9 @@ func TestTemporaryWriteReadsSnapshotOfQueries(t *testing.T) {
 	first.requireRows(lockWard+"CREATE TEMPORARY TABLE copied AS "+countBeds+"; SELECT * FROM copied", "1")
 }
 
-func TestChangedReadOfEarlierWriteFailsOnlyChangeOfItsRows(t *testing.T) {
+func TestChangedReadOfEarlierWriteKeepsTheSnapshot(t *testing.T) {
 	for statement, expected := range map[string]string{
-		"INSERT INTO setting VALUES (2); SELECT n FROM log WHERE id = 2": "1", "SELECT SUM(n) FROM ward": "1", "UPDATE ward SET n = 5 WHERE id = 2; SELECT SUM(n) FROM ward": "6",
+		"INSERT INTO setting VALUES (2); SELECT n FROM log WHERE id = 2": "0", "SELECT SUM(n) FROM ward": "1", "UPDATE ward SET n = 5 WHERE id = 2; SELECT SUM(n) FROM ward": "errno 1213",
 		"SELECT 1 FROM log; UPDATE ward SET n = (SELECT n + 1 FROM log) WHERE id = 1": "errno 1213", "INSERT INTO setting VALUES (2); DELETE FROM ward": "errno 1213",
 	} {
 		first, second := newSessionPair(t, wardSchema+"; CREATE TRIGGER look_up AFTER INSERT ON setting FOR EACH ROW INSERT INTO log SELECT NEW.id, n FROM ward WHERE id = 1")

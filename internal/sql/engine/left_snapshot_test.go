@@ -20,10 +20,10 @@ func TestWriteReadsLatestRowsAfterAnOutdatedQuery(t *testing.T) {
 		first.execute("BEGIN; SELECT SUM(n) FROM log")
 		second.execute(changeLogAndBeds)
 		first.requireRows(write+"; SELECT n FROM ward WHERE id = 1", "1")
-		second.execute("INSERT INTO bed VALUES (2, 1, 1, 0); INSERT INTO log VALUES (4, 0)")
+		second.execute("INSERT INTO log VALUES (4, 0)")
 		first.requireRows("INSERT INTO log VALUES (9, 0); UPDATE log SET n = 7 WHERE id = 2; INSERT INTO note VALUES (1, 2); SELECT n FROM log WHERE id = 2", "7")
 		first.execute(storeBedCount + "; COMMIT")
-		second.requireRows("SELECT n FROM ward WHERE id = 1", "2")
+		second.requireRows("SELECT n FROM ward WHERE id = 1", "1")
 	}
 }
 
@@ -33,6 +33,7 @@ func TestTransactionUsesNoRowThatChangedSinceTheSnapshotThatItLeft(t *testing.T)
 		"SELECT id FROM bed ORDER BY id LIMIT 1", "SET sql_select_limit = 1; SELECT id FROM bed", "SELECT COUNT(*) FROM mesh_commits", "SELECT n FROM log WHERE id = 1 FOR UPDATE",
 		"SELECT id FROM log FOR UPDATE SKIP LOCKED", "CREATE TEMPORARY TABLE copied AS SELECT * FROM log", "UPDATE log SET n = 5 WHERE id = 1", "DELETE FROM log",
 		"DELETE FROM log WHERE id IN (SELECT id + 1 FROM ward)", "UPDATE log JOIN ward USING (id) SET log.n = 5", "INSERT IGNORE INTO log VALUES (3, 1)", "INSERT INTO note VALUES (1, 3)",
+		"INSERT INTO note SELECT COUNT(*), NULL FROM log",
 	} {
 		first, second := newSessionPair(t, leftSnapshotSchema)
 		first.execute("BEGIN; SELECT SUM(n) FROM log")

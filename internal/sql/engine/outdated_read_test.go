@@ -43,3 +43,47 @@ func TestInsertsRepeatAnOutdatedLookup(t *testing.T) {
 		first.requireRows("COMMIT; SELECT COUNT(*) FROM log", "3")
 	}
 }
+
+// Two transactions pay one item in each combination of statements. The second runs and commits between the statements of the first.
+func TestConcurrentTransactionsPayOnce(t *testing.T) {
+	const setup = `CREATE TABLE orders (id INT PRIMARY KEY); CREATE TABLE paid (id INT PRIMARY KEY); CREATE TABLE counter (id INT PRIMARY KEY, n INT);
+		CREATE TABLE pending (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE);
+		CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); INSERT INTO counter VALUES (1, 0)`
+	const unpaid = " FROM pending WHERE NOT EXISTS (SELECT 1 FROM paid WHERE paid.id = pending.id)"
+	first, second := newSessionPair(t, setup)
+	for _, session := range []testSession{first, second} {
+		session.execute("CREATE TEMPORARY TABLE items (id INT)")
+	}
+	for _, payment := range []string{
+		"INSERT INTO ledger (item) SELECT id" + unpaid, "DELETE FROM items; INSERT INTO items SELECT id" + unpaid + "; INSERT INTO ledger (item) SELECT id FROM items",
+		"SET @item = (SELECT id" + unpaid + "); INSERT INTO ledger (item) SELECT @item FROM DUAL WHERE @item > 0",
+	} {
+		for _, between := range []string{"", "UPDATE counter SET n = n + 1;", "SELECT n FROM counter;", "SELECT id FROM ledger;", "SELECT id FROM orders FOR UPDATE;"} {
+			for _, record := range []string{
+				"DELETE FROM orders", "DELETE FROM orders WHERE id IN (SELECT id FROM pending)", "INSERT IGNORE INTO paid VALUES (1)", "INSERT INTO paid SELECT id" + unpaid,
+				"INSERT INTO paid SELECT * FROM (SELECT id AS item" + unpaid + ") d ON DUPLICATE KEY UPDATE id = item",
+			} {
+				first.execute("DELETE FROM ledger; DELETE FROM paid; DELETE FROM orders; INSERT INTO orders VALUES (1); INSERT INTO pending VALUES (1); BEGIN;" + payment)
+				second.execute("BEGIN;" + payment + ";" + between + record + "; COMMIT")
+				_, err := first.run(between + record + "; COMMIT")
+				require.ErrorContains(t, err, "errno 1213", payment+";"+between+record)
+				second.requireRows("SELECT COUNT(*) FROM ledger", "1")
+			}
+		}
+	}
+	const guardedPayment = "INSERT INTO ledger (item) SELECT 7 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE item = 7);"
+	for _, later := range []string{"UPDATE counter SET n = n + 1", "UPDATE counter SET n = (SELECT COUNT(*) FROM ledger)"} {
+		first.execute("DELETE FROM ledger; BEGIN;" + guardedPayment)
+		second.execute("BEGIN;" + guardedPayment + "UPDATE counter SET n = n + 1; COMMIT")
+		first.requireError(later, 1213)
+	}
+}
+
+func TestLockEndsTheRepetitionOfAnOutdatedRead(t *testing.T) {
+	for _, statement := range []string{countBeds, "INSERT INTO log VALUES (2, (" + countBeds + "))", "UPDATE ward SET n = count_beds() WHERE id = 2"} {
+		first, second := newSessionPair(t, wardSchema)
+		first.execute("BEGIN; INSERT INTO log SELECT 1, COUNT(*) FROM bed")
+		second.execute("BEGIN;" + lockWard + addBed + "COMMIT")
+		first.requireError(lockWard+statement, 1213)
+	}
+}

@@ -69,13 +69,13 @@ func (t *Transaction) AdvanceSnapshot(ctx context.Context, reads ReadSet) error 
 	return nil
 }
 
-// LeaveSnapshot is AdvanceSnapshot for a caller whose reads have changed. The caller must test what it then shows or changes
+// LeaveSnapshot is AdvanceSnapshot for a caller whose other reads have changed. The caller must test what it then shows or changes
 // with IsReadUnchangedSinceLeaving and IsRowUnchangedSinceLeaving.
-func (t *Transaction) LeaveSnapshot(ctx context.Context) error {
+func (t *Transaction) LeaveSnapshot(ctx context.Context, reads ReadSet) error {
 	if t.leftView == nil {
 		t.leftView = t.view.Retain()
 	}
-	return t.AdvanceSnapshot(ctx, nil)
+	return t.AdvanceSnapshot(ctx, reads)
 }
 
 // HasLeftSnapshot reports whether LeaveSnapshot was called.

@@ -1,0 +1,87 @@
+package mysql_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	paymentSchema = `CREATE TABLE orders (id INT PRIMARY KEY); CREATE TABLE paid (id INT PRIMARY KEY); CREATE TABLE counter (id INT PRIMARY KEY, n INT);
+		CREATE TABLE pending (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE); CREATE TABLE log (id INT AUTO_INCREMENT PRIMARY KEY, n INT);
+		CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); INSERT INTO counter VALUES (1, 0)`
+	paymentRows = "DELETE FROM ledger; DELETE FROM log; DELETE FROM paid; DELETE FROM orders; INSERT INTO orders VALUES (1), (2), (3); INSERT INTO pending SELECT id FROM orders"
+	unpaidItem  = " FROM pending WHERE id = $a AND NOT EXISTS (SELECT 1 FROM paid WHERE paid.id = pending.id)"
+)
+
+// Each of paymentForms pays the item $a at most once, whichever of paymentFillers run in between.
+var (
+	paymentForms = [][]string{
+		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "DELETE FROM orders WHERE id = $a"},
+		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "DELETE FROM orders WHERE id IN (SELECT id FROM pending WHERE id = $a)"},
+		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "INSERT IGNORE INTO paid VALUES ($a)"},
+		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "INSERT INTO paid SELECT id" + unpaidItem},
+		{"INSERT INTO ledger (item) SELECT $a FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE item = $a)", "UPDATE counter SET n = n + 1"},
+	}
+	paymentFillers = []string{
+		"SELECT COUNT(*) FROM log", "SELECT COUNT(*) FROM paid", "UPDATE counter SET n = n + 1", "INSERT INTO log (n) SELECT n FROM counter",
+		"INSERT INTO log (n) SELECT COUNT(*) FROM paid", "INSERT INTO log (n) SELECT COUNT(*) FROM pending", "SELECT id FROM orders WHERE id = $a FOR UPDATE",
+	}
+)
+
+func generatePayment(random *rand.Rand, form []string) []string {
+	statements, item := []string{"BEGIN"}, fmt.Sprint(1+random.IntN(3))
+	for _, statement := range append(slices.Clone(form), "COMMIT") {
+		for random.IntN(3) == 0 {
+			statements = append(statements, paymentFillers[random.IntN(len(paymentFillers))])
+		}
+		statements = append(statements, statement)
+	}
+	return strings.Split(strings.ReplaceAll(strings.Join(statements, ";"), "$a", item), ";")
+}
+
+// Each server runs the schedule alone, since meshdb lets a writer go on where InnoDB makes it wait. MariaDB confirms the invariant.
+func TestInterleavedPaymentsPayOnce(t *testing.T) {
+	f := newFixture(t)
+	reference := f.startMariaDB()
+	for name, connections := range map[string][]*session{
+		"meshdb":  {f.connect(f.clinic, "payments"), f.connect(f.clinic, "payments"), f.connect(f.clinic, "payments")},
+		"MariaDB": {f.connect(reference, "payments"), f.connect(reference, "payments"), f.connect(reference, "payments")},
+	} {
+		for _, connection := range connections {
+			connection.execute("SET innodb_lock_wait_timeout = 0")
+		}
+		connections[0].runScript(paymentSchema)
+		paidCount := 0
+		for seed := *firstInterleavingSeed; seed < *firstInterleavingSeed+*interleavingSeedCount*2; seed++ {
+			random, trace := rand.New(rand.NewPCG(seed, 0)), []string{fmt.Sprint(name, ", seed ", seed)}
+			form, remaining := paymentForms[seed%uint64(len(paymentForms))], make([][]string, len(connections))
+			connections[0].runScript(paymentRows)
+			for range 60 {
+				index := min(2, random.IntN(6)) // the last connection commits while the others stay open
+				if len(remaining[index]) == 0 {
+					remaining[index] = generatePayment(random, form)
+				}
+				results := connections[index].runScript(remaining[index][0])
+				trace, remaining[index] = append(trace, fmt.Sprint(index, ": ", remaining[index][0], " ", results)), remaining[index][1:]
+				if slices.Contains(results, "error 1205") || slices.Contains(results, "error 1213") {
+					connections[index].execute("ROLLBACK")
+					remaining[index] = nil
+				}
+			}
+			for _, connection := range connections {
+				connection.execute("ROLLBACK")
+			}
+			items := connections[0].runScript("SELECT item FROM ledger ORDER BY item")
+			require.Equal(t, connections[0].runScript("SELECT DISTINCT item FROM ledger ORDER BY item"), items, strings.Join(trace, "\n"))
+			if !slices.Equal(items, connections[0].runScript("SELECT item FROM ledger WHERE FALSE")) {
+				paidCount++
+			}
+		}
+		require.Greater(t, paidCount, int(*interleavingSeedCount), "too few seeds paid an item on %s", name)
+	}
+}
