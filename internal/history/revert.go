@@ -269,6 +269,12 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 		if err := changed.Operations[index].Decode(&e.operation); err != nil {
 			return err
 		}
+		if changed.Operations[index].Header.Kind == commit.KindRevert && slices.ContainsFunc(e.operation.Writes, e.isPendingInDropped) {
+			if err := readTimeline(); err != nil {
+				return err
+			}
+			e.omitRewrittenValues(timeline.ReadRemovedRow(changed.Operations[index].Header.Dot))
+		}
 		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool {
 			return slices.Contains(e.dropped, reference.Column.GetOwner())
 		})
@@ -287,6 +293,22 @@ func (e *revertEditor) EditRecord(planner *merge.Planner, changed *changeset.Row
 		}
 	}
 	return nil
+}
+
+func (e *revertEditor) isPendingInDropped(write commit.Write) bool {
+	return write.Priority == commit.Pending && slices.Contains(e.dropped, write.Column)
+}
+
+// omitRewrittenValues leaves in place each hidden value of a dropped column that the operation, which superseded removed, only wrote again.
+// No prior value takes its place, so its conflict would end.
+func (e *revertEditor) omitRewrittenValues(removed *merge.Record) {
+	var rewritten []commit.ColumnID
+	for _, write := range e.operation.Writes {
+		if e.isPendingInDropped(write) && slices.ContainsFunc(removed.GetRegister(write.Column), func(version merge.Version) bool { return version.GetOrigin() == write.Origin }) {
+			rewritten = append(rewritten, write.Column)
+		}
+	}
+	e.operation.Writes = slices.DeleteFunc(e.operation.Writes, func(write commit.Write) bool { return slices.Contains(rewritten, write.Column) })
 }
 
 func (*revertEditor) Close() error { return nil }

@@ -182,6 +182,8 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 				return false
 			case version.Kind != commit.KindRevert:
 				return true
+			case version.Origin.IsZero() && version.Dot.Epoch == 0 && version.Column.IsTermRegister(): // this revert's inverse of a target's term
+				return false
 			case version.Origin.IsZero(): // a pending deletion, a column's Fill, or any write of format 1
 				column := merge.FindColumn(table, version.Column)
 				return version.Priority != commit.Pending && (column == nil || !bytes.Equal(version.Value, column.Fill))

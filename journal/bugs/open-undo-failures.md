@@ -2,10 +2,6 @@
 
 None of these is fixed. The simulator found the seeds, and testers, all models, wrote the scripts.
 
-## Seeds
-
-`TestOpenRandomHistoriesStillFail` replays seeds 3582 and 4129. Both seem to undo one of two concurrent reverts that had returned a row.
-
 ## Scripts
 
 Each ends in a visible conflict or a refusal. The fixes were considered, not implemented.

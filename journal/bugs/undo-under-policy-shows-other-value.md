@@ -7,4 +7,12 @@ An update settled that. Its revert then showed the copy, and hid the replaced va
 
 **Fix.** If the prior value had hidden that version in a conflict, and nobody else has replaced it, the revert returns both to that conflict.
 
+Three more seeds failed under `max`:
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 12020341 | The revert of a resolution that had deleted the row returned only the shown value of a conflict, and lost the greater one. | It returns all values if they compete. |
+| 12009478 | A prior value yielded to a branch's merge that had itself lost, in a needless conflict. | A pending merge counts only by its marks. |
+| 12019215 | A prior value yielded to a concurrent write that had lowered another value, in a needless conflict. | The revert names each such write whose record shows that it replaced only older versions. |
+
 **Test.** `internal/testing/sim/testdata/policy_copies`, and those seeds in `TestPolicyIntentHistories`.

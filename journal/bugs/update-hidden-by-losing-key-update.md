@@ -9,4 +9,7 @@ The intent oracle found it (`-survey keys`, seed 11001578). Two nodes updated a 
 Seeds 11000720 and 11000723 showed that a key update moves a hidden duplicate without writing its group, so a concurrent edit of the dose merged with the new key. It now writes the group again.
 The oracle had also not counted the moved duplicate's own values as written.
 
+Seeds 12003469 and 12003182 showed the same for the choice of a key, and for a revert that changes only the key: an edit under the other key merged without a conflict. Both now repeat the group as pending values.
+A concurrent edit under the chosen key conflicts too.
+
 **Test.** `internal/testing/sim/testdata/key_groups`.

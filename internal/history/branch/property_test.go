@@ -34,7 +34,7 @@ var historyCount = flag.Int("histories", 24, "number of random histories in Test
 // regressionSeeds are histories that have shown a fault.
 var regressionSeeds = []int{
 	74, 300, 388, 473, 529, 534, 545, 578, 740, 769, 794, 870, 930, 1027, 1064, 1104, 1192, 1220, 1433, 1446, 1648, 1707, 1728, 1801, 2035, 2169,
-	3403, 3518, 3525, 3557, 3577, 3592, 3960, 4026, 4141, 4592, 4979, 6557, 8630, 9566,
+	3403, 3518, 3525, 3557, 3577, 3582, 3592, 3960, 4026, 4129, 4141, 4592, 4979, 6557, 8630, 9566,
 	10689, 13368, 13564, 14762, 16398, 18713, 25021,
 }
 
@@ -359,10 +359,20 @@ func (h *randomHistory) revertCommits(node *storetest.Node) {
 		}
 		return
 	}
-	h.requireEditsKept(node, before, undoneClock, func(version merge.Version) bool { return slices.Contains(targets, version.Dot) })
+	h.requireEditsKept(node, before, undoneClock, func(version merge.Version) bool {
+		return slices.Contains(targets, version.Dot) || version.Column == commit.PresenceColumn && version.Value != nil && undoesRevertOf(view, version.Dot, targets)
+	})
 	if len(commits) == 1 && commits[0].Kind == "write" {
 		h.requirePriorValuesHeld(node, targets[0])
 	}
+}
+
+// undoesRevertOf reports whether the commit dot has put one of targets in effect again, so that a row which it shows is that target's.
+func undoesRevertOf(view *store.View, dot causal.Dot, targets []causal.Dot) bool {
+	made, err := view.GetCommit(dot)
+	return err == nil && slices.ContainsFunc(made.Settings, func(setting commit.Setting) bool {
+		return len(setting.Value) == 0 && slices.ContainsFunc(targets, func(target causal.Dot) bool { return setting.Key == history.RevertKeyPrefix+target.String() })
+	})
 }
 
 // requirePriorValuesHeld requires that each value that target replaced is now shown or in a conflict, in its own row or one separated from it.

@@ -111,7 +111,9 @@ func (v *Version) mayBeReplaced(register []Version) bool {
 	}
 	isFirstMerge := v.Kind == commit.KindMerge && !v.hasClockMarks()
 	return slices.ContainsFunc(register, func(other Version) bool {
-		return other.hasReplaced(v) || !isFirstMerge && other.isLaterThan(v) && (yieldsToAny || other.hasSubject(replacedSubject))
+		isLosingMerge := other.Kind == commit.KindMerge && other.Priority == commit.Pending // the edit to which it lost decides
+		return other.hasReplaced(v) || !isFirstMerge && other.isLaterThan(v) && !v.namesOrigin(greatestSubject, &other) &&
+			(yieldsToAny && !isLosingMerge || other.hasSubject(replacedSubject))
 	})
 }
 

@@ -56,7 +56,8 @@ const (
 	coveredSubject           = math.MaxUint32 - 12 // see markCovered
 	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.
 	seenTermsSubject = math.MaxUint32 - 11
-	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum.
+	// greatestSubject marks the greatest value of a row that a revert restored, in a column that merges by maximum. It also names the
+	// origins of later writes that have not replaced that value.
 	greatestSubject = math.MaxUint32 - 10
 	// restoreSubject marks a version that the action restore wrote.
 	restoreSubject = math.MaxUint32 - 9

@@ -88,12 +88,19 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 	}
 }
 
-// chooseKey adds a step that resolves the conflicts of the primary key's columns for the write id.
+// chooseKey adds a step that resolves the conflicts of the primary key's columns for the write id. It repeats the rest of their groups,
+// so that an edit which was made under another key is a conflict.
 func (d *Draft) chooseKey(id commit.VersionID) {
 	d.beginStep()
 	versions := d.stored.listKeyVersions(d.table, d.row.BirthKey)
 	d.supersedeRegister(commit.KeyColumn)
-	d.writeOutcome(versions[max(0, findWrite(versions, id))]) // see listRepeatedGeneratedKeys
+	chosen := versions[max(0, findWrite(versions, id))] // see listRepeatedGeneratedKeys
+	d.writeOutcome(chosen)
+	for _, column := range d.listKeyGroupColumns(append(slices.Clip(versions), chosen)...) {
+		if shown := d.row.FindShown(d.table, column); shown != nil {
+			d.rewrite(*shown, commit.Pending)
+		}
+	}
 }
 
 // writeOutcome writes the version that a resolution has chosen. It gets all tags, which declares the row's inserts one entity.

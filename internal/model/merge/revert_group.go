@@ -40,6 +40,12 @@ func (p *Planner) proposeRestOfGroups(target *rowEffect) {
 		}
 		p.proposeEarlierValue(member, target)
 	}
+	// A resolution or revert can have written the key alone.
+	if p.row.IsShown() && p.row.HasKeyVersion() && p.before.HasKeyVersion() {
+		for _, column := range p.listKeyGroupColumns(*p.before.GetKeyRank(), *p.row.GetKeyRank()) {
+			p.proposeEarlierValue(column, target)
+		}
+	}
 }
 
 // proposeEarlierValue writes what column showed before target as a pending version, if that is retained.

@@ -107,18 +107,38 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 		}
 	}
 	hasLosers := priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending })
+	marks := []commit.Mark{{Subject: greatestSubject}}
+	for _, loser := range p.getCell(column) {
+		if hasLosers && len(marks) <= maxReplacedMarkCount && loser.hasSubject(replacedSubject) && p.isConcurrentWithPrior(&loser, &values[0]) {
+			marks = append(marks, loser.markOrigin(greatestSubject))
+		}
+	}
 	p.writeValues(column, values, priority)
 	for index, version := range p.getCell(column) {
 		if hasLosers && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert {
-			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
+			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(marks...))
 		}
 	}
+}
+
+// isConcurrentWithPrior reports whether version is known not to have replaced prior. Either its commit superseded only older versions, or it is a
+// merge that left prior in place before the reverted commit, which alone superseded that.
+func (p *Planner) isConcurrentWithPrior(version, prior *Version) bool {
+	if version.Kind == commit.KindMerge && version.Priority == commit.Pending {
+		return p.countSupersessions(prior) == 1 && slices.ContainsFunc(p.before.GetRegister(version.Column), func(reverted Version) bool {
+			return p.isExpected(&reverted) && reverted.Clock > version.Clock
+		})
+	}
+	superseded, isComplete := p.getTimeline().readSuperseded(version.Dot)
+	register := superseded.GetRegister(version.Column)
+	return isComplete && len(register) > 0 && version.Kind != commit.KindRevert &&
+		!slices.ContainsFunc(register, func(other Version) bool { return other.Clock >= prior.getWriteClock() })
 }
 
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions
 // before the row's removal. The greatest then keeps competing with concurrent edits; see findGreatest.
 func (p *Planner) isGreatestToRestore(column *schema.Column, prior []Version) bool {
-	if column.Policy != schema.PolicyMax || len(prior) == 0 {
+	if column.Policy != schema.PolicyMax || len(prior) == 0 || hasCompetingValues(column, prior) {
 		return false
 	}
 	greatest, supersessionCount := findGreatest(column, prior), 0

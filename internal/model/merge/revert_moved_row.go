@@ -5,7 +5,6 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
-	"meshdb/internal/model/value"
 )
 
 // A key update can give a row another parent, as when the allergy (2, 'latex') becomes (1, 'latex'). Deleting the row there says nothing
@@ -116,14 +115,6 @@ func (v *Version) findMeantParent(key *schema.ForeignKey, reference []byte) uint
 		return meant[0].Identity
 	}
 	return GetDefaultIdentity(reference, 0)
-}
-
-// decodeKeyOf returns a row with only the primary key in version, a key version or a deletion. A malformed key leaves values nil.
-func (p *Planner) decodeKeyOf(version *Version) []value.Value {
-	projection := Projection{values: make([]value.Value, len(p.table.Columns))}
-	primaryKey, spelling := (&Row{Versions: []Version{*version}}).getSpelledKey(p.birthKey)
-	_ = projection.decodeKey(p.table, primaryKey, spelling)
-	return projection.values
 }
 
 func (p *Planner) listOriginalDeletions() (deletions []Version) {

@@ -35,6 +35,27 @@ func compareKeyGroupMarks(left, right *Version) int {
 	return 1
 }
 
+// listKeyGroupColumns returns the columns that the steps have not written, and that are in a group with a primary key column in which keys differ.
+func (d *Draft) listKeyGroupColumns(keys ...Version) (columns []*schema.Column) {
+	for _, column := range d.table.Columns {
+		if len(column.KeyPositions) > 0 && !slices.ContainsFunc(d.row.GetRegister(column.ID), func(version Version) bool { return version.isDrafted() }) &&
+			slices.ContainsFunc(keys, func(key Version) bool {
+				return hasChangeAt(column.KeyPositions, d.decodeKeyOf(&key), d.decodeKeyOf(&keys[0]))
+			}) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// decodeKeyOf returns a row with only the primary key in version, a key version or a deletion. A malformed key leaves values nil.
+func (d *Draft) decodeKeyOf(version *Version) []value.Value {
+	projection := Projection{values: make([]value.Value, len(d.table.Columns))}
+	primaryKey, spelling := (&Row{Versions: []Version{*version}}).getSpelledKey(d.row.BirthKey)
+	_ = projection.decodeKey(d.table, primaryKey, spelling)
+	return projection.values
+}
+
 // NewKeyVersion returns an unstamped version that gives a row of table the primary key in values.
 func NewKeyVersion(table *schema.Table, values []value.Value) Version {
 	return Version{Column: commit.KeyColumn, Value: joinKeyValue(table.AppendKey(nil, table.Primary, values), encodeSpelling(table, values))}

@@ -64,8 +64,9 @@ func findGreatest(column *schema.Column, register []Version) *Version {
 			if other.isOutcome() {
 				otherClock = other.Writer.Clock
 			}
-			isLater := otherClock > clock && other.getOrigin() != version.getOrigin() && (isRecorded || kind != commit.KindMerge)
-			return hasReplaced(other, version) || isLater && (isPrior || len(listIdentities(other, replacedSubject)) > 0)
+			isLater := otherClock > clock && other.getOrigin() != version.getOrigin() && (isRecorded || kind != commit.KindMerge) &&
+				!slices.Contains(listIdentities(version, greatestSubject), other.hashOrigin())
+			return hasReplaced(other, version) || isLater && (isPrior && (other.Writer.Kind != commit.KindMerge || !isPending(other)) || len(listIdentities(other, replacedSubject)) > 0)
 		})
 	})
 	if len(candidates) == 0 {
