@@ -111,7 +111,7 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 		return nil, err
 	}
 	merges = append(merges, legacyMerges...)
-	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
+	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}, DeliveredBeforeBase: causal.Coverage{}}}
 	work.view, work.mergesByPosition = s.store.AcquireView(), map[causal.Dot]mergeRecord{}
 	held := graph.SelectAll()
 	work.base, work.merged = held.SelectNodes(func(node string) bool { return node != s.store.GetOptions().Node }), held.Clone()
@@ -128,6 +128,11 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	for _, record := range merges {
 		positions = append(append(positions, record.Position), record.Tips...)
 		work.mergesByPosition[record.Position] = record
+		if work.state.Held.Covers(record.commit) {
+			for _, tip := range append(slices.Clip(record.Tips), record.Position) {
+				work.state.DeliveredBeforeBase.Add(tip)
+			}
+		}
 		if work.state.Held.Covers(record.Position) {
 			work.state.MergeCommits[record.commit] = true
 		} else if !work.state.Held.Covers(record.commit) {

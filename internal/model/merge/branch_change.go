@@ -19,6 +19,8 @@ type BranchState struct {
 	Carried causal.Coverage
 	// Delivered holds the commits, of any copy of the branch, that a merge on the node covers.
 	Delivered causal.Set
+	// DeliveredBeforeBase is those that a merge in Base covers. The carrier has a value of one only if a later commit wrote it again.
+	DeliveredBeforeBase causal.Coverage
 	// MergeCommits holds the node's commits that merged the branch.
 	MergeCommits map[causal.Dot]bool
 	// ForeignMerges holds those that merged a state which this copy of the branch lacks, as after a restore from a backup.
@@ -66,7 +68,7 @@ func (c *BranchChange) isUnmerged(version *Version) bool {
 		state = omitted
 	}
 	return state.IsUnmerged(version.Dot) && (version.Dot != state.Carrier || !state.Carried.Covers(version.GetOrigin()) ||
-		!state.Delivered.Covers(version.Origin) || !isContent(*version) || version.isDecided())
+		!state.Delivered.Covers(version.Origin) || state.DeliveredBeforeBase.Covers(version.Origin) || !isContent(*version) || version.isDecided())
 }
 
 // isDelivered reports whether a merge writes version, which is unmerged. The branch's own drop of a column discards its writes, unless
