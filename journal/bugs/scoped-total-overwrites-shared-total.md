@@ -10,6 +10,16 @@
 
 **Failed attempt.** The first version refused a prescription whose trigger summed one patient's doses through another index, an audit row after a count that only the client got, and every variable after one held a total. The laptops tester, a model, found these. A total whose query names one owner now passes, a returned result is ignored, and variables are traced by name, also through calls.
 
-**Open.** `EXECUTE ... USING` a variable with a total is not traced. Whether a full scan follows owner keys is judged by the columns that it reads. So a total over all patients that also reads the owner key can still be stored in a row of the scope. A total that a client reads and sends back is not traced.
+**Second fix.** Variables were found in the plan, which misses `EXECUTE ... USING`, a variable that the analyzer has folded into a condition, and a trigger's `SET NEW.total = @n`. A `CALL`'s argument that ran as a query of its own was missed too. The session now records each read and each assignment
+of a variable, so a total follows its value, and into partial tables too. An aggregate passed if it read the owner key at all, as `COUNT(DISTINCT patient)` does. It must now group by an owner key or a unique key, or equate one with
+values from outside its query. `ORDER BY ... LIMIT` counts as an aggregate, except in an `UPDATE` or `DELETE` itself; the applications tester, a model, found that shape. That tester also found a count for each patient refused
+because a join's projection passed on a reference to an outside patient; only an expression that uses the column counts now.
+
+**Cost.** `SET @id = (SELECT MAX(id) + 1 FROM visits)` makes a later write with `@id` fail, as the subquery in that write did already.
+
+**Not fixable.** A client that reads a count and sends `UPDATE totals SET n = 1` sends the bytes of a client that sets 1 for another reason, possibly on another connection. Only refusing the query or every such write would stop it.
+
+**Open.** A column of a view or derived table counts as an owner key, and so does the first column of a composite unique key. A `LIMIT` in the ascending order of an index looks like one without `ORDER BY`, and passes.
+An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.

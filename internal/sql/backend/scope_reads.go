@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/commit"
@@ -29,7 +30,7 @@ import (
 type absenceTest struct {
 	// totalsOwners is true if one of them is aggregated, and no condition of its query names one owner.
 	totalsOwners bool
-	// ignoresOwner is true if one of them reads no column that can confine it to the rows of one owner.
+	// ignoresOwner is true if one of them reads no column that can confine it to the rows of one owner, or is aggregated over several owners.
 	ignoresOwner bool
 }
 
@@ -42,100 +43,85 @@ func (u *unknownResults) add(other unknownResults) {
 
 // statementScopeReads is what one statement has read of the tables of which the node has only a part.
 type statementScopeReads struct {
-	root sql.Node
-	// assigned is the listAssignedVariables of root.
-	assigned []string
-	tests    map[commit.TableID]absenceTest
+	root  sql.Node
+	tests map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
 	incompleteTables []commit.TableID
-	unknown          unknownResults
-	// fromVariables is a table of the sessionScopeReads.inVariables that the statement reads, or nil.
-	fromVariables *schema.Table
+	// unknown applies to the statement's own writes, and lasting to what it stores in variables.
+	unknown, lasting unknownResults
 }
 
 // sessionScopeReads outlasts a statement.
 type sessionScopeReads struct {
-	// inRoutines is from the queries of the triggers, functions and procedures of the running statement.
-	inRoutines unknownResults
-	// inVariables has unknownResults.forSharedTables by the lowercase name of a user variable, or privateTables.
-	inVariables map[string]*schema.Table
-	// assigned has those names for what the client's running statement can assign.
-	assigned []string
+	// inStatement is from the variables that the client's running statement has read, and from the queries that it can assign to variables.
+	// It includes those of the statement's triggers, functions and procedures.
+	inStatement unknownResults
+	// isCall is true if that statement is a CALL, whose arguments can run as queries of their own.
+	isCall bool
+	// inVariables is keyed by the lowercase name of a user variable.
+	inVariables map[string]unknownResults
+	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
+	inPrivateTables *schema.Table
 }
-
-// privateTables stands for all temporary and node-local tables among the names of variables.
-const privateTables = ""
 
 // SaveRoutineReads precedes a routine's statement. The caller runs discardLater if that has only returned its result to the client.
 func SaveRoutineReads(ctx *sql.Context) (discardLater func()) {
 	reads := &getTransaction(ctx).scopeReads
-	saved := reads.inRoutines
-	return func() { reads.inRoutines = saved }
+	saved := reads.inStatement
+	return func() { reads.inStatement = saved }
 }
 
-// listAssignedVariables returns the names of the user variables that root, a statement, can assign.
-func listAssignedVariables(root sql.Node) (names []string) {
-	var targets []sql.Expression
-	switch root := root.(type) {
-	case *plan.Into:
-		targets = root.IntoVars
-	case *plan.Call:
-		targets = root.Params
-	case *plan.Set:
-		for _, assignment := range root.Exprs {
-			targets = append(targets, assignment.Children()[0])
-		}
-	}
-	for _, target := range targets {
-		if variable, isVariable := target.(*expression.UserVar); isVariable {
-			names = append(names, strings.ToLower(variable.Name))
-		}
-	}
-	return names
-}
-
-// startScopeReads begins a statement whose plan is root.
-func (t *Transaction) startScopeReads(root sql.Node) {
-	session, assigned := &t.scopeReads, listAssignedVariables(root)
-	t.Statement.scopeReads.root, t.Statement.scopeReads.assigned = root, assigned
+// StartScopeReads precedes each statement.
+func (t *Transaction) StartScopeReads(tree sqlparser.Statement) {
 	if t.ProcedureDepth == 0 {
-		session.inRoutines, session.assigned = unknownResults{}, assigned
+		t.scopeReads.inStatement = unknownResults{}
+		_, t.scopeReads.isCall = tree.(*sqlparser.Call)
 	}
-	// A SET of constants leaves nothing of the earlier values.
-	if assignments, isSet := root.(*plan.Set); isSet && !slices.ContainsFunc(assignments.Exprs, func(assignment sql.Expression) bool {
-		_, isConstant := assignment.Children()[1].(*expression.Literal)
-		return !isConstant
-	}) {
-		for _, name := range assigned {
-			delete(session.inVariables, name)
+}
+
+// ForgetReplacedVariables precedes the planning of set, which looks up even the variables that it only assigns. submitted is set or its EXECUTE.
+func (t *Transaction) ForgetReplacedVariables(set *sqlparser.Set, submitted sqlparser.Statement) {
+	if len(t.scopeReads.inVariables) == 0 {
+		return
+	}
+	text := strings.ToLower(sqlparser.String(set))
+	if execute, isPrepared := submitted.(*sqlparser.Execute); isPrepared {
+		text += strings.ToLower(strings.Join(execute.VarList, " "))
+	}
+	for _, assignment := range set.Exprs {
+		name := strings.TrimPrefix(assignment.Name.Name.Lowered(), "@")
+		if mentions := regexp.MustCompile("@`?"+regexp.QuoteMeta(name)+`\b`).FindAllString(text, 2); assignment.Scope == sqlparser.SetScope_User && len(mentions) == 1 {
+			delete(t.scopeReads.inVariables, name)
 		}
 	}
 }
 
-// readVariable records that the running statement reads the variable with name.
-func (t *Transaction) readVariable(name string) {
-	if table := t.scopeReads.inVariables[name]; table != nil {
-		t.Statement.scopeReads.fromVariables = table
-		t.passOnResults(unknownResults{forSharedTables: table})
+// RecordVariableRead must accompany each read of a user variable, also while a statement is planned.
+func (t *Transaction) RecordVariableRead(name string) {
+	if reads := &t.scopeReads; reads.inVariables != nil {
+		reads.inStatement.add(reads.inVariables[strings.ToLower(name)])
 	}
 }
 
-// passOnResults gives unknown, of the running statement, to the variables and routines that can receive its result.
-func (t *Transaction) passOnResults(unknown unknownResults) {
-	session, reads := &t.scopeReads, &t.Statement.scopeReads
-	if _, isCall := reads.root.(*plan.Call); isCall || t.ProcedureDepth > 0 && (t.Statement.IsQuery || t.Statement.assignsVariables) {
-		session.inRoutines.add(unknown)
+// RecordVariableWrite must accompany each assignment of a user variable.
+func (t *Transaction) RecordVariableWrite(name string) {
+	reads := &t.scopeReads
+	if reads.inStatement.forSharedTables == nil {
+		delete(reads.inVariables, strings.ToLower(name))
+		return
+	} else if reads.inVariables == nil {
+		reads.inVariables = map[string]unknownResults{}
 	}
-	names := slices.Concat(session.assigned, reads.assigned)
-	if t.Statement.assignsVariables && reads.assigned == nil && !t.Statement.IsQuery {
-		names = append(names, privateTables)
+	reads.inVariables[strings.ToLower(name)] = reads.inStatement
+}
+
+// canAssignResult reports whether a variable can receive a result of the running statement.
+func (t *Transaction) canAssignResult() bool {
+	switch t.Statement.scopeReads.root.(type) {
+	case *plan.Call, *plan.Set, *plan.Into:
+		return true
 	}
-	for _, name := range names {
-		if session.inVariables == nil {
-			session.inVariables = map[string]*schema.Table{}
-		}
-		session.inVariables[name] = cmp.Or(unknown.forSharedTables, session.inVariables[name])
-	}
+	return (t.ProcedureDepth > 0 || t.scopeReads.isCall) && t.Statement.IsQuery
 }
 
 // TraceScopeReads precedes the execution of node.
@@ -146,19 +132,32 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	tracer, reads := assignmentTracer{ctx: ctx}, &t.Statement.scopeReads
 	if reads.root == nil {
-		t.startScopeReads(node)
+		reads.root = node
 	}
-	if _, isCall := reads.root.(*plan.Call); t.Statement.IsQuery && t.ProcedureDepth == 0 && !t.Statement.assignsVariables && reads.assigned == nil && !isCall {
+	if t.Statement.IsQuery && !t.canAssignResult() {
 		return nil
 	}
-	if t.scopeReads.inVariables[privateTables] != nil && tracer.hasPrivateTable(node) {
-		t.readVariable(privateTables)
+	if t.scopeReads.inPrivateTables != nil && tracer.hasPrivateTable(node) {
+		t.scopeReads.inStatement.add(unknownResults{forSharedTables: t.scopeReads.inPrivateTables})
 	}
 	var err error
 	addTest := func(tested sql.Node, isAggregated bool) {
 		err = cmp.Or(err, t.addAbsenceTests(ctx, tested, isAggregated))
 	}
+	// The first rows in an order are an aggregate, unless an UPDATE or DELETE writes those rows themselves.
+	addLimitTest := func(query sql.Node) {
+		if limit := findOrderedLimit(ctx, query); limit != nil {
+			addTest(limit, true)
+		}
+	}
+	if !t.Statement.IsWrite || t.Statement.IsQuery {
+		addLimitTest(node)
+	}
 	switch node := node.(type) {
+	case *plan.InsertInto:
+		addLimitTest(node.Source)
+	case *plan.SubqueryAlias:
+		addLimitTest(node.Child)
 	case *plan.GroupBy, *plan.Window:
 		addTest(node, true)
 	case *plan.TableCountLookup:
@@ -186,8 +185,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 				tracer.containsExpression(operand, func(inspected sql.Expression) bool {
 					if subquery, isSubquery := inspected.(*plan.Subquery); isSubquery {
 						addTest(subquery.Query, false)
-					} else if variable, isVariable := inspected.(*expression.UserVar); isVariable {
-						t.readVariable(strings.ToLower(variable.Name))
+						addLimitTest(subquery.Query)
 					}
 					return false
 				})
@@ -200,13 +198,13 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 // addAbsenceTests records the tables of query, which is the input of one operator.
 func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggregated bool) error {
 	tables, namesOwner := assignmentTracer{ctx: ctx}.listTables(query), false
-	tests := map[commit.TableID]absenceTest{}
+	tests, fixed, isPerOwner := map[commit.TableID]absenceTest{}, listFixedFields(ctx, query), false
 	for _, tested := range tables {
 		opened, err := t.open(ctx, tested.branchName)
 		if err != nil {
 			return err
 		}
-		_, rule, err := t.provider.findScopeRule(opened.GetView(), tested.definition)
+		held, rule, err := t.provider.findScopeRule(opened.GetView(), tested.definition)
 		if err != nil {
 			return err
 		} else if rule == nil || rule.Positions == nil {
@@ -220,7 +218,11 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 		})
 		followsOwner := readsAll(rule.Positions) || readsAll(rule.Table.Primary.Positions) && (!isAggregated || isJoinedToChild)
 		tests[rule.Table.ID] = absenceTest{ignoresOwner: tests[rule.Table.ID].ignoresOwner || !followsOwner}
-		namesOwner = namesOwner || comparesWithConstant(ctx, query, rule.Table.Columns[rule.Positions[0]].Name)
+		for _, field := range fixed {
+			if field.selectsOwner(held, rule) {
+				isPerOwner, namesOwner = true, namesOwner || field.isConstant
+			}
+		}
 	}
 	reads := &t.Statement.scopeReads
 	if reads.tests == nil {
@@ -228,27 +230,9 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 	}
 	for id, test := range tests {
 		previous := reads.tests[id]
-		reads.tests[id] = absenceTest{previous.totalsOwners || isAggregated && !namesOwner, previous.ignoresOwner || test.ignoresOwner}
+		reads.tests[id] = absenceTest{previous.totalsOwners || isAggregated && !namesOwner, previous.ignoresOwner || test.ignoresOwner || isAggregated && !isPerOwner}
 	}
 	return nil
-}
-
-// comparesWithConstant reports whether query requires a column with columnName to equal a value that depends on none of its rows.
-func comparesWithConstant(ctx *sql.Context, query sql.Node, columnName string) bool {
-	tracer := assignmentTracer{ctx: ctx}
-	isAnyField := func(operand sql.Expression) bool { _, isField := operand.(*expression.GetField); return isField }
-	return tracer.queryContains(query, func(inspected sql.Expression) bool {
-		equality, isEquality := inspected.(expression.Equality)
-		if !isEquality || !equality.RepresentsEquality() {
-			return false
-		}
-		for _, operands := range [][2]sql.Expression{{equality.Left(), equality.Right()}, {equality.Right(), equality.Left()}} {
-			if field, isField := operands[0].(*expression.GetField); isField && strings.EqualFold(field.Name(), columnName) && !tracer.containsExpression(operands[1], isAnyField) {
-				return true
-			}
-		}
-		return false
-	})
 }
 
 // recordScopeRead follows the opening of a scan.
@@ -331,19 +315,24 @@ func (t *Transaction) addIncompleteScan(table *schema.Table, test absenceTest) {
 		lasting.forSharedTables = table
 	}
 	reads.unknown.add(unknownResults{table, lasting.forAllTables})
-	t.passOnResults(lasting)
+	if reads.lasting.add(lasting); t.canAssignResult() {
+		t.scopeReads.inStatement.add(lasting)
+	}
 }
 
 // checkScopeReads refuses to write a row of table that had the values before, which are nil for an insert, after a read with an unknown result.
 func (w rowWriter) checkScopeReads(table *schema.Table, before []value.Value) error {
 	t := getTransaction(w.ctx)
-	if !t.provider.isScoped || w.path.Depth > 0 || table.IsLocal || isTemporary(w.source.branchName) {
+	if !t.provider.isScoped || w.path.Depth > 0 {
 		return nil
 	}
-	reads := &t.Statement.scopeReads
+	reads, session := &t.Statement.scopeReads, &t.scopeReads
+	if table.IsLocal || isTemporary(w.source.branchName) {
+		session.inPrivateTables = cmp.Or(session.inPrivateTables, reads.lasting.forSharedTables, session.inStatement.forSharedTables)
+		return nil
+	}
 	unknown := reads.unknown
-	unknown.add(t.scopeReads.inRoutines)
-	unknown.add(unknownResults{forSharedTables: reads.fromVariables})
+	unknown.add(session.inStatement)
 	if unknown.forSharedTables == nil {
 		return nil
 	}
@@ -366,10 +355,7 @@ func (w rowWriter) findAbsentParent(rule *scope.Rule, values []value.Value) (*sc
 	for _, key := range rule.Table.ForeignKeys {
 		reference := cascade.EncodeReference(key, values)
 		if reference == "" || key == rule.OwnerKey || key.Parent == nil || !slices.Contains(reads.incompleteTables, key.Parent.ID) ||
-			!(assignmentTracer{ctx: w.ctx}).queryContains(reads.root, func(inspected sql.Expression) bool {
-				field, isField := inspected.(*expression.GetField)
-				return isField && strings.EqualFold(field.Name(), key.Columns[0].Name)
-			}) {
+			!usesColumn(w.ctx, reads.root, key.Columns[0].Name) {
 			continue
 		}
 		if parents, err := w.readRows(key.Parent, key.ParentIndex, []byte(reference), 1); len(parents) == 0 {

@@ -61,6 +61,7 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 		return resultSet{}, err
 	}
 	tree, chains := syntax.CutChain(statement.getExecutedTree(ctx))
+	s.transaction.StartScopeReads(tree)
 	if _, isCommit := tree.(*sqlparser.Commit); !isCommit {
 		s.hasLostTransaction = false
 	}
@@ -130,6 +131,7 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
+		s.transaction.ForgetReplacedVariables(tree, statement.tree)
 		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
 		return s.runShow(ctx, statement, tree)

@@ -28,6 +28,9 @@ func (w *WindowCall) Type(ctx *sql.Context) sql.Type        { return typing.GetC
 func (*WindowCall) IsNullable(*sql.Context) bool            { return true }
 func (*WindowCall) Eval(*sql.Context, sql.Row) (any, error) { return nil, errWindowOutsideNode }
 
+// GetPartitionKeys returns PartitionBy, for package backend.
+func (w *WindowCall) GetPartitionKeys() []sql.Expression { return w.PartitionBy }
+
 func (w *WindowCall) String() string {
 	return fmt.Sprintf("%s OVER (PARTITION BY %v ORDER BY %v)", w.Function, w.PartitionBy, w.OrderBy)
 }
