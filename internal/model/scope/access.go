@@ -163,9 +163,11 @@ func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 		return true
 	}
 	seen := listSeenTags(row, version)
-	// A resolution that leaves one value in a cell has decided that it is the value of all the inserts.
-	isOnlyValue := version.Kind == commit.KindResolution && len(row.GetRegister(version.Column)) == 1
-	return a.includesSeen(row, seen) || a.tags.Intersects(seen) && isOnlyValue
+	// A resolution has decided that its value is that of all the inserts, unless the cell still has a value for only some of them.
+	isDecided := version.Kind == commit.KindResolution && !slices.ContainsFunc(row.GetRegister(version.Column), func(other merge.Version) bool {
+		return !listSeenTags(row, &other).Includes(seen)
+	})
+	return a.includesSeen(row, seen) || a.tags.Intersects(seen) && isDecided
 }
 
 // GetFingerprint changes whenever Rule.IsChildOf can change for a child of p.

@@ -101,10 +101,11 @@ func (s *Selector) hasMarkerOfScope(rule *scope.Rule, record *merge.Record) bool
 	})
 }
 
-// removeOutsideOwners removes from selection the owners that the deletions of other scopes record.
-func (s *Selector) removeOutsideOwners(selection *Selection) {
+// removeOutsideOwners removes from selection the owners that the deletions of other scopes record. An owner in derived is sent only if it has a value of the
+// scope, because another server can have collected its tombstone.
+func (s *Selector) removeOutsideOwners(selection *Selection, derived []commit.Reference) {
 	for index, version := range selection.Record.GetPresence() {
-		if version.GetOwner() == nil || s.isAuthor(&version) || s.hasAnyValue(scope.ReadOwner(&version).RootValues) {
+		if version.GetOwner() == nil || s.isAuthor(&version) && !slices.Contains(derived, version.GetReference()) || s.hasAnyValue(scope.ReadOwner(&version).RootValues) {
 			continue
 		} else if !selection.isAbridged {
 			selection.isAbridged, selection.Record.Versions = true, slices.Clone(selection.Record.Versions)
@@ -199,7 +200,7 @@ func (s *Selector) addMissingOwners(rule *scope.Rule, key []byte, record *merge.
 			owner.RootValues = rule.DescribeRootValue(references[0])
 		}
 		if encoded := owner.Encode(); encoded != nil {
-			deletion.Value, s.derivedOwnerCount = merge.ReplaceOwner(deletion.Value, encoded), s.derivedOwnerCount+1
+			deletion.Value, s.derivedOwners = merge.ReplaceOwner(deletion.Value, encoded), append(s.derivedOwners, deletion.GetReference())
 		}
 	}
 }

@@ -54,9 +54,10 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	if !rule.HasMembers() || stored == nil {
 		return selection, nil
 	}
-	derivedOwnerCount := s.derivedOwnerCount
+	s.derivedOwners = nil
 	record := s.decodeRecord(rule.Table, key, stored, needsValues)
-	if selection.isAbridged = s.derivedOwnerCount > derivedOwnerCount; s.err != nil {
+	derivedOwners := slices.Clip(s.derivedOwners)
+	if selection.isAbridged = derivedOwners != nil; s.err != nil {
 		return selection, s.err
 	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
@@ -102,7 +103,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 				return slices.Contains(withheld, version.GetReference())
 			})
 		}
-		s.removeOutsideOwners(&selection)
+		s.removeOutsideOwners(&selection, derivedOwners)
 		selection.Record.Verdicts = s.listVerdicts(rule, record, selection, partialRows)
 	}
 	return selection, cmp.Or(s.err, s.checkReads())

@@ -76,7 +76,7 @@ type Selector struct {
 	constraints          map[*schema.Table][]constraint
 	duplicates           map[derive.RowID]bool // caches holdsAllDuplicates
 	projection           merge.Projection
-	derivedOwnerCount    int // by addMissingOwners
+	derivedOwners        []commit.Reference // the deletions that addMissingOwners has changed during selectRecord
 	checkReads           func() error
 	err                  error // the first
 }

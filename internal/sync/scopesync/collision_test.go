@@ -245,3 +245,19 @@ func TestAuthorGetsConflictOfSeparatedRowInDroppedTable(t *testing.T) {
 	laptop.Sync(server)
 	assert.Equal(t, listConflicts(server), listConflicts(laptop))
 }
+
+func TestConcurrentResolutionsOfCollisionLeaveAValueInScope(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben')")
+	server.Run("INSERT INTO patients VALUES (3, 2, NULL, 'Cem')")
+	laptop.Sync(server)
+	other := scopetest.NewServer(t, "other")
+	other.CatchUp(server.Node)
+	for _, node := range []*scopetest.Node{server, other} {
+		node.Run("CALL mesh_resolve('" + node.Run("SELECT id FROM mesh_conflicts WHERE column_name = 'name'")[0] + "', 'keep')")
+	}
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	const readName = "SELECT name FROM patients WHERE id = 3"
+	assert.Equal(t, server.Run(readName), laptop.Run(readName))
+}

@@ -57,7 +57,7 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191, 332, 533}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 533}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
 // Without -seed it runs two histories, to keep the package's time low.
@@ -67,7 +67,7 @@ func TestPromisesHoldWithCrossReferences(t *testing.T) {
 		runSeeds(t, nil, runHistory)
 		return
 	}
-	for _, seed := range []uint64{1, 241} {
+	for _, seed := range []uint64{1, 241, 1077} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runHistory(t, seed)
