@@ -17,8 +17,9 @@ A child now returns by the marks of its own reference, a deletion after the old 
 **Cost.** 8 bytes for each copied parent. A child of a row that is no copy has a mark. After a copy under other keys, the `ADD` writes every child, and each late child is a conflict. A second foreign key that is
 added to the same columns counts as a move.
 
-**Open.** A row that is concurrent with a new foreign key to a table of copies is a needless conflict, since a reference without a mark means the default identity (`new_foreign_key_to_copied_table_orphans_late_child.py`).
-So is each late child if only format 4 made the copy. Accepting the copy's identity too would need the same rule in scopes, and was not built.
+These identities caused [faults of their own](copy-identity-reaches-other-rows.md).
+
+**Open.** Each late child is a needless conflict if only format 4 made the copy.
 
 Concurrent inserts of one key share an identity, and a copy has none of their tags. The copy of an open collision gets no identity, so its children stay conflicts. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
 without one. Deriving that needs the children's conflicts to depend on the rows of a dropped table.

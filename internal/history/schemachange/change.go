@@ -39,7 +39,10 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 			}
 		}
 	}
-	err := transaction.ChangeSchemaExcept(change, func(planned *schema.Table) ([]causal.Dot, error) {
+	if change.Kind == schema.KindAddForeignKey {
+		return addForeignKey(ctx, transaction, change)
+	}
+	return transaction.ChangeSchemaExcept(change, func(planned *schema.Table) ([]causal.Dot, error) {
 		table := view.GetCatalog().Tables[planned.ID]
 		if table == nil || table.IsLocal {
 			return nil, nil
@@ -62,36 +65,11 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 		transaction.ContestDrop(table.ID, d.contested)
 		return missed, err
 	})
-	if err != nil || change.Kind != schema.KindAddForeignKey {
-		return err
-	}
-	return distrustConcurrentChildren(ctx, transaction)
 }
 
 func findLiveColumn(table *schema.Table, id commit.ColumnID) *schema.Column {
 	if position := table.GetPosition(id); position >= 0 {
 		return table.Columns[position]
-	}
-	return nil
-}
-
-// distrustConcurrentChildren follows the addition of a foreign key. If that has moved, the migration cannot have matched to the new
-// parents a reference that is concurrent with the creation of their table, or with the drop of the former foreign key.
-func distrustConcurrentChildren(ctx context.Context, transaction *store.Transaction) error {
-	change, catalog := transaction.GetLastChange(), transaction.GetCatalog()
-	for _, key := range catalog.Tables[change.Table].ForeignKeys {
-		if key.ID != change.NewForeignKey.ID || !key.HasMoved() {
-			continue
-		}
-		creation, _ := catalog.GetCreation(key.Parent.ID, key.ParentColumns[0].ID)
-		for _, step := range []causal.Dot{creation, catalog.FindDrop(key.FormerTargets[len(key.FormerTargets)-1].DropClock)} {
-			order, err := loadCommitOrder(ctx, transaction.GetView(), step)
-			if err != nil {
-				return err
-			} else if order != nil {
-				transaction.DistrustReferences(key.ID, order.isConcurrent)
-			}
-		}
 	}
 	return nil
 }

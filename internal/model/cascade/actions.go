@@ -47,7 +47,7 @@ func Apply[R Rows](rows R, table *schema.Table, before, after []value.Value, pat
 }
 
 func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, after []value.Value, path Path) (err error) {
-	// Under an open unique conflict other rows can hold the same value. Deleting a duplicate leaves them its children.
+	// Under an open unique conflict other rows can hold the same value. Deleting a duplicate leaves its children, in conflicts or to a resolution.
 	var holders [][]value.Value
 	if key.RefersToUniqueIndex() {
 		if holders, err = rows.FindRows(key.Parent, key.ParentIndex, reference, maxComparedHolderCount); err != nil || len(holders) > 0 && after == nil {

@@ -18,7 +18,8 @@ import (
 // merge.Draft.AcceptParents. Each row records that itself, so a child that arrives later is a conflict.
 
 // adoptSeenChildren handles the children that the author leaves on a value which passes to another row: by supplying a
-// parent that they never had, replacing one without foreign key checks, or deleting one of two rows that share a UNIQUE value.
+// parent that they never had, replacing one without foreign key checks, or resolving a shared UNIQUE value by a deletion. SQL that deletes such a
+// row leaves its children in conflicts.
 func (m *marker) adoptSeenChildren() error {
 	for _, reference := range m.changedReferences {
 		key, change := reference.key, m.parentChanges[reference]
@@ -37,6 +38,9 @@ func (m *marker) adoptSeenChildren() error {
 			return err
 		}
 		err = m.Snapshot.FindRowIDs(key.Child, key.ChildIndex, []byte(reference.encoded), func(child merge.RowID) error {
+			if mayDeleteDuplicate && isTransactionKind(m.kind) {
+				return m.keepOrphan(reference, child)
+			}
 			isReloaded, err := m.wasOrphanedKnowingly(reference, child)
 			if err != nil {
 				return err
@@ -54,6 +58,19 @@ func (m *marker) adoptSeenChildren() error {
 		}
 	}
 	return nil
+}
+
+// keepOrphan keeps child from refusing the commit, if a row still has its reference.
+func (m *marker) keepOrphan(reference referencedValue, child merge.RowID) error {
+	parents, err := m.listParents(reference)
+	if len(parents) == 0 {
+		return err
+	}
+	record, err := m.Snapshot.CopyRecord(reference.key.Child.ID, []byte(child.Key))
+	if err == nil {
+		m.Orphans = append(m.Orphans, Orphan{reference.key, []byte(reference.encoded), record.SelectRow(child.Generation).GetKey(record.BirthKey)})
+	}
+	return err
 }
 
 // isFirstHolder reports whether a child without a mark for reference can mean no row from before the commit. The children of a

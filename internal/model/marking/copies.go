@@ -70,11 +70,15 @@ func (m *CopyMarker) MarkOperation(operation *commit.Operation) (isMarked bool, 
 			marks, err = m.listDeletionMarks(operation, (&merge.Row{Versions: []merge.Version{{Priority: write.Priority, Value: write.Value}}}).GetKey(operation.Key))
 		} else {
 			source := m.State.FindCopySource(operation.Table, operation.Key)
+			// Two rows must not get one identity from a table that has children, and a resemblance is no evidence once it has.
+			isReferenced := func() bool { return m.State.GetCatalog().WasReferenced(operation.Table, operation.Table) }
+			inheritsIdentity := source != 0 && (write.Generation == 0 || !isReferenced())
 			if source == 0 && !m.marksRepeats {
-				source, err = m.inferSource(operation, write.Generation)
+				source, inheritsIdentity, err = m.inferSource(operation, write.Generation)
+				inheritsIdentity = inheritsIdentity && write.Generation == 0 && !isReferenced()
 			}
 			if source != 0 {
-				marks, err = m.listInsertMarks(operation, source)
+				marks, err = m.listInsertMarks(operation, source, inheritsIdentity)
 			}
 		}
 		if err != nil {
@@ -86,7 +90,7 @@ func (m *CopyMarker) MarkOperation(operation *commit.Operation) (isMarked bool, 
 	return isMarked, nil
 }
 
-func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.TableID) ([]commit.Mark, error) {
+func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.TableID, inheritsIdentity bool) ([]commit.Mark, error) {
 	id, originals, err := m.State.GetShownRow(source, operation.Key)
 	if err != nil {
 		return nil, err
@@ -99,7 +103,7 @@ func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.
 	original := cmp.Or(originals, new(merge.Record)).SelectRow(id.Generation)
 	marks := merge.ListInsertMarks(source, original, m.isRenamed)
 	// The copy of a collision has one of its inserts, which not every child means.
-	if m.isParent && originals != nil && !original.HasCollision(m.State.GetCatalog().Tables[source]) {
+	if inheritsIdentity && m.isParent && originals != nil && !original.HasCollision(m.State.GetCatalog().Tables[source]) {
 		marks = append(marks, commit.Mark{Identity: merge.GetCopyIdentity(original.GetIdentity(original.BirthKey), source)})
 	}
 	return marks, nil

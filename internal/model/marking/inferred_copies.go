@@ -10,14 +10,14 @@ import (
 )
 
 // inferSource returns the table from which an application or an expression has copied the row that operation inserts with generation, or
-// zero. The original has the same key and most of the same values, and is older than the copy's table.
-func (m *CopyMarker) inferSource(operation *commit.Operation, generation uint32) (commit.TableID, error) {
+// zero. The original has the same key and most of the same values, and is older than the copy's table. isExact is true if each column that both have is equal.
+func (m *CopyMarker) inferSource(operation *commit.Operation, generation uint32) (_ commit.TableID, isExact bool, _ error) {
 	catalog := m.State.GetCatalog()
 	table := catalog.Tables[operation.Table]
 	for _, source := range catalog.ListResembledTables(table) {
 		id, record, err := m.State.GetShownRow(source.ID, operation.Key)
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		} else if record == nil {
 			continue
 		}
@@ -26,7 +26,7 @@ func (m *CopyMarker) inferSource(operation *commit.Operation, generation uint32)
 			continue
 		}
 		values, err := new(merge.Projection).GetValues(source, record.BirthKey, original)
-		hasEqualValue := false
+		hasEqualValue, isExact := false, true
 		if values != nil && source.HasColumnMajority(func(column *schema.Column) bool {
 			other, shown := table.GetColumn(column.Name), values[source.GetPosition(column.ID)]
 			if !column.IsStored || other == nil {
@@ -36,13 +36,13 @@ func (m *CopyMarker) inferSource(operation *commit.Operation, generation uint32)
 			isEqual := fits && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
 				return write.Column == other.ID && write.Generation == generation && bytes.Equal(write.Value, converted)
 			})
-			hasEqualValue = hasEqualValue || isEqual && !shown.IsNull()
+			hasEqualValue, isExact = hasEqualValue || isEqual && !shown.IsNull(), isExact && isEqual
 			return isEqual
 		}) && hasEqualValue {
-			return source.ID, nil
+			return source.ID, isExact, nil
 		} else if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 	}
-	return 0, nil
+	return 0, false, nil
 }

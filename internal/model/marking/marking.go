@@ -48,13 +48,15 @@ type Request struct {
 	// IsConcurrentWithMigration, unless it is nil, reports whether writer is concurrent with a step of the migration that the commit
 	// ends by adding key.
 	IsConcurrentWithMigration func(key *schema.ForeignKey, writer causal.Dot) bool
+	// IsMissedByCopy, unless it is nil, reports whether that migration's copy of the former parents had not seen writer.
+	IsMissedByCopy func(key *schema.ForeignKey, writer causal.Dot) bool
 }
 
-// Result describes what Mark did under the foreign keys that the commit adds.
+// Result describes what Mark did to children.
 type Result struct {
 	// AdoptedCount counts the rows that it made children of the present parents.
 	AdoptedCount int
-	// Orphans lists the rows that broke a foreign key before it was dropped, and so do not refuse the commit.
+	// Orphans lists the rows that broke a foreign key before it was dropped, or whose parent shared its value, and so do not refuse the commit.
 	Orphans []Orphan
 }
 

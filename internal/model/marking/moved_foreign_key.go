@@ -76,7 +76,7 @@ func (m *marker) isHeldByCopy(reference referencedValue, source commit.TableID) 
 }
 
 // hadLostFormerParent reports whether a child that means the identities meant was in a conflict under its former target, a primary key.
-// So it is if its parent has taken the key of another row since the creation of the present parent table, which can have the copy of that
+// So it is if its parent has taken the key of another row since the creation of the present parent table or the snapshot of its copy, which can have the copy of that
 // row. A later deletion can be that of the migration.
 func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, former schema.ReferenceTarget) (bool, error) {
 	table, hasHolder, hasParent := m.Catalog.Tables[former.Table], false, false
@@ -88,7 +88,9 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 		record, err := m.Snapshot.CopyRecord(table.ID, []byte(id.Key))
 		if hasHolder = true; err == nil {
 			holder := record.SelectRow(id.Generation)
-			hasParent = isMeant(holder) && !holder.HasCollision(table) && (table == reference.key.Parent || !hasTakenKeySince(holder, creationClock))
+			taking := findKeyTaking(holder)
+			isNewHolder := taking != nil && (taking.Clock > creationClock || m.IsMissedByCopy != nil && m.IsMissedByCopy(reference.key, taking.Dot))
+			hasParent = isMeant(holder) && !holder.HasCollision(table) && (table == reference.key.Parent || !isNewHolder)
 		}
 		return err
 	})
@@ -104,10 +106,12 @@ func (m *marker) hadLostFormerParent(reference referencedValue, meant []uint32, 
 	}), nil
 }
 
-// hasTakenKeySince reports whether row got a primary key after clock that another row can have had.
-func hasTakenKeySince(row *merge.Row, clock causal.Clock) bool {
+// findKeyTaking returns the version by which row got a primary key that another row can have had, or nil.
+func findKeyTaking(row *merge.Row) *merge.Version {
 	if keys := row.GetRegister(commit.KeyColumn); len(keys) > 0 {
-		return keys[0].Clock > clock
+		return &keys[0]
+	} else if row.GetGeneration() > 0 {
+		return &row.Versions[0]
 	}
-	return row.GetGeneration() > 0 && row.Versions[0].Clock > clock
+	return nil
 }

@@ -36,12 +36,21 @@ func (m ReferenceMarks) convertOtherTargets(key *schema.ForeignKey, reference []
 			return marks
 		}
 	}
-	if !key.HasMoved() {
+	first := schema.ReferenceTarget{IsPrimaryKey: true}
+	if key.HasMoved() {
+		first = key.FormerTargets[0]
+	} else if len(key.CopyMasks) == 0 {
 		return nil
-	} else if first := key.FormerTargets[0]; first.IsPrimaryKey {
-		return ReferenceMarks{convert(GetDefaultIdentity(reference, 0), first)}
 	}
-	return ReferenceMarks{convert(noIdentity, key.FormerTargets[0])}
+	if !first.IsPrimaryKey {
+		return ReferenceMarks{convert(noIdentity, first)}
+	}
+	identity := GetDefaultIdentity(reference, 0)
+	marks := ReferenceMarks{convert(identity, first)}
+	for _, mask := range key.CopyMasks {
+		marks = append(marks, convert(identity^mask, first))
+	}
+	return marks
 }
 
 // IsIdentityMark reports whether mark gives its row an identity.

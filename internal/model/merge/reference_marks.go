@@ -104,7 +104,7 @@ func (m ReferenceMarks) SelectSubject(subject uint32) ReferenceMarks {
 func (m ReferenceMarks) SelectMeantParents(key *schema.ForeignKey, reference []byte) ReferenceMarks {
 	subject := GetSubject(key, reference)
 	meant := m.SelectSubject(subject)
-	if len(meant) == 0 && len(key.FormerTargets)+len(key.AbandonedTargets) > 0 {
+	if len(meant) == 0 && len(key.FormerTargets)+len(key.AbandonedTargets)+len(key.CopyMasks) > 0 {
 		meant = m.convertOtherTargets(key, reference)
 	}
 	if len(meant) == 0 && key.MayHaveOtherMarks {

@@ -1,21 +1,28 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/causal"
 )
 
-func (t *tableState) addForeignKey(definition ForeignKeyDefinition, predecessor ID, origin causal.Dot) {
+func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causal.Dot) {
 	if findMember(t.foreignKeys, definition.ID) == nil {
 		t.foreignKeys = addMember(t.foreignKeys, definition.ID, origin, definition)
-		t.foreignKeys[len(t.foreignKeys)-1].predecessor = predecessor
 	}
 	for _, reference := range definition.Columns {
 		// A node with other records may have widened the column, even if this replay never does.
 		if column := t.findColumn(reference.ID); column != nil && isNarrowInteger(column.Type) {
 			column.mayHoldOtherTypes = true
 		}
+	}
+}
+
+// extendForeignKey adds what the author of change, which adds a foreign key, has recorded. An equal, earlier change can be of an earlier format.
+func (t *tableState) extendForeignKey(change *Change) {
+	if key := findMember(t.foreignKeys, change.NewForeignKey.ID); key != nil {
+		key.predecessor, key.copyMasks = cmp.Or(key.predecessor, change.Predecessor), uniteMasks(key.copyMasks, change.CopyMasks)
 	}
 }
 

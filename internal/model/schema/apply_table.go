@@ -51,7 +51,7 @@ func (e *editor) createTable(change *Change) (err error) {
 		table.indexes = addMember(table.indexes, index.ID, e.dot, index)
 	}
 	for _, foreignKey := range definition.ForeignKeys {
-		table.addForeignKey(foreignKey, 0, e.dot)
+		table.addForeignKey(foreignKey, e.dot)
 	}
 	for _, check := range definition.Checks {
 		table.checks = addMember(table.checks, check.ID, e.dot, check)
@@ -128,7 +128,8 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		}
 		return dropMember(table.indexes, change.Object, e.clock)
 	case KindAddForeignKey:
-		table.addForeignKey(*change.NewForeignKey, change.Predecessor, e.dot)
+		table.addForeignKey(*change.NewForeignKey, e.dot)
+		table.extendForeignKey(change)
 	case KindDropForeignKey:
 		return dropMember(table.foreignKeys, change.Object, e.clock)
 	case KindAddCheck:

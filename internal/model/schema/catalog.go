@@ -175,6 +175,8 @@ type ForeignKey struct {
 	// FormerTargets lists, oldest first, the targets from which migrations have moved the foreign key. AbandonedTargets lists those to
 	// which they moved it before it returned.
 	FormerTargets, AbandonedTargets []ReferenceTarget
+	// CopyMasks is that of the first target. A reference without a mark also means its default identity XOR any of them.
+	CopyMasks []uint32
 	// PreviousDropClock is the clock of the last drop of a foreign key between the same columns, or zero.
 	PreviousDropClock causal.Clock
 	// DropClock is zero, except in a dropped result of Catalog.ListLastForeignKeys.

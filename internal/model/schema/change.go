@@ -78,6 +78,8 @@ type Change struct {
 	Expected Expected `json:",omitzero"`
 	// Predecessor is, in an added foreign key, the last one by its columns, if none of those has had its target. Formats 1 to 4 lack it.
 	Predecessor ID `json:",omitzero"`
+	// CopyMasks has, in an added foreign key, the bits in which the identities of copied parents differ from their defaults. Formats 1 to 4 lack it.
+	CopyMasks []uint32 `json:",omitempty"`
 	// Reverted is set in a drop of an index, constraint or stored object that Invert made.
 	Reverted Reverted `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.

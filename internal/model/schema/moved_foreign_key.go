@@ -19,6 +19,8 @@ type ReferenceTarget struct {
 	IsPrimaryKey bool
 	// IdentityMask converts the identity of a row of Table to that of its counterpart in the present parent.
 	IdentityMask uint32
+	// CopyMasks is the union of each Change.CopyMasks for this target.
+	CopyMasks []uint32
 	// DropClock is the clock at which the foreign key was dropped, or causal.MaxClock.
 	DropClock causal.Clock
 }
@@ -38,10 +40,10 @@ func GetCopyMask(source commit.TableID) uint32 { return max(1, uint32(hashID("co
 // HasMoved reports whether a reference without a mark was written for another target than the present one.
 func (k *ForeignKey) HasMoved() bool { return len(k.FormerTargets) > 0 }
 
-// WasReferenced reports whether a foreign key, dropped or not, refers to table.
-func (c *Catalog) WasReferenced(table commit.TableID) bool {
-	for _, child := range c.state.tables {
-		if slices.ContainsFunc(child.foreignKeys, func(key member[ForeignKeyDefinition]) bool { return key.definition.ParentID == table }) {
+// WasReferenced reports whether a foreign key, dropped or not, refers to table. It ignores those of ignoredChildren.
+func (c *Catalog) WasReferenced(table commit.TableID, ignoredChildren ...commit.TableID) bool {
+	for id, child := range c.state.tables {
+		if !slices.Contains(ignoredChildren, id) && slices.ContainsFunc(child.foreignKeys, func(key member[ForeignKeyDefinition]) bool { return key.definition.ParentID == table }) {
 			return true
 		}
 	}
@@ -86,6 +88,7 @@ func (s *state) traceTargets(keys []member[ForeignKeyDefinition], target Referen
 	target.IsPrimaryKey = s.tables[target.Table] != nil && slices.Equal(target.Columns, s.tables[target.Table].primaryKey)
 	for _, key := range keys {
 		if key.definition.GetTarget().hasSameColumns(target) {
+			target.CopyMasks = uniteMasks(target.CopyMasks, key.copyMasks)
 			if target.DropClock = max(target.DropClock, key.dropClock); !key.isDropped {
 				target.DropClock = causal.MaxClock
 			}
@@ -94,14 +97,19 @@ func (s *state) traceTargets(keys []member[ForeignKeyDefinition], target Referen
 	return append(path, target)
 }
 
-// setOtherTargets sets the FormerTargets and AbandonedTargets of key, a foreign key of child.
+func uniteMasks(left, right []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
+}
+
+// setOtherTargets sets the FormerTargets, AbandonedTargets and CopyMasks of key, a foreign key of child.
 func (s *state) setOtherTargets(key *ForeignKey, child *tableState) {
 	keys := child.listBoundKeys(&key.ForeignKeyDefinition)
-	if !slices.ContainsFunc(keys, func(other member[ForeignKeyDefinition]) bool { return other.predecessor != 0 }) {
+	if !slices.ContainsFunc(keys, func(other member[ForeignKeyDefinition]) bool { return other.predecessor != 0 || other.copyMasks != nil }) {
 		return
 	}
 	path := s.traceTargets(keys, key.GetTarget())
 	present := path[len(path)-1]
+	key.CopyMasks = path[0].CopyMasks
 	for _, former := range path[:len(path)-1] {
 		former.IdentityMask ^= present.IdentityMask
 		key.FormerTargets = append(key.FormerTargets, former)
@@ -118,8 +126,11 @@ func (s *state) setOtherTargets(key *ForeignKey, child *tableState) {
 	}
 }
 
-// hashOtherTargets returns zero for a foreign key that has had one target.
+// hashOtherTargets returns zero for a foreign key that has had one target, which has no copies.
 func (k *ForeignKey) hashOtherTargets() (hash uint64) {
+	if len(k.CopyMasks) > 0 {
+		hash = uint64(hashID(k.CopyMasks))
+	}
 	for _, target := range slices.Concat(k.FormerTargets, k.AbandonedTargets) {
 		hash = uint64(hashID(hash, target.Table, target.Columns, target.IdentityMask))
 	}

@@ -61,7 +61,7 @@ func (c *Change) getIdentity() Change {
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
 	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
 	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
-	identity.SeenForeignKeys, identity.Predecessor, identity.Missed = nil, 0, nil
+	identity.SeenForeignKeys, identity.Predecessor, identity.Missed, identity.CopyMasks = nil, 0, nil, nil
 	identity.SeenObjects, identity.Replaces, identity.SeenReplacements, identity.Successors = nil, 0, nil, nil
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil

@@ -107,11 +107,8 @@ func (k Kind) IsOfResolution() bool {
 func (e *editor) apply(change *Change, dot causal.Dot) {
 	e.countRepetition(appliedChange{change, dot})
 	defer e.keepUnseenReplacement(change)
-	if change.Kind == KindAddForeignKey && change.Predecessor != 0 && e.applied[change.ID] && e.tables[change.Table] != nil {
-		// The first of the equal changes can be of an earlier format.
-		if key := findMember(e.editTable(change.Table).foreignKeys, change.NewForeignKey.ID); key != nil && key.predecessor == 0 {
-			key.predecessor = change.Predecessor
-		}
+	if change.Kind == KindAddForeignKey && e.applied[change.ID] && e.tables[change.Table] != nil {
+		e.editTable(change.Table).extendForeignKey(change)
 	}
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||

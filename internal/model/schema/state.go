@@ -165,8 +165,9 @@ type member[T any] struct {
 	dropClock  causal.Clock
 	definition T
 	target     triggerTarget
-	// predecessor is Change.Predecessor.
+	// predecessor is Change.Predecessor, and copyMasks the union of each Change.CopyMasks.
 	predecessor ID
+	copyMasks   []uint32
 }
 
 func findMember[T any](members []member[T], id ID) *member[T] {

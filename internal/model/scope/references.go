@@ -222,7 +222,7 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 	if r.isRecorded(reference) {
 		return []uint32{cmp.Or(ReadOwner(reference.Version).ParentIdentity, merge.GetDefaultIdentity(reference.Key, 0))}
 	}
-	if row.HasReferenceMarks() || !reference.Version.Marks.IsEmpty() || r.OwnerKey.HasMoved() {
+	if row.HasReferenceMarks() || !reference.Version.Marks.IsEmpty() || r.OwnerKey.HasMoved() || len(r.OwnerKey.CopyMasks) > 0 {
 		for _, mark := range row.GetMarksOf(reference.Version).SelectMeantParents(r.OwnerKey, reference.Key) {
 			identities = append(identities, mark.Identity)
 		}

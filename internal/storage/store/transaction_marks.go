@@ -65,7 +65,7 @@ func (t *Transaction) markOperations(local *localCommit) error {
 	request := marking.Request{
 		Snapshot: markingSnapshot{readers, map[causal.Dot]*causal.CommitSet{}}, Catalog: t.GetCatalog(), Epoch: t.predictEpoch(),
 		AllowsOrphans: slices.Contains(local.options.AllowedConflicts, merge.ConflictForeignKey), IsScoped: t.view.state.IsScoped,
-		IsConcurrentWithMigration: t.isConcurrentWithMigration,
+		IsConcurrentWithMigration: t.pending.distrusted.contains, IsMissedByCopy: t.pending.distrustedParents.contains,
 	}
 	if table, err := findImportedTable(local, request); err != nil {
 		return err

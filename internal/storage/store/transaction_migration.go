@@ -21,7 +21,8 @@ const CopyKeyPrefix = "copy/"
 type migrationState struct {
 	settings      []commit.Setting
 	contestedRows []contestedRows
-	distrusted    []distrustedReferences
+	// distrusted has the calls of DistrustReferences, and distrustedParents those of DistrustParents.
+	distrusted, distrustedParents distrustedWriters
 }
 
 type contestedRows struct {
@@ -43,7 +44,9 @@ func (r ContestedRows) Add(id merge.RowID, missed ...merge.Version) {
 	r[id] = versions
 }
 
-type distrustedReferences struct {
+type distrustedWriters []writerTest
+
+type writerTest struct {
 	foreignKey   schema.ID
 	isDistrusted func(writer causal.Dot) bool
 }
@@ -102,11 +105,14 @@ func (t *Transaction) ContestDrop(table commit.TableID, rows ContestedRows) {
 
 // DistrustReferences keeps foreignKey, which the transaction adds, from adopting a child whose reference a commit wrote that isDistrusted selects.
 func (t *Transaction) DistrustReferences(foreignKey schema.ID, isDistrusted func(writer causal.Dot) bool) {
-	t.pending.distrusted = slices.Clip(append(t.pending.distrusted, distrustedReferences{foreignKey, isDistrusted}))
+	t.pending.distrusted = slices.Clip(append(t.pending.distrusted, writerTest{foreignKey, isDistrusted}))
 }
 
-func (t *Transaction) isConcurrentWithMigration(key *schema.ForeignKey, writer causal.Dot) bool {
-	return slices.ContainsFunc(t.pending.distrusted, func(references distrustedReferences) bool {
-		return references.foreignKey == key.ID && references.isDistrusted(writer)
-	})
+// DistrustParents keeps foreignKey, which the transaction moves, from adopting the child of a former parent that took a used key in a commit that isDistrusted selects.
+func (t *Transaction) DistrustParents(foreignKey schema.ID, isDistrusted func(writer causal.Dot) bool) {
+	t.pending.distrustedParents = slices.Clip(append(t.pending.distrustedParents, writerTest{foreignKey, isDistrusted}))
+}
+
+func (w distrustedWriters) contains(key *schema.ForeignKey, writer causal.Dot) bool {
+	return slices.ContainsFunc(w, func(test writerTest) bool { return test.foreignKey == key.ID && test.isDistrusted(writer) })
 }

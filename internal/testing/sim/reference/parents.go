@@ -90,10 +90,13 @@ func listMovedParents(key *schema.ForeignKey, child Row, referenced string) (mea
 			return meant, true
 		}
 	}
-	if len(key.FormerTargets) > 0 && key.FormerTargets[0].IsPrimaryKey {
-		meant = []uint32{getDefaultIdentity(referenced, 0) ^ key.FormerTargets[0].IdentityMask}
+	first := append(slices.Clone(key.FormerTargets), schema.ReferenceTarget{IsPrimaryKey: true})[0]
+	if isMarked = len(key.FormerTargets)+len(key.CopyMasks) > 0; isMarked && first.IsPrimaryKey {
+		for _, mask := range append([]uint32{0}, key.CopyMasks...) {
+			meant = append(meant, getDefaultIdentity(referenced, 0)^mask^first.IdentityMask)
+		}
 	}
-	return meant, len(key.FormerTargets) > 0
+	return meant, isMarked
 }
 
 func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant []uint32, isMarked bool) {
