@@ -12,3 +12,4 @@ Each of these histories failed a check although the product was right. A model r
 | `TestPolicyHistories` 7000094 | A pending copy of an equal reference has an author too, who saw only one insert of the parent. | The reference model uses the same versions for tags as for identities. |
 | `TestHistories` 7000069 | An update writes two equal pending copies of one write once. | The comparison does too. |
 | `TestRandomHistories` 3582, 4129 | A `restore` was reverted, put in effect again, and reverted once more. That hides the edit that it had shown, in its `delete` conflict, as the first revert does. The check knew the restored row only by the restore's own commit. | It also accepts a commit whose settings put that restore in effect again. |
+| `-survey keys` 12032784 | A resolution deleted a hidden duplicate, with the value of a column whose drop had seen it. The oracle ended such a value only with a shown row. | It ends it with a hidden duplicate too. |

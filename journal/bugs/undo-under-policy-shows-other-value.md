@@ -7,12 +7,15 @@ An update settled that. Its revert then showed the copy, and hid the replaced va
 
 **Fix.** If the prior value had hidden that version in a conflict, and nobody else has replaced it, the revert returns both to that conflict.
 
-Three more seeds failed under `max`:
+More seeds failed, all but the last under `max`:
 
 | Seed | Fault | Fix |
 |---|---|---|
 | 12020341 | The revert of a resolution that had deleted the row returned only the shown value of a conflict, and lost the greater one. | It returns all values if they compete. |
 | 12009478 | A prior value yielded to a branch's merge that had itself lost, in a needless conflict. | A pending merge counts only by its marks. |
-| 12019215 | A prior value yielded to a concurrent write that had lowered another value, in a needless conflict. | The revert names each such write whose record shows that it replaced only older versions. |
+| 12019215, 12029031 | A prior value yielded to a later but concurrent write, in a needless conflict. | The revert names each write from which the row's history leads only to older versions. |
+| 12027168 | `restore` repeated only the greatest value, not the edit that it showed, so a concurrent revert removed that. | It repeats all. |
+| 12029244 | A revert put back a lowered value behind a resolution's outcome, and had no visible effect. | That is a conflict. |
+| 12028830 | A revert had shown a branch's value that had lost to a SQL write. Undoing the revert did not show that write again. | The write ranks as it did. |
 
 **Test.** `internal/testing/sim/testdata/policy_copies`, and those seeds in `TestPolicyIntentHistories`.

@@ -75,6 +75,11 @@ func (p *recordPlanner) appendRemovals(removals []removal, keys []*schema.Foreig
 	last := row.getLastRow()
 	for _, key := range keys {
 		lastParents, err := p.listParents(key, row.record.Key, last)
+		if err == nil && p.plan.set.Kind == commit.KindMerge && last.IsDeleted() { // the branch can have followed an edit that a delete conflict holds
+			var values []value.Value
+			values, err = p.projection.GetHiddenValues(key.Child, row.record.Key, last)
+			lastParents = appendParents(nil, key, row.record.Key, last, values)
+		}
 		storedParents, storedErr := p.listParents(key, row.record.Key, row.before)
 		if err = cmp.Or(err, storedErr); err != nil {
 			return nil, err

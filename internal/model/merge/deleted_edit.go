@@ -19,6 +19,13 @@ func (r *Row) isEditOfDeletedRow(version *Version) bool {
 		})
 }
 
+// hasReturnedAbove reports whether r, a removed row, had returned after version was written as a pending edit of it. That edit was then hidden, and
+// has not replaced the values of r.
+func (r *Row) hasReturnedAbove(version *Version) bool {
+	live := r.findLiveVersion()
+	return version.Priority == commit.Pending && version.ReplacesDeleted && live != nil && live.Kind != commit.KindWrite && live.Clock > version.Clock
+}
+
 // replacesDeletedValue reports whether the author of edit had seen the value that the row's only deletion removed.
 func (r *Row) replacesDeletedValue(edit *Version) bool {
 	deletions := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool { return !version.isEffectiveDeletion() })

@@ -169,7 +169,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	}
 	register, keepsParents := versions, d.stamp.Kind == commit.KindResolution || d.stamp.Kind == commit.KindRevert
 	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) && len(d.row.GetTags()) < 2 && !d.row.hasSeparationMarker() &&
-		column.Policy != schema.PolicyLatest && (!keepsParents || !haveOtherParents(versions))
+		column.Policy != schema.PolicyLatest && (column.Policy != schema.PolicyMax || d.stamp.Kind != commit.KindResolution) && (!keepsParents || !haveOtherParents(versions))
 	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && column.Policy != schema.PolicyMax {
 		// Each author's write stays in effect, so that the revert of one does not undo the others.
 		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
@@ -192,7 +192,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[string(content)] = true
 		}
-		if column.Policy == schema.PolicyMax && version.isRestoredGreatest() {
+		if column.Policy == schema.PolicyMax && (version.isRestoredGreatest() || version.hasSubject(greatestSubject)) {
 			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
 		}
 		if version.Column = column.ID; isAgreed || index == 0 && !keepsParents {

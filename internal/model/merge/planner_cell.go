@@ -65,7 +65,7 @@ func (p *Planner) replaceCell(column *schema.Column, values []Version, isDeleted
 	default:
 		p.writeAboveLosers(column, values, func(version *Version) bool {
 			if column.Policy == schema.PolicyLatest {
-				return !p.row.IsDeleted() && (p.isOlderWrite(version, &values[0]) || p.hadConflictWithPrior(column, version, &values[0]))
+				return !p.row.IsDeleted() && (p.isOlderWrite(version, &values[0]) || p.isHiddenByPrior(column, version, &values[0]))
 			} else if !p.before.IsShown() {
 				return !p.row.IsDeleted() && !p.isSurvivingEdit(version, &values[0])
 			}

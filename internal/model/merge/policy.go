@@ -128,7 +128,7 @@ func (v *Version) isUnsettledByPolicy(column *schema.Column, shown *Version) boo
 	case v.Kind == commit.KindRevert && !v.hasClockMarks():
 		return false // formats 1 to 4 did not record the age of a prior value, which is nearly always older
 	case column.Policy == schema.PolicyMax:
-		return v.Kind != commit.KindSchema && compareValues(column, v, shown) > 0 && !shown.hasReplaced(v)
+		return v.Kind != commit.KindSchema && compareValues(column, v, shown) > 0 && !shown.hasReplaced(v) || shown.isOutcome() && v.hasReplaced(shown)
 	case v.Kind == commit.KindMerge && shown.isOwnWrite():
 		return false
 	}

@@ -241,7 +241,9 @@ func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causa
 		greatest.Marks = commit.NewMarks(greatest.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
 		p.rewrite(greatest, p.getRestorePriority(column.ID))
 	default:
-		p.writeAboveLosers(column, prior, func(version *Version) bool { return p.hadLostTo(column, version, &prior[0]) })
+		p.writeAboveLosers(column, prior, func(version *Version) bool {
+			return removed.hasReturnedAbove(version) || p.hadLostTo(column, version, &prior[0])
+		})
 	}
 }
 

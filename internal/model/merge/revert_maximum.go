@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 )
@@ -16,10 +17,12 @@ func (p *Planner) isOlderWrite(version, written *Version) bool {
 		(p.stamp.Kind != commit.KindMerge && written.Kind != commit.KindMerge || version.Priority != commit.Direct)
 }
 
-// hadConflictWithPrior reports whether, without the reverted write, prior would hide version in a conflict that the policy does not settle.
-func (p *Planner) hadConflictWithPrior(column *schema.Column, version, prior *Version) bool {
+// isHiddenByPrior reports whether prior would hide version without the reverted write, although the policy prefers version. They were in a conflict, or the
+// reverted commit has itself shown version by removing prior.
+func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version) bool {
 	if p.stamp.Kind != commit.KindRevert || !p.before.IsShown() || version.Priority == commit.Pending || prior.isDrafted() || compareVersions(version, prior) < 0 ||
-		!p.isExpected(&p.before.GetRegister(column.ID)[0]) || !version.competesWith(column, prior) {
+		(!p.isExpected(&p.before.GetRegister(column.ID)[0]) || !version.competesWith(column, prior)) &&
+			(column.Policy != schema.PolicyLatest || p.getRelation(version) != relationKnown) {
 		return false
 	}
 	return p.countSupersessions(prior) <= 1 && (column.Policy != schema.PolicyMax || findGreatest(column, []Version{*prior, *version}).GetID() == prior.GetID())
@@ -102,37 +105,55 @@ func (p *Planner) undoesWrite(version, written *Version) bool {
 // lost to the replaced write, and so are no later edits to which a prior value yields.
 func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Version, priority commit.Priority) {
 	if priority == commit.Derived { // a copy yields to the prior value only from below it
-		for _, loser := range p.removeHighest(column, len(p.getCell(column)), func(version Version) bool { return p.hadConflictWithPrior(column, &version, &values[0]) }) {
+		for _, loser := range p.removeHighest(column, len(p.getCell(column)), func(version Version) bool { return p.isHiddenByPrior(column, &version, &values[0]) }) {
 			p.rewrite(loser, commit.Pending)
 		}
 	}
-	hasLosers := priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending })
-	marks := []commit.Mark{{Subject: greatestSubject}}
-	for _, loser := range p.getCell(column) {
-		if hasLosers && len(marks) <= maxReplacedMarkCount && loser.hasSubject(replacedSubject) && p.isConcurrentWithPrior(&loser, &values[0]) {
-			marks = append(marks, loser.markOrigin(greatestSubject))
+	var marks ReferenceMarks
+	if priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending }) {
+		marks = append(marks, commit.Mark{Subject: greatestSubject})
+	}
+	for _, other := range p.getCell(column) {
+		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(&values[0]) && !p.mayDescendFrom(&other, &values[0]) {
+			marks = marks.addMarks(other.markOrigin(greatestSubject))
 		}
 	}
 	p.writeValues(column, values, priority)
 	for index, version := range p.getCell(column) {
-		if hasLosers && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert {
+		if len(marks) > 0 && version.Dot == p.stamp.Dot && version.Priority == priority && p.stamp.Kind == commit.KindRevert &&
+			(priority == commit.Derived || version.isCopyOf(&values[0])) {
 			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(marks...))
 		}
 	}
 }
 
-// isConcurrentWithPrior reports whether version is known not to have replaced prior. Either its commit superseded only older versions, or it is a
-// merge that left prior in place before the reverted commit, which alone superseded that.
-func (p *Planner) isConcurrentWithPrior(version, prior *Version) bool {
-	if version.Kind == commit.KindMerge && version.Priority == commit.Pending {
-		return p.countSupersessions(prior) == 1 && slices.ContainsFunc(p.before.GetRegister(version.Column), func(reverted Version) bool {
+// mayDescendFrom reports whether version can have replaced the original of prior, directly or not. It has not if the row's history leads from it only
+// to older versions, or if it is a merge that left prior in place before the reverted commit, which alone superseded that.
+func (p *Planner) mayDescendFrom(version, prior *Version) bool {
+	if prior.isDrafted() || prior.Dot.IsZero() {
+		return true
+	} else if version.Kind == commit.KindMerge && version.Priority == commit.Pending {
+		return p.countSupersessions(prior) != 1 || !slices.ContainsFunc(p.before.GetRegister(version.Column), func(reverted Version) bool {
 			return p.isExpected(&reverted) && reverted.Clock > version.Clock
 		})
 	}
-	superseded, isComplete := p.getTimeline().readSuperseded(version.Dot)
-	register := superseded.GetRegister(version.Column)
-	return isComplete && len(register) > 0 && version.Kind != commit.KindRevert &&
-		!slices.ContainsFunc(register, func(other Version) bool { return other.Clock >= prior.getWriteClock() })
+	timeline, isVisited := p.getTimeline(), map[causal.Dot]bool{}
+	for pending := []Version{*version}; len(pending) > 0; pending = pending[1:] {
+		next := pending[0]
+		if next.GetOrigin() == prior.GetOrigin() {
+			return true
+		} else if next.Clock < prior.getWriteClock() || isVisited[next.Dot] {
+			continue
+		}
+		isVisited[next.Dot] = true
+		superseded, isComplete := timeline.readSuperseded(next.Dot)
+		replaced := superseded.GetRegister(next.Column)
+		if !isComplete || len(replaced) == 0 {
+			return true
+		}
+		pending = append(pending, replaced...)
+	}
+	return false
 }
 
 // isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions

@@ -47,6 +47,7 @@ func TestPolicyIntentHistories(t *testing.T) {
 	for _, seed := range []uint64{
 		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820,
 		5000300, 5000486, 5000619, 11000082, 11000455, 11001724, 12001467, 12002628, 12002757, 12009478, 12019215, 12020341,
+		12027007, 12027168, 12028830, 12029031, 12029244,
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
 	}

@@ -175,7 +175,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell, selectsValues b
 	}
 	s.replaceFacts(func(known *fact) bool {
 		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) && !isUndecided(known.Value) ||
-			s.isRelocated(known) || s.isErasureAccepted(known) || s.isUndoneWithAncestor(known, known.Tag)
+			s.isRelocated(known) || s.isErasureAccepted(known) || s.isUndoneWithAncestor(known, known.Tag) || s.isDeletedWithDuplicate(known, resolved)
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
@@ -206,6 +206,13 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell, selectsValues b
 		s.addFact(factKept, cell)
 	}
 	s.addLocations(false)
+}
+
+// isDeletedWithDuplicate is isRelocated for a dropped value of a hidden duplicate, which the resolution of one of resolved has deleted.
+func (s Step) isDeletedWithDuplicate(known *fact, resolved []Conflict) bool {
+	tag := Value{Column{known.Table, tagColumn}, known.Tag}
+	return known.kind == factValue && !s.Before.Columns[known.Column] && s.isDropped(known, s.Before, s.Knows) &&
+		(&Observation{Conflicts: resolved}).isInHiddenDuplicate(tag) && !s.After.ShowsValue(tag) && !s.After.HoldsValue(tag)
 }
 
 // isErasureAccepted reports whether the request undid a drop although its author knew of the erasure of a fact.

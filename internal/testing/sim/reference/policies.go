@@ -88,7 +88,8 @@ func escapesPolicy(column *schema.Column, hidden, shown Version) bool {
 	shownClock, _ := shown.getWriteClock()
 	isUnmarkedPrior := hidden.Writer.Kind == commit.KindRevert && !isRecorded
 	if column.Policy == schema.PolicyMax {
-		return !isUnmarkedPrior && hidden.Writer.Kind != commit.KindSchema && compareValues(column, hidden.Value, shown.Value) > 0 && !hasReplaced(shown, hidden)
+		return !isUnmarkedPrior && hidden.Writer.Kind != commit.KindSchema && compareValues(column, hidden.Value, shown.Value) > 0 && !hasReplaced(shown, hidden) ||
+			!isUnmarkedPrior && shown.isOutcome() && hasReplaced(hidden, shown)
 	}
 	isMergeBelowSQL := hidden.Writer.Kind == commit.KindMerge && shown.Writer.Kind == commit.KindWrite && shown.Origin.IsZero()
 	return hiddenClock > shownClock && !isMergeBelowSQL && !isUnmarkedPrior
