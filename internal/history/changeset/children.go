@@ -27,6 +27,9 @@ type removal struct {
 	detachedKey *schema.ForeignKey
 }
 
+// anyCause is the cause of a further removal of a deleted child, under the parent that it has in the view.
+var anyCause causal.Dot
+
 // removalIndex finds the removals of a plan. It reads them on first use, which most plans never need.
 type removalIndex struct {
 	plan *Plan
@@ -34,7 +37,7 @@ type removalIndex struct {
 	parents  map[parentName][]rowHandle
 	byParent map[parentName][]removal
 	byChild  map[rowHandle][]removal
-	// copies holds the rows that a branch inserted and deleted, by plannedRow.original.
+	// copies is the result of Plan.groupCopies.
 	copies map[parentName][]rowHandle
 }
 
@@ -87,6 +90,11 @@ func (p *recordPlanner) appendRemovals(removals []removal, keys []*schema.Foreig
 		for _, cause := range row.Causes {
 			for _, parent := range lastParents {
 				removals = append(removals, removal{row.rowHandle, parent, cause, nil})
+			}
+		}
+		for _, parent := range storedParents {
+			if len(row.Causes) > 0 && !slices.Contains(lastParents, parent) {
+				removals = append(removals, removal{row.rowHandle, parent, anyCause, nil})
 			}
 		}
 		for _, null := range row.Nulls {

@@ -1,12 +1,16 @@
 package changeset
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 )
 
-// A key update of formats 2 and 3 is the deletion of a row and the insert of a copy. This file relates the two for their children.
+// A key update of formats 2 and 3 is the deletion of a row and the insert of a copy. This file relates the two.
 
 // findOriginalName returns plannedRow.original.
 func (p *recordPlanner) findOriginalName(row draftedRow) parentName {
@@ -38,17 +42,89 @@ func (p *Plan) findReplacedRows(deleted map[parentName][]rowHandle) map[rowHandl
 	return replaced
 }
 
-// listRemovedWithCopies returns the removals of the children that a branch removed with a copy of parent.
+// groupCopies returns the planned rows that are copies, by plannedRow.original.
+func (p *Plan) groupCopies() map[parentName][]rowHandle {
+	copies := map[parentName][]rowHandle{}
+	for _, copied := range p.selectRows(func(row *plannedRow) bool { return row.original.identity != 0 }) {
+		copies[copied.getRow().original] = append(copies[copied.getRow().original], copied)
+	}
+	return copies
+}
+
+func isLiveRow(row rowHandle) bool { return row.getRow().isLive }
+
+// listRemovedWithCopies returns the removals of the children that a branch removed with a copy of parent. If no copy remains, that is each
+// deleted child that the view shows under parent, because the plan can lack the copy.
 func (x *removalIndex) listRemovedWithCopies(parent rowHandle) (removals []removal) {
 	if x.copies == nil {
-		x.copies = map[parentName][]rowHandle{}
-		for _, copied := range x.plan.selectRows(func(row *plannedRow) bool { return row.isPrivate && row.original.identity != 0 }) {
-			x.copies[copied.getRow().original] = append(x.copies[copied.getRow().original], copied)
-		}
+		x.copies = x.plan.groupCopies()
 	}
 	names := parent.getRow().names
 	for _, copied := range x.copies[names[0]] {
-		removals = append(removals, x.listRemovals(slices.Concat(names, copied.getRow().names), copied.getRow().causes)...)
+		if copied.getRow().isPrivate {
+			removals = append(removals, x.listRemovals(slices.Concat(names, copied.getRow().names), copied.getRow().causes)...)
+		}
+	}
+	if parent.getRow().isMoved && !slices.ContainsFunc(x.copies[names[0]], isLiveRow) {
+		removals = append(removals, x.listRemovals(names, []causal.Dot{anyCause})...)
 	}
 	return removals
+}
+
+// omitMovesOfDeletedRows makes a plain deletion of each move whose copy the branch has deleted. A concurrent move would otherwise only
+// compete with it, and show the row without the children that the branch removed.
+func (p *Plan) omitMovesOfDeletedRows() error {
+	moved := p.selectRows(func(row *plannedRow) bool { return row.isMoved && row.wasLive && !row.isLive })
+	if len(moved) == 0 {
+		return nil
+	}
+	copiesByName := p.groupCopies()
+	for _, row := range moved {
+		copies := copiesByName[row.getRow().names[0]]
+		index := slices.IndexFunc(copies, func(copied rowHandle) bool { return copied.getRow().isPrivate && !copied.getRow().isMoved })
+		if index < 0 || slices.ContainsFunc(copies, isLiveRow) {
+			continue
+		} else if err := p.constrainRow(row, func(constraint *merge.RowConstraint) { constraint.CopyDeletion = copies[index].getRow().causes[0] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// contestCopies moves the pending deletion of each row that has moved away to its shown copies, so that the conflict names the row and
+// can delete it. A key records only its last move, so it scans each table that has such a row.
+func (p *Plan) contestCopies(ctx context.Context) error {
+	originals := map[*schema.Table]map[uint32]rowHandle{}
+	for _, row := range p.selectRows(func(row *plannedRow) bool { return row.hasMovedAway }) {
+		if originals[row.record.table] == nil {
+			originals[row.record.table] = map[uint32]rowHandle{}
+		}
+		originals[row.record.table][merge.GetDefaultIdentity(row.record.Key, row.generation)] = row
+	}
+	for table, byName := range originals {
+		var pairs [][2]rowHandle
+		err := p.view.ScanRows(table.ID, func(_ []byte, record *merge.Record) error {
+			for row := range record.IterateRows() {
+				for _, name := range row.ReadMoves().ListSources() {
+					planned := p.findRow(table.ID, row.GetID())
+					if original, isFound := byName[name]; isFound && row.IsVisible() && (planned == nil || planned.isLive) {
+						pairs = append(pairs, [2]rowHandle{original, p.addRow(table, row.GetID())})
+					}
+				}
+			}
+			return ctx.Err()
+		})
+		for _, pair := range pairs {
+			causes := pair[0].getRow().causes
+			if len(causes) == 0 {
+				causes = []causal.Dot{{}}
+			}
+			err = cmp.Or(err, p.constrainRow(pair[0], func(constraint *merge.RowConstraint) { constraint.HasShownCopy = true }),
+				p.constrainRow(pair[1], func(constraint *merge.RowConstraint) { constraint.OriginalDeletions = causes }))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -86,6 +86,12 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (_ *Plan, e
 		err = plan.applyForeignKeys(ctx)
 	}
 	if err == nil {
+		err = plan.omitMovesOfDeletedRows()
+	}
+	if err == nil {
+		err = plan.contestCopies(ctx)
+	}
+	if err == nil {
 		err = plan.rankKeyClaims(ctx)
 	}
 	return plan, err

@@ -51,10 +51,10 @@ func (h rowHandle) getConstraint() *merge.RowConstraint {
 type plannedRow struct {
 	rowHandle
 	wasLive, isLive bool
-	// isWithheld, isPrivate and causes are those of merge.RowOutcome.
-	isWithheld, isPrivate bool
-	writesNull            bool
-	causes                []causal.Dot
+	// isWithheld, hasMovedAway, isPrivate and causes are those of merge.RowOutcome.
+	isWithheld, isPrivate    bool
+	hasMovedAway, writesNull bool
+	causes                   []causal.Dot
 	// parents names the parents that the row needs afterwards.
 	parents []parentName
 	// names holds those by which children can refer to the row, if the change deletes it.
@@ -63,6 +63,8 @@ type plannedRow struct {
 	// trace of a key update of formats 2 and 3.
 	identity uint32
 	original parentName
+	// isMoved is the result of merge.Planner.MovesRow for such a row.
+	isMoved bool
 	keyClaim
 }
 
@@ -135,6 +137,7 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 	row := plannedRow{
 		rowHandle: drafted.rowHandle, wasLive: drafted.before.IsShown(), isLive: drafted.after.IsShown(), keyClaim: findKeyClaim(drafted),
 		isWithheld: drafted.IsWithheld, isPrivate: drafted.IsPrivate, writesNull: len(drafted.Nulls) > 0, causes: drafted.Causes,
+		hasMovedAway: drafted.HasMovedAway,
 	}
 	if row.isLive && len(p.table.ForeignKeys) > 0 {
 		row.parents, err = p.listNeededParents(drafted)
@@ -143,7 +146,7 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 		row.names, err = p.listNames(drafted)
 	}
 	if len(p.childKeys) > 0 && p.draft.HasMoveData() {
-		row.identity, row.original = drafted.after.GetIdentity(drafted.record.Key), p.findOriginalName(drafted)
+		row.identity, row.original, row.isMoved = drafted.after.GetIdentity(drafted.record.Key), p.findOriginalName(drafted), p.draft.MovesRow()
 	}
 	drafted.record.rows, drafted.record.separated = append(drafted.record.rows, row), append(drafted.record.separated, drafted.Separated...)
 	return err

@@ -19,6 +19,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 	p.buffer = change.appendWrites(p.buffer[:0])
 	written, superseded := &Record{Versions: p.buffer}, change.listSuperseded()
 	change.addLegacyDeletions(written, superseded)
+	addDisplacedDeletion(written)
 	if len(written.GetPresence()) > 0 {
 		p.mergeDeletions(written)
 	}
@@ -34,6 +35,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 		p.mergeRow(&row)
 		p.alignGroupWrites()
 	}
+	p.keepMovedRowsShown()
 }
 
 func isContent(version Version) bool { return isColumn(version.Column) || !version.IsDeletion() }

@@ -58,6 +58,19 @@ func (c *BranchChange) addLegacyDeletions(written, superseded *Record) {
 	written.AddVersion(deletion.WithRange(deletion.Generation, end))
 }
 
+// addDisplacedDeletion applies to a pending deletion in written that a refresh of format 3 made. If the deleted row's key had passed to
+// another row, the refresh gave it that row's generation, so it also counts as a deletion of the row before.
+func addDisplacedDeletion(written *Record) {
+	index := slices.IndexFunc(written.GetPresence(), func(version Version) bool {
+		return version.hidesEarlierRows() && version.IsDeletion() && version.Priority == commit.Pending && version.Kind == commit.KindMerge
+	})
+	if index >= 0 && len(written.GetPresence()) == 1 {
+		deletion := written.Versions[index]
+		deletion.Priority = commit.Derived
+		written.AddVersion(deletion.WithRange(deletion.Generation-1, deletion.Generation))
+	}
+}
+
 // addMoveOfDeletedRow applies to a key update that a refresh has carried onto the node's deletion of its row, so that it superseded nothing.
 func (c *BranchChange) addMoveOfDeletedRow(written *Record) {
 	end := written.getLegacyGeneration()

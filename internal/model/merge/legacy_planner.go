@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge/legacymove"
 )
@@ -32,15 +33,83 @@ func (p *Planner) deletesOriginalOf(move legacymove.Record) bool {
 // A pending one without the record of the move competes with that move.
 func (p *Planner) contestMove(deletions []Version) {
 	for _, deletion := range deletions {
+		if p.getConstraint().HasShownCopy && deletion.GetMove() == nil {
+			continue
+		}
 		presence := presenceValue{flags: flagDeleted, spelling: getSpelling(deletion.Value)}
 		if record := legacymove.ReadRecord(deletion.Value); isMoveOfEarlierRow(record, p.generation) { // see repeatMoveRecord
 			presence.move = record
 		}
 		pending := Version{Value: presence.encode()}
 		pending.Origin = deletion.GetOrigin()
-		p.writePresenceVersion(pending)
+		p.writePresenceVersion(pending.withMoveOf(&deletion))
 	}
-	p.getOutcome().IsWithheld = true
+	p.getOutcome().IsWithheld, p.getOutcome().HasMovedAway = true, true
+}
+
+// contestCopy adds a step that gives the selected row a pending deletion for each of origins, which deleted its original.
+func (p *Planner) contestCopy(origins []causal.Dot) {
+	for _, origin := range origins {
+		p.beginStep()
+		p.withholdDeletion(Version{Value: presenceDeleted, Annotation: commit.Annotation{Origin: origin}})
+	}
+}
+
+// withMoveOf returns v, the pending copy of deletion, with the record of the key update that deletion is part of, if any.
+// A concurrent deletion of the row then suppresses its copy.
+func (v Version) withMoveOf(deletion *Version) Version {
+	if deletion.GetMove() != nil {
+		v.Value = replaceMoveRecord(v.Value, legacymove.ReadRecord(deletion.Value))
+		v.Marks = commit.NewMarks(deletion.getMarks().SelectSubject(legacymove.DepartureSubject))
+	}
+	return v
+}
+
+// isRestoreOfCopy reports whether affirmation can be how format 3 restored the selected row; see Draft.RestoreSuppressed.
+func (p *Planner) isRestoreOfCopy(affirmation *Version) bool {
+	return affirmation.isKeptByResolution() && !affirmation.HasFlag(FlagAffirmation) && p.before.HasPreviousKey() &&
+		slices.ContainsFunc(p.before.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == affirmation.Dot })
+}
+
+// keepMovedRowsShown ends a step. It gives the stored record of moves to each new presence version that would suppress a moved row. Such a
+// version stands for the removal of another row, or else contestMove has withheld it. Only a revert can put a removal in effect again.
+func (p *Planner) keepMovedRowsShown() {
+	stored := p.storedRecord.ReadMoves()
+	if stored == nil {
+		return
+	}
+	p.editRecord(func(record *Record) {
+		for _, removal := range record.ListSuppressingVersions() {
+			isRepeated := hasOrigin(p.storedRecord.ListSuppressingVersions(), removal.Origin) || p.stamp.Kind == commit.KindRevert && !removal.Origin.IsZero()
+			if removal.isDrafted() && !isRepeated && stored.IsSuppressing(removal.readMove()) && removal.GetOwnMove() == nil {
+				record.Versions[record.findVersion(removal.GetReference())].Value = replaceMoveRecord(removal.Value, stored.GetLatestRecord())
+			}
+		}
+	})
+}
+
+// omitMove makes the change's move of the selected row a deletion by origin, which has deleted the copy. It does nothing if origin is zero.
+func (p *Planner) omitMove(origin causal.Dot) {
+	if origin.IsZero() {
+		return
+	}
+	prior, _ := p.storedRecord.ReadMoves().RepeatRecord()
+	p.editRecord(func(record *Record) {
+		for index := range record.GetPresence() {
+			if version := &record.Versions[index]; version.isDrafted() && version.HasMovedRow(p.generation) {
+				if version.Value = replaceMoveRecord(version.Value, prior); version.Generation == p.generation {
+					version.Origin = origin
+				}
+			}
+		}
+	})
+}
+
+// MovesRow reports whether the steps so far have written a deletion of the selected row, pending or not, that is part of a key update.
+func (p *Planner) MovesRow() bool {
+	return slices.ContainsFunc(p.row.GetPresence(), func(version Version) bool {
+		return version.isDrafted() && version.IsDeletion() && version.HasMovedRow(p.generation)
+	})
 }
 
 // repeatMoveRecord gives presence the record of the last key update of an earlier row. Without it, presence would count as a removal
@@ -76,7 +145,7 @@ func (p *Planner) revertSettledMoves(target *RevertTarget) {
 		for _, prior := range target.Superseded.GetPresence() {
 			move := legacymove.ReadRecord(prior.Value)
 			for _, settled := range record.removeVersions(func(version *Version) bool {
-				return version.Dot == target.Dot && version.isCopyOf(&prior) && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
+				return (version.Dot == target.Dot || version.isDrafted()) && version.isCopyOf(&prior) && !bytes.Equal(legacymove.ReadRecord(version.Value), move)
 			}) {
 				settled.Value = replaceMoveRecord(settled.Value, move)
 				p.addToRecord(record, settled, settled.Priority)

@@ -100,7 +100,8 @@ func (d *Draft) resumeGeneration(generation uint32) {
 }
 
 // listContestedMoves returns an unstamped deletion with the record of each move that operation supersedes, and whose row is suppressed.
-// Without those, deleting the key's present row would show the moved one.
+// Without those, deleting the key's present row would show the moved one. Without their origins, a row that the same commit inserts
+// under the new key would pass for the moved one.
 func (d *Draft) listContestedMoves(operation *commit.Operation) (contested []Version) {
 	moves := d.row.ReadMoves()
 	for index, move := range moves {
@@ -109,8 +110,32 @@ func (d *Draft) listContestedMoves(operation *commit.Operation) (contested []Ver
 			slices.ContainsFunc(moves, func(removal legacymove.Version) bool { return moves[index : index+1].IsSuppressing(&removal) }) {
 			presence := presenceValue{move: move.Record, flags: flagDeleted, spelling: getSpelling(version.Value)}
 			marks := commit.NewMarks(version.getMarks().SelectSubject(legacymove.DepartureSubject))
-			contested = append(contested, Version{Value: presence.encode(), Annotation: commit.Annotation{Marks: marks}})
+			contested = append(contested, Version{Value: presence.encode(), Annotation: commit.Annotation{Marks: marks, Origin: version.GetOrigin()}})
 		}
 	}
 	return contested
+}
+
+// isPendingDeletionOfEarlierRow reports whether version, a presence of the selected row, can be one. A merge of format 3 gave it the
+// generation of the key's present row, but not the record of the move that took the deleted row away.
+func (d *Draft) isPendingDeletionOfEarlierRow(version *Version) bool {
+	if !version.IsDeletion() || version.Priority != commit.Pending {
+		return false
+	}
+	return version.Generation < d.generation || version.hidesEarlierRows() && legacymove.ReadRecord(version.Value) == nil && d.row.HasCompetingMoves()
+}
+
+// keepSuppression follows an insert. That closes the range of a removal, which then belongs to no row if it is below getLegacyGeneration.
+// A pending copy keeps the conflict open, and so the moved row suppressed.
+func (d *Draft) keepSuppression() {
+	if !d.storedRecord.HasCompetingMoves() || !d.storedRecord.hasRowWithCompetingMoves() {
+		return
+	}
+	d.editRecord(func(record *Record) {
+		if removals := record.ListSuppressingVersions(); len(removals) > 0 && !record.hasRowWithCompetingMoves() {
+			pending := Version{Value: presenceValue{move: legacymove.ReadRecord(removals[0].Value), flags: flagDeleted, spelling: getSpelling(removals[0].Value)}.encode()}
+			pending.Generation, pending.Origin = record.getLegacyGeneration(), removals[0].GetOrigin()
+			d.addToRecord(record, pending, commit.Pending)
+		}
+	})
 }

@@ -46,6 +46,12 @@ type RowConstraint struct {
 	NeedsValues bool
 	// YieldsKey makes the row's claim of its key pending. DefendsKey writes that claim again, above the change's.
 	YieldsKey, DefendsKey bool
+	// HasShownCopy applies to a row with RowOutcome.HasMovedAway, whose copy gets the pending deletion instead. The constraint of that copy
+	// has the original's RowOutcome.Causes in OriginalDeletions, or one zero Dot for a revert's own deletion.
+	HasShownCopy      bool
+	OriginalDeletions []causal.Dot
+	// CopyDeletion, unless zero, is the commit by which a branch deleted the copy that its key update of format 2 or 3 had made of the row.
+	CopyDeletion causal.Dot
 	// References holds the cells that are shown instead of the change's NULLs, because the deletion of their parent is withheld.
 	// A cell without a value keeps its versions.
 	References []Version
@@ -58,6 +64,8 @@ type RowOutcome struct {
 	Causes []causal.Dot
 	// IsWithheld is true if the row stays live beside a pending deletion.
 	IsWithheld bool
+	// HasMovedAway is true if the deletion is withheld because a key update of formats 2 and 3 can have copied the row.
+	HasMovedAway bool
 	// IsPrivate is true for a row that a branch inserted and deleted.
 	IsPrivate bool
 	// LastValues holds the branch's versions that its deletion removed, and Nulls the NULLs that the change writes.
@@ -79,8 +87,10 @@ func (p *Planner) Reset(table *schema.Table, birthKey []byte, stored *Record, ki
 func (p *Planner) Finish() []RowOutcome {
 	for _, constraint := range p.constraints {
 		if p.SelectRow(constraint.Generation); !p.row.IsShown() {
+			p.omitMove(constraint.CopyDeletion)
 			continue
 		}
+		p.contestCopy(constraint.OriginalDeletions)
 		if claim := *p.row.GetKeyRank(); constraint.DefendsKey {
 			p.rewriteClaims([]Version{claim}, commit.Derived)
 		} else if constraint.YieldsKey && claim.Priority != commit.Pending {
@@ -128,7 +138,7 @@ func (p *Planner) isExpected(version *Version) bool {
 func (p *Planner) hasEdit() bool {
 	return slices.ContainsFunc(p.before.Versions, func(version Version) bool {
 		isContent := p.table.GetPosition(version.Column) >= 0 || version.Column == commit.KeyColumn || version.isKeyWrite() ||
-			version.IsAffirmation() && (p.stamp.Kind == commit.KindMerge || version.Kind == commit.KindMerge && !version.isAcceptance())
+			version.IsAffirmation() && (p.stamp.Kind == commit.KindMerge || version.Kind == commit.KindMerge && !version.isAcceptance() || p.isRestoreOfCopy(&version))
 		return isContent && version.Generation == p.generation && p.getRelation(&version) == relationEdit &&
 			!slices.Contains(p.revertedInserts, version.GetReference())
 	})
@@ -151,7 +161,7 @@ func (p *Planner) removeContent() {
 func (p *Planner) withholdDeletion(deletion Version) {
 	pending := p.newPresence(presenceValue{flags: flagDeleted, spelling: getSpelling(p.row.Versions[0].Value)}, p.generation)
 	pending.Origin = deletion.GetOrigin()
-	p.writePresenceVersion(pending)
+	p.writePresenceVersion(pending.withMoveOf(&deletion))
 	p.getOutcome().IsWithheld = true
 }
 

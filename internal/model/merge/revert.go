@@ -71,6 +71,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		p.alignGroupWrites()
 	}
 	p.revertSettledMoves(target)
+	p.keepMovedRowsShown()
 	return nil
 }
 

@@ -65,7 +65,7 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 		// A key update of formats 1 to 3 made a copy too.
 		undone = []Version{target.omitOwnMove(p.NewDeletion(p.birthKey)).WithFlag(FlagDeletesCopy, target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey())}
 	}
-	if p.hasMovedAway() && !target.undidDeletion {
+	if p.hasMovedAway() {
 		p.contestMove(undone)
 		return
 	}

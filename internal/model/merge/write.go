@@ -79,6 +79,7 @@ func (d *Draft) Insert(intent Intent, values []value.Value, foldsMarkers bool) {
 	builder := intent.startOperation(&operation, d.table, &d.row)
 	builder.addInsertedValues(values)
 	d.applyToRow(&operation)
+	d.keepSuppression()
 }
 
 // Update adds a step that changes the selected row from before, its projection, to after. A NULL is written even if it is unchanged, if
@@ -116,7 +117,7 @@ func (d *Draft) replacePresence(operation *commit.Operation) {
 	deletion := d.NewDeletion(d.row.BirthKey)
 	moves := d.row.ReadMoves()
 	for _, version := range d.row.GetPresence() {
-		isOfEarlierRow := version.isAffirmationBefore(d.generation) || version.Generation < d.generation && version.IsDeletion() && version.Priority == commit.Pending
+		isOfEarlierRow := version.isAffirmationBefore(d.generation) || d.isPendingDeletionOfEarlierRow(&version)
 		if !isOfEarlierRow && (moves == nil || !moves.IsLastingRemoval(version.readMove())) { // SQL does not show its delete conflict
 			operation.Supersedes = append(operation.Supersedes, version.GetReference())
 		}

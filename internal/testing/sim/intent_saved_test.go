@@ -129,6 +129,23 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"children of a discarded insert do not pass to the returned row":    3563,
 		"merged deletion of a copied row leaves its child attached":         5443,
 		"edit that reveals competing key updates hides the moved row":       12222,
+		"merge applies a deletion that a refresh displaced":                 5263,
+		"deletion suppresses the copy of a withheld move":                   10170,
+		"deletion suppresses the copy of a refreshed move":                  30591,
+		"deletion suppresses the copy of a competing move":                  32805,
+		"merged deletion of a swapped row names its copy":                   31983,
+		"repeated deletion of a swapped row names its copy":                 31614,
+		"revert of a move puts a further copy into a conflict":              11213,
+		"merged deletion of a private row hides no moved row":               31166,
+		"merged replacement hides no moved row":                             32170,
+		"revert of a merged insert hides no moved row":                      31136,
+		"revert of a restore suppresses the moved row again":                31767,
+		"revert of a move keeps a copy that format 3 restored":              32878,
+		"merged move and deletion hides a concurrent copy":                  31601,
+		"withheld move and deletion keeps the children":                     32885,
+		"deleting the next row leaves a displaced deletion pending":         31404,
+		"insert leaves a moved row suppressed":                              30994,
+		"row that replaces a contested move is shown":                       31549,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -148,7 +165,7 @@ func TestSavedStoresOfFormat4(t *testing.T) {
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{5263: intent.UndoneDeletion, 10170: intent.MissingChild, 10702: intent.WrongParent, 11213: intent.LostWrite} {
+	for seed, kind := range map[uint64]intent.LossKind{10702: intent.WrongParent, 30527: intent.LostKeyUpdate} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
