@@ -74,7 +74,7 @@ func printColumnChanges(i *invocation, columns []history.ColumnChange) {
 		for _, discarded := range column.Discarded {
 			change += " (discarded " + string(discarded) + ")"
 		}
-		table.AddRow("  "+column.Column, htmlUnescaper.Replace(change)+describePending(column.IsPending))
+		table.AddRow("  "+column.Column, htmlUnescaper.Replace(change)+describeUnapplied(column))
 	}
 }
 
@@ -90,6 +90,13 @@ func describePending(isPending bool) string {
 		return " (not applied; opened a conflict)"
 	}
 	return ""
+}
+
+func describeUnapplied(column history.ColumnChange) string {
+	if column.Policy != "" {
+		return " (overlaps another edit; the policy " + string(column.Policy) + " decides which is shown)"
+	}
+	return describePending(column.IsPending)
 }
 
 func describeIncomplete(isIncomplete bool) string {

@@ -58,6 +58,15 @@ func printPreview(i *invocation, preview *history.Preview) {
 		}
 		table.Flush()
 	}
+	if preview.UnappliedValueCount > 0 {
+		i.printLine("It would not apply %s, because of a column's policy. No conflict would open for that.", terminal.FormatCount(preview.UnappliedValueCount, "value"))
+	}
+	for _, unapplied := range preview.UnappliedValues {
+		i.printLine("  %s %s: %s stays, in place of %s (%s)", formatRowName(unapplied.RowName), unapplied.Column, unapplied.ShownValue, unapplied.Value, unapplied.Policy)
+	}
+	if preview.IsIrreversible {
+		i.printLine("It could not be reverted.")
+	}
 	i.printLine("It would close %s. Preview token: %s", terminal.FormatCount(preview.ClosedConflictCount, "conflict"), preview.Token)
 }
 

@@ -72,7 +72,7 @@ func printStatus(i *invocation, report statusReport) {
 		return
 	}
 	table.AddRow("State", describeState(report.Status))
-	addSyncRows(table, report.Sync)
+	addSyncRows(table, report.Status)
 	if report.Scope != nil {
 		addScopeRows(table, report.Scope)
 	}

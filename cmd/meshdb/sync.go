@@ -69,7 +69,8 @@ func describeSync(i *invocation, address string) string {
 		return "Receiving: " + formatValues(status.GetMissing()) + " left"
 	}
 	if status.Sync.State == peer.StateSyncing {
-		return fmt.Sprintf("Sending: %s. Receiving: %s", describeProgress(status.Sync.Sending), describeProgress(status.Sync.Receiving))
+		return fmt.Sprintf("Sending: %s. Receiving: %s",
+			describeProgress(status.Sync.Sending, status.GetUnconfirmed()), describeProgress(status.Sync.Receiving, status.GetMissing()))
 	}
 	if status.PendingHistoryCommitCount > 0 {
 		return "The " + describePendingHistory(status.PendingHistoryCommitCount)

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"time"
 
+	"meshdb/internal/app/api"
 	"meshdb/internal/base/terminal"
+	"meshdb/internal/storage/valuestore"
 	"meshdb/internal/sync/peer"
 )
 
 // addSyncRows adds the rows of the status table that say whether the node is in sync.
-func addSyncRows(table *terminal.Table, status peer.SyncStatus) {
+func addSyncRows(table *terminal.Table, report api.Status) {
+	status := report.Sync
 	if status.State == peer.StateInterrupted && status.Problem != nil && status.Problem.Code == peer.ProblemUploadOnly {
 		table.AddRow("Sync", "INCOMPLETE: "+status.Problem.Message)
 		table.AddRow("Complete as of", terminal.FormatTime(status.CompleteAsOf))
@@ -25,17 +28,21 @@ func addSyncRows(table *terminal.Table, status peer.SyncStatus) {
 		table.AddRow("Cannot sync", status.Problem.Message)
 	}
 	if status.State == peer.StateSyncing || status.State == peer.StateInterrupted {
-		table.AddRow("Sending", describeProgress(status.Sending))
-		table.AddRow("Receiving", describeProgress(status.Receiving))
+		table.AddRow("Sending", describeProgress(status.Sending, report.GetUnconfirmed()))
+		table.AddRow("Receiving", describeProgress(status.Receiving, report.GetMissing()))
 	}
 	table.AddRow("Complete as of", terminal.FormatTime(status.CompleteAsOf))
 }
 
-func describeProgress(progress peer.TransferProgress) string {
+// describeProgress takes the progress of one direction, and the lazy values that follow its commits.
+func describeProgress(progress peer.TransferProgress, values valuestore.Totals) string {
 	text := terminal.FormatBytes(progress.DoneBytes)
 	if progress.RemainingCommits > 0 {
 		text = terminal.FormatCount(progress.RemainingCommits, "commit") + " left, " + text
 	} else if progress.DoneBytes >= progress.TotalBytes { // the download of a scope has no commits
+		if values.Count > 0 {
+			return formatValues(values) + " left"
+		}
 		return "done"
 	}
 	if progress.TotalBytes > 0 {

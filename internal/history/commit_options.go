@@ -21,6 +21,8 @@ type CommitOptions struct {
 	IncludesDetails bool `json:"-"`
 	// AllowsMissingValues lets the commit write lazy values whose content no connected node holds.
 	AllowsMissingValues bool `json:"allow_missing_values,omitzero"`
+
+	newContents lazyContents
 }
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
@@ -52,7 +54,7 @@ func (o CommitOptions) Commit(
 	var preview *Preview
 	if o.DryRun || o.PreviewToken != "" {
 		options.Inspect = func(effect store.CommitEffect) (err error) {
-			if preview, err = buildPreview(effect, o.DryRun && o.IncludesDetails); err == nil && o.PreviewToken != "" && o.PreviewToken != preview.Token {
+			if preview, err = buildPreview(effect, o.DryRun && o.IncludesDetails, o.newContents); err == nil && o.PreviewToken != "" && o.PreviewToken != preview.Token {
 				return errStalePreview
 			}
 			return err

@@ -32,6 +32,10 @@ type Preview struct {
 	SchemaChanges       []string        `json:"schema_changes"`
 	ClosedConflictCount int             `json:"closed_conflict_count"`
 	ClosedConflicts     []ConflictName  `json:"closed_conflicts"`
+	// UnappliedValueCount counts the written values that a column's policy ranks below the shown one, without a conflict.
+	UnappliedValueCount int `json:"unapplied_value_count,omitzero"`
+	// IsIrreversible is true for a resolution that changes the schema in a way that no revert undoes.
+	IsIrreversible bool `json:"irreversible,omitzero"`
 	PreviewDetails
 }
 
@@ -63,14 +67,15 @@ type previewBuilder struct {
 	digest hash.Hash
 	buffer []byte
 	// details is nil unless CommitOptions.IncludesDetails is set.
-	details    *PreviewDetails
-	valueBytes int
+	details     *PreviewDetails
+	valueBytes  int
+	newContents lazyContents
 }
 
-func buildPreview(effect store.CommitEffect, includesDetails bool) (*Preview, error) {
+func buildPreview(effect store.CommitEffect, includesDetails bool, newContents lazyContents) (*Preview, error) {
 	b := previewBuilder{
 		Preview: Preview{Tables: []*TablePreview{}, SchemaChanges: []string{}, ClosedConflicts: []ConflictName{}},
-		effect:  effect, digest: sha256.New(),
+		effect:  effect, digest: sha256.New(), newContents: newContents,
 	}
 	if includesDetails {
 		b.details = new(PreviewDetails)
@@ -82,6 +87,10 @@ func buildPreview(effect store.CommitEffect, includesDetails bool) (*Preview, er
 	}
 	for _, change := range changes {
 		b.SchemaChanges = append(b.SchemaChanges, change.Describe())
+	}
+	if effect.Commit.Kind == commit.KindResolution {
+		_, err := effect.Catalog.Invert(changes)
+		b.IsIrreversible = err != nil
 	}
 	chunks := changeset.GroupByRow(commits)
 	for _, table := range derive.ListTables(effect.Catalog) {
@@ -215,11 +224,12 @@ func (b *tablePreviewBuilder) addRecord(key []byte, before, after *merge.Record,
 func (b *tablePreviewBuilder) countUpdate(key []byte, before, after *merge.Row) error {
 	beforeValues, beforeErr := b.projections[0].GetValues(b.table, key, before)
 	afterValues, afterErr := b.projections[1].GetValues(b.table, key, after)
+	err := cmp.Or(beforeErr, afterErr, b.addUnappliedValues(before, after, afterValues))
 	if !slices.EqualFunc(beforeValues, afterValues, func(left, right value.Value) bool { return bytes.Equal(left, right) }) {
 		b.counts.UpdatedCount++
-		return cmp.Or(beforeErr, afterErr, b.listUpdate(key, before, beforeValues, afterValues))
+		return cmp.Or(err, b.listUpdate(key, before, beforeValues, afterValues))
 	}
-	return cmp.Or(beforeErr, afterErr)
+	return err
 }
 
 func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, effect string, row *merge.Row) error {

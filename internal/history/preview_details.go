@@ -22,6 +22,7 @@ const maxPreviewValueBytes = 1 << 20
 type PreviewDetails struct {
 	UpdatedRows     []RowChange      `json:"updated_rows,omitempty"`
 	OpenedConflicts []OpenedConflict `json:"opened_conflicts,omitempty"`
+	UnappliedValues []UnappliedValue `json:"unapplied_values,omitempty"`
 	// RowTexts describes the rows of UpdatedRows, DeletedRows and RestoredRows, in the order of each list. Several rows can have one key.
 	RowTexts []RowTexts `json:"row_texts,omitempty"`
 }
@@ -67,7 +68,7 @@ func (b *tablePreviewBuilder) listUpdate(key []byte, row *merge.Row, before, aft
 	change := RowChange{RowName: name, Action: ActionUpdate, Columns: []ColumnChange{}}
 	for position, column := range b.table.Columns {
 		if !column.Hidden && !bytes.Equal(before[position], after[position]) {
-			cell := ColumnChange{Column: column.Name, Before: encodeValue(column, before[position]), After: encodeValue(column, after[position])}
+			cell := ColumnChange{Column: column.Name, Before: encodeValue(column, before[position]), After: encodeValue(column, b.newContents.findContent(after[position]))}
 			change.Columns, b.valueBytes = append(change.Columns, cell), b.valueBytes+len(cell.Before)+len(cell.After)
 		}
 	}

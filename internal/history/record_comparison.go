@@ -182,7 +182,7 @@ func (c *recordComparison) addConflictingChanges(described *RowChange, table *sc
 			if before != nil {
 				cell.Before = encodeValue(column, before.Value)
 			}
-			cell.IsPending = !after.IsShown() || column.Drop != nil || shown == nil || shown.GetID() != added.GetID()
+			cell.setPending(column, !after.IsShown() || column.Drop != nil || shown == nil || shown.GetID() != added.GetID(), after.IsShown())
 			if (cell.IsPending || !isListed) && (column.Drop == nil || after.IsInDropConflict(column, &added)) {
 				described.Columns = append(described.Columns, cell)
 			}

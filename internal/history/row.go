@@ -142,7 +142,8 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 		}
 		if after := effect.Written.GetRegister(column.ID); len(after) > 0 {
 			isCarried := column.Drop != nil && change.Action != ActionUpdate // a row takes its dropped values along
-			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried && !isRestoredEdit(effect, &after[0])
+			cell.After = encodeValue(column, after[0].Value)
+			cell.setPending(column, after[0].Priority == commit.Pending && !isCarried && !isRestoredEdit(effect, &after[0]), len(effect.Written.GetPresence()) == 0 || effect.Written.GetPresence()[0].IsAffirmation())
 		}
 		totalBefore, totalAfter := merge.DescribeTotals(table, column, effect)
 		if totalBefore != nil && change.Action != ActionInsert {
@@ -155,7 +156,9 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 			change.Columns = append(change.Columns, cell)
 		}
 	}
-	change.Outcome = describeOutcome(&change, effect)
+	if change.Outcome = describeOutcome(&change, effect); change.Outcome == OutcomeSplit {
+		change.Columns = listSeparatedValues(table, effect)
+	}
 	return change
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/schema"
 )
 
 // Commit describes a retained commit. For a pruned one, only ID, Node and IsPruned are set.
@@ -88,8 +89,17 @@ type ColumnChange struct {
 	Discarded []json.RawMessage `json:"discarded,omitempty"`
 	// IsPending is true for a value that only opened a conflict.
 	IsPending bool `json:"pending,omitzero"`
+	// Policy is set for a pending value in a column with the policy latest or max, which decides on it in place of a conflict.
+	Policy schema.Policy `json:"policy,omitempty"`
 	// IsNameReused is true if the column was dropped, and a live column has its name.
 	IsNameReused bool `json:"name_reused,omitzero"`
+}
+
+// setPending takes a cell of column, in a row that is shown if isRowShown.
+func (c *ColumnChange) setPending(column *schema.Column, isPending, isRowShown bool) {
+	if c.IsPending = isPending; isPending && isRowShown && column.Drop == nil && !column.HasUpdateConflicts() {
+		c.Policy = column.Policy
+	}
 }
 
 // Changes is one page of the changes of a commit, a range of commits or a branch.

@@ -6,6 +6,6 @@ Found by the console tester, a model. The offered move was then refused.
 
 **Fix.** Such a child's conflict has `separated_to`, as such an edit's has. The cards then say that the author saw both, and offer no move.
 
-**Not fixed.** The API's `actions` still lists `separate`, which is refused. Removing it changes the random choices of `TestRandomHistories`, so that open seed 4129 no longer reaches its bug.
+The API's `actions` omits `separate` too. The random histories still try it, through `ListCandidateActions`, so their seeds keep their choices.
 
 **Test.** `TestConsoleOffersNoMoveOfAWriteWhoseAuthorSawBothInserts`.

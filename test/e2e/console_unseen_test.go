@@ -80,6 +80,70 @@ func TestConsoleLeavesOpenAConflictThatReplacedACountedOne(t *testing.T) {
 	b.requireText(".conflict", "stock #30", "unseen")
 }
 
+func TestConsoleResolvesAReopenedConflictLikeAnyCountedOne(t *testing.T) {
+	t.Parallel()
+	for name, hasLaterVersion := range map[string]bool{"unchanged": false, "later version": true} {
+		t.Run(name, func(t *testing.T) {
+			group := startDisconnectedNodes(t, stockSchema, "clinic", "laptop", "tablet")
+			clinic, tablet := group[0], group[2]
+			editConcurrently := func(suffix, condition string) {
+				for _, writer := range group[:2] {
+					writer.runSQL("UPDATE stock SET amount = '" + writer.Name + suffix + "' WHERE " + condition)
+				}
+				group[:2].syncAll()
+			}
+			editConcurrently(" 1", "id = 30")
+			b := clinic.openConsoleAsRoot()
+			b.clickElement("button", "Keep this value")
+			b.confirmDialog()
+			b.requireText("main", "No open conflicts")
+			b.openSection("Tables")
+			group.syncAll()
+			tablet.runSQL("UPDATE stock SET amount = 'unseen' WHERE id = 30")
+			editConcurrently(" 2", "TRUE")
+			b.openSection("Conflicts")
+			b.selectAllConflicts(30)
+			expectedText := "Closes 30 conflicts"
+			if hasLaterVersion {
+				tablet.syncWith(clinic)
+				expectedText = "Leaves 1 conflict open"
+			}
+			b.clickElement("button", "Keep what is shown")
+			b.confirmDialog(expectedText)
+			require.Equal(t, hasLaterVersion, strings.Contains(clinic.runSQL("SELECT detail FROM mesh_conflicts"), "unseen"))
+		})
+	}
+}
+
+func TestABulkDeletionSparesTheUnshownChildOfACollision(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, name TEXT); INSERT INTO patients VALUES (2, 'Bo');
+		CREATE TABLE prescriptions (id INT PRIMARY KEY, patient INT, drug TEXT, FOREIGN KEY (patient) REFERENCES patients (id))`)
+	clinic.runSQL("INSERT INTO patients (id, name) VALUES (77, 'Eve'); DELETE FROM patients WHERE id = 2")
+	laptop.runSQL("INSERT INTO patients (id, name) VALUES (77, 'Dana'); INSERT INTO prescriptions VALUES (7, 77, 'insulin'), (8, 2, 'orphan')")
+	laptop.syncWith(clinic)
+	const query = "SELECT id FROM prescriptions WHERE id IN (7, 8) ORDER BY id"
+	clinic.requireFailure("resolve the parent's conflict first", "resolve", "--kind", "foreign_key", "delete")
+	require.Equal(t, "7; 8", clinic.runSQL(query))
+	clinic.runCommand("resolve", "--kind", "foreign_key", "--skip-changed", "delete")
+	require.Equal(t, "7", clinic.runSQL(query))
+	clinic.runCommand("conflicts")
+	clinic.runCommand("resolve", "--kind", "foreign_key", "delete")
+	require.Empty(t, clinic.runSQL(query))
+}
+
+func TestConsoleShowsTheCombinationOfLazyTexts(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE notes (id INT PRIMARY KEY, body LONGTEXT); CALL mesh_set_policy('notes', 'body', 'lazy');
+		INSERT INTO notes VALUES (1, CONCAT(REPEAT('history ', 9000), '\na\nb\nc'))`)
+	laptop.runSQL(`UPDATE notes SET body = CONCAT(REPEAT('history ', 9000), '\nallergic\nb\nc')`)
+	clinic.runSQL(`UPDATE notes SET body = CONCAT(REPEAT('history ', 9000), '\na\nb\ndischarged')`)
+	laptop.stop()
+	laptop.start(clinic).syncWith(clinic)
+	require.Contains(t, clinic.runSQL("SELECT detail FROM mesh_conflicts"), "<lazy text")
+	b := laptop.openConsoleAsRoot()
+	b.clickElement("button", "Combine the edits")
+	b.requireText("dialog ins", "allergic b discharged")
+}
+
 func TestConsoleDialogShowsEveryVersionThatItDiscards(t *testing.T) {
 	group := startDisconnectedNodes(t, stockSchema, "n1", "n2", "n3", "n4", "n5", "n6", "n7")
 	for _, writer := range group {

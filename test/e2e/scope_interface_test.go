@@ -38,6 +38,7 @@ func TestScopeCommandAndAPI(t *testing.T) {
 		{400, "set", `{"scope": "west"}`},
 		{400, "set", `{"scope": "west", "values": ["x"]}`},
 		{400, "set-accounts", `{"scope": "west"}`},
+		{400, "set-accounts", `{"scope": "west", "accounts": ["ada", "Ada"]}`},
 		{400, "set-table", `{"table_name": "visits", "rule": "absent"}`},
 		{400, "pin", `{"scope": "west", "table_name": "patients", "column_name": "clinic", "value": "1"}`},
 		{400, "fetch", `{"table_name": "patients", "column_name": "id", "value": "1", "dry_run": true}`},

@@ -107,8 +107,15 @@ func TestScopedLaptopOfAnIsolatedServerOnlyUploadsToASubstitute(t *testing.T) {
 		}
 		return nil
 	}))
+	b := laptop.openConsoleAsRoot()
+	b.openSection("Sync")
+	b.requireText(".sync-state", "Receiving: nothing")
+	laptop.stop()
+	status = laptop.getStatus().Sync
+	require.Equal(t, []string{"interrupted", "upload_only"}, []string{status.State, status.Problem.Code}, "the ended link was not complete")
 	laptop.syncWith(west)
 	laptop.requireScopeOf(west)
+	require.Nil(t, laptop.getStatus().Sync.Problem)
 }
 
 func TestRestoredAndClonedScopedLaptopsKeepAllEdits(t *testing.T) {

@@ -137,4 +137,5 @@ func TestConsoleWarnsOfValuesThatHaveNotArrived(t *testing.T) {
 	require.NoError(t, laptop.Kill())
 	require.NoError(t, slow.Close())
 	b.requireText(".sync-state", "The last sync was interrupted", "Do not erase laptop before the next sync: some large values")
+	require.Regexp(t, `Receiving +1 lazy value .* left`, server.runCommand("status"))
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"slices"
 	"strconv"
 
@@ -8,13 +9,13 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// writeLazyValue sends stored bytes, with headers that keep a browser from interpreting them.
+// writeLazyValue sends stored bytes, with headers that keep a browser from interpreting them. HEAD fetches nothing from a peer.
 func (s *Server) writeLazyValue(c *call) error {
-	query := c.readParameters()
+	query, isCheckOnly := c.readParameters(), c.request.Method == http.MethodHead
 	content, err := readView(s, query, func(view *store.View) ([]byte, error) {
-		return history.LoadRowValue(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), c.request.PathValue("sha256"))
+		return history.LoadRowValue(c.getContext(), view, query.getText("table"), query.getText("row_key"), query.getText("conflict"), c.request.PathValue("sha256"), isCheckOnly)
 	})
-	if err != nil {
+	if err != nil || isCheckOnly {
 		return err
 	}
 	c.Header().Set("Content-Type", "application/octet-stream")

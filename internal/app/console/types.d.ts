@@ -105,6 +105,9 @@ interface Preview {
   updated_rows?: (RowName & RowEffect)[];
   opened_conflicts?: (Preview['closed_conflicts'][number] & { removed_value?: Scalar })[];
   row_texts?: (RowName & { effect: string; texts: Record<string, string> })[];
+  unapplied_value_count?: number;
+  unapplied_values?: (RowName & { column_name: string; policy: string; value: Scalar; shown_value: Scalar })[];
+  irreversible?: boolean;
   closed_conflict_count: number;
   closed_conflicts: (RowName & { id: string; kind: string; column_name?: string })[];
 }
@@ -115,10 +118,10 @@ interface TableName { database: string; table_name: string }
 /** `conflict` is the ID of a conflict of the row, which tells it from other rows with its key. */
 interface RowName extends TableName { row_key: Scalar[]; conflict?: string }
 interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
-interface ColumnChange { column: string; before?: Scalar; after?: Scalar; discarded?: Scalar[]; pending?: boolean; name_reused?: boolean }
+interface ColumnChange { column: string; before?: Scalar; after?: Scalar; discarded?: Scalar[]; pending?: boolean; policy?: string; name_reused?: boolean }
 interface RowEffect {
   action: 'insert' | 'update' | 'delete' | 'replace';
-  outcome?: 'restored' | 'kept' | 'kept_deleted';
+  outcome?: 'restored' | 'kept' | 'kept_deleted' | 'separated' | 'split';
   columns: ColumnChange[];
   pending?: boolean;
   incomplete?: boolean;
@@ -134,6 +137,13 @@ interface RowHistory extends RowName {
 
 type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete' | 'separate' | 'combine';
 interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean; rewritten_by?: string }
+
+interface Insertion extends Origin {
+  values?: Record<string, Scalar>;
+  child_counts?: Record<string, number>;
+  shared_child_counts?: Record<string, number>;
+  inseparable_column?: string;
+}
 
 interface Version extends Origin {
   id: string;
@@ -166,7 +176,7 @@ interface Conflict extends RowName {
     parent_inserts?: string[];
     parent_moved_to?: Scalar[];
     separated_to?: Scalar[][];
-    insertions?: (Origin & { values?: Record<string, Scalar>; child_counts?: Record<string, number> })[];
+    insertions?: Insertion[];
     deletions?: Origin[];
     change?: Origin;
     changes?: Origin[];

@@ -39,6 +39,11 @@ func (r *resolution) combineVersions(open *openConflict, row *draftRow) error {
 			return row.refuse("has values of " + open.getColumn().Name + " that cannot be combined: " + err.Error() + "; use choose, or UPDATE and keep")
 		}
 	}
+	if column := open.getColumn(); err == nil && column.Policy == schema.PolicyLazy {
+		if combined := row.selectDraft().GetRow().GetRegister(column.ID)[0].Value; !combined.IsNull() && !combined.IsReference() {
+			r.request.AddNewContent(combined)
+		}
+	}
 	return err
 }
 

@@ -77,7 +77,7 @@ func newChangedCountError(selectedCount, expectedCount int) error {
 func (r *resolution) findFirstCounted(open *openConflict, counts listingRecords) (seen seenCommits, _ error) {
 	followsRemoved := false
 	for _, record := range slices.Backward(counts) {
-		if wasOpen, err := r.mayHaveBeenOpenAt(open, record); err != nil || !wasOpen && !followsRemoved {
+		if wasOpen, err := r.mayHaveBeenOpenAt(open, record, record.count.AreAllShown); err != nil || !wasOpen && !followsRemoved {
 			return seen, err
 		} else if !wasOpen { // a removed record can have counted it, with fewer versions
 			inferred, err := r.inferSeen(open)
@@ -91,13 +91,42 @@ func (r *resolution) findFirstCounted(open *openConflict, counts listingRecords)
 	return seen, nil
 }
 
+// isReopenedSince reports whether open was closed at a count after record, which showed it, and has not been shown to the account since.
+// A bulk resolution then takes it for a conflict that was never shown. A collision must be shown again.
+func (r *resolution) isReopenedSince(open *openConflict, record *listingRecord) (bool, error) {
+	if record == nil || len(r.counts) == 0 {
+		return false, nil
+	} else if err := r.loadDetail(open); err != nil {
+		return false, err
+	} else if open.detail.Cause == causeConcurrentInserts || !slices.ContainsFunc(open.detail.listCommits(), seenCommits{r.expandListing(record)}.lacksCommit) {
+		return false, nil
+	}
+	lastShown := r.accountListings.find(open.getID())
+	if lastShown == nil {
+		return false, nil
+	} else if wasOpen, err := r.mayHaveBeenOpenAt(open, lastShown, false); err != nil || !wasOpen {
+		return false, err // the past of such a conflict cannot be read
+	}
+	for _, count := range r.accountListings[slices.Index(r.accountListings, lastShown):].selectRecords(false) {
+		if slices.ContainsFunc(lastShown.vector, seenCommits{r.expandListing(count)}.lacksCommit) {
+			continue // it has read an older snapshot
+		}
+		// AreAllShown proves nothing, because it can be of the listing that showed open.
+		if wasOpen, err := r.mayHaveBeenOpenAt(open, count, false); err != nil || !wasOpen {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // commitUnion covers the commits of both its elements.
 type commitUnion [2]causal.Coverer
 
 func (u commitUnion) Covers(dot causal.Dot) bool { return u[0].Covers(dot) || u[1].Covers(dot) }
 
-// mayHaveBeenOpenAt is false only if the node can tell that a conflict which was never shown was not open, with any versions, at record.
-func (r *resolution) mayHaveBeenOpenAt(open *openConflict, record *listingRecord) (bool, error) {
+// mayHaveBeenOpenAt is false only if the node can tell that a conflict was not open, with any versions, at record. isOmitted is true
+// if record showed every open conflict, and not this one.
+func (r *resolution) mayHaveBeenOpenAt(open *openConflict, record *listingRecord, isOmitted bool) (bool, error) {
 	if err := r.loadDetail(open); err != nil {
 		return false, err
 	}
@@ -107,7 +136,7 @@ func (r *resolution) mayHaveBeenOpenAt(open *openConflict, record *listingRecord
 	switch {
 	case !slices.ContainsFunc(open.detail.listCommits(), isLater):
 		return true, nil
-	case open.change != nil || record.count.AreAllShown:
+	case open.change != nil || isOmitted:
 		return false, nil
 	case involvesOtherRow && !slices.ContainsFunc(open.detail.Versions, func(version versionDetail) bool { return isLater(version.Commit) }):
 		return len(deletions) == 0 || slices.ContainsFunc(deletions, func(deletion origin) bool { return !isLater(deletion.Commit) }), nil

@@ -51,6 +51,8 @@ type detail struct {
 	hasOtherParent bool
 	// isSeparable is true for a collision, and for a late edit of a separated insert. isVacated is merge.Row.IsVacated.
 	isSeparable, isVacated bool
+	// refusesSeparation is true if ActionSeparate fits the conflict's kind, and would be refused for each of its versions.
+	refusesSeparation bool
 }
 
 const causeTotalOutOfRange = "total_out_of_range"
@@ -75,6 +77,10 @@ type origin struct {
 	// Values and ChildCounts, by column and by table, are what belongs to only this one of several concurrent inserts.
 	Values      map[string]any `json:"values,omitzero"`
 	ChildCounts map[string]int `json:"child_counts,omitzero"`
+	// SharedChildCounts counts the children that also refer to another of the inserts, because they collide too.
+	SharedChildCounts map[string]int `json:"shared_child_counts,omitempty"`
+	// InseparableColumn names a column in which one value has replaced those of the inserts, so that this one cannot be separated.
+	InseparableColumn string `json:"inseparable_column,omitempty"`
 }
 
 type versionDetail struct {

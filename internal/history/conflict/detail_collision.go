@@ -36,6 +36,7 @@ func (b *detailBuilder) describeUpdate(column *schema.Column) error {
 	if b.addStrays(column); len(b.row.GetTags()) < 2 || !b.row.HasCollisionIn(column) {
 		return b.err
 	}
+	b.refusesSeparation = !b.isSeparable && !slices.ContainsFunc(b.row.GetTags(), func(tag merge.Tag) bool { return b.row.FindInseparableColumn(b.table, tag) == nil })
 	b.isSeparable = true
 	b.Cause, b.Reason = causeConcurrentInserts, "nodes inserted this key concurrently, and their rows can be different entities"
 	for index := range competing {
@@ -89,21 +90,28 @@ func (b *detailBuilder) listInserts(row *merge.Row, tags merge.Tags) (commits []
 
 // addInsertions lists each insert with the values and the children that a separation would give it.
 func (b *detailBuilder) addInsertions() error {
-	childCounts := map[merge.Tag]map[string]int{}
+	indexes := map[merge.Tag]int{}
 	for _, insert := range b.row.ListInserts() {
 		described, own := b.describeOrigin(&insert), b.row.SelectTag(insert.GetInsertTag())
-		described.Values, described.ChildCounts = map[string]any{}, map[string]int{}
+		described.Values, described.ChildCounts, described.SharedChildCounts = map[string]any{}, map[string]int{}, map[string]int{}
+		if column := b.row.FindInseparableColumn(b.table, insert.GetInsertTag()); column != nil {
+			described.InseparableColumn = column.Name
+		}
 		for _, column := range b.table.Columns {
 			if register := own.GetRegister(column.ID); len(register) > 0 {
 				described.Values[column.Name] = history.ConvertValue(column, own.GetTotal(column, &register[0]))
 			}
 		}
-		b.Insertions, childCounts[insert.GetInsertTag()] = append(b.Insertions, described), described.ChildCounts
+		b.Insertions, indexes[insert.GetInsertTag()] = append(b.Insertions, described), len(b.Insertions)
 	}
 	return visitChildren(b.rows, b.table, b.row, b.values, func(key *schema.ForeignKey, child *merge.Row) error {
-		for tag, counts := range childCounts {
-			if child.HasReferenceToTag(key, b.row, tag) {
-				counts[key.Child.Name]++
+		for tag, index := range indexes {
+			switch ownCount := len(child.ListReferencesToTag(key, b.row, tag)); {
+			case ownCount == 0:
+			case ownCount == len(child.ListReferenceVersions(key)) || merge.IsInPrimaryKey(key): // the latter is separated with its parent
+				b.Insertions[index].ChildCounts[key.Child.Name]++
+			default:
+				b.Insertions[index].SharedChildCounts[key.Child.Name]++
 			}
 		}
 		return nil
@@ -145,6 +153,7 @@ func (b *detailBuilder) addUncertainParent(key *schema.ForeignKey, parent *merge
 	}
 	isOnlyMeant := func(tag merge.Tag) bool { return b.row.HasReferenceToTag(key, parent, tag) }
 	if b.ParentMovedTo != nil && !slices.ContainsFunc(parent.GetSeparatedTags(), isOnlyMeant) {
+		b.refusesSeparation = true
 		b.Reason, b.SeparatedTo = "the author of this reference saw several inserts of the parent, of which one was separated", []json.RawMessage{b.ParentMovedTo}
 	}
 }

@@ -41,6 +41,9 @@ func (c *openConflict) getColumn() *schema.Column {
 // describeHeading returns what the conflict's key says of it.
 func (c *openConflict) describeHeading() Conflict {
 	described := Conflict{ID: c.getID(), Kind: c.Kind.String(), Actions: c.listActions()}
+	if c.detail != nil && c.detail.refusesSeparation {
+		described.Actions = slices.DeleteFunc(described.Actions, func(action Action) bool { return action == ActionSeparate })
+	}
 	if c.Table != nil {
 		described.Database, described.Table, described.tableID = c.Table.DatabaseName, c.Table.Name, c.Table.ID
 	}

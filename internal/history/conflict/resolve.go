@@ -235,6 +235,9 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	if err == nil && len(row.stored.GetSeparatedTags()) > 0 {
 		r.discardListedStrays(open, row)
 	}
+	if err == nil && open.Kind == merge.ConflictForeignKey && action == ActionDelete {
+		err = r.skipUndecidedChild(open)
+	}
 	switch {
 	case err != nil:
 		return err

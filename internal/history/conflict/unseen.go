@@ -13,8 +13,8 @@ import (
 type unseenCheck struct {
 	// listings says when each conflict was last shown: to the client, or else its account, or else another account.
 	listings listingRecords
-	// clientListings is the part of listings that was shown to this client.
-	clientListings listingRecords
+	// clientListings is the part of listings that was shown to this client, and accountListings the other part.
+	clientListings, accountListings listingRecords
 	// The next four are set for a bulk resolution; see counted.go. ownListings and ownCounts are those of the client, or else of its account.
 	ownListings, ownCounts, counts listingRecords
 	lastCount                      *listingRecord
@@ -66,7 +66,7 @@ func (r *resolution) chooseListings(selected []selectedConflict) error {
 		account, err = findOtherListings(r.view.Store, selected)
 		r.listings, own, oldestShownIndex = account, account, account.findOldestShown(selected)
 	}
-	if r.request.filter != nil {
+	if r.accountListings = account; r.request.filter != nil {
 		r.ownListings, r.ownCounts, r.counts = own, own.selectRecords(false), account.selectRecords(false)
 		r.lastCount = own.findLastCount(*r.request.filter, oldestShownIndex)
 	}
@@ -83,6 +83,11 @@ func (r *resolution) getSeen(open *openConflict) (seen seenCommits, err error) {
 		return nil, nil
 	}
 	record, isOwn := r.listings.find(id), r.ownListings.find(id) != nil
+	if isReopened, err := r.isReopenedSince(open, record); err != nil {
+		return nil, err
+	} else if isReopened {
+		record, isOwn = nil, false
+	}
 	if record == nil {
 		seen, err = r.findFirstCounted(open, r.counts)
 	} else if !isOwn { // another client of the account can be another person

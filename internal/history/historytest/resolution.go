@@ -1,6 +1,7 @@
 package historytest
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -53,4 +54,13 @@ func (s ConflictState) IsUnresolved(resolved ConflictState, request conflict.Req
 		return s.Reason == resolved.Reason
 	}
 	return true
+}
+
+// ListCandidateActions returns the actions of open, and ActionSeparate where they omit it, so that a random history also tests that refusal.
+func ListCandidateActions(open conflict.Conflict) []conflict.Action {
+	if slices.Contains(open.Actions, conflict.ActionSeparate) ||
+		!bytes.Contains(open.Detail, []byte(`"parent_moved_to":`)) && !bytes.Contains(open.Detail, []byte(`"inseparable_column":`)) {
+		return open.Actions
+	}
+	return slices.Insert(slices.Clone(open.Actions), len(open.Actions)-1, conflict.ActionSeparate)
 }

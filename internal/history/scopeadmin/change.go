@@ -92,7 +92,7 @@ func (o Operation) ApplyChange(ctx context.Context, target *store.Store, authori
 	} else if authority == nil {
 		return result, history.NewError(history.ErrRefused, "only a member of a cluster has scopes")
 	}
-	p := &planner{Request: request}
+	p := &planner{Request: request, authority: authority}
 	if p.view, p.definitions, err = scoping.AcquireDefinitions(target, authority.GetScopeDefinitions); err != nil {
 		return result, err
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meshdb/internal/history"
@@ -17,6 +18,7 @@ import (
 // planner converts a Request into a scope.Change.
 type planner struct {
 	Request
+	authority      scope.Authority
 	view           *store.View
 	definitions    *scope.Definitions
 	change         scope.Change
@@ -124,6 +126,13 @@ func (p *planner) planAccounts() error {
 	p.change.Accounts, p.defaultMessage = &scope.Accounts{Scope: name}, "Set the accounts of the scope "+name
 	if json.Unmarshal(p.Accounts, &p.change.Accounts.Names) != nil {
 		return newArgumentError(`the accounts of scope %s must be a JSON array of names, such as '["nurse"]', or 'null' for all`, name)
+	}
+	for _, user := range p.change.Accounts.Names {
+		if hasAccount, err := p.authority.HasAccount(user); err != nil {
+			return err
+		} else if !hasAccount && !slices.Contains(p.definitions.Accounts[name], user) {
+			return newArgumentError("scope %s: no account has the name %.80q; create it first", name, user)
+		}
 	}
 	return p.definitions.CheckScope(name)
 }

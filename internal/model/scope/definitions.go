@@ -45,6 +45,8 @@ type Authority interface {
 	GetScopeDefinitions() (*Definitions, error)
 	// CheckScopeChange returns the error with which CommitScopeChange would refuse change.
 	CheckScopeChange(change Change) error
+	// HasAccount reports whether an account has that user name.
+	HasAccount(user string) (bool, error)
 	// CommitScopeChange commits change. Any full node can commit a Pin, and only an administrator another change.
 	CommitScopeChange(ctx context.Context, change Change, author, message string) (causal.Dot, error)
 }

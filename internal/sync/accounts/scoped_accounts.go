@@ -31,6 +31,17 @@ func (w accountWrite) getCredentialsUser() (user string, hasCredentials bool) {
 	return suffix, true
 }
 
+// HasUser reports whether an account has that user name. root exists without a setting.
+func (r *Registry) HasUser(name string) (bool, error) {
+	settings, err := r.ListAccountSettings()
+	for key, setting := range settings {
+		if user, isAccount := (accountWrite{Key: key, Value: setting}).getCredentialsUser(); isAccount && user == name {
+			return true, nil
+		}
+	}
+	return name == "root", err
+}
+
 // splitByUser returns changes with the same effect, each of which has the credentials of one user or no credentials.
 func (c *accountChange) splitByUser() (parts []*accountChange) {
 	type owner struct {

@@ -109,11 +109,8 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	defer n.mutex.Unlock()
 	n.updateSyncStatusLocked()
 	status := n.syncStatus
-	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed {
+	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed && status.Problem.Code != ProblemUploadOnly {
 		status.Problem = nil
-	}
-	if problem := n.findUploadOnlyProblemLocked(); problem != nil && (status.Problem == nil || status.Problem.Code == ProblemFailed) {
-		status.Problem = problem
 	}
 	if status.Problem == nil {
 		status.Problem = n.findRelayProblemLocked()
@@ -143,7 +140,7 @@ func (n *Network) updateSyncStatusLocked() {
 		}
 		status.markDisconnected()
 	}
-	if awaitedCount > 0 || n.findUploadOnlyProblemLocked() != nil {
+	if uploadsOnly := n.updateUploadOnlyProblemLocked(len(working) > 0); awaitedCount > 0 || uploadsOnly {
 		status.CompleteAsOf, status.Receiving.RemainingCommits = previous.CompleteAsOf, max(status.Receiving.RemainingCommits, awaitedCount)
 		if status.State != StateSyncing {
 			status.State = StateInterrupted
@@ -152,6 +149,18 @@ func (n *Network) updateSyncStatusLocked() {
 	if status.State != previous.State {
 		concurrent.Signal(n.stateChanged)
 	}
+}
+
+// updateUploadOnlyProblemLocked reports whether this node only uploads, or did so on its last link, whose sync was therefore not complete.
+func (n *Network) updateUploadOnlyProblemLocked(hasWorkingLink bool) bool {
+	status := &n.syncStatus
+	problem, isRecorded := n.findUploadOnlyProblemLocked(), status.Problem != nil && status.Problem.Code == ProblemUploadOnly
+	if !hasWorkingLink {
+		return isRecorded
+	} else if isRecorded || problem != nil && (status.Problem == nil || status.Problem.Code == ProblemFailed) {
+		status.Problem = problem
+	}
+	return problem != nil
 }
 
 func (s *SyncStatus) markDisconnected() {

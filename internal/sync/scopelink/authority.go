@@ -140,6 +140,9 @@ func (a *Authority) CheckScopeChange(change scope.Change) error {
 	return a.checkAssignee(roster, change.Assignment.Member)
 }
 
+// HasAccount implements scope.Authority.
+func (a *Authority) HasAccount(user string) (bool, error) { return a.accounts.HasUser(user) }
+
 // CommitScopeChange implements scope.Authority. It sets a Clock that is zero.
 func (a *Authority) CommitScopeChange(ctx context.Context, change scope.Change, author, message string) (causal.Dot, error) {
 	if err := a.CheckScopeChange(change); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/testing/sim/intent"
@@ -115,7 +116,7 @@ func readListing(t testing.TB, reader *engine.Session, source *store.Store) *lis
 	defer view.Release()
 	for open, err := range conflict.Read(context.Background(), view, conflict.Filter{}) {
 		require.NoError(t, err)
-		listed.Conflicts = append(listed.Conflicts, listedConflict{open.ID, open.Kind, open.Table, open.Column, open.Key, open.Detail, open.Actions})
+		listed.Conflicts = append(listed.Conflicts, listedConflict{open.ID, open.Kind, open.Table, open.Column, open.Key, open.Detail, historytest.ListCandidateActions(open)})
 	}
 	return listed
 }

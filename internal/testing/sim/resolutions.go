@@ -68,7 +68,7 @@ func (r *replica) resolveRandomConflict() {
 		return
 	}
 	resolved, held := chooseItem(r.random, open...), r.durable
-	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
+	request := conflict.Request{Action: chooseItem(r.random, historytest.ListCandidateActions(resolved)...)}
 	if request.Action == conflict.ActionChoose || request.Action == conflict.ActionSeparate && resolved.Kind == "update" {
 		request.Version = chooseItem(r.random, r.decodeDetail(resolved).Versions...).ID
 	}
@@ -105,7 +105,7 @@ func (r *replica) resolveConflictsInBulk() {
 		return
 	}
 	sample := chooseItem(r.random, open...)
-	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool {
+	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(historytest.ListCandidateActions(sample)), func(action conflict.Action) bool {
 		return action == conflict.ActionChoose || action == conflict.ActionSeparate
 	})...)
 	states := r.readConflictStates(slices.DeleteFunc(open, func(other conflict.Conflict) bool { return other.Kind != sample.Kind }))

@@ -31,7 +31,7 @@ function renderSyncAlerts({ state, problem, sending, receiving }) {
   return [
     problem && renderAlert('danger', syncProblems[problem.code].title, syncProblems[problem.code].remedy,
       [problem.member && `${problem.member}: `, problem.message]),
-    state === 'interrupted' && renderAlert('danger interruption', 'The last sync was interrupted', [
+    state === 'interrupted' && problem?.code !== 'upload_only' && renderAlert('danger interruption', 'The last sync was interrupted', [
       hasBacklog(receiving)
         && `This node lacks ${receiving.remaining_commits > 0 ? formatCount(receiving.remaining_commits, 'commit') : 'part of a download'}, so its tables are incomplete. `,
       sending.remaining_commits > 0 && `The peer lacks ${formatCount(sending.remaining_commits, 'commit')}. `,

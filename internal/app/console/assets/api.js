@@ -66,6 +66,11 @@ export async function loadLazyValue(hash, row) {
   return new Uint8Array(await (await sendRequest('GET', `/values/${hash}`, { query: row, signal: loginSignal })).arrayBuffer());
 }
 
+/** Reports whether the row has that lazy value, and fetches nothing. @param {string} hash @param {import('./navigation.js').Parameters} row */
+export function hasLazyValue(hash, row) {
+  return sendRequest('HEAD', `/values/${hash}`, { query: row, signal: loginSignal }).then(() => true, (error) => error.status !== 404);
+}
+
 /** @param {object} request The body of POST /export. */
 export async function exportCSV(request) {
   return (await sendRequest('POST', '/export', { body: { ...request, spreadsheet: true }, signal: loginSignal })).blob();

@@ -42,7 +42,7 @@ function renderConflictName(conflict, loadRow) {
 /** @param {Preview} preview @param {Table[]} definitions @param {RowLoader} loadRow */
 function renderPreview(preview, definitions, loadRow) {
   const { tables, updated_rows: updatedRows = [], row_texts: rowTexts = [], opened_conflicts: openedConflicts = [] } = preview;
-  const { schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount } = preview;
+  const { schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount, unapplied_value_count: unappliedCount = 0 } = preview;
   /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
   const formatEffect = (table, verb, rowCount) => `${verb} ${formatCount(rowCount, 'row')} of ${formatTableName(table.database, table.table_name)}`;
   /** @param {TableName} table @returns {(row: TableName) => boolean} */
@@ -64,6 +64,9 @@ function renderPreview(preview, definitions, loadRow) {
     renderEffectList('warning', 'Changes the schema', schemaChanges, schemaChanges.length, (change) => createElement('code', '', change)),
     renderEffectList('danger', 'These values leave the tables, and stay only in conflicts', removals, removals.length,
       (removal) => [`${formatRowName(removal)}: ${removal.column_name} `, renderValue(removal.removed_value)]),
+    renderEffectList('danger', `Does not apply ${formatCount(unappliedCount, 'value')}, and opens no conflict for that`, preview.unapplied_values ?? [], unappliedCount,
+      (unapplied) => [`${formatRowName(unapplied)}: ${unapplied.column_name} `, createElement('del', '', renderValue(unapplied.value)),
+        `. The policy ${unapplied.policy} keeps `, renderValue(unapplied.shown_value), '.']),
     tables.map((table) => renderRows(table, 'danger', 'Deletes', 'deleted', table.deleted_rows, table.deleted_count)),
     tables.map((table) => renderRows(table, 'success', 'Restores', 'restored', table.restored_rows, table.restored_count)),
     tables.map((table) => [
@@ -123,7 +126,7 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
             conflictNote ?? describeOpenedConflicts(preview),
             renderInBatches(preview.opened_conflicts ?? [], listBatchSize, (conflict) => createElement('p', '', renderConflictName(conflict, loadRow)))),
           renderWarning?.(dryRun, loadRow)),
-        createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.')));
+        createElement('p', 'muted', `This is one commit, which reaches every node and ${preview.irreversible ? 'cannot be reverted' : 'can be reverted from History'}.`)));
     },
     async runAction({ message }) {
       /** @type {CommitResult} */

@@ -1,5 +1,6 @@
 // Keeps a view from presenting old data as current.
 
+import { APIError } from './api.js';
 import { renderButton } from './components.js';
 import { createElement, setContent } from './dom.js';
 import { reloadView } from './navigation.js';
@@ -49,7 +50,10 @@ export async function loadAndWatch(loadData, signal, isBranchData = false) {
   subscribeToStatus(async (status) => {
     if (status && (status.commit_set !== commitSet || isBranchData) && !isStale && performance.now() >= nextPollTime) {
       const startTime = performance.now();
-      isStale = JSON.stringify(await loadData(true)) !== JSON.stringify(data);
+      isStale = await loadData(true).then((polled) => JSON.stringify(polled) !== JSON.stringify(data), (error) => {
+        if (error instanceof APIError && [403, 404, 409].includes(error.status)) return true; // the data is no longer available
+        throw error;
+      });
       commitSet = status.commit_set;
       nextPollTime = startTime + (performance.now() - startTime) / maxPollDutyCycle;
     }

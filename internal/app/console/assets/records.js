@@ -11,18 +11,21 @@ import { getRowAttribute, isLazyReference, renderInlineImage, renderLazyValue } 
 const maxInlineLength = 240;
 
 const actionBadges = { insert: ['Added', 'success'], update: ['Changed', 'info'], delete: ['Deleted', 'danger'], replace: ['Replaced', 'warning'] };
-const outcomeLabels = { restored: 'Restored', kept: 'Kept', kept_deleted: 'Left deleted' };
+/** By the column's policy. @type {Record<string, string>} */
+const pendingLabels = { conflict: 'Became a conflict', latest: 'Not applied: another edit stays', max: 'Overlaps another edit: the greater value counts' };
+const outcomeLabels = { restored: 'Restored', kept: 'Kept', kept_deleted: 'Left deleted', separated: 'Made a separate row', split: 'Values moved to a separate row' };
 
 /**
  * The bdi element keeps a value's direction marks from reordering the text around it.
  * @param {Scalar | undefined} value undefined is a value that is not retained.
+ * @param {boolean} [isLoaded] True for a result of SQL, which holds no reference to a lazy value.
  */
-export function renderValue(value) {
+export function renderValue(value, isLoaded) {
   if (value === undefined) return createElement('span', 'placeholder', 'not recorded');
   if (value === null) return createElement('span', { class: 'placeholder', title: 'NULL' }, 'no value');
   if (value === '') return createElement('span', 'placeholder', 'empty text');
   const text = String(value);
-  if (text.length <= maxInlineLength) return renderLazyValue(text) ?? createElement('bdi', 'value', text);
+  if (text.length <= maxInlineLength) return (!isLoaded && renderLazyValue(text)) || createElement('bdi', 'value', text);
   const collapsed = createElement('details', 'long-value',
     createElement('summary', '', `${text.slice(0, maxInlineLength / 4)}…`), createElement('bdi', 'value', text));
   return renderInlineImage(text, collapsed) ?? collapsed;
@@ -99,13 +102,15 @@ export function renderActionBadge({ action, outcome, pending, moved_to: newKey }
 }
 
 /** @param {ColumnChange} cell @param {string} action @param {RowEffect['outcome']} outcome */
-function renderCellChange({ before, after, discarded = [], pending }, action, outcome) {
-  const showsBefore = action !== 'insert' && !outcome && (before !== after || discarded.length === 0);
+function renderCellChange({ before, after, discarded = [], pending, policy }, action, outcome) {
+  if (outcome === 'split') return createElement('del', '', renderValue(before));
+  // A pending value need not replace any.
+  const showsBefore = action !== 'insert' && !outcome && (before !== after || discarded.length === 0) && !(pending && before === undefined);
   return [
     showsBefore && createElement('del', '', renderValue(before)),
     showsBefore && action === 'update' && createElement('span', 'muted', ' → '),
     (action !== 'delete' || (outcome && after !== undefined)) && createElement('ins', '', renderValue(after)),
-    pending && [' ', renderBadge('Became a conflict', 'warning')],
+    pending && [' ', renderBadge(pendingLabels[policy ?? 'conflict'], 'warning')],
     discarded.filter((value) => !showsBefore || value !== before)
       .map((value) => [createElement('span', 'muted', ' discarded '), createElement('del', '', renderValue(value))]),
   ];
@@ -145,7 +150,7 @@ export function renderChanges(changes, branch) {
  */
 export function renderResultSet({ columns = [], rows = [] }, renderRowAction, unreadColumns = []) {
   /** @param {Scalar} value @param {number} index */
-  const renderCell = (value, index) => (unreadColumns[index] ? createElement('span', 'placeholder', 'lazy, not loaded') : renderValue(value));
+  const renderCell = (value, index) => (unreadColumns[index] ? createElement('span', 'placeholder', 'lazy, not loaded') : renderValue(value, true));
   const actionHeadings = renderRowAction ? [createElement('span', 'visually-hidden', 'Actions')] : [];
   return createElement('div', 'result-set', renderTable(
     [...actionHeadings, ...columns.map(({ name }) => name)],

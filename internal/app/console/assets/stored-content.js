@@ -1,6 +1,6 @@
 // Shows images and lazy values. Stored bytes never become a document: only a raster image is decoded, and only into a canvas.
 
-import { loadLazyValue } from './api.js';
+import { hasLazyValue, loadLazyValue } from './api.js';
 import { loadInto, renderButton, saveBlob } from './components.js';
 import { createElement } from './dom.js';
 import { formatBytes } from './format.js';
@@ -85,7 +85,9 @@ export function renderLazyValue(text) {
   const preview = createElement('span', 'preview');
   const container = createElement('span', 'stored-content',
     createElement('span', { class: 'placeholder', title: text }, `${kind === 'text' ? 'Text' : 'File'} of ${formatBytes(Number(byteCount))}, ${hash.slice(0, 8)}`), preview);
-  showWhenVisible(container, (row) => {
+  showWhenVisible(container, async (row) => {
+    // A user's text can have the form of a reference.
+    if (!await hasLazyValue(hash, row)) return container.replaceWith(createElement('bdi', 'value', text));
     const button = renderButton('Show', showContent);
     async function showContent() {
       await loadInto(preview, () => {

@@ -46,7 +46,7 @@ export function hasBacklog({ remaining_commits: commitCount, done_bytes: doneByt
 
 /** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
 export function renderTransfers(status) {
-  const { sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
+  const { sync: { state, sending, receiving, problem }, unconfirmed_commit_count: unconfirmedCount, unconfirmed_value_count: valueCount } = status;
   /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep @param {boolean} [hasLaterCommits] */
   function renderTransfer(direction, progress, lastStep, hasLaterCommits) {
     const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
@@ -60,12 +60,16 @@ export function renderTransfers(status) {
           commitCount > 0 && `, for ${formatCount(commitCount, 'commit')}`),
       ]);
   }
+  function renderReceiving() {
+    if (problem?.code === 'upload_only') return createElement('div', 'transfer', createElement('p', '', createElement('b', '', 'Receiving: '), 'nothing'));
+    return status.missing_value_count > 0 && !hasBacklog(receiving)
+      ? renderValueTransfer('Receiving', status.missing_value_count, status.missing_value_bytes)
+      : renderTransfer('Receiving', receiving, 'merging');
+  }
   // The progress of an interrupted sync lacks the commits that were made after its link ended.
   return (state === 'syncing' || state === 'interrupted') && createElement('div', 'transfers',
     valueCount > 0 && sending.remaining_commits === 0
       ? renderValueTransfer('Sending', valueCount, status.unconfirmed_value_bytes)
       : renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
-    status.missing_value_count > 0 && !hasBacklog(receiving)
-      ? renderValueTransfer('Receiving', status.missing_value_count, status.missing_value_bytes)
-      : renderTransfer('Receiving', receiving, 'merging'));
+    renderReceiving());
 }

@@ -96,6 +96,9 @@ func (n *Node) decodeChange(encoded []byte) (change scope.Change) {
 // CheckScopeChange implements scope.Authority. Every test node is an administrator.
 func (n *Node) CheckScopeChange(scope.Change) error { return nil }
 
+// HasAccount implements scope.Authority, and accepts any user.
+func (n *Node) HasAccount(string) (bool, error) { return true, nil }
+
 // CommitScopeChange implements scope.Authority.
 func (n *Node) CommitScopeChange(ctx context.Context, change scope.Change, author, message string) (causal.Dot, error) {
 	encoded, err := json.Marshal(change)

@@ -118,7 +118,9 @@ export async function renderBranchView({ parameters, signal }) {
     createElement('div', 'actions',
       renderViewLink('tables', 'Browse its tables'), renderViewLink('query', 'Query or edit it'), changes && renderViewLink('history', 'View its history')),
     !changes ? renderNotice('info', 'Its changes are listed only for an account that can read all of its tables.') : [
-      summary ? renderChanges(changes, name) : renderEmptyState('Nothing to merge', 'Edits on this branch will be listed here.'),
+      summary ? renderChanges(changes, name) : renderEmptyState('Nothing to merge', branch?.unmerged_commit_count
+        ? `After its ${formatCount(branch.unmerged_commit_count, 'unmerged commit')}, the tables hold what they held before. Deleting the branch loses no change.`
+        : 'Edits on this branch will be listed here.'),
       changes.row_count > 0 && renderOffsetPagination(offset, pageSize, changes.row_count),
     ],
   ];

@@ -89,6 +89,11 @@ function renderInvisibleCharacters(value, others) {
     && createElement('p', 'muted', 'With its invisible characters: ', renderValue(JSON.stringify(value).replace(invisible, escapeCharacter)));
 }
 
+/** @param {Record<string, number>} [counts] By table. */
+function formatChildCounts(counts = {}) {
+  return Object.entries(counts).map(([table, count]) => `${formatCount(count, 'row')} of ${table}`).join(', ');
+}
+
 /** @param {LoadedConflict} conflict @param {Side[]} versionSides Parallel to the conflict's versions. @returns {Description} */
 function describeConcurrentInserts(conflict, versionSides) {
   const { insertions = [], versions } = conflict.detail;
@@ -104,12 +109,15 @@ function describeConcurrentInserts(conflict, versionSides) {
     }
     const insert = inserts.length === 1 && insertions.find(({ commit }) => commit === inserts[0]);
     if (!insert) return side;
-    const children = Object.entries(insert.child_counts ?? {}).map(([table, count]) => `${formatCount(count, 'row')} of ${table}`).join(', ');
+    const [children, sharedChildren] = [insert.child_counts, insert.shared_child_counts].map(formatChildCounts);
     const entries = Object.entries(insert.values ?? {});
     return {
       ...side,
-      content: [side.content, renderValues(entries.filter(([column]) => column !== conflict.column_name)), children && createElement('p', 'muted', `With ${children}`)],
-      separation: { action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)] },
+      content: [side.content, renderValues(entries.filter(([column]) => column !== conflict.column_name)), children && createElement('p', 'muted', `With ${children}`),
+        sharedChildren && createElement('p', 'muted', `Shares ${sharedChildren} with the other, in a conflict of their own`)],
+      separation: insert.inseparable_column ? undefined : {
+        action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)],
+      },
     };
   });
   if (insertions.length === 0 && conflict.detail.separated_to) {
@@ -122,6 +130,13 @@ function describeConcurrentInserts(conflict, versionSides) {
   if (insertions.length === 0) {
     return {
       explanation: 'Two rows with this key were separated. An edit of the other row arrived afterwards, and is not applied to either yet.',
+      sides, resolutions: [],
+    };
+  }
+  if (!conflict.actions.includes('separate')) {
+    return {
+      explanation: [`Rows with this key were added separately, and one value of ${insertions[0].inseparable_column} has since replaced both of theirs. `,
+        'If they are different entities, first revert the commit that wrote it. Otherwise choose a value.'],
       sides, resolutions: [],
     };
   }

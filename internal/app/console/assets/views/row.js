@@ -1,6 +1,6 @@
 // One row: its current values and its timeline.
 
-import { callAPI, listTables, loadRowHistory } from '../api.js';
+import { APIError, callAPI, listTables, loadRowHistory } from '../api.js';
 import { renderHeader, renderInBatches, renderLink, renderNotice } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
@@ -16,26 +16,38 @@ import { renderRelatedRows } from './related-rows.js';
 
 const versionBatchSize = 50;
 
+const notHeldText = 'This node does not hold this row: it was deleted, or it is outside the node’s scope. Open it on a server.';
+
 /** Says why the table shows no row with this key. @param {RowHistory} row @param {Conflict[]} conflicts @param {string} [branch] */
 function renderAbsence(row, conflicts, branch) {
   const newKey = row.versions.find(({ action, pending }) => action !== 'update' && !pending)?.moved_to;
   if (newKey) return ['This row’s key was changed to ', renderRowLink({ ...row, row_key: newKey }, branch), '.'];
-  return conflicts.some(({ kind }) => kind === 'delete')
-    ? 'This row is hidden until its conflict is resolved.'
+  if (conflicts.some(({ kind }) => kind === 'delete')) return 'This row is hidden until its conflict is resolved.';
+  return latestStatus?.scope
+    ? notHeldText
     : 'This row is deleted. To restore it, open the commit that deleted it and revert that.';
+}
+
+/** Returns null for a row that a scoped node lacks. @param {import('../navigation.js').Parameters} query @param {AbortSignal} signal */
+function loadHeldRow(query, signal) {
+  return loadRowHistory(query, signal).catch((error) => {
+    if (error instanceof APIError && error.status === 409 && error.message.includes('needs a full node')) return null;
+    throw error;
+  });
 }
 
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderRowView({ parameters, signal }) {
   const { branch } = parameters;
   const query = { ...parameters, as_of: undefined };
-  /** @type {[[RowHistory, ConflictListing], Table[]]} */
+  /** @type {[[RowHistory | null, ConflictListing], Table[]]} */
   const [[row, { conflicts }], tables] = await Promise.all([
     loadAndWatch((poll) => Promise.all([
-      loadRowHistory(query, signal), callAPI('GET', '/conflicts', { query: { ...query, conflict: undefined, poll }, signal }),
+      loadHeldRow(query, signal), callAPI('GET', '/conflicts', { query: { ...query, conflict: undefined, poll }, signal }),
     ]), signal),
     listTables(branch, signal),
   ]);
+  if (!row) return [renderHeader('Row not held here', `${parameters.table} ${parameters.row_key}`), renderNotice('warning', notHeldText)];
   const { title, values } = describeRow(row, tables);
   return [
     renderHeader(title, [formatCount(row.versions.length, 'retained version'), branch && ` on branch ${branch}`, ', newest first.'],
