@@ -117,6 +117,9 @@ func (s *Server) writeBundle(c *call) error {
 
 func (s *Server) applyBundle(c *call) (bundle.Report, error) {
 	report, err := s.node.Network.ApplyBundle(c.getContext(), c)
+	if err == nil {
+		s.node.RevertSalvagedCopies(c.getContext())
+	}
 	return report, classifyBundleError(err)
 }
 

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,6 +84,8 @@ type Node struct {
 	restoreProgress *readiness.RestoreProgress
 	// isUnusedBackup is true if this process is the first to open a backup.
 	isUnusedBackup bool
+	// lastSalvageFailure is the text of the error that RevertSalvagedCopies logged last.
+	lastSalvageFailure atomic.Value
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.

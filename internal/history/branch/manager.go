@@ -237,6 +237,11 @@ func (m *Manager) visitBranches(visit func(*Handle) error) error {
 // Refresh gives a branch the node's current state as its base. Its unmerged changes are applied on top by
 // the rules of a merge, as one unmerged commit, and its earlier commits are discarded.
 func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
+	return m.refreshBranch(ctx, name, false)
+}
+
+// refreshBranch is Refresh with source.keepsLocalRows.
+func (m *Manager) refreshBranch(ctx context.Context, name string, keepsLocalRows bool) (Info, error) {
 	refreshed, err := m.reserve(ctx, name)
 	if err != nil {
 		return Info{}, err
@@ -247,6 +252,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	previous := refreshed.getSource()
+	previous.keepsLocalRows = keepsLocalRows
 	described, carrier, err := m.createRefreshedStore(ctx, previous)
 	if err != nil {
 		return Info{}, err
@@ -292,6 +298,9 @@ func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next ma
 		return causal.Dot{}, err
 	}
 	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh", AllowsMissingValues: true}, true)
+	if err == nil && previous.keepsLocalRows {
+		err = target.CopyLocalTables(ctx, previous.store)
+	}
 	return result.Commit, errors.Join(err, target.RestartArrivalLog(ctx), target.Close())
 }
 

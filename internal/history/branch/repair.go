@@ -145,7 +145,7 @@ func (m *Manager) prepareRepair(ctx context.Context, described manifest, options
 // become the branch: a merge would take the node's later commits in it for ones that the branch's authors had seen.
 func (m *Manager) refreshFromReplacement(ctx context.Context, repaired *branch, replacement *repair.Replacement, options RepairOptions) error {
 	previous, report := repaired.manifest, replacement.Report
-	rebuilt := source{manifest: previous, store: replacement.Store, original: replacement.Original}
+	rebuilt := source{manifest: previous, store: replacement.Store, original: replacement.Original, keepsLocalRows: true}
 	rebuilt.manifest.Base = slices.DeleteFunc(slices.Clone(previous.Base), func(head causal.Dot) bool { return !m.node.GetGraph().Covers(head) })
 	described, carrier, err := m.createRefreshedStore(ctx, rebuilt)
 	if err = errors.Join(err, replacement.Discard()); err != nil {
@@ -184,7 +184,7 @@ func (m *Manager) refreshIfBaseReturned(name string) {
 	if len(awaited) == 0 || len(m.node.GetGaps()) > 0 || slices.ContainsFunc(awaited, func(dot causal.Dot) bool { return !m.node.GetGraph().Covers(dot) }) {
 		return
 	}
-	if _, err := m.Refresh(m.node.GetLifetime(), name); err != nil {
+	if _, err := m.refreshBranch(m.node.GetLifetime(), name, true); err != nil {
 		m.node.GetOptions().Logger.Error("refreshing a repaired branch failed", "branch", name, "error", err)
 	}
 }

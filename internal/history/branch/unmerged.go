@@ -22,6 +22,8 @@ type source struct {
 	store    *store.Store
 	// original is set if a repair has rebuilt store on a later state of the node: the commits that the branch had held.
 	original causal.Coverage
+	// keepsLocalRows is set for the refreshes of a repair, which the user has not asked for. They copy the rows of the node-local tables too.
+	keepsLocalRows bool
 }
 
 // mergeRecord is the value of the replicated setting "branch/ID/POSITION", which a merge's commit holds. ID is

@@ -2,8 +2,10 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/damage"
@@ -11,13 +13,10 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// maxRestoredBytes bounds the values of one transaction of restoreLocalTable.
-const maxRestoredBytes = 16 << 20
-
-// restoreLocalTables copies the readable rows of the node-local tables, which no commit or peer has, to a new store of the node.
+// restoreLocalTables copies the readable rows of the node-local tables, which no commit or peer has, to a new store.
 // A clone gets only the changes that the rollback of its write-ahead log has discarded.
 func (r *storeRepair) restoreLocalTables() (err error) {
-	if r.Branch != nil || !r.evidence.HasNewBase && r.rollback == nil {
+	if !r.evidence.HasNewBase && r.rollback == nil {
 		return nil
 	}
 	files, rollback := r.damaged, r.rollback
@@ -28,11 +27,15 @@ func (r *storeRepair) restoreLocalTables() (err error) {
 	}
 	view := r.target.AcquireView()
 	defer view.Release()
-	if err := r.checkLocalTables(view.GetCatalog(), files); err != nil {
+	tablesWithRows, damagedCatalog, err := evidence.ListLocalTables(r.ctx, files)
+	if err != nil {
+		return err
+	} else if err := r.checkLocalTables(view.GetCatalog(), damagedCatalog, tablesWithRows); err != nil {
 		return err
 	}
 	for _, table := range derive.ListTables(view.GetCatalog()) {
-		if !table.IsLocal {
+		// A table that the node created after the branch keeps the node's rows, as in a refresh.
+		if !table.IsLocal || r.Branch != nil && damagedCatalog.Tables[table.ID] == nil && !slices.Contains(tablesWithRows, table.ID) {
 			continue
 		} else if err := r.restoreLocalTable(table, files, rollback); err != nil {
 			return err
@@ -52,13 +55,9 @@ func (e missingLocalTablesError) Error() string {
 
 func (missingLocalTablesError) Is(target error) bool { return target == ErrNeedsPeer }
 
-// checkLocalTables refuses, or under IsOffline reports, the node-local tables that have rows in files and that catalog has no definition for.
-func (r *storeRepair) checkLocalTables(catalog *schema.Catalog, files damage.Directory) error {
-	tables, damagedCatalog, err := evidence.ListLocalTables(r.ctx, files)
-	if err != nil {
-		return err
-	}
-	for _, id := range tables {
+// checkLocalTables refuses, or under IsOffline reports, those of tablesWithRows that catalog has no definition for.
+func (r *storeRepair) checkLocalTables(catalog, damagedCatalog *schema.Catalog, tablesWithRows []commit.TableID) error {
+	for _, id := range tablesWithRows {
 		switch table, original := catalog.Tables[id], damagedCatalog.Tables[id]; {
 		case table != nil:
 		case original != nil:
@@ -73,28 +72,13 @@ func (r *storeRepair) checkLocalTables(catalog *schema.Catalog, files damage.Dir
 	return nil
 }
 
+// restoreLocalTable first removes from a branch's table the rows of the node, of which its new store is a copy.
 func (r *storeRepair) restoreLocalTable(table *schema.Table, files damage.Directory, rollback *damage.Finding) error {
-	transaction, byteCount := r.target.Begin(), 0
-	defer func() { transaction.Rollback() }()
-	commitRows := func() error {
-		_, err := transaction.Commit(r.ctx, store.CommitOptions{AllowedConflicts: store.AllConstraintConflicts})
-		transaction, byteCount = r.target.Begin(), 0
-		return err
+	restoreRows := r.target.RestoreLocalRows
+	if r.Branch != nil {
+		restoreRows = r.target.ReplaceLocalRows
 	}
-	err := evidence.ScanLocalRows(r.ctx, files, table, rollback, func(row evidence.LocalRowState) error {
-		err := transaction.RestoreLocalRow(table.ID, row.Key, row.Record, row.Clock)
-		if byteCount += len(row.Key); row.Record != nil {
-			for _, version := range row.Record.Versions {
-				byteCount += len(version.Value)
-			}
-		}
-		if err != nil || byteCount < maxRestoredBytes {
-			return err
-		}
-		return commitRows()
+	return restoreRows(r.ctx, table.ID, func(visit store.LocalRowVisitor) error {
+		return evidence.ScanLocalRows(r.ctx, files, table, rollback, func(row evidence.LocalRowState) error { return visit(row.Key, row.Record, row.Clock) })
 	})
-	if err != nil {
-		return err
-	}
-	return commitRows()
 }

@@ -184,3 +184,22 @@ func TestRepairOrdersLocalRowsWhateverTheClockHasDone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, laptop.ListRows("jobs"), storetest.OpenNode(t, "repaired", disk).ListRows("jobs"))
 }
+
+func TestCopyLocalTablesReplacesAllRows(t *testing.T) {
+	source, target := storetest.NewNode(t, "source"), storetest.NewNode(t, "target")
+	source.ChangeSchema("CREATE TABLE drafts (id INT PRIMARY KEY, body LONGTEXT, score INT, UNIQUE KEY by_score (score))")
+	_, err := history.SetLocal(t.Context(), source.Store, "main", []string{"drafts"}, history.CommitOptions{})
+	require.NoError(t, err)
+	target.Pull(source)
+	source.Write(func(writer *storetest.Writer) {
+		writer.Insert("drafts", 1, strings.Repeat("x", 20_000), 1)
+		writer.Insert("drafts", 2, "second", 2)
+	})
+	target.Write(func(writer *storetest.Writer) {
+		writer.Insert("drafts", 1, "written later", 2)
+		writer.Insert("drafts", 3, "only in the target", 1)
+	})
+	require.NoError(t, target.CopyLocalTables(t.Context(), source.Store))
+	require.Equal(t, source.ListRows("drafts"), target.ListRows("drafts"))
+	storetest.RequireConverged(source, target)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history"
+	"meshdb/internal/history/conflict"
 	"meshdb/internal/history/historytest"
 	"meshdb/internal/recovery/repair"
 	"meshdb/internal/storage/damage/damagetest"
@@ -71,6 +72,56 @@ func TestRewrittenCommitRanksAsItsOriginal(t *testing.T) {
 			require.Contains(t, repaired.ListRows("doses"), "2|corrected")
 			require.Equal(t, []string{"update doses 2"}, repaired.DescribeConflicts())
 		})
+	}
+}
+
+// The server has restored a patient and its visit, but not another patient that the same commit deleted.
+func TestRepeatedDeletionYieldsToARestore(t *testing.T) {
+	t.Parallel()
+	for _, isOriginalReceived := range []bool{true, false} {
+		f := newFixture(t)
+		f.server.ChangeSchema("CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(2000))")
+		f.server.ChangeSchema("CREATE TABLE visits (id INT PRIMARY KEY, patient_id INT, FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)")
+		for id := 1; id <= 3; id++ {
+			historytest.Insert(f.server, "patients", id, "first")
+		}
+		historytest.Insert(f.server, "visits", 1, 2)
+		f.laptop.Pull(f.server)
+		f.insertNotes(2000, 10, "spacing")
+		historytest.Update(f.laptop, "patients", 1, "name", strings.Repeat("x", 600)+"damaged_record"+strings.Repeat("x", 600))
+		f.insertNotes(2010, 10, "spacing")
+		f.laptop.Write(func(writer *storetest.Writer) {
+			writer.Remove("visits", 1)
+			writer.Remove("patients", 2)
+			writer.Remove("patients", 3)
+		})
+		disk := damagetest.CloneDisk(f.laptop.Disk)
+		historytest.Update(f.server, "patients", 2, "name", "edited")
+		expectedRows, expectedConflicts := []string{}, []string{"delete patients 2"}
+		if isOriginalReceived {
+			f.server.Pull(f.laptop)
+			_, err := conflict.ResolveAll(t.Context(), f.server.Store, conflict.Filter{}, conflict.Request{Action: conflict.ActionRestore})
+			require.NoError(t, err)
+			expectedRows, expectedConflicts = []string{"2|edited again", "1|2"}, nil
+			historytest.Update(f.server, "patients", 2, "name", "edited again")
+		}
+		damageLog(t, disk, damagetest.ZeroSector, "damaged_record")
+		_, err := repairDisk(t, disk, nil)
+		require.NoError(t, err)
+
+		repaired := storetest.OpenNode(t, "repaired", disk)
+		storetest.Sync(f.server, repaired)
+		copies, err := repair.ListSalvagedCopies(repaired.Store)
+		require.NoError(t, err)
+		for _, expectsCommit := range []bool{isOriginalReceived, false} {
+			isChanged, err := conflict.RestoreSalvagedDeletions(t.Context(), repaired.Store, copies)
+			require.NoError(t, err)
+			require.Equal(t, expectsCommit, isChanged)
+		}
+		storetest.Sync(f.server, repaired)
+		storetest.RequireConverged(f.server, repaired)
+		require.Equal(t, expectedRows, append(repaired.ListRows("patients")[1:], repaired.ListRows("visits")...))
+		require.ElementsMatch(t, expectedConflicts, repaired.DescribeConflicts())
 	}
 }
 
