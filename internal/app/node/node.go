@@ -140,6 +140,7 @@ func (n *Node) openParts() (err error) {
 	}
 	storeOptions := getStoreOptions(n.options, n.fileSystem, n.Identity.GetName())
 	storeOptions.BeforePrune, storeOptions.IsScoped = preparePruning, n.Identity.IsScoped()
+	storeOptions.BeforeCollection = func() { n.Network.WithdrawEndedConfirmations() }
 	storeOptions.RefusesLocalWritesAfterRollback = true
 	storeOptions.GetFullNodeName = func() string { return n.Network.GetFullNodeName() }
 	n.Store, err = openStore(n.options, storeOptions)

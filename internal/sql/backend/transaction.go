@@ -171,6 +171,8 @@ type Transaction struct {
 	sources  []*source
 	// hasReplicatedTarget is set by RecordTarget.
 	hasReplicatedTarget bool
+	// lazyTargets has those of its tables that can hold lazy values.
+	lazyTargets []commit.TableID
 	// hasUsedTable is false while only database names were resolved, which fixes no snapshot.
 	hasUsedTable    bool
 	isSnapshotFixed bool
@@ -416,7 +418,7 @@ func (t *Transaction) Rollback() {
 	t.rowLocks.ReleaseAll()
 	t.restoreTemporaryTables(nil)
 	clear(t.sources)
-	t.hasReplicatedTarget = false
+	t.hasReplicatedTarget, t.lazyTargets = false, nil
 	t.sources, t.hasUsedTable, t.isSnapshotFixed, t.hasSeenPartialWork = t.sources[:0], false, false, false
 }
 

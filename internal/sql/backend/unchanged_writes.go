@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/valuestore"
 )
@@ -14,7 +15,10 @@ import (
 // RecordTarget is called for each table that a statement is about to write, even if it then matches no row.
 func (t TriggerTable) RecordTarget(ctx *sql.Context) {
 	if t.stored.branchName == "" && !t.stored.definition.IsLocal {
-		getTransaction(ctx).hasReplicatedTarget = true
+		transaction, definition := getTransaction(ctx), t.stored.definition
+		if transaction.hasReplicatedTarget = true; definition.MayHoldReferences && !slices.Contains(transaction.lazyTargets, definition.ID) {
+			transaction.lazyTargets = append(transaction.lazyTargets, definition.ID)
+		}
 	}
 }
 
@@ -35,12 +39,22 @@ func (t TriggerTable) ReassignUnchangedRow(ctx *sql.Context, row sql.Row, assign
 	return t.stored.reassignLazyValues(ctx, values)
 }
 
-// listAssignedValues returns store.Transaction.ListAssignedValues of the node's store.
+// listAssignedValues returns store.Transaction.ListAssignedValues of the node's store. A write that has assigned none, and left a table with
+// lazy values unchanged, can be the conditional retry of any earlier one, so it gets all unconfirmed values.
 func (t *Transaction) listAssignedValues() ([]valuestore.Key, error) {
 	for _, opened := range t.sources {
-		if opened.branchName == "" {
-			return opened.ListAssignedValues()
+		if opened.branchName != "" {
+			continue
 		}
+		keys, err := opened.ListAssignedValues()
+		if len(keys) > 0 || len(t.lazyTargets) == 0 {
+			return keys, err
+		}
+		written := opened.ListWrittenTables()
+		if slices.ContainsFunc(t.lazyTargets, func(table commit.TableID) bool { return !slices.Contains(written, table) }) {
+			keys = opened.GetView().Store.GetValues().ListUnconfirmed()
+		}
+		return keys, err
 	}
 	return nil, nil
 }

@@ -62,3 +62,28 @@ func TestWriteWaitsForTheLazyValuesThatItLeavesUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestConditionalRetryWaitsForUnconfirmedLazyValues(t *testing.T) {
+	writer, _ := newPhotoNodes(t)
+	var awaited []valuestore.Key
+	writer.options.WaitForReplicas = func(context.Context, causal.Dot, int) error { return nil }
+	writer.options.WaitForValueHolders = func(_ context.Context, keys []valuestore.Key, _ int) error {
+		awaited = append(awaited, keys...)
+		return nil
+	}
+	const photo, otherWrite = "REPEAT('b', 20000)", "UPDATE visits SET id = id WHERE id = 1"
+	writer.root.execute("CREATE TABLE audit (id VARCHAR(40) PRIMARY KEY); SET mesh_min_replicas = 1")
+	for range 3 {
+		for _, retry := range []string{
+			"INSERT INTO photos (id, image) SELECT 72, " + photo + " FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM photos WHERE id = 72)",
+			"UPDATE photos SET image = " + photo + " WHERE id = 72 AND image IS NULL",
+			"BEGIN; UPDATE photos SET image = " + photo + " WHERE id = 72 AND image IS NULL; INSERT INTO audit VALUES (UUID()); COMMIT",
+		} {
+			awaited = nil
+			writer.root.execute(otherWrite + "; INSERT INTO audit VALUES (UUID())")
+			require.Empty(t, awaited)
+			writer.root.execute(retry)
+			require.Contains(t, awaited, valuestore.ComputeKey([]byte(strings.Repeat("b", 20000))), retry)
+		}
+	}
+}

@@ -83,6 +83,8 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (*causal.CommitSet, 
 	}
 	if err := s.RecordArrivals(); err != nil {
 		return nil, err
+	} else if s.options.BeforeCollection != nil {
+		s.options.BeforeCollection()
 	}
 	checkReads := s.graph.WatchReads()
 	expired, err := s.age.FindArrivedCommits(olderThan)

@@ -38,6 +38,8 @@ type Options struct {
 	TimelineOwner *Store
 	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
 	WorkerCount int
+	// BeforeCollection, if not nil, is called before a collection reads which commits are unconfirmed.
+	BeforeCollection func()
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
 	// that connected peers still get them from the log.
 	BeforePrune func(ctx context.Context, expired *causal.CommitSet)

@@ -264,6 +264,21 @@ func (s *Store) WithdrawAnswers(pins ...Pin) (err error) {
 	return errors.Join(err, s.syncPins())
 }
 
+// ListUnconfirmed returns the keys of the unconfirmed pins of ListPins.
+func (s *Store) ListUnconfirmed() (keys []Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unconfirmed.Count == 0 {
+		return nil
+	}
+	for key, pin := range s.pins {
+		if pin.State == PinUnconfirmed && pin.Number > 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // GetUnconfirmed returns the totals of the unconfirmed pins.
 func (s *Store) GetUnconfirmed() Totals {
 	s.mutex.Lock()

@@ -152,6 +152,19 @@ func (m *Roster) CountRevocations() map[string]int {
 	return counts
 }
 
+// CountReplacements returns, for each name with several enrolments, the number of those after the first.
+func (m *Roster) CountReplacements() map[string]int {
+	counts, isEnrolled := map[string]int{}, map[string]bool{}
+	for _, enrolled := range m.enrolments {
+		name := enrolled.GetLeaf().Name
+		if isEnrolled[name] {
+			counts[name]++
+		}
+		isEnrolled[name] = true
+	}
+	return counts
+}
+
 // HasValidKey reports whether name has an enrolment of nodeKey that is not revoked.
 func (m *Roster) HasValidKey(name string, nodeKey []byte) bool {
 	for _, enrolled := range m.enrolments {

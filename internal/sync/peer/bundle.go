@@ -40,7 +40,9 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 		return bundle.Report{}, err
 	}
 	readers, err := listBundleReaders(members, recipient, known.Chain)
-	if err != nil {
+	if errors.Is(err, membership.ErrUnknownMember) && n.identity.IsScoped() {
+		return bundle.Report{}, fmt.Errorf("%w; a scoped node has the key of a full laptop only once it has read a bundle from it", err)
+	} else if err != nil {
 		return bundle.Report{}, err
 	}
 	report := bundle.Report{Writer: n.identity.GetName(), Recipient: recipient}
@@ -154,13 +156,15 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	if _, err := n.members.Authorize(reader.Writer); err != nil {
 		return bundle.Report{}, fmt.Errorf("%w: %w", membership.ErrRefused, err)
 	}
-	if err = n.applyBundleCommits(ctx, reader, &report); err == nil {
-		err = n.applyBundleValues(ctx, reader, &report)
+	isCurrent, err := n.applyBundleCommits(ctx, reader, &report)
+	if err == nil {
+		err = n.applyBundleValues(ctx, reader, &report, isCurrent)
 	}
 	return report, err
 }
 
-func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader, report *bundle.Report) (err error) {
+// applyBundleCommits reports whether the bundle is the last known statement of what its writer holds.
+func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader, report *bundle.Report) (isCurrent bool, err error) {
 	header, graph := reader.Header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.Writer.GetLeaf().Name, header.Recipient, header.IsSnapshot
 	loss, checkReads := n.GetLoss(), graph.WatchReads()
@@ -170,7 +174,7 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	case header.IsScoped || n.identity.IsScoped() || reader.Writer.GetLeaf().IsScoped:
 		err = n.scopeReplica.ApplyBundle(ctx, reader, report)
 		if n.step(func(time.Duration) { n.machine.NotifyCommit() }); n.identity.IsScoped() && err != nil {
-			return err
+			return false, errors.Join(err, n.recordBundleChain(report.Writer, header))
 		} else if n.identity.IsScoped() {
 			header.Vector = n.scopeReplica.GetBaseVector()
 		}
@@ -185,7 +189,7 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 		err = reader.ApplySnapshot(ctx, n.replica, report)
 	}
 	if readErr := checkReads(); readErr != nil {
-		return readErr
+		return false, readErr
 	}
 	if err == nil && header.Version == 1 && reader.Writer.GetLeaf().IsAdministrator {
 		// The bundle's signature vouches for the unsigned accounts in it.
@@ -194,13 +198,14 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 	if report.Writer == n.identity.GetName() {
 		// This node's own bundle says nothing of what another node holds.
 		n.withdrawConfirmations()
-		return err
+		return false, err
 	}
+	n.WithdrawEndedConfirmations() // it must not void the contact that this bundle is
 	isLatest, isSuperseded, timeErr := n.recordBundle(report.Writer, header, err == nil)
 	// A bundle with new commits can be from a restored writer whose clock is behind.
 	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)
 	// The writer of a superseded bundle can have lost since what it held then.
-	isCurrent := !isSuperseded && !isOutdated
+	isCurrent = !isSuperseded && !isOutdated
 	isOfFullNodes, mayShowLoss := !header.IsScoped && !reader.Writer.GetLeaf().IsScoped, isLatest && !isOutdated
 	if err == nil && isSuperseded && isOfFullNodes {
 		var kept causal.Vector
@@ -242,11 +247,11 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 		n.withdrawConfirmations()
 	}
 	if err = cmp.Or(err, timeErr, acceptedErr); err != nil || !isCurrent || header.IsScoped {
-		return err
+		return isCurrent, err
 	}
 	confirmed := graph.Expand(header.Vector)
 	confirmed.Truncate(header.PendingHistory)
-	return n.store.Confirm(confirmed)
+	return true, n.store.Confirm(confirmed)
 }
 
 // listOwnTips returns the entries of the version vector that this member wrote.

@@ -133,6 +133,16 @@ func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ 
 	return record, err
 }
 
+// recordBundleChain lets this node answer a bundle that it has refused.
+func (n *Network) recordBundleChain(writer string, header bundle.Header) error {
+	record, err := n.loadBundleWriter(writer)
+	if err != nil {
+		return err
+	}
+	record.Chain = header.Chain
+	return localstate.Save(n.store, bundleWriterKeyPrefix+writer, record)
+}
+
 // needsBundleHistory reports whether member has named pending history in a bundle, and has had no link to this node since.
 func (n *Network) needsBundleHistory(member string, record bundleWriterRecord) bool {
 	return len(record.PendingHistory) > 0 && !n.precedesLastLink(member, bundle.Header{

@@ -48,7 +48,7 @@ func (n *Network) prepareBundleValues(ctx context.Context, recipient valuesync.M
 	}, nil
 }
 
-func (n *Network) applyBundleValues(ctx context.Context, reader *bundle.Reader, report *bundle.Report) error {
+func (n *Network) applyBundleValues(ctx context.Context, reader *bundle.Reader, report *bundle.Report, isCurrent bool) error {
 	if !reader.Header.HasValues {
 		return n.store.SetLocal(valueManifestKeyPrefix+report.Writer, nil, false)
 	}
@@ -57,7 +57,7 @@ func (n *Network) applyBundleValues(ctx context.Context, reader *bundle.Reader, 
 		return err
 	}
 	writer := valuesync.Member{Name: report.Writer, IsScoped: reader.Writer.GetLeaf().IsScoped, IsServer: members.Addresses[report.Writer] != ""}
-	manifest, valueCount, err := n.values.ApplyBundle(ctx, writer, reader)
+	manifest, valueCount, err := n.values.ApplyBundle(ctx, writer, reader, isCurrent)
 	if report.ValueCount = valueCount; err != nil {
 		return err
 	}

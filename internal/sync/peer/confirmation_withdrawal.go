@@ -54,8 +54,8 @@ func (n *Network) forgetRevokedServers(members *membership.Roster) {
 // listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
 func (n *Network) listOnlyHere(members *membership.Roster) ([]causal.Range, error) {
 	graph, self := n.store.GetGraph(), n.identity.GetName()
-	revocationCounts := members.CountRevocations()
-	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || revocationCounts[node] > 0 })
+	departureCounts := countDepartures(members)
+	own := graph.SelectAll().SelectNodes(func(node string) bool { return node == self || departureCounts[node] > 0 })
 	confirmed := own.Clone()
 	confirmed.Truncate(n.store.ListUnconfirmed())
 	n.mutex.Lock()
@@ -70,7 +70,7 @@ func (n *Network) listOnlyHere(members *membership.Roster) ([]causal.Range, erro
 			continue
 		} else if confirmed.CountMissing(held) == 0 {
 			break
-		} else if revocationCounts[member] > 0 && !members.HasValidKey(member, n.loadContactKey(member)) {
+		} else if departureCounts[member] > 0 && !members.HasValidKey(member, n.loadContactKey(member)) {
 			continue // the contact was with an earlier node of that name
 		}
 		vector, err := n.loadConfirmed(member)

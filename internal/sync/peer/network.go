@@ -92,6 +92,7 @@ type Network struct {
 	readiness atomic.Pointer[readiness.State]
 
 	rosterLoadMutex sync.Mutex // see loadCurrentRoster
+	withdrawalMutex sync.Mutex // orders the calls of WithdrawEndedConfirmations
 
 	// saveMutex orders the writes of local state, and guards the record of what they wrote.
 	saveMutex         sync.Mutex
@@ -168,7 +169,7 @@ func Start(options Options) (*Network, error) {
 	}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.startValueExchange(members)
-	n.withdrawAfterRevocations(members)
+	n.WithdrawEndedConfirmations()
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
 	n.workers.Go(func() { n.watchCommits(members, options.RosterChanged) })
@@ -293,7 +294,7 @@ func (n *Network) watchCommits(members *membership.Roster, rosterChanged chan st
 		if latest, err := n.members.GetRoster(); err != nil {
 			n.logger.Error("membership changes are not enforced", "error", err)
 		} else if latest != members {
-			n.withdrawAfterRevocations(latest)
+			n.WithdrawEndedConfirmations()
 			concurrent.Signal(rosterChanged)
 			members = latest
 		}

@@ -84,3 +84,22 @@ func TestLatestConversionDecidesTheRole(t *testing.T) {
 	_, err := Enrol(t.Context(), vfs.Default, t.TempDir(), pendingInvitation, server.address)
 	require.ErrorContains(t, err, "revoked")
 }
+
+func TestLinkSendsNothingBetweenARevocationAndItsEnforcement(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	laptop.start(Options{Peers: []string{server.address}})
+	server.writeNote(8)
+	waitForConvergence(server, laptop)
+	server.network.withdrawalMutex.Lock() // watchCommits waits for it before it enforces a roster
+	defer server.network.withdrawalMutex.Unlock()
+	server.revoke("laptop")
+	written := server.writeNote(8)
+	waitUntil(t, "the link ends or delivers the commit", func() bool {
+		server.network.step(func(time.Duration) { server.network.machine.NotifyCommit() })
+		return len(laptop.listLinkedMembers()) == 0 || laptop.GetGraph().Covers(written)
+	})
+	laptop.stop()
+	require.False(t, laptop.GetGraph().Covers(written))
+}

@@ -119,13 +119,7 @@ func (n *Network) listWrittenValues(dot causal.Dot) (keys []valuestore.Key, _ er
 	defer view.Release()
 	written, err := view.GetCommit(dot)
 	if errors.Is(err, commitlog.ErrPruned) || errors.Is(err, commitlog.ErrHistoryPending) || errors.Is(err, commitlog.ErrCommitNotFound) {
-		pins, _ := n.store.GetValues().ListPins(0)
-		for _, pin := range pins {
-			if pin.State == valuestore.PinUnconfirmed {
-				keys = append(keys, pin.Key)
-			}
-		}
-		return keys, nil
+		return n.store.GetValues().ListUnconfirmed(), nil
 	} else if err != nil {
 		return nil, err
 	}

@@ -109,7 +109,8 @@ func (b *OutgoingBundle) Write(ctx context.Context, writeItem func([]byte) error
 }
 
 // ApplyBundle stores the values of a bundle whose commits are applied. It returns its manifest, and the number of new values.
-func (e *Exchange) ApplyBundle(ctx context.Context, writer Member, reader *bundle.Reader) (manifest BundleManifest, valueCount int64, _ error) {
+// Unless isCurrent is set, the writer can have lost values since, so the bundle confirms none.
+func (e *Exchange) ApplyBundle(ctx context.Context, writer Member, reader *bundle.Reader, isCurrent bool) (manifest BundleManifest, valueCount int64, _ error) {
 	hasManifest := false
 	err := reader.ReadValueItems(func(item []byte) error {
 		if !hasManifest {
@@ -128,7 +129,7 @@ func (e *Exchange) ApplyBundle(ctx context.Context, writer Member, reader *bundl
 	if writer.IsServer {
 		err = errors.Join(err, e.withdrawRequested(writer.Name, manifest.Requested))
 	}
-	if err == nil {
+	if err == nil && isCurrent {
 		err = e.confirmByBundle(writer.Name, manifest)
 	}
 	return manifest, valueCount, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -172,6 +173,24 @@ func (e *Exchange) ForgetServers(servers []string) error {
 	return e.withdrawPins(nil, func(pin valuestore.Pin) bool {
 		return pin.HasUnknownHolder() || slices.ContainsFunc(servers, pin.IsConfirmedBy)
 	})
+}
+
+// AdoptValues makes a server pin the held values that writers have written, as unconfirmed. Their own pins no longer protect those.
+func (e *Exchange) AdoptValues(ctx context.Context, writers []string) error {
+	if !e.self.IsServer || len(writers) == 0 {
+		return nil
+	}
+	lease := e.values.NewLease()
+	defer lease.Release()
+	var keys []valuestore.Key
+	err := e.replica.ScanReferences(ctx, false, func(reference Reference) {
+		if writer, _ := e.replica.FindWriter(reference.Commit); slices.Contains(writers, writer) {
+			if lease.Add(reference.Key); e.values.Has(reference.Key) {
+				keys = append(keys, reference.Key)
+			}
+		}
+	})
+	return errors.Join(err, lease.Pin(keys...))
 }
 
 // withdrawPins also forgets what servers have answered in this process.

@@ -11,14 +11,13 @@ from queries import compute_digest
 
 ROW_COUNT = 2000
 
-laptop = Node("laptop")
-laptop.run_query("CREATE TABLE entries (id INT PRIMARY KEY, body TEXT)")
+server = Node("server")
+server.run_query("CREATE TABLE entries (id INT PRIMARY KEY, body TEXT)")
+laptop = Node("laptop", server)
 laptop.run_query("INSERT INTO entries VALUES " + ", ".join(f"({index}, '{compute_digest(str(index).encode()) * 2}')" for index in range(ROW_COUNT)))
 restart_node(laptop)
 laptop.stop_process()
 for fraction in () if IS_CONTROL else [index / 20 for index in range(2, 18)]:
     zero_table_sector(laptop, fraction)
-run_logged(laptop, "repair", "--offline").check_returncode()
-laptop.run_command("accept-loss")
-laptop.start_process()
-assert_rows_or_conflict(laptop, "SELECT COUNT(*) FROM entries", [["0"]], [[str(ROW_COUNT)]])
+run_logged(laptop, "repair", "--peer", server.sync_address).check_returncode()
+assert_rows_or_conflict(server, "SELECT COUNT(*) FROM entries", [["0"]], [[str(ROW_COUNT)]])
