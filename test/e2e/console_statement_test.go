@@ -75,6 +75,16 @@ func TestConsoleOffersNoSeparationAfterAValueWasChosen(t *testing.T) {
 	require.Equal(t, []any{"keep", "choose", "delete"}, open["actions"])
 }
 
+func TestConsoleNamesTheCellsInWhichTheTableDiffersFromTheShownInsert(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE people (id INT PRIMARY KEY, name TEXT, age INT, score INT);
+		CALL mesh_set_policy('people', 'age', 'max'); CALL mesh_set_policy('people', 'score', 'max')`)
+	laptop.runSQL("INSERT INTO people VALUES (3, 'Dana', 70, 1)")
+	clinic.runSQL("INSERT INTO people VALUES (3, 'Eve', 20, 9)")
+	laptop.syncWith(clinic)
+	expectedCell := map[string]string{"Dana": "score 9", "Eve": "age 70"}[clinic.runSQL("SELECT name FROM people")]
+	clinic.openConsoleAsRoot().requireText(".side.shown", "In effect now", "But the table shows: "+expectedCell)
+}
+
 func TestConsolePromisesNoRevertOfADismissal(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE people (id INT PRIMARY KEY, note VARCHAR(5))")
 	clinic.runSQL("ALTER TABLE people MODIFY note VARCHAR(10)")

@@ -111,9 +111,12 @@ function describeConcurrentInserts(conflict, versionSides) {
     if (!insert) return side;
     const [children, sharedChildren] = [insert.child_counts, insert.shared_child_counts].map(formatChildCounts);
     const entries = Object.entries(insert.values ?? {});
+    // A policy or a later edit can give the table another value than that of the shown insert.
+    const differingCells = conflict.row.values.filter(([column, value]) => entries.some(([ownColumn, ownValue]) => ownColumn === column && ownValue !== value));
     return {
       ...side,
       content: [side.content, renderValues(entries.filter(([column]) => column !== conflict.column_name)), children && createElement('p', 'muted', `With ${children}`),
+        side.isShown && differingCells.length > 0 && [createElement('p', 'muted', 'But the table shows:'), renderValues(differingCells)],
         sharedChildren && createElement('p', 'muted', `Shares ${sharedChildren} with the other, in a conflict of their own`)],
       separation: insert.inseparable_column ? undefined : {
         action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)],
