@@ -58,7 +58,7 @@ func (n *Network) findUploadOnlyProblemLocked() *SyncProblem {
 	for link, c := range n.connections {
 		if link.IsCompared() && link.IsResponsive() && link.IsWithoutDownloads() && !c.isForCalls {
 			return &SyncProblem{Code: ProblemUploadOnly, Member: c.member, Message: fmt.Sprintf(
-				"this node only uploads to %s, and has received nothing from it, because %s had no link to another server; reach %[2]s, or run `meshdb sync` with %[1]s",
+				"this node only uploads to %s, and has received nothing from it, because %s had no link to another server; reach %[2]s or, if it is lost or revoked, run `meshdb sync` with %[1]s",
 				c.member, n.scopeReplica.GetLastSource())}
 		}
 	}
