@@ -54,4 +54,3 @@ A taken value is now awaited only through its row. Also, a victim whose locks al
 
 - A row that was read without a lock and then changed gives 1213 at its update, where InnoDB overwrites it. That is the price of one snapshot.
 - A read of a system table pins the snapshot, so any later stale row gives 1213.
-- `FOR UPDATE OF` fails after a join with `USING`, in go-mysql-server's binder.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"meshdb/internal/model/causal"
@@ -47,11 +48,20 @@ func CanReadPast(present *schema.Catalog, id commit.TableID, databaseName, name 
 }
 
 // getGrantedName returns the name whose privileges cover table: its present or last one. It is empty, for the whole database, if
-// another table or a view has taken that name.
+// another table or a view has that name, or has had it and table is dropped. A grant outlasts the object for which it was given.
 func getGrantedName(present *schema.Catalog, table *schema.Table) string {
 	if database := present.GetDatabase(table.DatabaseName); database != nil {
 		if holder := database.GetTable(table.Name); holder != nil && holder.ID != table.ID || database.GetObject(schema.ObjectView, table.Name) != nil {
 			return ""
+		} else if holder == nil && present.HasHadView(database.ID, table.Name) {
+			return ""
+		}
+	}
+	if table.Drop != nil {
+		for _, other := range present.Tables {
+			if other.ID != table.ID && strings.EqualFold(other.Name, table.Name) && strings.EqualFold(other.DatabaseName, table.DatabaseName) {
+				return ""
+			}
 		}
 	}
 	return table.Name

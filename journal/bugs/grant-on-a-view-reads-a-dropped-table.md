@@ -4,7 +4,7 @@ The privileges tester, a model, copied and dropped `patients`, and gave its name
 
 **Cause.** A dropped table was covered by the grants on its last name, whatever had that name now.
 
-**Fix.** Once another table or a view has the name, the dropped table needs `SELECT` on its database.
+**Fix.** Once another table or a view has the name, the dropped table needs `SELECT` on its database. That remains so after the drop of that table or view, whose grants outlast it.
 
 **Cost.** A feed reader with only a table's grant gets an expired cursor if it has unread changes of a table that was dropped and created again.
 

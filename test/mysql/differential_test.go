@@ -247,6 +247,7 @@ func TestRandomNestingAndOperandTypesMatchMariaDB(t *testing.T) {
 			side.execute(slices.Concat(g.generateNestedSchema(side == pair.tested), g.generateOperandSchema(side == pair.tested))...)
 			defer side.execute("DROP DATABASE " + database)
 		}
+		pair.reference.execute("SET sql_mode = CONCAT(@@sql_mode, ',TIME_ROUND_FRACTIONAL')") // as MySQL does by default
 		for index, form := range slices.Concat(nestedForms, listOperandForms(), []queryForm{sortedForm}) {
 			g := newGenerator(seed<<8 + uint64(index))
 			for range queriesPerForm {

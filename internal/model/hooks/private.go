@@ -89,6 +89,14 @@ func CopyTable(table sql.Table) sql.Table {
 	return copied.Interface().(sql.Table)
 }
 
+// IsCalledByRangeBuilder reports whether sql.NewMySQLIndexBuilder has called the caller.
+func IsCalledByRangeBuilder() bool {
+	var callers [1]uintptr
+	runtime.Callers(3, callers[:]) // it skips the wrappers of embedded methods
+	frame, _ := runtime.CallersFrames(callers[:]).Next()
+	return strings.HasSuffix(frame.Function, "sql.NewMySQLIndexBuilder")
+}
+
 // CountExpandingViews includes the view of a running sql.ViewDatabase.GetViewDefinition. It reads the call stack, because the library
 // reports the start of a view's expansion but not its end.
 func CountExpandingViews() (viewCount int) {

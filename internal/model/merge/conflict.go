@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"context"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -38,6 +39,11 @@ type Conflict struct {
 // AppendConflicts appends the conflicts that depend on this row alone, which is all but foreign_key
 // and unique. values is the row's projection, and nil if the row is not shown.
 func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values []value.Value) []Conflict {
+	return r.AppendConflictsContext(context.Background(), conflicts, table, values)
+}
+
+// AppendConflictsContext is AppendConflicts, but returns early with a meaningless result if ctx ends.
+func (r *Row) AppendConflictsContext(ctx context.Context, conflicts []Conflict, table *schema.Table, values []value.Value) []Conflict {
 	// A scoped node can have the edits of a row that it lacks.
 	if len(r.Versions) == 0 || r.Versions[0].Column != commit.PresenceColumn || r.Verdicts != nil && r.HasVerdict(VerdictOutside) {
 		return conflicts
@@ -72,12 +78,12 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 		}
 		if (column.MayHoldOtherTypes || column.HasFillConflict) && (r.hasUnfitValue(table, column) || IsUnfitKey(column, values[position])) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
-		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) || column.MayHaveTerms && r.FindTotalOutOfRange(table, column) != nil {
+		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerateContext(ctx, values)) || column.MayHaveTerms && r.FindTotalOutOfRange(table, column) != nil {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})
 		}
 	}
 	for _, check := range table.Checks {
-		if !check.IsSatisfied(values) {
+		if !check.IsSatisfiedContext(ctx, values) {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(check.ID)})
 		}
 	}

@@ -2,6 +2,8 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -14,6 +16,9 @@ var ErrMalformedKey = errors.New("row key does not match the table's primary key
 
 // Projection computes the SQL values of rows. Its zero value is ready, and it reuses its buffers.
 type Projection struct {
+	// Cancellation, unless it is nil, can end the evaluation of generated columns.
+	Cancellation context.Context
+
 	values    []value.Value
 	keyValues []byte
 }
@@ -35,7 +40,10 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 	if err := p.decodeKey(table, key, spelling); err != nil {
 		return nil, err
 	}
-	table.ComputeGenerated(p.values)
+	ctx := cmp.Or(p.Cancellation, context.Background())
+	if table.ComputeGeneratedContext(ctx, p.values); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	return p.values, nil
 }
 

@@ -119,3 +119,10 @@ func findTriggerTarget(object *StoredObject) (target triggerTarget) {
 	}
 	return target
 }
+
+// HasHadView reports whether a database has or has had a view with the name.
+func (c *Catalog) HasHadView(database ID, name string) bool {
+	return slices.ContainsFunc(c.state.databases[database].objects, func(object member[StoredObject]) bool {
+		return object.definition.Kind == ObjectView && strings.EqualFold(object.definition.Name, name)
+	})
+}

@@ -66,10 +66,15 @@ func (t *Table) ComputeGeneratedContext(ctx context.Context, values []value.Valu
 
 // FailsToGenerate reports whether the column, which is NULL in values, is generated and its expression fails.
 func (c *Column) FailsToGenerate(values []value.Value) bool {
+	return c.FailsToGenerateContext(context.Background(), values)
+}
+
+// FailsToGenerateContext is FailsToGenerate, but returns early with a meaningless result if ctx ends.
+func (c *Column) FailsToGenerateContext(ctx context.Context, values []value.Value) bool {
 	if c.generator.program == nil {
 		return false
 	}
-	_, err := c.generator.program.Compute(context.Background(), values, c.generator.inputs)
+	_, err := c.generator.program.Compute(ctx, values, c.generator.inputs)
 	return err != nil
 }
 

@@ -3,6 +3,7 @@ package typing
 import (
 	"cmp"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -33,8 +34,12 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 	case columnClass == classJSON && (sourceClass.isTemporal() || sourceClass == classLabels):
 		return CoerceToText(ctx, assigned)
 	case (sourceClass == classText || sourceClass == classJSON && columnClass.isTemporal()) && (columnClass.isTemporal() || types.IsYear(columnType)),
-		sourceClass == classText && types.IsEnum(columnType):
+		sourceClass == classText && columnClass == classLabels:
 		return &assignedText{cmp.Or(ConvertStoredResult(ctx, assigned, columnType), assigned), columnType}
+	case sourceClass == classDouble && types.IsInteger(columnType):
+		if _, isConverted := assigned.(*assignedInteger); !isConverted {
+			return &assignedInteger{definitions["round"].newCall(ctx, &namedCall{name: "round", arguments: []sql.Expression{assigned}})} // half to even
+		}
 	}
 	return ConvertStoredResult(ctx, assigned, columnType)
 }
@@ -64,6 +69,11 @@ func (a *assignedText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return text, nil
 	}
 	switch trimmed := strings.TrimSpace(text); {
+	case types.IsSet(a.columnType): // digits that are no label are the bits of its members
+		if bits, err := strconv.ParseUint(text, 10, 64); err == nil {
+			return bits, nil
+		}
+		return text, nil
 	case types.IsEnum(a.columnType):
 		return cmp.Or(strings.TrimRight(text, " "), text), nil
 	case types.IsYear(a.columnType):

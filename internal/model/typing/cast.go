@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -135,6 +136,9 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if getClass(target).isNumber() {
 		operand = readHexadecimal(operand)
 	}
+	if session, isStatement := ctx.Session.(StatementSession); isStatement && !session.IsInStoredExpression() && getClass(target).isTemporal() && !types.IsDateType(target) {
+		return castToRoundedTime(ctx, row, operand, target)
+	}
 	converted, err := requireWholeDate(&Conversion{operand, target}).Eval(ctx, row)
 	switch converted := converted.(type) {
 	case uint64:
@@ -170,6 +174,25 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			return limit, err
 		}
 		return converted, err
+	}
+	return converted, err
+}
+
+// castToRoundedTime rounds the fraction of a second. A CHECK or generated column truncates it, because its results are replicated and must not change.
+func castToRoundedTime(ctx *sql.Context, row sql.Row, operand sql.Expression, target sql.Type) (any, error) {
+	exactType := newDatetimeType(maxTimePrecision)
+	if getClass(target) == classTime {
+		exactType = newTimeType(maxTimePrecision)
+	}
+	converted, err := requireWholeDate(&Conversion{operand, exactType}).Eval(ctx, row)
+	switch exact := converted.(type) {
+	case types.Timespan:
+		return fitDuration(ctx, exact.AsTimeDuration().Round(getResolution(target)), target), err
+	case time.Time:
+		if rounded := exact.Round(getResolution(target)); rounded.Year() <= maxYear {
+			return rounded, err
+		}
+		return nil, err
 	}
 	return converted, err
 }

@@ -60,8 +60,10 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 			declared.indexes = append(declared.indexes, newIndex(declared, index, false))
 		}
 	}
-	for _, index := range definition.FulltextIndexes {
-		if getTransaction(ctx).Statement.TemplateTable.Name == "" { // the analyzer would take a copy for an ordinary index, and refuse it
+	if statement := &getTransaction(ctx).Statement; statement.TemplateTable.Name != "" { // the analyzer would refuse a copy, which lacks the lengths of prefixes
+		declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return slices.Max(append(listed.PrefixLengths(), 0)) > 0 })
+	} else if !statement.DefinesStoredObject { // the analyzer would take a FULLTEXT index for an ordinary one
+		for _, index := range definition.FulltextIndexes {
 			declared.indexes = append(declared.indexes, newIndex(declared, index, false))
 		}
 	}

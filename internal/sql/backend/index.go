@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"meshdb/internal/model/hooks"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/store"
@@ -51,6 +52,9 @@ func (d indexDescription) Database() string      { return d.databaseName }
 func (d indexDescription) Table() string         { return d.tableName }
 func (d indexDescription) Expressions() []string { return d.expressions }
 func (d indexDescription) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType {
+	if hooks.IsCalledByRangeBuilder() { // other callers test for concrete types
+		return listCancellableTypes(d.types)
+	}
 	return d.types
 }
 func (indexDescription) IsSpatial() bool                       { return false }

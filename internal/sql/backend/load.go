@@ -206,7 +206,7 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 	if _, err := l.provider.checkScopedWrite(l.source, write); err != nil {
 		return "", err
 	}
-	return "", l.inserted.Add(record.number, values)
+	return "", l.inserted.Add(ctx, record.number, values)
 }
 
 func (l *Load) recordExplicitKey(key uint64) error {

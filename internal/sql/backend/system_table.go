@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -182,14 +183,19 @@ func convertConflicts(ctx *sql.Context, view *store.View, branchName string, con
 			return sql.Row{open.ID, open.Kind, open.Table, nil, column, nil}, nil
 		}
 		key, err := value.ParseJSON(open.Key)
-		return sql.Row{open.ID, open.Kind, open.Table, key, column, lazyJSON(open.Detail)}, err
+		detail, detailErr := open.GetReadableDetail(view.GetCatalog(), newSelectTest(ctx, branchName))
+		return sql.Row{open.ID, open.Kind, open.Table, key, column, lazyJSON(detail)}, cmp.Or(err, detailErr)
 	})
 }
 
 func canReadConflict(ctx *sql.Context, view *store.View, branchName string, open conflict.Conflict) bool {
-	return open.IsReadable(view.GetCatalog(), func(database, table string) bool {
+	return open.IsReadable(view.GetCatalog(), newSelectTest(ctx, branchName))
+}
+
+func newSelectTest(ctx *sql.Context, branchName string) (canSelect func(database, table string) bool) {
+	return func(database, table string) bool {
 		return ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(database, branchName), table)
-	})
+	}
 }
 
 // lazyJSON is a document that is parsed only if a query looks inside it; a client receives its text. Unlike

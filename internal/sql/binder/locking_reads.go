@@ -71,8 +71,27 @@ func hideLockingClause(query sqlparser.SelectStatement, clause *sqlparser.Lock, 
 		if query.Where != nil {
 			condition = &sqlparser.AndExpr{Left: query.Where.Expr, Right: condition}
 		}
-		query.Where = sqlparser.NewWhere(sqlparser.WhereStr, condition)
+		if query.Where = sqlparser.NewWhere(sqlparser.WhereStr, condition); query.Lock == clause && hasJoinByName(query.From) {
+			query.Lock = omitJoinedTables(*clause, query.From)
+		}
 	}
+}
+
+func hasJoinByName(from sqlparser.TableExprs) bool {
+	return slices.ContainsFunc(slices.Collect(syntax.ListJoinParts(from)), func(part sqlparser.TableExpr) bool {
+		join, isJoin := part.(*sqlparser.JoinTableExpr)
+		return isJoin && (join.Condition.Using != nil || strings.HasPrefix(join.Join, "natural"))
+	})
+}
+
+// omitJoinedTables leaves after OF only the names that from lacks. The library's builder finds no table of a join with USING.
+func omitJoinedTables(clause sqlparser.Lock, from sqlparser.TableExprs) *sqlparser.Lock {
+	clause.Tables = slices.DeleteFunc(slices.Clone(clause.Tables), func(name sqlparser.TableName) bool {
+		return slices.ContainsFunc(slices.Collect(syntax.ListTables(from)), func(table *sqlparser.AliasedTableExpr) bool {
+			return strings.EqualFold(syntax.GetAlias(table), name.Name.String())
+		})
+	})
+	return &clause
 }
 
 func newLockingClause(clause *sqlparser.Lock, from sqlparser.TableExprs, expressionNames []string) *lockingClause {

@@ -72,7 +72,9 @@ func TestMissingDefinerHasNoPrivileges(t *testing.T) {
 }
 
 func TestGrantOnNewHolderOfNameHidesDroppedTable(t *testing.T) {
-	for _, successor := range []string{"CREATE VIEW t AS SELECT 1 AS id", "CREATE TABLE t (id INT PRIMARY KEY)"} {
+	for _, successor := range []string{
+		"CREATE VIEW t AS SELECT 1 AS id", "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE VIEW t AS SELECT 1 AS id; DROP VIEW t", "CREATE TABLE t (id INT PRIMARY KEY); DROP TABLE t",
+	} {
 		node := newTestNode(t)
 		node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY, diagnosis TEXT); CREATE USER nurse, auditor; GRANT SELECT ON main.t TO nurse;
 			GRANT SELECT ON main.mesh_conflicts TO nurse; GRANT SELECT ON main.mesh_conflict_authors TO nurse; GRANT SELECT ON main.* TO auditor; INSERT INTO t VALUES (1, 'a')`)
@@ -198,4 +200,21 @@ func TestValuesAndSortKeysNameColumnsOfWrittenView(t *testing.T) {
 	root.requireError("INSERT INTO swapped VALUES (3, t.hidden, '')", mysql.ERBadFieldError)
 	root.requireRows("UPDATE ranked SET a = 'last' ORDER BY (level), id DESC LIMIT 1; SELECT a FROM t", "x1", "last")
 	root.requireRows("DELETE FROM ranked ORDER BY level, id DESC LIMIT 1; SELECT id FROM t", "1")
+}
+
+func TestConflictShowsNewKeyOnlyOfReadableParent(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE patients (id INT PRIMARY KEY); CREATE TABLE visits (id INT PRIMARY KEY, patient_id INT, FOREIGN KEY (patient_id) REFERENCES patients (id));
+		INSERT INTO patients VALUES (1); CREATE USER clerk; GRANT SELECT ON main.visits TO clerk; GRANT SELECT ON main.mesh_conflicts TO clerk`)
+	peer := node.newPeer()
+	peer.root.execute("INSERT INTO visits VALUES (1, 1), (2, NULL); INSERT INTO patients VALUES (2); UPDATE visits SET patient_id = 2 WHERE id = 2")
+	node.root.execute("UPDATE patients SET id = 987654321; INSERT INTO patients VALUES (2)")
+	node.syncWith(peer)
+	const query = "SELECT GROUP_CONCAT(detail), COUNT(*) FROM mesh_conflicts WHERE kind = 'foreign_key'"
+	require.Contains(t, node.root.execute(query)[0], "987654321")
+	clerk := node.openSession("clerk", "main")
+	require.Contains(t, clerk.execute(query)[0], "parent_moved")
+	require.NotContains(t, clerk.execute(query)[0], "987654321")
+	node.root.execute("GRANT SELECT ON main.patients TO clerk")
+	require.Equal(t, node.root.execute(query), clerk.execute(query))
 }

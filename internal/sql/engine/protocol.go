@@ -35,6 +35,8 @@ type clientState struct {
 type preparedStatement struct {
 	parsedStatement
 	database string
+	// arithmeticParameters is the result of listArithmeticParameters.
+	arithmeticParameters []string
 }
 
 // MaxPreparedStatementCount bounds the open prepared statements of a connection. It is MySQL's default for a server.
@@ -220,7 +222,7 @@ func (protocolHandler) ComPrepare(
 		statement.reusable.Template = client.session.state.plans.Prepare(text, statement.tree, int(prepare.ParamsCount))
 		client.session.planRoot = nil
 		columns, err := client.session.describeResult(ctx, statement)
-		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase()}
+		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase(), listArithmeticParameters(statement.tree)}
 		fields = client.session.describePlannedColumns(ctx, columns)
 		return err
 	})
@@ -246,6 +248,7 @@ func (protocolHandler) ComStmtExecute(
 		if statement.bindings, err = convertParameters(ctx, prepare); err != nil {
 			return err
 		}
+		convertArithmeticParameters(statement.arithmeticParameters, statement.bindings)
 		restoreParameterTypes(ctx, statement.reusable.Template, prepare.ParamsType, statement.bindings)
 		statement.reusable = statement.reusable.Template.Bind(statement.bindings)
 		if current := ctx.GetCurrentDatabase(); current != statement.database && statement.database != "" {

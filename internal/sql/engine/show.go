@@ -145,6 +145,11 @@ func (s *Session) correctDatabaseCollation(ctx *sql.Context, result resultSet) (
 	if database, lookupErr := s.engine.executor.Analyzer.Catalog.Database(ctx, ctx.GetCurrentDatabase()); lookupErr == nil {
 		for _, row := range rows {
 			row[position] = plan.GetDatabaseCollation(ctx, database).Name()
+			if result.columns[0].Name == "Trigger" {
+				if trigger := backend.FindObject(ctx, database.Name(), schema.ObjectTrigger, row[0].(string)); trigger != nil && result.columns.IndexOfColName("Event") >= 0 {
+					row[result.columns.IndexOfColName(connectionCollationVariable)] = trigger.Collation
+				}
+			}
 		}
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err

@@ -196,7 +196,7 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 		defer ctx.UnprepareQuery(statement.text)
 		statement.bindings = typing.ProtectBindings(statement.bindings)
 	}
-	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree,
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, s.convertArithmeticVariables(ctx, statement),
 		statement.bindings, nil)
 	return resultSet{columns, rows}, err
 }

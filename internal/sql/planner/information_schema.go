@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,11 +23,68 @@ func (d unsharedDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sq
 		generic.Reader = readInEachDatabase(generic.Reader)
 	} else if isGeneric && generic.TableName == information_schema.EventsTableName {
 		generic.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil } // CREATE EVENT is refused
+	} else if isGeneric && generic.TableName == information_schema.TriggersTableName {
+		read := generic.Reader
+		generic.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+			rows, err := read(ctx, catalog)
+			return correctedRows{rows, generic.TableSchema, correctTriggerRow}, err
+		}
+	} else if columns, isColumns := table.(*information_schema.ColumnsTable); isColumns {
+		read := columns.RowIter
+		columns.RowIter = func(ctx *sql.Context, catalog sql.Catalog, declared sql.Schema) (sql.RowIter, error) {
+			rows, err := read(ctx, catalog, declared)
+			return correctedRows{rows, columns.TableSchema, correctColumnRow}, err
+		}
 	} else if routines, hasProcedures := table.(routinesSource); hasProcedures {
 		parameters, _, err := d.Database.GetTableInsensitive(ctx, information_schema.ParametersTableName)
 		return &routinesTable{routinesSource: routines, parameters: hooks.CopyTable(parameters).(routinesSource)}, true, err
 	}
 	return table, exists, err
+}
+
+// correctedRows passes correctRow a function that returns the address of the row's value in a column.
+type correctedRows struct {
+	sql.RowIter
+	columns    sql.Schema
+	correctRow func(_ *sql.Context, getCell func(columnName string) *any)
+}
+
+func (r correctedRows) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if err == nil {
+		r.correctRow(ctx, func(columnName string) *any { return &row[r.columns.IndexOfColName(columnName)] })
+	}
+	return row, err
+}
+
+func correctTriggerRow(ctx *sql.Context, getCell func(string) *any) {
+	if trigger := backend.FindObject(ctx, fmt.Sprint(*getCell("trigger_schema")), schema.ObjectTrigger, fmt.Sprint(*getCell("trigger_name"))); trigger != nil {
+		*getCell("collation_connection") = trigger.Collation
+	}
+}
+
+func correctColumnRow(ctx *sql.Context, getCell func(string) *any) {
+	var precision, scale int
+	switch declared := fmt.Sprint(*getCell("column_type")); *getCell("data_type") {
+	case "time":
+		_, _ = fmt.Sscanf(declared, "time(%d)", &precision) // it is 0 without parentheses
+		*getCell("datetime_precision") = precision
+	case "float", "double":
+		if _, err := fmt.Sscanf(strings.TrimLeft(declared, "floatdube"), "(%d,%d)", &precision, &scale); err == nil {
+			*getCell("numeric_precision"), *getCell("numeric_scale") = precision, scale
+		}
+	}
+	if strings.HasSuffix(fmt.Sprint(*getCell("extra")), " GENERATED") {
+		if database, err := backend.FindDatabaseDefinition(ctx, fmt.Sprint(*getCell("table_schema"))); err == nil {
+			if table := database.GetTable(fmt.Sprint(*getCell("table_name"))); table != nil && table.GetColumn(fmt.Sprint(*getCell("column_name"))) != nil {
+				text := table.GetColumn(fmt.Sprint(*getCell("column_name"))).Generated.Text
+				if inner, isParenthesized := strings.CutPrefix(text, "("); isParenthesized {
+					text = strings.TrimSuffix(inner, ")")
+				}
+				*getCell("generation_expression") = text
+			}
+		}
+	}
 }
 
 type tableReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -81,8 +82,11 @@ type RowUpdater struct {
 var rowUpdaterPool = sync.Pool{New: func() any { return new(RowUpdater) }}
 
 // runFoldTask runs task against base. The changed rows go to rows, or to the output if that is nil.
-func runFoldTask(base State, task FoldTask, rows *stepTables) (output foldOutput, err error) {
+func runFoldTask(ctx context.Context, base State, task FoldTask, rows *stepTables) (output foldOutput, err error) {
 	updater := rowUpdaterPool.Get().(*RowUpdater)
+	for _, state := range []*recordState{&updater.before, &updater.after} {
+		state.projection.Cancellation, state.otherProjection.Cancellation = ctx, ctx
+	}
 	table := task.Table
 	updater.Table, updater.rows = table, base.NewPartialLookupCursor(kv.GetRowSpace(table.ID), task.chargedCount, task.tableOperationCount, base.Counts[table.ID].Rows)
 	defer kv.CloseCursor(updater.rows, &err)

@@ -179,7 +179,7 @@ func foldRows(pool concurrent.Pool, base State, tasks []FoldTask) (*FoldedRows, 
 func runFoldTasks(pool concurrent.Pool, base State, tasks []FoldTask) ([]foldOutput, error) {
 	outputs := make([]foldOutput, len(tasks))
 	return outputs, pool.Run(len(tasks), func(index int) (err error) {
-		outputs[index], err = runFoldTask(base, tasks[index], nil)
+		outputs[index], err = runFoldTask(pool.Context, base, tasks[index], nil)
 		return err
 	})
 }

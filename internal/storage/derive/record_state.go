@@ -102,7 +102,10 @@ func (f *RowUpdater) addRowState(state *recordState, row *merge.Row, isResident,
 		state.claims = append(state.claims, claim)
 	}
 	if readsConflicts {
-		state.rowConflicts = row.AppendConflicts(state.rowConflicts[:0], f.Table, values)
+		ctx := projection.Cancellation
+		if state.rowConflicts = row.AppendConflictsContext(ctx, state.rowConflicts[:0], f.Table, values); ctx.Err() != nil {
+			return ctx.Err()
+		}
 		for _, conflict := range state.rowConflicts {
 			if f.Table.IsLocal && (Conflict{Table: f.Table, Conflict: conflict}).IsOfDroppedObject() && // no author of a drop sees such rows
 				!row.HasUncopiedValue(f.Table, commit.ColumnID(conflict.Subject)) {

@@ -121,7 +121,7 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 	defer concurrent.AcquireCore()()
 	rows := &stepTables{spilled: f.spilled}
 	err := step(func(task FoldTask) error {
-		folded, err := runFoldTask(f.result.After, task, rows)
+		folded, err := runFoldTask(f.pool.Context, f.result.After, task, rows)
 		if err == nil {
 			for ordinal, index := range task.Table.Indexes {
 				if f.isUnused != nil && f.isUnused(task.Table, index) {

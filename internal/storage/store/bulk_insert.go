@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
@@ -46,12 +48,15 @@ func (e *DuplicateKeyError) Error() string {
 func (t *Transaction) NewBulkInsert(table *schema.Table) *BulkInsert {
 	rows := t.store.database.NewRecordSorter(t.store.options.StepBytes)
 	t.unlock = append(t.unlock, rows.Close)
+	t.evaluatesAtCommit = len(table.Checks) > 0 || slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.Generated.IsSet() })
 	return &BulkInsert{transaction: t, table: table, rows: rows}
 }
 
 // Add adds a row, whose number is above that of the previous one. It computes the generated columns in values.
-func (b *BulkInsert) Add(number int, values []value.Value) error {
-	b.table.ComputeGenerated(values)
+func (b *BulkInsert) Add(ctx context.Context, number int, values []value.Value) error {
+	if b.table.ComputeGeneratedContext(ctx, values); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	values, err := b.transaction.storeLazyValues(b.table, nil, values)
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func TestImportMarksItsParents(t *testing.T) {
 			writer := clinic.BeginWriter()
 			insert := writer.NewBulkInsert(writer.GetTable("beds"))
 			for id := range int64(bedCount) {
-				require.NoError(t, insert.Add(int(id), []value.Value{value.FromInteger(id), value.FromInteger(id % 2)}))
+				require.NoError(t, insert.Add(t.Context(), int(id), []value.Value{value.FromInteger(id), value.FromInteger(id % 2)}))
 			}
 			require.NoError(t, insert.Finish())
 			defer insert.Close()

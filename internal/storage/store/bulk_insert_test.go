@@ -18,7 +18,7 @@ func TestBulkInsertSortsThroughAFile(t *testing.T) {
 	insertRows := func(w *storetest.Writer, rowCount int) error {
 		insert := w.NewBulkInsert(w.GetTable("queue"))
 		for number := range rowCount {
-			require.NoError(t, insert.Add(number, []value.Value{value.FromInteger(int64(number * 51 % keyCount)), value.FromInteger(int64(number))}))
+			require.NoError(t, insert.Add(t.Context(), number, []value.Value{value.FromInteger(int64(number * 51 % keyCount)), value.FromInteger(int64(number))}))
 		}
 		err := insert.Finish()
 		if err == nil {

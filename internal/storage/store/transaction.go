@@ -37,6 +37,8 @@ type Transaction struct {
 	earlierHeads []causal.Dot
 	// leftView is nil until LeaveSnapshot, and then the snapshot that its first call left.
 	leftView *View
+	// evaluatesAtCommit is true if the fold is the first to evaluate a row's expressions, and so must be cancellable.
+	evaluatesAtCommit bool
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows *expectedRows
 	// file holds what does not fit in memory. The transaction and each of its iterators retain it.

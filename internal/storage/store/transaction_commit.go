@@ -100,7 +100,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		current := s.AcquireView()
 		defer current.Release()
 		err = local.validateRows(current)
-	case weight > s.options.MaxGroupedRowCount || len(local.changes) > 0 || isSpilled ||
+	case weight > s.options.MaxGroupedRowCount || len(local.changes) > 0 || isSpilled || t.evaluatesAtCommit ||
 		options.DryRun || options.Inspect != nil || local.result.RowCount > 1 && local.rowBytes > maxGroupedRowBytes:
 		err = t.commitLarge(ctx, local)
 	default:
