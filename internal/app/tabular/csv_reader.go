@@ -146,6 +146,9 @@ func (r *CSVReader) convertRecord(record *engine.Record) error {
 	if err := r.checkFieldCount(fields, line); err != nil {
 		return err
 	}
+	if r.repeatsHeader(fields) {
+		return newFieldError(line, 0, "the row repeats the header; remove it, or change the case of a name in the header if it is data")
+	}
 	if fields[0] == (field{text: nullRowMarker}) && countValues(fields) == 1 {
 		fields[0] = field{}
 	}
@@ -161,6 +164,16 @@ func (r *CSVReader) convertRecord(record *engine.Record) error {
 		record.Fields = append(record.Fields, converted)
 	}
 	return nil
+}
+
+// minRepeatedNameCount is the number of columns from which a row of their names is no likely data.
+const minRepeatedNameCount = 3
+
+// repeatsHeader finds the start of a second file that was appended to the first, with or without its byte order mark.
+func (r *CSVReader) repeatsHeader(fields []field) bool {
+	return r.header.matchCount >= minRepeatedNameCount && slices.EqualFunc(fields, r.header.names, func(repeated field, name string) bool {
+		return strings.TrimSpace(strings.TrimPrefix(repeated.text, "\uFEFF")) == strings.TrimSpace(name)
+	})
 }
 
 func convertField(input field, convert converter) (engine.Field, error) {

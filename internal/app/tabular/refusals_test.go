@@ -68,3 +68,14 @@ func TestReadsTitlesAndNumbersThatHaveOneReading(t *testing.T) {
 		require.Equal(t, []string{test.expected}, lines[1:], test.content)
 	}
 }
+
+func TestRefusesARepeatedHeader(t *testing.T) {
+	table := newTable(t, "name TEXT, drug TEXT, ward TEXT")
+	for _, repeated := range []string{"name,drug,ward", "\uFEFFname,drug,ward", `"name","drug","ward"`} {
+		_, err := readAll(table, "name,drug,ward\nAas,insulin,1\n"+repeated+"\nBo,aspirin,2\n", ReadOptions{})
+		require.ErrorContains(t, err, "repeats the header", repeated)
+	}
+	lines, err := readAll(table, "Name,drug,ward\nname,drug,ward\n", ReadOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"name|drug|ward"}, lines[1:])
+}

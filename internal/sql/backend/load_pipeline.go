@@ -107,7 +107,7 @@ func (l *Load) insertBatches(ctx *sql.Context, batches <-chan *recordBatch) (err
 		<-batch.isEncoded
 		for _, record := range batch.encoded {
 			if column, err := l.addRecord(ctx, record); err != nil {
-				return cmp.Or[error](ctx.Err(), &RecordError{record.number, column, err})
+				return &RecordError{record.number, column, err}
 			}
 		}
 		if batch.err != nil {

@@ -49,6 +49,9 @@ func (s *Session) LoadRows(
 			committed, err := s.commit(ctx)
 			result.Commit = committed.Commit
 			return err
+		} else if errors.Is(loadErr, context.Canceled) && ctx.Err() != nil {
+			loadErr = nil
+			return ctx.Err()
 		} else if loadErr != nil {
 			return nil
 		}
