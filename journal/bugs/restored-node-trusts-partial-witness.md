@@ -12,6 +12,9 @@ A directory that was copied without `backup` did the same.
 - A command dials one peer, so `meshdb sync` or a bundle ended the wait without asking the other servers. A stored flag makes the next start dial all of them. A copied directory sets it too.
 - The accepted commits were not loaded at a start, so a link renewed a loss after `accept-loss` and a restart.
 
+**A regression.** A tester, a model, found that a healthy server which had replaced another under its name then stayed down: laptops report the predecessor's commits as its loss.
+It cannot tell those from its own, so a replacement keeps the earlier rule for a reported loss. `laptop_link_stops_replacement_server.py` shows it.
+
 **Cost.** With other servers out of reach, a restored node needs `accept-loss` even if a laptop has returned everything.
 
 **Attempts that were undone.** Two shapes stay open, in `test/knownbugs/testdata/open/restored_nodes`.

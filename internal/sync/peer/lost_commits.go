@@ -84,7 +84,7 @@ func (n *Network) saveLoss() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	loss := n.GetLoss()
-	if n.listener == nil {
+	if n.listener == nil && loss == nil {
 		if err := readiness.SetServerCheck(n.store, true); err != nil {
 			return err
 		}

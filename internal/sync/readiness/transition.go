@@ -71,6 +71,8 @@ type CaughtUp struct {
 // Cluster is the membership as this node knows it. A server is a member with an advertised address.
 type Cluster struct {
 	IsServer bool
+	// IsReplacement means that an earlier node had this one's name. Peers report that node's commits as lost.
+	IsReplacement bool
 	// OtherMembers tells for each other member that is not revoked whether it is a server.
 	OtherMembers map[string]bool
 }
@@ -103,7 +105,7 @@ func (e CaughtUp) isWitness(loss *Loss, askedMembers []string) bool {
 	switch {
 	case hasAskedAll || e.Cluster.OtherMembers[e.Member] && !e.HasLostCommits:
 		return true
-	case !hasAskedServers:
+	case !hasAskedServers && (!loss.IsReported || !e.Cluster.IsReplacement):
 		return false // commits go to the servers first, so any other member can hold only a part
 	case loss.WasEmpty:
 		// Every member holds commits that an empty store lacks. Only a server knows where its last ones went: to the other servers.

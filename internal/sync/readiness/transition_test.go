@@ -72,6 +72,17 @@ func TestLaptopIsAWitnessOnlyAfterEveryServer(t *testing.T) {
 	}
 }
 
+func TestReplacementNeedsNoServerForTheCommitsOfItsPredecessor(t *testing.T) {
+	report := LossReported{Member: "laptop", Commits: []causal.Dot{{Epoch: 7, Sequence: 2}}}
+	caughtUp := CaughtUp{Member: "laptop", Cluster: Cluster{IsReplacement: true, OtherMembers: map[string]bool{"laptop": false, "clinic": true}}}
+	isRecovered := func(initial State) bool {
+		return initial.Apply(report).Apply(caughtUp).Apply(CommitsReturned{}).Loss == nil
+	}
+	require.True(t, isRecovered(State{}))
+	require.True(t, isRecovered(State{HasStartedEmpty: true}))
+	require.False(t, isRecovered(State{Loss: &Loss{NeedsSync: true, NeedsWitness: true}}), "its backup")
+}
+
 func TestCheckNamesTheFirstObstacle(t *testing.T) {
 	state, damage := State{Loss: &Loss{Reason: "a file is damaged"}}, errors.New("the manifest is unreadable")
 	require.Equal(t, damage, state.Check(StoreCondition{Damage: damage, IsEmpty: true}))
