@@ -6,11 +6,13 @@
 
 **Cause.** A download that changes the scope must include every local commit, and the application committed during each.
 
-**Fix.** After two such downloads, replicated commits wait for the next one, for at most 5 s and at most once a minute. One that waited across the change
-fails with a serialization error, because it was checked against the former scope.
+**Failed attempt.** After two such downloads, replicated commits waited for the next one, for at most 5 s. That delayed commits, and did nothing for a download of over 2.5 s.
 
-A download that takes over 2.5 s starts no pause, so that case remains open: it needs a staged download that a second one can extend.
+**Fix.** The download is installed under the tail, like any other. The tail was required to be empty only because a laptop of the new scope could ask for it. The store now records its heads at the change, and
+exchanges nothing with another laptop until a base includes them.
 
-**Test.** `TestLaptopThatKeepsWritingGetsItsNewScope`, `TestWritePauseEndsIfTheDownloadIsLost`, and `replicated_writes_block_scope_change.py`.
+A transaction that spanned the change got the new scope as its author, which could have opened its values to that scope. It now fails with 1213.
 
-**Cost.** That delay of local commits.
+**Test.** `TestLaptopThatKeepsWritingGetsItsNewScope`, `TestTailOfFormerScopeReachesNoLaptopOfNewScope`, `TestReassignmentKeepsTailOfFormerScope`, `TestTransactionAcrossReassignmentFails`, and `replicated_writes_block_scope_change.py`.
+
+**Cost.** A flag in ScopeBase, and a list in `scope/base`. The rows that the tail has inserted in the former scope stay shown until the next download, which is a whole copy.

@@ -14,13 +14,16 @@ import (
 // An empty value is that of a full node, which writes one only if its member had joined with a scope before.
 const ScopeAuthorPrefix = "scope-author/"
 
-// addScopeAuthorLocked gives a local commit that setting, unless the node's last one has the same value.
-func (s *Store) addScopeAuthorLocked(header *commit.Header, current *View) error {
+// addScopeAuthorLocked gives a local commit that setting, unless the node's last one has the same value. It fails if the commit was planned in base
+// under another scope, whose values it can hold.
+func (s *Store) addScopeAuthorLocked(header *commit.Header, base, current *View) error {
 	name := ""
 	if state := current.GetScope(); state != nil {
 		name = state.Name
 	}
-	if s.recordedScope != nil && *s.recordedScope == name || s.options.BranchName != "" {
+	if planned := base.GetScope(); planned != nil && planned.Name != name {
+		return ErrSerialization
+	} else if s.recordedScope != nil && *s.recordedScope == name || s.options.BranchName != "" {
 		return nil
 	}
 	var last SettingVersion

@@ -20,9 +20,6 @@ import (
 // scopeStateKey is the key of the ScopeState in kv.LocalSpace.
 const scopeStateKey = "scope/base"
 
-// ErrTailRemains reports a change of scope that a local commit has overlapped. Nothing was installed.
-var ErrTailRemains = errors.New("the node has commits that the download does not include")
-
 // ScopeState describes the base of a scoped store. It is immutable.
 type ScopeState struct {
 	Name   string
@@ -41,6 +38,8 @@ type ScopeState struct {
 	digestOffset       causal.Hash
 	// recentCommits has the last commits of the outside epochs that have grown last.
 	recentCommits []causal.Dot
+	// formerHeads has the heads at each change of scope, until a base includes them.
+	formerHeads []causal.Dot
 }
 
 // TakenKey is a value of a table's AUTO_INCREMENT column.
@@ -92,11 +91,18 @@ func loadScopeState(reader pebble.Reader) (*ScopeState, error) {
 	decoder := wire.NewReader(encoded)
 	state := ReadScopeState(&decoder)
 	state.outsideCommitCount, state.digestOffset, state.recentCommits = decoder.ReadUvarint(), readHash(&decoder), causal.ReadDots(&decoder)
+	if len(decoder.Remaining()) > 0 {
+		state.formerHeads = causal.ReadDots(&decoder)
+	}
 	return state, kv.MarkCorrupt(decoder.Finish())
 }
 
 func (s *ScopeState) encodeStored() []byte {
-	return causal.AppendDots(append(binary.AppendUvarint(s.Append(nil), s.outsideCommitCount), s.digestOffset[:]...), s.recentCommits)
+	encoded := causal.AppendDots(append(binary.AppendUvarint(s.Append(nil), s.outsideCommitCount), s.digestOffset[:]...), s.recentCommits)
+	if len(s.formerHeads) > 0 {
+		encoded = causal.AppendDots(encoded, s.formerHeads)
+	}
+	return encoded
 }
 
 // GetScope returns nil on a full node, and before a scoped node's first download.
@@ -116,6 +122,11 @@ func (v *View) ListTail() []causal.Range {
 		return nil
 	}
 	return v.SelectCommits().ListMissing(v.SelectBase())
+}
+
+// HasTailOfFormerScope reports whether the tail of a scoped store has a commit from before a change of scope. No other scoped node may receive it.
+func (v *View) HasTailOfFormerScope() bool {
+	return v.summary.scope != nil && slices.ContainsFunc(v.summary.scope.formerHeads, v.IsInTail)
 }
 
 // baseChange is the part of an admission that only a scope's download has.
@@ -169,14 +180,8 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 	})
 	change.removedHeads = slices.DeleteFunc(slices.Clone(view.GetHeads()), func(head causal.Dot) bool { return isInTail[head] || slices.Contains(state.Heads, head) })
 	if previous := view.GetScope(); previous != nil {
-		if state.recentCommits = slices.Clone(previous.recentCommits); previous.Name != state.Name {
-			i.job.validateReplay = func(group *localGroup) error {
-				if slices.ContainsFunc(group.commits, isReplicatedCommit) {
-					return ErrTailRemains
-				}
-				return nil
-			}
-		}
+		state.recentCommits = slices.Clone(previous.recentCommits)
+		state.formerHeads = slices.DeleteFunc(slices.Clone(previous.formerHeads), func(head causal.Dot) bool { return !isInTail[head] })
 	}
 	admitted.base, admitted.Clock = change, clock
 	return BaseReplacement{change, view, causal.Coverage{}}, nil
@@ -204,6 +209,9 @@ func (s *ScopeState) digestWithTail(tail []commit.Commit) causal.Hash {
 
 // write adds the change to batch, and updates next. previous is the summary of the last write.
 func (c *baseChange) write(batch *pebble.Batch, previous, next *summary) (err error) {
+	if previous.scope != nil && previous.scope.Name != c.state.Name {
+		c.state.formerHeads = slices.Clone(previous.heads) // with those of the local commits during the ingestion
+	}
 	next.scope, next.heads = c.state, slices.Concat(previous.heads, c.addedHeads)
 	next.heads = slices.DeleteFunc(next.heads, func(head causal.Dot) bool { return slices.Contains(c.removedHeads, head) })
 	slices.SortFunc(next.heads, causal.Dot.Compare)

@@ -44,13 +44,11 @@ func (v *View) IsInTail(dot causal.Dot) bool {
 	return !v.state.IsScoped || v.SelectCommits().Covers(dot) && !v.SelectBase().Covers(dot)
 }
 
-// checkScope refuses a commit that a scoped node has planned without the rows or history that it needs. It first waits for a pending change of scope.
+// checkScope refuses a commit that a scoped node has planned without the rows or history that it needs.
 func (c *localCommit) checkScope() error {
 	view, kind := c.base, c.commit.Kind
 	if !view.state.IsScoped {
 		return nil
-	} else if err := c.waitWhileWritesPaused(); err != nil {
-		return err
 	} else if kind == commit.KindAccount && !slices.ContainsFunc(c.commit.Settings, commit.Setting.IsPasswordChange) {
 		return view.CheckFullNode("a change of accounts")
 	} else if slices.ContainsFunc(c.changes, changesDefinition) {

@@ -44,7 +44,6 @@ type Store struct {
 	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
-	writesResumed atomic.Pointer[chan struct{}] // nil unless writes are paused
 	// reservedRows is set while a transaction of BeginRetry runs.
 	reservedRows atomic.Pointer[expectedRows]
 

@@ -215,9 +215,6 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	n.wallClock.recordReading(now, n.getWallTime())
 	giveInputs(now)
 	output := n.machine.Advance(now)
-	if n.identity.IsScoped() {
-		n.store.SetWritesPaused(n.machine.NeedsWritePause())
-	}
 	for _, envelope := range output.Messages {
 		n.connections[envelope.Link].enqueue(envelope.Message)
 	}

@@ -73,8 +73,7 @@ type Machine struct {
 	// historyStoppedAt is when a response with history was last interrupted. Its peer is likely to return.
 	historyStoppedAt time.Duration
 
-	scopes     scopeState
-	writePause writePause
+	scopes scopeState
 }
 
 // Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
@@ -272,7 +271,6 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.now = now
 	m.scheduleBackfill() // its end can let a link finish
 	m.advanceScopes()
-	m.isDue(m.writePause.endsAt)
 	for _, link := range m.links {
 		link.liveness.detectFailure()
 		link.finish()

@@ -162,10 +162,6 @@ func (i *scopeImport) install() {
 func (i *scopeImport) recordResult(result ScopeResult) {
 	m, s := i.link.machine, &i.link.scopeExchange
 	if s.deferral = result.Deferral; s.deferral != nil {
-		if result.LacksLocalCommits && i.updateWritePause() {
-			s.nextImportAt, s.mustUploadFirst, s.retryDelay = m.now+writePauseLeadTime, true, 0
-			return
-		}
 		if m.scopes.isScoped && s.requestedRound > s.finishedRound && s.retryDelay >= scopeFaultDelay {
 			cause := fmt.Errorf("%w: %w", ErrScopeFault, s.deferral)
 			if i.link.options.IsPeerScoped { // only a server can add the tail to a download
@@ -177,7 +173,7 @@ func (i *scopeImport) recordResult(result ScopeResult) {
 		s.retryDelay = min(max(2*s.retryDelay, minScopeRetryDelay), maxScopeRetryDelay)
 		return
 	}
-	s.retryDelay, m.scopes.installedAt, m.writePause = 0, m.now, writePause{}
+	s.retryDelay, m.scopes.installedAt = 0, m.now
 	if s.isClient() {
 		s.downloadedHeads = m.scopes.base.Heads
 	}

@@ -263,6 +263,8 @@ func (s *scopeExchange) findFault() string {
 		return ""
 	case m.scopes.isScoped && own.Scope != s.peerBase.Scope:
 		return fmt.Sprintf("%s holds scope %s, and its peer scope %s; sync each with a server", member, s.peerBase.Scope, own.Scope)
+	case m.scopes.isScoped && (own.HasTailOfFormerScope || s.peerBase.HasTailOfFormerScope):
+		return fmt.Sprintf("%s or its peer still has commits that it wrote in its former scope; sync each with a server", member)
 	case m.scopes.isScoped:
 		return fmt.Sprintf("the last downloads of %s and its peer cannot be compared; sync both with one server", member)
 	case s.isBaseArriving() || s.deferral == nil && s.peerBase.HasSealedCopies:
@@ -299,7 +301,7 @@ func (s *scopeExchange) advance() {
 // isTailRequest reports whether a request of a scoped peer is only for the tail. Earlier commits can be of another scope.
 func (s *scopeExchange) isTailRequest(received *LogRequest) bool {
 	m := s.link.machine
-	return s.peerBase.Scope == m.scopes.base.Scope && !slices.ContainsFunc(received.Ranges, func(requested causal.Range) bool {
+	return s.peerBase.Scope == m.scopes.base.Scope && !m.scopes.base.HasTailOfFormerScope && !slices.ContainsFunc(received.Ranges, func(requested causal.Range) bool {
 		return !m.isInTail(causal.Dot{Epoch: requested.Epoch, Sequence: requested.First})
 	})
 }

@@ -24,13 +24,16 @@ type ScopeBase struct {
 	IsSatisfied bool
 	// IsWithoutDownloads is the sender's Link.IsWithoutDownloads.
 	IsWithoutDownloads bool
+	// HasTailOfFormerScope means that the node exchanges nothing with other scoped nodes until its next download.
+	HasTailOfFormerScope bool
 	// Source is the member that sent the download. It is not encoded.
 	Source string
 }
 
-// includes reports whether the base is known to have every commit of other.
+// includes reports whether the base is known to have every commit of other. Bases of which one has HasTailOfFormerScope are not compared.
 func (m *ScopeBase) includes(other *ScopeBase) bool {
-	return other.Scope == "" || m.Scope == other.Scope && (m.Digest == other.Digest || m.IncludesCursor(other.Cursor))
+	return !m.HasTailOfFormerScope && !other.HasTailOfFormerScope &&
+		(other.Scope == "" || m.Scope == other.Scope && (m.Digest == other.Digest || m.IncludesCursor(other.Cursor)))
 }
 
 // IncludesCursor reports whether the base is known to have every commit of the base with cursor.
@@ -100,6 +103,7 @@ func (m *ScopeBase) code(c *coder) {
 	c.codeFlag(&m.HasSealedCopies)
 	c.codeFlag(&m.IsSatisfied)
 	c.codeFlag(&m.IsWithoutDownloads)
+	c.codeFlag(&m.HasTailOfFormerScope)
 }
 
 func (m *ScopeStatus) code(c *coder) {

@@ -24,10 +24,8 @@ type ScopeReplica interface {
 type ScopeResult struct {
 	TransferID uint64
 	// Deferral, unless nil, is why the transfer was not wholly installed. A later one can succeed.
-	Deferral error
-	// LacksLocalCommits means that Deferral ends with a download that includes the whole tail.
-	LacksLocalCommits bool
-	CommitCount       int64
+	Deferral    error
+	CommitCount int64
 }
 
 // ScopeExportOptions describes the answer to a ScopeRequest.

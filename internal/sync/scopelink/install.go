@@ -91,7 +91,6 @@ func (r *Replica) InstallStaged(ctx context.Context, member string) (result repl
 	if !errors.Is(err, errCopyDeferred) && !errors.Is(err, disk.ErrFull) && ctx.Err() == nil || err == nil {
 		r.files.removeFiles(getStagedName(member))
 	}
-	result.LacksLocalCommits = errors.Is(err, scopesync.ErrUploadFirst)
 	for _, temporary := range []error{errCopyDeferred, errDamagedTransfer, scopesync.ErrStaleDownload, scopesync.ErrUploadFirst, scopesync.ErrNeedsWholeCopy} {
 		if errors.Is(err, temporary) {
 			result.Deferral, err = err, nil

@@ -14,45 +14,54 @@ import (
 func TestLaptopThatKeepsWritingGetsItsNewScope(t *testing.T) {
 	t.Parallel()
 	for _, isOneShot := range []bool{false, true} {
-		fleet, servers := newTestFleet(t, 1)
-		laptop := fleet.joinNode("laptop", 1)
-		servers[0].insertPatients(2, 10, 8)
-		servers[0].changeScope(scope.Change{Assignment: &scope.Assignment{Member: "laptop", Scope: "2"}})
-		laptop.insertPatients(1, 1, 8)
-		laptop.connect(servers[0], replicationtest.Path{Delay: 100 * time.Millisecond}, isOneShot)
-		const writeInterval = 20 * time.Millisecond
-		var pausedDuration time.Duration
-		for stepCount := 0; laptop.replica.GetScopeBase().Scope == "1"; stepCount++ {
-			require.Less(t, stepCount, 250, "isOneShot=%v", isOneShot)
-			if laptop.driver.Machine.NeedsWritePause() {
-				pausedDuration += writeInterval
-			} else {
+		for delay, maxStepCount := range map[time.Duration]int{100 * time.Millisecond: 50, 2 * time.Second: 250} {
+			fleet, servers := newTestFleet(t, 1)
+			laptop := fleet.joinNode("laptop", 1)
+			servers[0].insertPatients(2, 10, 8)
+			servers[0].changeScope(scope.Change{Assignment: &scope.Assignment{Member: "laptop", Scope: "2"}})
+			laptop.insertPatients(1, 1, 8)
+			end := laptop.connect(servers[0], replicationtest.Path{Delay: delay}, isOneShot)
+			for stepCount := 0; laptop.replica.GetScopeBase().Scope == "1"; stepCount++ {
+				require.Less(t, stepCount, maxStepCount, "isOneShot=%v", isOneShot)
 				laptop.insertPatients(1, 1, 8)
+				fleet.Run(100 * time.Millisecond)
 			}
-			fleet.Run(writeInterval)
+			fleet.Run(time.Minute)
+			if laptop.clinic = 2; isOneShot {
+				require.NoError(t, end.Link.GetError())
+				laptop.syncWith(servers[0], localPath)
+			}
+			laptop.requireScopeOf(servers[0])
 		}
-		fleet.Run(writeInterval)
-		require.False(t, laptop.driver.Machine.NeedsWritePause())
-		require.Less(t, pausedDuration, time.Second)
-		laptop.clinic = 2
-		laptop.requireScopeOf(servers[0])
 	}
 }
 
-func TestWritePauseEndsIfTheDownloadIsLost(t *testing.T) {
+func TestTailOfFormerScopeReachesNoLaptopOfNewScope(t *testing.T) {
 	t.Parallel()
 	fleet, servers := newTestFleet(t, 1)
-	laptop := fleet.joinNode("laptop", 1)
+	laptop, other := fleet.joinNode("laptop", 1), fleet.joinNode("other", 2)
 	servers[0].changeScope(scope.Change{Assignment: &scope.Assignment{Member: "laptop", Scope: "2"}})
 	end := laptop.connect(servers[0], replicationtest.Path{Delay: 100 * time.Millisecond}, false)
-	for stepCount := 0; !laptop.driver.Machine.NeedsWritePause(); stepCount++ {
+	for stepCount := 0; laptop.replica.GetScopeBase().Scope == "1"; stepCount++ {
 		require.Less(t, stepCount, 250)
 		laptop.insertPatients(1, 1, 8)
 		fleet.Run(20 * time.Millisecond)
 	}
-	end.Drop()
-	fleet.Run(5 * time.Second)
-	require.False(t, laptop.driver.Machine.NeedsWritePause())
+	end.Cut()
+	fleet.Run(time.Minute)
+	other.syncWith(servers[0], localPath)
+	require.NotEmpty(t, laptop.replica.ListTail())
+
+	for _, isOneShot := range []bool{false, true} {
+		between := other.connect(laptop, localPath, isOneShot)
+		fleet.Run(time.Minute)
+		require.Contains(t, between.Link.GetScopeFault(), "former scope")
+		other.requireScopeOf(servers[0])
+		between.Cut()
+	}
+	laptop.syncWith(servers[0], localPath)
+	other.syncWith(laptop, localPath)
+	other.requireScopeOf(servers[0])
 }
 
 func TestServerBelowItsReserveSendsDownloads(t *testing.T) {

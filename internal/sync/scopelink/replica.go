@@ -83,13 +83,13 @@ func (r *Replica) IsScoped() bool { return r.Members.GetIdentity().IsScoped() }
 func (r *Replica) GetScopeBase() *replication.ScopeBase {
 	last, view := r.receipt.Load(), r.Store.AcquireView() // the receipt must not be of a later base
 	defer view.Release()
-	base := &replication.ScopeBase{HasSealedCopies: last.hasCopies(), Source: last.Source, EarlierCursors: last.EarlierCursors}
+	base := &replication.ScopeBase{HasSealedCopies: last.hasCopies(), Source: last.Source, EarlierCursors: last.EarlierCursors, HasTailOfFormerScope: view.HasTailOfFormerScope()}
 	if state := view.GetScope(); state != nil {
 		base.Scope, base.Heads, base.CommitCount, base.Digest, base.Cursor = state.Name, state.Heads, state.CommitCount, state.Digest, state.Cursor
 	}
 	previous := r.base.Load()
 	if previous != nil && previous.Digest == base.Digest && previous.Cursor == base.Cursor && slices.Equal(previous.EarlierCursors, base.EarlierCursors) &&
-		previous.HasSealedCopies == base.HasSealedCopies && previous.Source == base.Source {
+		previous.HasSealedCopies == base.HasSealedCopies && previous.Source == base.Source && previous.HasTailOfFormerScope == base.HasTailOfFormerScope {
 		return previous
 	}
 	r.base.Store(base)

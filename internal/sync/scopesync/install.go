@@ -28,8 +28,8 @@ var (
 	ErrStaleDownload = errors.New("the download was made for an earlier state of this node")
 	// ErrAlreadyInstalled is ErrStaleDownload for a download that the node's base includes.
 	ErrAlreadyInstalled = fmt.Errorf("%w, which already has its rows", ErrStaleDownload)
-	// ErrUploadFirst reports a download that must include the node's tail: it changes the scope, or evicts a row that the tail alone would show.
-	ErrUploadFirst = store.ErrTailRemains
+	// ErrUploadFirst reports a download that must include the node's tail: it evicts a row that the tail alone would show, or has moved.
+	ErrUploadFirst = errors.New("the node has commits that the download does not include")
 	// ErrNeedsWholeCopy reports that the records which the download omits are not those that the node has computed.
 	ErrNeedsWholeCopy = errors.New("the download does not account for every row that this node has written")
 )
@@ -89,7 +89,7 @@ type installation struct {
 	// tail is what remains of it, and tailOperations its operations in causal order.
 	tail           commitlog.RangeSet
 	tailOperations map[derive.RowID][]tailOperation
-	// rules is nil without a tail or InstallOptions.Definitions.
+	// rules is nil without a tail or InstallOptions.Definitions, and if the scope changes.
 	rules *scope.Rules
 	// coveredKeys has, for each table, the sorted keys that the commits of result.Covered wrote.
 	coveredKeys map[commit.TableID][]string
@@ -111,15 +111,12 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 		return err
 	}
 	remaining := j.divideTail(previous)
-	if len(remaining) > 0 && previous.Name != j.base.Name {
-		return fmt.Errorf("%w, and it changes the scope from %s to %s", ErrUploadFirst, previous.Name, j.base.Name)
-	}
 	tail, err := j.view.ReadCommits(ingestion.GetPool().Context, remaining)
 	if err != nil {
 		return err
 	}
 	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
-	if len(tail) > 0 && j.options.Definitions != nil {
+	if len(tail) > 0 && j.options.Definitions != nil && previous.Name == j.base.Name {
 		j.rules = scope.NewRules(j.view.GetCatalog(), j.options.Definitions)
 	}
 	if j.replacement, err = ingestion.ReplaceBase(j.base, j.manifest.Clock, tail); errors.Is(err, causal.ErrInvalidAncestry) {

@@ -70,15 +70,43 @@ func TestCursorSurvivesRestartButNotRestore(t *testing.T) {
 	assert.True(t, laptop.Sync(server).IsWhole)
 }
 
+func TestReassignmentKeepsTailOfFormerScope(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("UPDATE patients SET name = 'Eve';\nINSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nUPDATE visits SET patient = 3;\nDELETE FROM allergies")
+	server.Run("CALL mesh_assign_scope('laptop', 'south')")
+	hasTailOfFormerScope := func() bool {
+		view := laptop.AcquireView()
+		defer view.Release()
+		return view.HasTailOfFormerScope()
+	}
+	for range 2 {
+		result, _ := laptop.Download(server)
+		assert.Equal(t, "south", result.Base.Name)
+		laptop.CutPower()
+		assert.True(t, hasTailOfFormerScope())
+		assert.Equal(t, []string{"2", "3"}, laptop.Run("SELECT id FROM patients ORDER BY id"))
+		server.Run("UPDATE drugs SET name = CONCAT(name, 'x')")
+	}
+	require.NoError(t, laptop.Upload(server))
+	laptop.Run("UPDATE patients SET name = 'Sam' WHERE id = 2")
+	laptop.Download(server)
+	assert.False(t, hasTailOfFormerScope())
+	laptop.Sync(server)
+	assert.Equal(t, []string{"Eve", "Sam", "Ben"}, server.Run("SELECT name FROM patients ORDER BY id"))
+}
+
+func TestTransactionAcrossReassignmentFails(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("BEGIN;\nINSERT INTO patients VALUES (3, 1, NULL, 'Ben')")
+	server.Run("CALL mesh_assign_scope('laptop', 'south')")
+	laptop.Download(server)
+	_, err := laptop.TryRun("COMMIT")
+	require.ErrorContains(t, err, "1213")
+	laptop.Sync(server)
+	assert.Empty(t, server.Run("SELECT id FROM patients WHERE id = 3"))
+}
+
 func TestInstallWaitsForUpload(t *testing.T) {
-	t.Run("reassignment", func(t *testing.T) {
-		server, laptop := newClinic(t)
-		laptop.Run("UPDATE patients SET name = 'Eve'")
-		server.Run("CALL mesh_assign_scope('laptop', 'south')")
-		_, err := laptop.Install(export(t, server, laptop.NewRequest()))
-		require.ErrorIs(t, err, scopesync.ErrUploadFirst)
-		assert.Equal(t, "south", laptop.Sync(server).Base.Name)
-	})
 	t.Run("evicted deletion", func(t *testing.T) {
 		server, laptop := newClinic(t)
 		laptop.Run("INSERT INTO allergies VALUES (1, 'nuts')")

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store"
-	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -87,7 +86,7 @@ func TestMergeJobsKeepConcurrentLocalTableWrites(t *testing.T) {
 	}
 }
 
-func TestReassignmentWaitsForCommitThatAlsoWritesLocalTable(t *testing.T) {
+func TestReassignmentKeepsOverlappingCommitThatAlsoWritesLocalTable(t *testing.T) {
 	server, _ := newClinic(t)
 	server.Run(createSessions)
 	beforeInstall := func() {}
@@ -96,6 +95,12 @@ func TestReassignmentWaitsForCommitThatAlsoWritesLocalTable(t *testing.T) {
 	beforeInstall = func() {
 		node.Run("BEGIN;\nINSERT INTO sessions VALUES (1, 0, '');\nUPDATE patients SET name = 'Eve';\nCOMMIT")
 	}
-	_, err := node.Install(export(t, server, node.NewRequest()))
-	require.ErrorIs(t, err, scopesync.ErrUploadFirst)
+	node.Download(server)
+	beforeInstall = func() {}
+	view := node.AcquireView()
+	require.True(t, view.HasTailOfFormerScope())
+	view.Release()
+	node.Sync(server)
+	require.Equal(t, []string{"Eve"}, server.Run("SELECT name FROM patients WHERE id = 1"))
+	require.Equal(t, []string{"1"}, node.Run("SELECT id FROM sessions"))
 }

@@ -238,7 +238,7 @@ var verdictPattern = regexp.MustCompile(`\{\d+ (\d) \{`)
 
 func (h *randomHistory) syncLaptops(receiver, sender *scopetest.Node) {
 	from, to := sender.NewRequest(), receiver.NewRequest()
-	if from.Base.Name != to.Base.Name || receiver == sender {
+	if from.Base.Name != to.Base.Name || receiver == sender || from.NeedsWholeCopy || to.NeedsWholeCopy { // a link refuses a tail of a former scope
 		return
 	}
 	if from.Base.Cursor != to.Base.Cursor && h.install(receiver, h.export(sender, to)) == nil {

@@ -39,7 +39,7 @@ func (d *settingDigests) addSetting(key string, dot causal.Dot, value []byte) {
 type Request struct {
 	// Member is the node's name. A server takes it from the node's certificate.
 	Member string
-	// NeedsWholeCopy is set after ErrNeedsWholeCopy.
+	// NeedsWholeCopy is set after ErrNeedsWholeCopy, and while the tail has commits of a former scope, whose keys the index does not list.
 	NeedsWholeCopy bool
 	// IsBaseIncluded tells a scoped sender that its base includes Base, although their cursors are of different processes. It is not encoded.
 	IsBaseIncluded bool
@@ -65,6 +65,7 @@ func NewRequest(source *store.Store) (request Request, err error) {
 	defer view.Release()
 	if request.Member = source.GetOptions().Node; view.GetScope() != nil {
 		request.Base, request.outsideCommits = *view.GetScope(), view.GetScope().ListRecentCommits()
+		request.NeedsWholeCopy = view.HasTailOfFormerScope()
 	}
 	for _, commits := range view.ListTail() {
 		request.TailTips = append(request.TailTips, causal.Dot{Epoch: commits.Epoch, Sequence: commits.Last})

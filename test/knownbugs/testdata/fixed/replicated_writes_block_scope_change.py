@@ -44,10 +44,8 @@ writer = threading.Thread(target=insert_events, daemon=True)
 writer.start()
 has_inserted.wait(60)
 server.run_query("CALL mesh_assign_scope('laptop', 'south')")
-for _ in range(3):  # a download that a busy machine delays starts no pause
-    _, output = laptop.sync_with(server, timeout=60)
-    if (clinic_ids := laptop.run_query("SELECT DISTINCT clinic_id FROM patients")) == [["2"]]:
-        break
+_, output = laptop.sync_with(server, timeout=60)
+clinic_ids = laptop.run_query("SELECT DISTINCT clinic_id FROM patients")
 should_stop.set()
 writer.join()
 laptop.sync_with(server, timeout=60)
