@@ -8,6 +8,25 @@ ALTER TABLE visits ADD donor INT, ADD chart INT, ADD CONSTRAINT visits_donor FOR
 ALTER TABLE results ADD donor INT, ADD chart INT, ADD CONSTRAINT results_chart FOREIGN KEY (chart) REFERENCES patients (chart) ON DELETE SET NULL ON UPDATE CASCADE;
 CREATE TABLE drafts (id INT PRIMARY KEY) COMMENT 'mesh:local'`
 
+// addCrossReferences applies crossReferenceSchema to f.
+func (w *workload) addCrossReferences(f *fleet) {
+	w.hasCrossReferences = true
+	f.servers[0].Run(crossReferenceSchema)
+	f.servers[0].driver.NotifyCommit()
+	f.syncAll()
+}
+
+// listCrossReferenceQueries returns the queries for the rows that refer to parent by another column than their owner key.
+func (w *workload) listCrossReferenceQueries(parent shownRow) (queries []string) {
+	if !w.hasCrossReferences || parent.table != "patients" {
+		return nil
+	}
+	for _, table := range []string{"visits", "results"} {
+		queries = append(queries, fmt.Sprintf("SELECT id FROM %s WHERE donor = %s OR chart = (SELECT chart FROM patients WHERE id = %[2]s)", table, parent.id))
+	}
+	return queries
+}
+
 // drawCrossReference returns a statement that gives no row another owner: a write of such a reference or of a local table, or a migration.
 func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 	rows := listRows(n)
@@ -15,10 +34,11 @@ func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 		return statement{}, false
 	}
 	row, other, table := chooseItem(w, rows...), chooseItem(w, rows...), chooseItem(w, "visits", "results")
-	text := ""
+	text, childQueries := "", []string(nil)
 	switch draw, modifier := w.random.IntN(20), chooseItem(w, "", "IGNORE"); {
 	case draw < 4:
 		text = fmt.Sprintf("UPDATE patients SET chart = %d WHERE id = %s", w.random.IntN(8), row.patient)
+		childQueries = w.listCrossReferenceQueries(shownRow{table: "patients", id: row.patient})
 	case draw < 10:
 		text = fmt.Sprintf("UPDATE %s %s SET donor = %s WHERE id = %s", modifier, table, other.patient, row.id)
 	case draw < 14:
@@ -33,5 +53,5 @@ func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 			"ALTER TABLE patients MODIFY clinic VARCHAR(9) COMMENT '%s'",
 		), table)
 	}
-	return statement{text: text, recordEffect: func() {}, row: row}, true
+	return statement{text: text, recordEffect: func() {}, row: row, childQueries: childQueries}, true
 }

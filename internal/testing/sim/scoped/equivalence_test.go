@@ -16,32 +16,42 @@ type fleetPair struct {
 	scoped, full *fleet
 	// commits has the ID of each edit in both fleets.
 	commits [][2]string
+	// serverIndexes has the server of each laptop.
+	serverIndexes []int
 }
 
-// The workload avoids what the manual lists as different: keys of outside rows, and refused statements. The servers sync before a laptop
-// changes between them, because a full laptop would carry their commits.
+// A statement that the scoped laptop refuses runs in neither fleet, and checkBlindWrite takes one that depends on outside records. The servers sync
+// before a laptop changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 35, 364, 385}, func(t *testing.T, seed uint64) {
-		p := &fleetPair{workload: newWorkload(t, seed, false)}
-		p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
-		serverIndexes := []int{0, 1, 1} // by laptop
-		for p.step = 1; p.step <= stepCount; p.step++ {
-			switch draw, index := p.random.IntN(100), p.random.IntN(3); {
-			case draw < 75:
-				p.runStatement(chooseItem(p.workload, 0, 1, 3, 4, 5), draw)
-			case draw < 94:
-				p.logStep(p.scoped.laptops[index], "sync with server%d", serverIndexes[index])
-				p.runOnBoth(func(f *fleet) { f.laptops[index].syncWith(f.servers[serverIndexes[index]]) })
-				p.requireEqualServers(serverIndexes[index])
-			default:
-				p.logStep(p.scoped.servers[0], "sync of the servers")
-				p.runOnBoth((*fleet).syncServers)
-				serverIndexes[index] = p.random.IntN(2)
-			}
+	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
+}
+
+func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {
+	runFewSeeds(t, []uint64{1, 2}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
+}
+
+func runPairHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
+	p := &fleetPair{workload: newWorkload(t, seed, false), serverIndexes: []int{0, 1, 1}}
+	p.scoped, p.full = newFleet(t, seed, true, p.getTime), newFleet(t, seed, false, p.getTime)
+	if hasCrossReferences {
+		p.runOnBoth(p.addCrossReferences)
+	}
+	for p.step = 1; p.step <= stepCount; p.step++ {
+		switch draw, index := p.random.IntN(100), p.random.IntN(3); {
+		case draw < 75:
+			p.runStatement(chooseItem(p.workload, 0, 1, 3, 4, 5), draw)
+		case draw < 94:
+			p.logStep(p.scoped.laptops[index], "sync with server%d", p.serverIndexes[index])
+			p.runOnBoth(func(f *fleet) { f.laptops[index].syncWith(f.servers[p.serverIndexes[index]]) })
+			p.requireEqualServers(p.serverIndexes[index])
+		default:
+			p.logStep(p.scoped.servers[0], "sync of the servers")
+			p.runOnBoth((*fleet).syncServers)
+			p.serverIndexes[index] = p.random.IntN(2)
 		}
-		p.runOnBoth((*fleet).syncAll)
-		p.requireEqualServers(0)
-	})
+	}
+	p.runOnBoth((*fleet).syncAll)
+	p.requireEqualServers(0)
 }
 
 func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
@@ -57,13 +67,14 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	if resolution, isFound := p.drawResolution(scoped); draw < 7 && isFound {
 		drawn = resolution
 	}
-	if scoped.clinic != "" && slices.ContainsFunc(p.allDeletedRows, func(deleted shownRow) bool {
-		return deleted.listLineage()[0] == drawn.insertedKey && deleted.clinic != scoped.clinic
-	}) {
-		return // only the full laptop has the marker of another clinic's row
+	if p.hasCrossReferences && draw >= 50 && draw < 70 {
+		if crossReference, isFound := p.drawCrossReference(scoped); isFound {
+			drawn = crossReference
+		}
+		listRows(full)
 	}
-	if slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) {
-		return // only the full laptop has seen the outside insert of a collision
+	checkBlindWrite := func() {
+		p.checkBlindWrite(drawn.text, scoped, p.scoped.servers[p.serverIndexes[slices.Index(p.scoped.laptops, scoped)]])
 	}
 	fullText := drawn.text
 	if id, isResolution := strings.CutPrefix(fullText, "CALL mesh_resolve('"); isResolution { // the fleets' conflicts have different IDs
@@ -75,27 +86,30 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 		if len(matches) == 0 {
 			p.requireWithheldKey(scoped, full, id, described)
 		}
-		if len(matches) != 1 {
+		if len(matches) != 1 { // the description does not identify the conflict of the other fleet
+			if scoped.clinic != "" {
+				checkBlindWrite()
+			}
 			return
 		}
-		if match := orphanPattern.FindStringSubmatch(described); match != nil && strings.HasSuffix(fullText, "'delete')") {
-			if orphan := (shownRow{table: match[1], id: match[2]}); !slices.Equal(listChildren(scoped, orphan), listChildren(full, orphan)) {
-				require.Subset(p.full.t, listChildren(full, orphan), listChildren(scoped, orphan), "only the scoped %s has a child of %s", scoped, described)
-				return // only the full laptop would delete the children that others have edited
-			}
-		}
+		listJoinedRows(full) // as addResolvedRow does
+		p.addResolvedRow(&drawn, scoped, described)
 		fullText = strings.Replace(fullText, id, matches[0], 1)
 	}
 	if draw >= 70 && len(p.commits) > 0 {
 		ids := chooseItem(p.workload, p.commits[max(0, len(p.commits)-20):]...)
 		drawn, fullText = statement{text: "CALL mesh_revert('" + ids[0] + "')", recordEffect: func() {}}, "CALL mesh_revert('"+ids[1]+"')"
 	}
-	previous, isAccepted := scoped.getLastCommit(), scoped.beginStatement(drawn.text)
-	if isAccepted {
-		isAccepted = full.finishStatement(full.beginStatement(fullText))
-		require.True(p.full.t, isAccepted || strings.HasPrefix(fullText, "INSERT"), "only the scoped fleet accepts on %s: %s", scoped, drawn.text)
+	if scoped.clinic != "" && p.isBlind(drawn, scoped, full) {
+		checkBlindWrite()
+		return
 	}
-	if scoped.finishStatement(isAccepted) {
+	previous, isAccepted := scoped.getLastCommit(), scoped.beginStatement(drawn.text)
+	if isAccepted && !full.finishStatement(full.beginStatement(fullText)) { // an outside row has the primary key or the UNIQUE value
+		require.Regexp(p.full.t, "^(INSERT|UPDATE patients SET chart)", fullText, "only the scoped fleet accepts it on %s", scoped)
+		scoped.finishStatement(false)
+		checkBlindWrite()
+	} else if scoped.finishStatement(isAccepted) {
 		p.logStep(scoped, "%s as %s", drawn.text, scoped.getLastCommit())
 		if drawn.recordEffect(); scoped.getLastCommit() != previous {
 			p.commits = append(p.commits, [2]string{scoped.getLastCommit().String(), full.getLastCommit().String()})
@@ -112,18 +126,31 @@ func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description strin
 	require.ErrorContains(p.full.t, err, "outside the scope", "only the scoped %s has conflict %s", scoped, description)
 }
 
-// countInserts returns the number of inserts that n has of the collision at a table and key, or 1 if it has none.
-func countInserts(n *node, key [2]string) string {
-	const query = "SELECT COALESCE(MAX(JSON_LENGTH(detail, '$.insertions')), 1) FROM mesh_conflicts WHERE kind = 'update' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'"
-	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
-}
+var conflictPattern = regexp.MustCompile(`^(\w+)/(\w+)/\[(\d+)(?:, *(\d+))?]`)
 
-var orphanPattern = regexp.MustCompile(`^foreign_key/(\w+)/\[(\d+)]`)
+// addResolvedRow sets the row and the childQueries of drawn, which resolves the conflict of n with description.
+func (p *fleetPair) addResolvedRow(drawn *statement, n *node, description string) {
+	match := conflictPattern.FindStringSubmatch(description)
+	resolved := shownRow{table: match[2], id: match[3]}
+	if match[4] != "" {
+		resolved.parent, resolved.id = match[3], match[4]
+	}
+	for _, row := range listJoinedRows(n) {
+		if row.listLineage()[0] == resolved.listLineage()[0] {
+			drawn.row = row
+		}
+	}
+	if strings.HasSuffix(drawn.text, "'delete')") {
+		if drawn.childQueries = p.listCrossReferenceQueries(resolved); match[1] == "foreign_key" {
+			drawn.childQueries = append(drawn.childQueries, listChildQueries(resolved)...)
+		}
+	}
+}
 
 func (p *fleetPair) requireEqualServers(index int) {
 	describeServer := func(server *node) []string {
 		lines := server.Run("SELECT kind, table_name, row_key, column_name FROM mesh_conflicts WHERE row_key IS NOT NULL")
-		for _, table := range []string{"patients", "visits", "results", "allergies"} {
+		for _, table := range rowTables {
 			lines = append(lines, server.Run(fmt.Sprintf("SELECT '%[1]s', %[1]s.* FROM %[1]s", table))...)
 		}
 		return slices.Sorted(slices.Values(lines))

@@ -33,6 +33,19 @@ func runSeeds(t *testing.T, regressionSeeds []uint64, runHistory func(t *testing
 	if *firstSeed == 0 {
 		seeds = append(seeds, regressionSeeds...)
 	}
+	runHistories(t, seeds, runHistory)
+}
+
+// runFewSeeds is runSeeds, but without -seed it runs only defaultSeeds, to keep the package's time low.
+func runFewSeeds(t *testing.T, defaultSeeds []uint64, runHistory func(t *testing.T, seed uint64)) {
+	if *firstSeed != 0 {
+		runSeeds(t, nil, runHistory)
+	} else {
+		runHistories(t, defaultSeeds, runHistory)
+	}
+}
+
+func runHistories(t *testing.T, seeds []uint64, runHistory func(t *testing.T, seed uint64)) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -51,37 +64,24 @@ type faultHistory struct {
 	// seenSteps has, for each step with a commit, the steps that its node showed.
 	seenSteps map[string][]string
 	// reverts has a revert of each edit.
-	reverts                         []statement
-	backups                         map[*node]*vfs.MemFS
-	hasLostDisk, hasCrossReferences bool
+	reverts     []statement
+	backups     map[*node]*vfs.MemFS
+	hasLostDisk bool
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 533}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
-// Without -seed it runs two histories, to keep the package's time low.
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runHistory := func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) }
-	if *firstSeed != 0 {
-		runSeeds(t, nil, runHistory)
-		return
-	}
-	for _, seed := range []uint64{1, 241, 1077} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runHistory(t, seed)
-		})
-	}
+	runFewSeeds(t, []uint64{1, 241, 1077}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
 	h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
 	h.fleet = newFleet(t, seed, true, h.workload.getTime)
-	if h.hasCrossReferences = hasCrossReferences; hasCrossReferences {
-		h.servers[0].Run(crossReferenceSchema)
-		h.servers[0].driver.NotifyCommit()
-		h.syncAll()
+	if hasCrossReferences {
+		h.addCrossReferences(h.fleet)
 	}
 	for h.step = 1; h.step <= stepCount; h.step++ {
 		h.runStep()

@@ -64,8 +64,12 @@ func newFleet(t *testing.T, seed uint64, isScoped bool, getTime func() time.Time
 func (f *fleet) listNodes() []*node { return slices.Concat(f.servers, f.laptops) }
 
 func (f *fleet) addNode(identity *membership.Identity, clinic string) *node {
+	return f.openNode(identity, clinic, vfs.NewCrashableMem())
+}
+
+func (f *fleet) openNode(identity *membership.Identity, clinic string, disk *vfs.MemFS) *node {
 	n := &node{fleet: f, identity: identity, clinic: clinic}
-	n.Node = storetest.NewNode(f.t, identity.GetName(), func(options *store.Options) {
+	n.Node = storetest.OpenNode(f.t, identity.GetName(), disk, func(options *store.Options) {
 		options.IsScoped, options.Now, options.Logger = identity.IsScoped(), f.getTime, slog.New(slog.DiscardHandler)
 	})
 	n.startProcess()

@@ -70,8 +70,10 @@ type workload struct {
 	trace  []string
 	// hasCollisions lets an insert take a key that another scope can have.
 	hasCollisions bool
-	// deletedRows can each be inserted again. allDeletedRows keeps them after that.
-	deletedRows, allDeletedRows []shownRow
+	// deletedRows can each be inserted again.
+	deletedRows []shownRow
+	// hasCrossReferences is true if the tables have the columns of crossReferenceSchema.
+	hasCrossReferences bool
 }
 
 // statement has a text, and the effect on the oracle if that succeeds.
@@ -81,6 +83,8 @@ type statement struct {
 	row          shownRow
 	// insertedKey is the table and key of an insert.
 	insertedKey [2]string
+	// childQueries select the rows whose references the statement changes or follows, apart from the cascades along owner keys.
+	childQueries []string
 }
 
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
@@ -142,10 +146,20 @@ func listRows(n *node) []shownRow {
 	})
 }
 
+var childTables = map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}
+
+// listChildQueries returns a query of each table for the rows whose owner key has the key of parent.
+func listChildQueries(parent shownRow) (queries []string) {
+	for _, table := range childTables[parent.table] {
+		queries = append(queries, fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", table, parent.id))
+	}
+	return queries
+}
+
 // listChildren returns the rows on n that refer to the key of parent. They have only a table, an ID and a parent.
 func listChildren(n *node, parent shownRow) (children []shownRow) {
-	for _, table := range map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}[parent.table] {
-		for _, id := range n.Run(fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", table, parent.id)) {
+	for index, table := range childTables[parent.table] {
+		for _, id := range n.Run(listChildQueries(parent)[index]) {
 			children = append(children, shownRow{table: table, id: id, parent: parent.id})
 		}
 	}
@@ -178,7 +192,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
 			w.addGrant(text, row.clinic, step, false)
-		}, row, row.listLineage()[0]}
+		}, row, row.listLineage()[0], nil}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	seenEntities := listConflictValues(n, row.patient, "entity")
@@ -205,9 +219,10 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		drawn.text = fmt.Sprintf("UPDATE %s SET total = total + %s WHERE %s", row.table, step, row.getCondition())
 	case draw < 80:
 		drawn.text = fmt.Sprintf("DELETE FROM %s WHERE %s", row.table, row.getCondition())
+		drawn.childQueries = w.listCrossReferenceQueries(row)
 		drawn.recordEffect = func() {
 			deleted := slices.DeleteFunc(rows, func(shown shownRow) bool { return !slices.Contains(shown.listLineage(), row.listLineage()[0]) })
-			w.deletedRows, w.allDeletedRows = append(w.deletedRows, deleted...), append(w.allDeletedRows, deleted...)
+			w.deletedRows = append(w.deletedRows, deleted...)
 		}
 	case draw < 91:
 		clinic := chooseItem(w, slices.DeleteFunc([]string{"1", "2", "1", "2", "3"}, func(clinic string) bool { return clinic == row.clinic })...)
@@ -221,7 +236,9 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 	case draw < 93 && other.patient != row.patient:
 		drawn.text = fmt.Sprintf("UPDATE visits SET parent = %[1]s WHERE parent = %[2]s;\nUPDATE allergies SET parent = %[1]s WHERE parent = %[2]s;\n"+
 			"DELETE FROM patients WHERE id = %[2]s", other.patient, row.patient)
-		children := listChildren(n, shownRow{table: "patients", id: row.patient})
+		merged := shownRow{table: "patients", id: row.patient}
+		children := listChildren(n, merged)
+		drawn.childQueries = append(listChildQueries(merged), w.listCrossReferenceQueries(merged)...)
 		drawn.recordEffect = func() {
 			w.mergeEntities(row.entity, other.entity)
 			w.moveAllergies(children, other.patient)

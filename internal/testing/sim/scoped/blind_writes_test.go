@@ -1,0 +1,118 @@
+package scoped
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/model/merge"
+	"meshdb/internal/model/value"
+	"meshdb/internal/sync/replication/replicationtest"
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+// A write is blind if its result on a full laptop depends on a record that the scoped one may not hold; journal/scope-simulator.md explains why
+// the results cannot be equal. It runs on a copy of the scoped laptop and its server, so that the two fleets stay comparable.
+
+var (
+	rowTables     = []string{"patients", "visits", "results", "allergies"}
+	numberPattern = regexp.MustCompile(`\d+`)
+)
+
+// describePresence returns the inserts and deletions in the record of n with a table and birth key.
+func describePresence(n *node, key [2]string) (lines []string) {
+	view := n.AcquireView()
+	defer view.Release()
+	var encoded []byte
+	for _, text := range numberPattern.FindAllString(key[1], -1) {
+		number, _ := strconv.ParseInt(text, 10, 64) // the pattern matches only digits
+		encoded = value.AppendReversibleKey(encoded, value.FromInteger(number))
+	}
+	readers := view.NewRowReaders()
+	defer readers.Close()
+	for _, table := range view.GetCatalog().Tables {
+		if table.Name != key[0] {
+			continue
+		}
+		record, err := readers.GetRow(table.ID, encoded)
+		require.NoError(n.fleet.t, err)
+		for _, version := range record.GetPresence() {
+			if !version.HasFlag(merge.FlagAffirmation) {
+				lines = append(lines, fmt.Sprint(version.Generation, version.GetRangeEnd(), version.IsDeletion()))
+			}
+		}
+	}
+	return slices.Sorted(slices.Values(lines))
+}
+
+// countInserts returns the number of inserts that n has of the collision at a table and key, or 1 if it has none.
+func countInserts(n *node, key [2]string) string {
+	const query = "SELECT COALESCE(MAX(JSON_LENGTH(detail, '$.insertions')), 1) FROM mesh_conflicts WHERE kind = 'update' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'"
+	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
+}
+
+// isBlind reports whether full has a marker, an insert or a child that drawn depends on, and that scoped lacks.
+func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
+	lacksRows := func(expected, actual []string) bool {
+		require.Subset(p.full.t, expected, actual, "only the scoped %s has a row that %s depends on", scoped, drawn.text)
+		return len(actual) < len(expected)
+	}
+	if drawn.insertedKey[0] != "" && !slices.Equal(describePresence(scoped, drawn.insertedKey), describePresence(full, drawn.insertedKey)) {
+		return true
+	}
+	return slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) ||
+		slices.ContainsFunc(drawn.childQueries, func(query string) bool { return lacksRows(full.Run(query), scoped.Run(query)) })
+}
+
+// listVisibleValues returns the unique values in the rows of n, and those in its conflicts.
+func listVisibleValues(n *node) (shown, inConflicts []string) {
+	for _, table := range rowTables {
+		shown = append(shown, valuePattern.FindAllString(strings.Join(n.Run("SELECT * FROM "+table), " "), -1)...)
+	}
+	return shown, valuePattern.FindAllString(strings.Join(n.Run("SELECT detail FROM mesh_conflicts"), " "), -1)
+}
+
+// copyNodes returns a copy of each original, in a new fleet. The name of t seeds their epochs.
+func copyNodes(t *testing.T, originals ...*node) (copies []*node) {
+	f := &fleet{Network: replicationtest.NewNetwork(1), t: t, getTime: originals[0].fleet.getTime}
+	for _, original := range originals {
+		copies = append(copies, f.openNode(original.identity, original.clinic, original.CopyDisk()))
+	}
+	return copies
+}
+
+// checkBlindWrite requires that text is refused, or else that after a sync its value is shown or in a conflict that its author lists, and that it
+// has removed no value which its author lacked.
+func (p *fleetPair) checkBlindWrite(text string, laptop, server *node) {
+	p.logStep(laptop, "on a copy: %s", text)
+	var earlierValues []string
+	p.full.t.Run(fmt.Sprint("step=", p.step, ",control"), func(t *testing.T) {
+		copies := copyNodes(t, laptop, server)
+		copies[0].syncWith(copies[1])
+		shown, inConflicts := listVisibleValues(copies[1])
+		earlierValues = slices.Concat(shown, inConflicts)
+	})
+	p.full.t.Run(fmt.Sprint("step=", p.step), func(t *testing.T) {
+		copies := copyNodes(t, laptop, server)
+		author, receiver := copies[0], copies[1]
+		heldValues := valuePattern.FindAllString(strings.Join(scopetest.DescribeStoredRecords(t, author.Store), " "), -1)
+		if author.Run(listConflictsQuery); !author.finishStatement(author.beginStatement(text)) {
+			return
+		}
+		author.syncWith(receiver)
+		scopetest.RequireScope(t, author.Node, receiver.Node, receiver.replica.Authority)
+		shown, inConflicts := listVisibleValues(receiver)
+		require.Subset(t, slices.Concat(shown, inConflicts, heldValues), earlierValues, "%s has removed a value that %s lacked", text, author)
+		if written := valuePattern.FindString(text); written != "" && !slices.Contains(shown, written) {
+			require.Contains(t, inConflicts, written, "the value of %s is lost", text)
+			ownShown, ownInConflicts := listVisibleValues(author)
+			require.Contains(t, slices.Concat(ownShown, ownInConflicts), written, "%s does not show the conflict of %s", author, text)
+			require.NotEmpty(t, author.Run(listConflictsQuery))
+		}
+	})
+}
