@@ -70,22 +70,34 @@ The oracle no longer allows an adopted orphan, a transferred, restored or pinned
 `TestPromisesHoldWithCrossReferences` adds second foreign keys, references to a `UNIQUE` column, `IGNORE`, migrations and local writes.
 
 Of the seeds 1 to 400 of each of the two tests under faults, two failed. Seed 241 of the new one was [a fault of the sync](bugs/laptop-told-to-repair-after-stale-request.md). In F 304, two concurrent
-resolutions made a laptop show NULL for a patient's entity, so the oracle could not tell whose visit it wrote; that laptop showed the patient in the clinic that received it. The seed still fails.
+resolutions made a laptop show NULL for a patient's entity, so the oracle could not tell whose visit it wrote; that laptop showed the patient in the clinic that received it. That was [a fault of the product](bugs/scope-shows-null-after-concurrent-resolutions.md).
 Of the seeds 1 to 60 of the comparison, 26 differs as 537 does below.
 
-One allowance remains: after a transfer that is concurrent with `separate`, the separated row keeps its clinic on every node. The comparison still omits a key whose marker or concurrent insert is outside the
-scope. A laptop cannot refuse those, because it cannot tell such a key from an unused one without learning the other scopes' keys, and refusing every explicit key would stop its daily inserts.
+The last allowance, for [a transfer that is concurrent with `separate`](bugs/separated-row-ignores-concurrent-transfer.md), is gone too.
+
+## Blind writes
+
+A laptop's result can differ from a full laptop's if its statement depends on an outside record:
+
+| Seeds of the comparison | Outside record | A full laptop | A scoped one |
+|---|---|---|---|
+| 26, 537, 1139 | A row that was born under the key, and has moved | Inserts the next generation | Joins that row, in a collision |
+| 242 | A deletion marker | Inserts the next generation | Is hidden, in a `delete` conflict |
+| 556 | An insert of a collision | Writes or accepts for all inserts | Only for its own |
+| 621 | An orphan with the parent's key | Updates or deletes it | Leaves it |
+| With cross references | A row with the primary key or `UNIQUE` value; a child by a second foreign key | Fails with 1062; sets it to NULL | Opens a conflict |
+
+Equality is impossible for these offline. Take two clusters that differ only in whether the outside record exists. Unless the scope learns other scopes' keys, its laptop has the same bytes in both, and so answers and commits
+alike. A full laptop does not: it fails an insert in one cluster, or writes another row or generation. The laptop could refuse in both, but that is every insert of an explicit key and every deletion of a parent.
+Only the first two rows could be repaired later, by a merge rule that gives an insert a new generation if its base includes the deletion or key update. That would change a row's ID after its commit, on which its edits and children
+depend, and was not built.
+
+The same argument covers what a full node writes to a row during a collision of two clinics' patients. The statement is the same whichever patient its author meant, so a scope that got it could get the other patient's value.
+
+The comparison used to omit these statements. `checkBlindWrite` now runs each on a copy of the laptop and its server, and requires what remains true: the write is refused, or its value is shown or in a conflict
+that its author lists, and no value disappears that the author did not hold. A statement counts as blind only if the two laptops' records show one of the differences above.
 
 ## Open
-
-Of the seeds 1 to 640 of the comparison, five differed. In each, a laptop uses a key that another scope has used, and no value is lost. 242 is pinned, and 385 passes since a new row adopts no orphan.
-
-| Seeds | Difference |
-|---|---|
-| 242 | Another scope's laptop resolved the `delete` conflict. It lacks the former owner, so its `keep` took the marker from the first scope. Sending it that owner would disclose who had a key. |
-| 385, 537 | The insert joins an outside row that was born under its key and has moved. A full laptop takes the next generation. |
-| 556 | `keep` accepts only the inserts of a collision that the laptop has, so the `foreign_key` conflict stays. |
-| 621 | An `UPDATE` by parent key does not reach the outside orphan of an earlier patient with that key. |
 
 Under faults, each failure of about 1,700 seeds is fixed. Successive surveys found 13 of 292, 7 of 500, 1 of about 500, and 2 of 300; the last two had no leak.
 Each survey found a new kind, so more can remain.

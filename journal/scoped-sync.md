@@ -76,3 +76,9 @@ user's credentials have a record of their own. An administrator splits older rec
 
 - Sealed copies are dropped all at once, or replaced when most of their commits are replicated.
 - The row form resends rows that only the laptop wrote, so the commit form usually wins after a large upload.
+
+## A server that lacks the base
+
+A laptop cannot sync with a server that lacks confirmed commits of its base, and no rule can remove that. Its own commits follow those, so applying them first would show a change before its cause. Installing that server's
+rows would return rows that the laptop has seen deleted. The laptop could only supply the commits by carrying every scope's history, which is what a scope avoids. It carries those that a single loss can destroy.
+The 3 days of uploading only to a substitute follow from this: a download there would close the way back to the isolated server. `meshdb sync` chooses otherwise.

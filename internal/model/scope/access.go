@@ -140,9 +140,14 @@ func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
 	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(ListInserts(row), a.tags.Add(row.GetSeparatedTags()...)).Intersects(seen)
 }
 
+// IsFull reports whether the scope may read every version of the row.
+func (a Access) IsFull() bool {
+	return a.IsMember && !a.isLimited && !a.isPresenceOnly && a.foreign == nil
+}
+
 // ListWithheld returns the versions of row that the scope may not read if it holds the record. Of a row that is no member, it reads the presence.
 func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
-	if a.IsMember && !a.isLimited && !a.isPresenceOnly && a.foreign == nil {
+	if a.IsFull() {
 		return nil
 	}
 	for _, version := range slices.Concat(row.Versions, row.Strays) {

@@ -32,7 +32,7 @@ type Selection struct {
 	hasRewrittenMarker bool
 	// parents has the shown members and the former parents, if their table has children.
 	parents []parentKey
-	// linkedKeys has the other records that share a primary key with a row of this one.
+	// linkedKeys has the other records that share a primary key with a row of this one, and those of listSeparatedKeys.
 	linkedKeys []string
 }
 
@@ -67,10 +67,13 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 	for row := range record.IterateRows() {
 		access, presentKey := s.findAccess(rule, row), row.GetKey(key)
 		hidden := access.ListWithheld(row)
+		if !access.IsFull() {
+			withheld = append(withheld, listUnselectedValues(record, row)...)
+		}
 		if withheld = append(withheld, hidden...); !bytes.Equal(presentKey, key) {
 			selection.linkedKeys = append(selection.linkedKeys, string(presentKey))
 		}
-		if !access.IsMember {
+		if selection.linkedKeys = append(selection.linkedKeys, listSeparatedKeys(rule, row)...); !access.IsMember {
 			continue
 		}
 		if len(rule.Children) > 0 {
@@ -107,6 +110,20 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		selection.Record.Verdicts = s.listVerdicts(rule, record, selection, partialRows)
 	}
 	return selection, cmp.Or(s.err, s.checkReads())
+}
+
+// listUnselectedValues returns the values of row in record that merge.Record.SelectRow omits, as the reserve copy of a separated insert.
+func listUnselectedValues(record *merge.Record, row *merge.Row) (omitted []commit.Reference) {
+	if len(row.GetSeparatedTags()) == 0 {
+		return nil
+	}
+	selected := slices.Concat(row.Versions, row.Strays)
+	for _, version := range record.Versions[len(record.GetPresence()):] {
+		if version.Generation == row.GetGeneration() && !slices.ContainsFunc(selected, func(other merge.Version) bool { return other.GetReference() == version.GetReference() }) {
+			omitted = append(omitted, version.GetReference())
+		}
+	}
+	return omitted
 }
 
 // isOwnedKey reports whether the key of record contains a value of the scope or a reference to a member, so that the scope's nodes can insert it.

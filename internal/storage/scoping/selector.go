@@ -169,7 +169,7 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 	if rule.Kind == scope.KindRoot && s.pins[row.GetID()] != nil {
 		access = scope.GetPinnedAccess(rule.Table, row, s.pins[row.GetID()])
 	}
-	references, earlierEdits := s.listEffectiveReferences(rule, row), scope.ListEditsOfEarlierRow(rule.Table, row)
+	references, earlierEdits := s.applyLateTransfers(rule, row, s.listEffectiveReferences(rule, row)), scope.ListEditsOfEarlierRow(rule.Table, row)
 	for _, reference := range references {
 		isOutdated := len(references) > 1 && row.IsVisible() && scope.IsOutdated(row, reference, references) && !s.isShownReference(rule, row, reference)
 		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {

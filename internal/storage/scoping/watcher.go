@@ -200,10 +200,10 @@ func (o *writeObserver) ObserveRecord(table *schema.Table, record *merge.Record)
 }
 
 // visitOwners visits the scopes that hold a parent of record. It returns false if the record can concern any scope: it has a reference that no index
-// has, or a version whose origin can be of any scope.
+// has, a version whose origin can be of any scope, or a separation; see late_transfers.go.
 func (o *writeObserver) visitOwners(watched watchedTable, record *merge.Record, visit func(slot int)) bool {
 	for index := range record.Versions {
-		if version := &record.Versions[index]; version.Kind != commit.KindWrite && !version.Origin.IsZero() {
+		if version := &record.Versions[index]; version.Kind != commit.KindWrite && !version.Origin.IsZero() || version.Column == commit.SeparationColumn {
 			return false
 		}
 	}

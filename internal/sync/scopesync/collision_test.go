@@ -261,3 +261,37 @@ func TestConcurrentResolutionsOfCollisionLeaveAValueInScope(t *testing.T) {
 	const readName = "SELECT name FROM patients WHERE id = 3"
 	assert.Equal(t, server.Run(readName), laptop.Run(readName))
 }
+
+func TestTransferConcurrentWithSeparationChangesScopes(t *testing.T) {
+	for action, expectedClinic := range map[string]string{"separate": "2", "keep": "1"} {
+		server, north := newClinic(t)
+		south := scopetest.NewLaptop(server, "second", "south")
+		north.Run("BEGIN;\nINSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nINSERT INTO visits VALUES (30, 3, 1, 'fever');\nCOMMIT")
+		server.Run("INSERT INTO patients VALUES (3, 3, NULL, 'Cem')")
+		require.NoError(t, north.Upload(server))
+		resolve := func(column, action string) {
+			const query = "SELECT id, v.version FROM mesh_conflicts, JSON_TABLE(detail, '$.versions[*]' COLUMNS (version TEXT PATH '$.id', node TEXT PATH '$.node')) v " +
+				"WHERE column_name = '%s' AND v.node = 'laptop'"
+			id, version, _ := strings.Cut(server.Run(fmt.Sprintf(query, column))[0], "|")
+			server.Run(fmt.Sprintf("CALL mesh_resolve('%s', '%s'%s)", id, action, map[string]string{"separate": ", '" + version + "', '[4]'"}[action]))
+		}
+		requireHolder := func(clinic string) {
+			for laptopClinic, laptop := range map[string]*scopetest.Node{"1": north, "2": south} {
+				laptop.Sync(server)
+				notes := laptop.Run(listNotes)
+				assert.Equal(t, laptopClinic == clinic, slices.Contains(notes, "Ben"), "%s: clinic %s", action, laptopClinic)
+				assert.Equal(t, laptopClinic == clinic, slices.Contains(notes, "after the transfer"), "%s: clinic %s", action, laptopClinic)
+				assert.NotContains(t, notes, "Cem")
+			}
+		}
+		resolve("name", "separate")
+		south.Sync(server)
+		scopetest.NewLaptop(server, "third", "north") // the index of north holds the separated row
+		north.Run("UPDATE patients SET clinic = 2 WHERE id = 3")
+		require.NoError(t, north.Upload(server))
+		server.Run("UPDATE visits SET note = 'after the transfer' WHERE id = 30")
+		requireHolder("2")
+		resolve("clinic", action)
+		requireHolder(expectedClinic)
+	}
+}

@@ -14,8 +14,8 @@ type disclosureOracle struct {
 	values map[string]writtenValue
 	// mergedInto links the entities whose rows a statement has combined.
 	mergedInto map[string]string
-	// separatedEntities has those of each collision that a resolution has separated, and remainingEntities those that stayed in its row.
-	separatedEntities, remainingEntities []string
+	// remainingEntities has those that stayed in the row of a collision that a resolution has separated.
+	remainingEntities []string
 	// entitiesByKey has the entities that have had each table and key.
 	entitiesByKey map[[2]string][]string
 	// newParents has, by table and key, the parents that statements have given to a row whose patient the workload cannot tell.
@@ -149,9 +149,7 @@ func (o *disclosureOracle) mayHold(clinic, text string) bool {
 			entities = append(entities, o.findEntity(entity))
 		}
 	}
-	// A transfer that was concurrent with a separation has not moved the separated row, so its authors still see the old clinic.
-	isShownToAuthor := written.row.clinic == clinic && len(written.seenEntities) == 0 && slices.Contains(o.separatedEntities, written.row.entity)
-	return written.authorClinic == clinic || isShownToAuthor || slices.ContainsFunc(o.grants, func(granted *grant) bool {
+	return written.authorClinic == clinic || slices.ContainsFunc(o.grants, func(granted *grant) bool {
 		return granted.clinic == clinic && slices.Contains(entities, o.findEntity(granted.entity)) &&
 			(granted.isPermanent || !slices.ContainsFunc(granted.endingSteps, func(step string) bool { return slices.Contains(written.seenSteps, step) }))
 	})

@@ -290,7 +290,6 @@ func (w *workload) drawResolution(n *node) (_ statement, isFound bool) {
 	return statement{text: fmt.Sprintf("CALL mesh_resolve('%s', %s)", fields[4], action), recordEffect: func() {
 		if entities := w.listEntitiesOfKey([2]string(fields)); strings.HasPrefix(action, "'separate'") {
 			w.addKey(fields[0], fmt.Sprintf("[%d]", 1000+w.step), entities...)
-			w.separatedEntities = append(w.separatedEntities, entities...)
 			w.remainingEntities = append(w.remainingEntities, listRemainingEntities(n, fields[0], fmt.Sprint(1000+w.step), entities)...)
 		} else {
 			w.mergeEntities(entities...)
