@@ -9,12 +9,14 @@
 **Failed attempt.** Failing each later change, lock or search of those rows. It missed a cascade, an ignored duplicate, an `INSERT ... SELECT` that selects nothing, and an insert that preceded the move.
 A list of such statements cannot be complete: an `INSERT ... SELECT` that finds nothing left to record reads exactly like a second harmless lookup.
 
-**Fix.** The snapshot never moves past such a change. A later statement that reads that table again stays on the snapshot, as if the table's writers had waited for InnoDB's shared locks.
-That exemption ends at a new lock on existing rows, and does not cover a table that the transaction writes. Any other outdated read gets error 1213.
+**Fix.** The snapshot never moves past such a change. A later statement that reads the same keys again stays on the snapshot, which gives the result of InnoDB, where shared locks delay the change.
+That exemption ends at a new lock on existing rows or a `GET_LOCK`, and the transaction may not write that table. Any other outdated read gets error 1213.
+
+**Regression.** The exemption first covered the whole table, which saved the errors below. A third tester, a model, then paid an item twice: a changed read of one item excused the outdated guard of another (`TestGuardNeverMissesAnEarlierCommit`).
 
 **Rejected.** Shared locks on every read of a write: a copy in a transaction would stop all writers of its source, and sync takes no locks.
 
 **Test.** `TestInterleavedPaymentsPayOnce` (random schedules, also on MariaDB), `TestConcurrentTransactionsPayOnce`, `TestLockEndsTheRepetitionOfAnOutdatedRead`, `TestWriteThatFindsNoRowFailsInAnOutdatedRead`, and the scripts `outdated_*.py`.
 
-**Cost.** A transaction whose writes look up a busy table gets error 1213 if it then needs a newer row of another, or locks an existing row and looks it up again. `READ COMMITTED` avoids that.
-Beside one steady writer, 50 inserts with a lookup trigger failed in 0 of 53 runs. An exemption for only the same keys failed 66 of 80.
+**Cost.** A transaction whose writes look up several busy rows gets error 1213 once an earlier one has changed and a new one is outdated. Beside one steady writer of 20 rows, 50 inserts with a trigger that looks
+those up failed in 66 of 80 runs; format 4, which used old values, in none. `READ COMMITTED` avoids that.

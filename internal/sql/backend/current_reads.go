@@ -41,7 +41,7 @@ func (t *Transaction) checkUnlockedReads(ctx context.Context) error {
 	for _, opened := range t.sources {
 		for index := range opened.unlockedReads {
 			read := &opened.unlockedReads[index]
-			if isCurrent, err := opened.IsReadCurrent(read); err != nil || ctx.Err() != nil || !isCurrent && (t.attempt.hasNewLock || !opened.repeatsChangedRead(read)) {
+			if isCurrent, err := opened.IsReadCurrent(read); err != nil || ctx.Err() != nil || !isCurrent && (t.attempt.hasNewLock || !t.repeatsChangedRead(opened, read)) {
 				return cmp.Or(err, ctx.Err(), store.ErrSerialization)
 			}
 		}

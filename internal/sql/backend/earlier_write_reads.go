@@ -5,11 +5,12 @@ import (
 	"context"
 	"slices"
 
+	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
 )
 
 // A write's joins, subqueries and triggers lock nothing, but its changes depend on their rows, so the snapshot never moves past a change of those.
-// InnoDB would have delayed that change until the commit. So a later statement that only reads that table again keeps the snapshot, and needs no error.
+// InnoDB would have delayed that change until the commit. So a later statement that only reads those rows again keeps the snapshot, and needs no error.
 
 // recordUnlockedRead is recordRead for a read without a lock.
 func (t *Transaction) recordUnlockedRead(opened *source, read store.Read) {
@@ -42,16 +43,41 @@ func (s *source) advanceSnapshot(ctx context.Context) error {
 	return s.AdvanceSnapshot(ctx, slices.Concat(s.reads, s.writeReads))
 }
 
-// repeatsChangedRead reports whether an earlier write has read rows of the table of read that have changed since. It is false for a table that
-// the transaction has written, because the author of that change can have relied on not finding those writes.
-func (s *source) repeatsChangedRead(read *store.Read) bool {
-	return !slices.Contains(s.ListWrittenTables(), read.Table.ID) && slices.ContainsFunc(s.repeatableReads, func(earlier store.Read) bool {
-		if earlier.Table.ID != read.Table.ID {
+// repeatsChangedRead reports whether an earlier write has read the keys of read, and they have changed since.
+func (t *Transaction) repeatsChangedRead(opened *source, read *store.Read) bool {
+	isRepeated := slices.ContainsFunc(opened.repeatableReads, func(earlier store.Read) bool {
+		if !containsKeys(&earlier, read) {
 			return false
 		}
-		isCurrent, err := s.IsReadCurrent(&earlier)
+		isCurrent, err := opened.IsReadCurrent(&earlier)
 		return !isCurrent && err == nil
 	})
+	if isRepeated && t.Statement.IsWrite && !slices.Contains(opened.outdatedTables, read.Table.ID) {
+		opened.outdatedTables = append(opened.outdatedTables, read.Table.ID)
+	}
+	return isRepeated
+}
+
+// writesOutdatedTable reports whether the transaction has written one of outdatedTables. The author of the change that it has
+// not read can have relied on not finding that write.
+func (s *source) writesOutdatedTable() bool {
+	return slices.ContainsFunc(s.outdatedTables, func(table commit.TableID) bool { return slices.Contains(s.ListWrittenTables(), table) })
+}
+
+// NoteNamedLock follows a GET_LOCK of a lock that the session did not hold. Like a row lock, it orders the transaction after the lock's previous holder.
+func (t *Transaction) NoteNamedLock() { t.attempt.hasNewLock = true }
+
+func containsKeys(outer, inner *store.Read) bool {
+	switch {
+	case outer.IsHull:
+		return false
+	case outer.IsRowKey:
+		return outer.Index == inner.Index && inner.IsRowKey && bytes.Equal(outer.Keys.Lower, inner.Keys.Lower)
+	case len(outer.Keys.Lower) == 0 && outer.Keys.Upper == nil:
+		return outer.Table.ID == inner.Table.ID
+	}
+	return outer.Index == inner.Index && bytes.Compare(outer.Keys.Lower, inner.Keys.Lower) <= 0 &&
+		(outer.Keys.Upper == nil || inner.Keys.Upper != nil && bytes.Compare(inner.Keys.Upper, outer.Keys.Upper) <= 0)
 }
 
 // canOverlap reports whether two reads can have a row in common. Only ranges of the primary key can be told apart.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -103,6 +104,7 @@ func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 		attempt.isStale = t.Statement.IsWrite && t.hasOutdatedObjects() || t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
 		attempt.hasOutdatedInput = attempt.isStale && t.Statement.IsWrite
 	}
+	_ = t.recordLeftComparison(!slices.ContainsFunc(t.sources, (*source).writesOutdatedTable), nil) // RestartStatement reports it
 	return (attempt.isStale || attempt.leftSnapshotErr != nil) && (err == nil || !attempt.hasFailedWait)
 }
 

@@ -243,6 +243,8 @@ type source struct {
 	// repeatableReads has the writeReads since the last lock on existing rows, if hasLockedExistingRows.
 	repeatableReads       store.ReadSet
 	hasLockedExistingRows bool
+	// outdatedTables lists the tables in which a write has repeated a changed read.
+	outdatedTables []commit.TableID
 }
 
 // NewTransaction returns a transaction that holds nothing yet.

@@ -118,7 +118,9 @@ func (s *sessionState) tryNamedLock(ctx *sql.Context, name string) (isAcquired b
 		if s.namedLockCounts == nil {
 			s.namedLockCounts = map[string]int{}
 		}
-		s.namedLockCounts[name]++
+		if s.namedLockCounts[name]++; s.namedLockCounts[name] == 1 {
+			s.owner.transaction.NoteNamedLock()
+		}
 	}
 	return isAcquired
 }

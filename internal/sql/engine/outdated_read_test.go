@@ -87,3 +87,18 @@ func TestLockEndsTheRepetitionOfAnOutdatedRead(t *testing.T) {
 		first.requireError(lockWard+statement, 1213)
 	}
 }
+
+func TestGuardNeverMissesAnEarlierCommit(t *testing.T) {
+	const setup = `CREATE TABLE ledger (item INT); CREATE TABLE paid (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); CREATE TABLE audit (n INT)`
+	const payment = "INSERT INTO ledger SELECT 1 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM paid WHERE item = 1);"
+	for _, test := range []struct{ audited, statements string }{
+		{"item = 2", payment}, {"TRUE", "DO GET_LOCK('item', 0);" + payment}, {"TRUE", payment + "INSERT INTO paid (item) VALUES (1)"},
+		{"item < 5", "INSERT INTO paid (item) VALUES (7);" + payment},
+	} {
+		first, second := newSessionPair(t, setup)
+		first.execute("BEGIN; INSERT INTO audit SELECT COUNT(*) FROM paid WHERE " + test.audited)
+		second.execute(payment + "INSERT INTO paid (item) VALUES (1), (2)")
+		first.requireError(test.statements, 1213)
+		first.requireRows("COMMIT; SELECT COUNT(*) FROM ledger", "1")
+	}
+}

@@ -28,6 +28,8 @@ type Read struct {
 	Keys  KeyRange
 	// IsRowKey is true if Keys holds only the primary key Keys.Lower.
 	IsRowKey bool
+	// IsHull is true if Keys spans several reads, and the keys between them.
+	IsHull bool
 	// Positions lists the columns that were read. It is not nil.
 	Positions []int
 	// TestedPositions, unless it is nil, replaces Positions for the rows that AddMatchedRow has not received.
@@ -63,7 +65,7 @@ func (s ReadSet) AddRead(added Read) ReadSet {
 	for _, read := range s {
 		index := slices.IndexFunc(hulls, func(hull Read) bool { return hull.Index == read.Index })
 		if index < 0 {
-			index, hulls = len(hulls), append(hulls, Read{Table: read.Table, Index: read.Index, Keys: read.Keys, Positions: []int{}})
+			index, hulls = len(hulls), append(hulls, Read{Table: read.Table, Index: read.Index, Keys: read.Keys, IsHull: true, Positions: []int{}})
 		}
 		hull := &hulls[index]
 		if bytes.Compare(read.Keys.Lower, hull.Keys.Lower) < 0 {
