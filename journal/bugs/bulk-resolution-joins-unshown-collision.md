@@ -17,3 +17,7 @@ The next console tester, a model, found both.
 - A bulk `keep` of `foreign_key` conflicts accepted the collision's child. The collision then had no uncertain child, and a second bulk `keep` decided it. Now any child protects a collision, and an unshown child is accepted only
   together with its parent's decision. `TestBulkResolutionsJoinNoUnshownCollisionInSteps` shows it.
 - A login that had listed nothing fell back to the listings of its account, and so to a colleague's. A collision now needs the client's own listing; `new_login_uses_colleagues_listing.py` shows it. A connection pool must list and resolve on one connection.
+
+A third tester, a model, then found children that the search missed: one that is hidden in a `delete` conflict, and one that refers to the losing insert's `UNIQUE` value.
+The first attempt protected every collision in a table that a foreign key refers to. That refused the bulk `choose` of 50 childless seed rows in `TestResolveAllIsOneCommit`, which is ordinary use, and was undone.
+A collision is now also protected while a child table has a `delete` conflict, a conflict on its reference, or an orphan of a `UNIQUE` value. That is conservative: such a conflict can be of another patient.

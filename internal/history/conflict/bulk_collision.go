@@ -45,6 +45,9 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 		}
 		return nil
 	})
+	if err == nil && childTable == nil && !isDecided {
+		childTable, err = r.findTableWithUnindexedChild(row.table)
+	}
 	if err != nil || childTable == nil || isDecided {
 		return err
 	} else if isSkippable {
@@ -52,6 +55,24 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 	}
 	return row.refuse("was inserted on several nodes, and rows of table " + childTable.Name + " can belong to only one of those inserts; " +
 		"resolve conflict " + open.getID() + " by itself, or list it and pass the preview token of a dry run")
+}
+
+// findTableWithUnindexedChild returns a table with an open conflict that can hold a child which no index finds under the parent's shown
+// values: a hidden row, a losing reference, or a reference to a losing UNIQUE value.
+func (r *resolution) findTableWithUnindexedChild(parent *schema.Table) (*schema.Table, error) {
+	for _, key := range parent.ReferencedBy {
+		candidates := []merge.Conflict{{Kind: merge.ConflictDelete}}
+		if key.RefersToUniqueIndex() {
+			candidates = append(candidates, merge.Conflict{Kind: merge.ConflictForeignKey, Subject: uint64(key.ID)})
+		}
+		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+			candidates = append(candidates, merge.Conflict{Kind: merge.ConflictUpdate, Subject: uint64(key.Child.Columns[position].ID)})
+		}
+		if open, err := r.view.FindOpenConflicts(key.Child, candidates); err != nil || len(open) > 0 {
+			return key.Child, err
+		}
+	}
+	return nil, nil
 }
 
 // skipUndecidedChild leaves open, a foreign_key conflict, to the decision on its parent's collision, which checkBulkDecision can have skipped.
