@@ -126,6 +126,7 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	case KindCreateTable, KindRenameTable, KindDropTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
 		e.bindForeignKeys()
 		e.widenForeignKeys()
+		e.convertReferringColumns()
 	case KindAddColumn:
 		if change.NewColumn.AutoIncrement { // a second creation can have widened it
 			e.widenForeignKeys()

@@ -159,3 +159,31 @@ func TestCollationConversionKeepsConcurrentWidening(t *testing.T) {
 		node.root.requireRows("SELECT kind FROM mesh_conflicts")
 	}
 }
+
+func TestChildOfConcurrentlyConvertedParentKeepsItsForeignKey(t *testing.T) {
+	const reference = "FOREIGN KEY (chart) REFERENCES p (chart)"
+	for _, addChild := range []string{
+		"CREATE TABLE c (id INT PRIMARY KEY, chart " + legacyText + ", " + reference + ")",
+		"CREATE TABLE c (id INT PRIMARY KEY, chart " + legacyText + "); ALTER TABLE c ADD " + reference,
+	} {
+		for _, isChildFirst := range []bool{true, false} {
+			node := newTestNode(t)
+			node.root.execute("CREATE TABLE p (id INT PRIMARY KEY, chart " + legacyText + " UNIQUE); INSERT INTO p VALUES (1, 'ß'), (2, 'b')")
+			laptop := node.newPeer()
+			if isChildFirst {
+				node.root.execute("CREATE TABLE later (id INT); DROP TABLE later; CREATE TABLE later (id INT)")
+			} else {
+				laptop.root.execute("CREATE TABLE later (id INT); DROP TABLE later; CREATE TABLE later (id INT)")
+			}
+			laptop.root.execute(addChild + "; INSERT INTO c VALUES (1, 'ß')")
+			node.root.execute("ALTER TABLE p MODIFY chart " + currentText)
+			node.syncWith(laptop)
+			for _, session := range []testSession{node.root, laptop.root} {
+				session.requireRows("SELECT kind FROM mesh_conflicts")
+				session.requireRows("SELECT id FROM c WHERE chart = 'ss'", "1")
+				session.requireError("DELETE FROM p WHERE id = 1", 1451)
+				session.requireError("INSERT INTO c VALUES (2, 'x')", 1452)
+			}
+		}
+	}
+}
