@@ -122,6 +122,11 @@ func (r *Record) ListGenerations() (generations []uint32) {
 			generations = append(generations, version.Generation)
 		}
 	}
+	for _, verdict := range r.Verdicts { // a scope can lack every version of a row that is in a conflict
+		if verdict.Kind == VerdictPartial {
+			generations = append(generations, verdict.Generation)
+		}
+	}
 	slices.Sort(generations)
 	return slices.Compact(generations)
 }

@@ -141,7 +141,13 @@ func (s *Selector) isOwnedKey(rule *scope.Rule, record *merge.Record) bool {
 
 // listVerdicts returns what selection.Record needs to have the conflicts of its members in record, and no other.
 func (s *Selector) listVerdicts(rule *scope.Rule, record *merge.Record, selection Selection, partialRows []*merge.Row) (verdicts []merge.Verdict) {
-	for row := range selection.Record.IterateRows() {
+	rows := slices.Collect(selection.Record.IterateRows())
+	for _, whole := range partialRows { // a folded deletion leaves a row no version but its withheld edits
+		if len(whole.GetPresence()) > 0 && whole.Versions[0].HasFlag(merge.FlagRowless) && !slices.ContainsFunc(rows, func(row *merge.Row) bool { return row.GetGeneration() == whole.GetGeneration() }) {
+			rows = append(rows, selection.Record.SelectRow(whole.GetGeneration()))
+		}
+	}
+	for _, row := range rows {
 		generation := row.GetGeneration()
 		addVerdict := func(kind merge.VerdictKind, conflict merge.Conflict) {
 			verdicts = append(verdicts, merge.Verdict{Generation: generation, Kind: kind, Conflict: conflict})
