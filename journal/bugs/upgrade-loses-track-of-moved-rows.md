@@ -18,8 +18,22 @@ its records were read step by step. In most, a later commit wrote under the old 
 | 30994 | An insert closed the range of a removal, which ended the conflict and showed the moved row. | A pending copy keeps the conflict. |
 | 31549 | A `REPLACE` hid its own new row, because the same commit had repeated the record of a move to that key. | The repeated record has its origin. |
 
+Those rules left 14 failures in 3,000 further stores, from seed 33,001. One was a fault of theirs.
+
+| Stores | Fault | Rule now |
+|---|---|---|
+| 35785 | The second rule at first wrote nothing under the old key. A concurrent revert of the move then returned the deleted row silently. | The old key gets a pending deletion too, which opens a conflict only if the row returns. |
+| 35568 | The `restore` of a child returned its moved parent beside the copy, so the patient existed twice. | It is refused, with the copy's key. |
+| 35982 | The children of a row that had moved twice were not kept, because the row's identity was unknown. | It is read from the deletion. |
+| 34083, 35045 | A revert put a move and its removal into different rows, where they suppressed nothing. | As for 30994. |
+| 34108, 33681 | A merge of format 3 had left a branch's row as losing values of another. Later work on it was written for a row that the node lacks. | It applies to the row with those values. |
+| 34173 | A branch of format 3 had detached a child. After its merge, `restore` did not attach it. No key had changed. | The NULL's marks tell the parent, or else the merge's record. |
+| 35520 | A merge omitted the losing values of a row that the branch had inserted and deleted, if the node had another row there. Format 4 did so too. | A conflict holds them. |
+| 10702 | A `restore` of format 3 had shown a concurrent insert in place of a deleted parent. A branch's child of the deleted one was merged under it. | The child is a `foreign_key` conflict if the branch has seen no version of such a parent. |
+
 In 11213 no value was lost unseen: the row existed twice, and each resolution deleted one. It now takes another course, because the twin is in a conflict.
 
-**Cost.** A merge or revert that deletes a row which has moved away scans that table once. The rules for 5263, 31404 and 32885 can open a `delete` conflict that format 4 would not need.
+**Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
+that it writes. The rules for 5263, 31404, 32885 and 10702 can open a conflict that format 4 would not need.
 
-**Tests.** `TestSavedStoreRegressions`.
+**Tests.** `TestSavedStoreRegressions`; the scripts `upgrade_merges_work_on_rows_that_format_3_moved` and `restore_duplicates_patient_that_format_3_renumbered`.

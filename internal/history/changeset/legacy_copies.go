@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"meshdb/internal/model/causal"
+	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/store"
 )
 
 // A key update of formats 2 and 3 is the deletion of a row and the insert of a copy. This file relates the two.
@@ -91,40 +93,39 @@ func (p *Plan) omitMovesOfDeletedRows() error {
 	return nil
 }
 
-// contestCopies moves the pending deletion of each row that has moved away to its shown copies, so that the conflict names the row and
-// can delete it. A key records only its last move, so it scans each table that has such a row.
-func (p *Plan) contestCopies(ctx context.Context) error {
-	originals := map[*schema.Table]map[uint32]rowHandle{}
-	for _, row := range p.selectRows(func(row *plannedRow) bool { return row.hasMovedAway }) {
-		if originals[row.record.table] == nil {
-			originals[row.record.table] = map[uint32]rowHandle{}
-		}
-		originals[row.record.table][merge.GetDefaultIdentity(row.record.Key, row.generation)] = row
-	}
-	for table, byName := range originals {
-		var pairs [][2]rowHandle
-		err := p.view.ScanRows(table.ID, func(_ []byte, record *merge.Record) error {
-			for row := range record.IterateRows() {
-				for _, name := range row.ReadMoves().ListSources() {
-					planned := p.findRow(table.ID, row.GetID())
-					if original, isFound := byName[name]; isFound && row.IsVisible() && (planned == nil || planned.isLive) {
-						pairs = append(pairs, [2]rowHandle{original, p.addRow(table, row.GetID())})
-					}
+// FindShownCopies returns the visible rows of table that are copies, by each name that they had under a previous key; see
+// legacymove.Presence.ListSources. A key records only its last move, so it scans the table.
+func FindShownCopies(ctx context.Context, view *store.View, table commit.TableID) (map[uint32][]merge.RowID, error) {
+	copies := map[uint32][]merge.RowID{}
+	return copies, view.ScanRows(table, func(_ []byte, record *merge.Record) error {
+		for row := range record.IterateRows() {
+			for _, name := range row.ReadMoves().ListSources() {
+				if row.IsVisible() {
+					copies[name] = append(copies[name], row.GetID())
 				}
 			}
-			return ctx.Err()
-		})
-		for _, pair := range pairs {
-			causes := pair[0].getRow().causes
-			if len(causes) == 0 {
-				causes = []causal.Dot{{}}
-			}
-			err = cmp.Or(err, p.constrainRow(pair[0], func(constraint *merge.RowConstraint) { constraint.HasShownCopy = true }),
-				p.constrainRow(pair[1], func(constraint *merge.RowConstraint) { constraint.OriginalDeletions = causes }))
 		}
-		if err != nil {
-			return err
+		return ctx.Err()
+	})
+}
+
+// contestCopies gives the pending deletion of each row that has moved away to its shown copies, so that the conflict names the row and can delete it.
+func (p *Plan) contestCopies(ctx context.Context) (err error) {
+	copiesByTable := map[*schema.Table]map[uint32][]merge.RowID{}
+	for _, original := range p.selectRows(func(row *plannedRow) bool { return row.hasMovedAway }) {
+		table, causes := original.record.table, original.getRow().causes
+		if len(causes) == 0 {
+			causes = []causal.Dot{{}}
+		}
+		if copiesByTable[table] == nil && err == nil {
+			copiesByTable[table], err = FindShownCopies(ctx, p.view, table.ID)
+		}
+		for _, id := range copiesByTable[table][merge.GetDefaultIdentity(original.record.Key, original.generation)] {
+			if planned := p.findRow(table.ID, id); err == nil && (planned == nil || planned.isLive) {
+				err = cmp.Or(p.constrainRow(original, func(constraint *merge.RowConstraint) { constraint.HasShownCopy = true }),
+					p.constrainRow(p.addRow(table, id), func(constraint *merge.RowConstraint) { constraint.OriginalDeletions = causes }))
+			}
 		}
 	}
-	return nil
+	return err
 }

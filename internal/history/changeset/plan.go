@@ -92,6 +92,9 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (_ *Plan, e
 		err = plan.contestCopies(ctx)
 	}
 	if err == nil {
+		err = plan.doubtReferences()
+	}
+	if err == nil {
 		err = plan.rankKeyClaims(ctx)
 	}
 	return plan, err

@@ -65,6 +65,8 @@ type plannedRow struct {
 	original parentName
 	// isMoved is the result of merge.Planner.MovesRow for such a row.
 	isMoved bool
+	// doubtedSubjects is the result of listDoubtedSubjects.
+	doubtedSubjects []uint32
 	keyClaim
 }
 
@@ -73,6 +75,7 @@ type recordPlanner struct {
 	plan       *Plan
 	table      *schema.Table
 	rows       *store.RowReader
+	parentRows *store.RowReaders // nil until it is needed
 	editor     Editor
 	draft      merge.Planner
 	operation  commit.Operation
@@ -87,6 +90,9 @@ func (p *Plan) newRecordPlanner(table *schema.Table) *recordPlanner {
 }
 
 func (p *recordPlanner) close(result *error) {
+	if p.parentRows != nil {
+		p.parentRows.Close()
+	}
 	*result = errors.Join(*result, p.rows.Close(), p.editor.Close())
 }
 
@@ -140,7 +146,9 @@ func (p *recordPlanner) addRow(drafted draftedRow) (err error) {
 		hasMovedAway: drafted.HasMovedAway,
 	}
 	if row.isLive && len(p.table.ForeignKeys) > 0 {
-		row.parents, err = p.listNeededParents(drafted)
+		if row.parents, err = p.listNeededParents(drafted); err == nil {
+			row.doubtedSubjects, err = p.listDoubtedSubjects(drafted)
+		}
 	}
 	if err == nil && len(p.childKeys) > 0 && (row.wasLive && !row.isLive || len(row.causes) > 0) {
 		row.names, err = p.listNames(drafted)

@@ -96,6 +96,9 @@ func (p *recordPlanner) listNames(row draftedRow) ([]parentName, error) {
 		return nil, nil
 	}
 	names := []parentName{{table: p.table.ID, identity: last.GetIdentity(row.record.Key)}}
+	if row.MovedIdentity != 0 {
+		names[0].identity = row.MovedIdentity
+	}
 	states := []*merge.Row{row.before, last}
 	if last.HasKeyVersion() && !value.IsNullKey(row.record.Key) { // the children of a dropped foreign key have not followed the key
 		states = append(states, &merge.Row{Versions: slices.DeleteFunc(slices.Clone(last.Versions), func(version merge.Version) bool { return version.Column == commit.KeyColumn })})

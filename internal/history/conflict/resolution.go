@@ -47,6 +47,8 @@ type resolution struct {
 	ancestry map[[2]causal.Dot]bool
 	// baseAncestors holds the results of history.FindAncestors.
 	baseAncestors map[causal.Dot]*causal.CommitSet
+	// shownCopies holds the results of changeset.FindShownCopies.
+	shownCopies map[*schema.Table]map[uint32][]merge.RowID
 	// arrivals is nil until it is needed.
 	arrivals *retentionclock.ArrivalOrder
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.

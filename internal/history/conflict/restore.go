@@ -26,6 +26,11 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 		return nil, err
 	}
 	isNamed := r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
+	if deleted.IsMissingParent && !isNamed {
+		if err := r.refuseMovedParent(row); err != nil {
+			return nil, err
+		}
+	}
 	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
 	if err := row.selectDraft().Restore(&deleted.Tombstone, showsEdits); err != nil && deleted.Tombstone.IsComplete {
 		return nil, row.refuse("lacks values that a resolution has discarded; revert that resolution, or see meshdb history and insert the row again")

@@ -15,7 +15,7 @@ func (r *Restoration) addLegacyDetachment(key *schema.ForeignKey, record *merge.
 		return err
 	}
 	timeline, cause := merge.NewTimeline(record, history), null.GetNullOrigin()
-	if replaced := timeline.ReadReplacedRow(null); len(replaced.GetRegister(null.Column)) > 0 {
+	if replaced := timeline.ReadReplacedRow(key, null); len(replaced.GetRegister(null.Column)) > 0 {
 		slices.Reverse(replaced.Versions)
 		prior := record.SelectRow(null.Generation).WithLastValues(replaced.Versions)
 		values, err := new(merge.Projection).GetHiddenValues(key.Child, record.BirthKey, prior)

@@ -36,6 +36,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 		p.alignGroupWrites()
 	}
 	p.keepMovedRowsShown()
+	p.keepSuppression()
 }
 
 func isContent(version Version) bool { return isColumn(version.Column) || !version.IsDeletion() }
@@ -129,8 +130,8 @@ func (p *Planner) mergeDeletedRow(change *branchRow) {
 	outcome.IsPrivate = last.findLiveVersion() != nil && change.State.IsPrivate(last.findLiveVersion().GetOrigin()) &&
 		!slices.ContainsFunc(change.superseded.Versions, isContent) && !slices.ContainsFunc(p.before.Versions, func(version Version) bool { return p.isExpected(&version) })
 	switch {
-	case outcome.IsPrivate && p.before.IsShown():
-		// The node has inserted another row under the key, of which the branch's deletion says nothing.
+	case outcome.IsPrivate && p.before.IsShown() && len(change.written.Versions) == len(change.written.GetPresence()):
+		// The node has inserted another row under the key, of which the branch's deletion says nothing. It has left no losing value either.
 		*outcome = RowOutcome{Generation: p.generation}
 		p.ReleaseRow((*Version).isDrafted)
 	case p.hasMovedAway() && !outcome.IsPrivate:

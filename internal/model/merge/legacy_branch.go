@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge/legacymove"
 )
@@ -18,6 +19,13 @@ func (c *BranchChange) findRenumberedRow() {
 		if c.State.MergeCommits[presence.GetOrigin()] && presence.Priority != commit.Pending && !presence.HasFlag(FlagRowless) && !c.State.Held.Covers(presence.GetOrigin()) {
 			c.renumbered.onBranch, c.renumbered.onNode = max(c.Before.getLegacyGeneration(), presence.Generation), presence.Generation
 		}
+	}
+	// If the key had another row, the merge left only pending versions in that one.
+	onBranch, onNode := c.Before.getLegacyGeneration(), c.target.GetLastGeneration()
+	if c.renumbered.onBranch == 0 && onNode < onBranch && slices.ContainsFunc(c.target.Versions, func(version Version) bool {
+		return version.Generation == onNode && isColumn(version.Column) && c.State.MergeCommits[version.GetOrigin()] && !c.State.Held.Covers(version.GetOrigin())
+	}) {
+		c.renumbered.onBranch, c.renumbered.onNode = onBranch, onNode
 	}
 }
 
@@ -111,4 +119,20 @@ func (c *BranchChange) mayRepeatMerge(register []Version) bool {
 	return c.State.LegacyMergeClock != 0 && slices.ContainsFunc(register, func(version Version) bool {
 		return c.State.IsUnmerged(version.Dot) && version.Clock < c.State.LegacyMergeClock
 	})
+}
+
+// MayBeOtherInsert reports whether format 3 has restored the row, which is shown, and hasSeen is false for all its versions. That restore
+// could show a concurrent insert of the key in place of the deleted row, with the same identity.
+func (r *Row) MayBeOtherInsert(hasSeen func(causal.Dot) bool) bool {
+	live := r.findLiveVersion()
+	return live != nil && live.Kind == commit.KindResolution && live.Origin.IsZero() && len(r.Versions) > len(r.GetPresence()) &&
+		!slices.ContainsFunc(r.Versions, func(version Version) bool { return hasSeen(version.Dot) || hasSeen(version.GetOrigin()) })
+}
+
+// doubtReferences adds a step that opens a foreign_key conflict for each reference of the selected row that has one of subjects.
+func (p *Planner) doubtReferences(subjects []uint32) {
+	for _, subject := range subjects {
+		p.beginStep()
+		p.addAcceptance(ReferenceMarks{{Subject: subject, Identity: noIdentity}})
+	}
 }

@@ -30,11 +30,14 @@ func (v *Version) HasDetachmentMark(key *schema.ForeignKey) bool {
 // isOwnWrite reports whether a SQL transaction wrote v under its own origin.
 func (v *Version) isOwnWrite() bool { return v.Kind == commit.KindWrite && v.Origin.IsZero() }
 
+// isMergedWrite reports whether a merge of format 4 or later wrote v for a commit of its branch, which has no record on the node.
+func (v *Version) isMergedWrite() bool { return v.Kind == commit.KindMerge && !v.Origin.IsZero() }
+
 // ListClearedSubjects returns identities among which is the GetSubject of the reference under key that v has cleared, or nil if v has no
 // marks of detachmentSubject for key.
 func (v *Version) ListClearedSubjects(key *schema.ForeignKey) (subjects []uint32) {
 	keyMark := newDetachmentMark(key, nil)
-	if !v.isOwnWrite() || key.MayHaveOtherMarks || !hasReversibleReference(key) || !slices.Contains(v.getMarks(), keyMark) {
+	if !v.isOwnWrite() && !v.isMergedWrite() || key.MayHaveOtherMarks || !hasReversibleReference(key) || !slices.Contains(v.getMarks(), keyMark) {
 		return nil
 	}
 	for _, mark := range v.getMarks() {
@@ -45,9 +48,13 @@ func (v *Version) ListClearedSubjects(key *schema.ForeignKey) (subjects []uint32
 	return subjects
 }
 
-// ReadReplacedRow returns the versions that the origin of v, a NULL of formats 1 to 3, replaced in its row.
-func (t *Timeline) ReadReplacedRow(v *Version) *Row {
+// ReadReplacedRow returns the versions that the origin of v, a NULL of formats 1 to 3, replaced in its row. If that was on a branch,
+// and ListClearedSubjects does not tell the reference under key, it returns those that the merge replaced.
+func (t *Timeline) ReadReplacedRow(key *schema.ForeignKey, v *Version) *Row {
 	writer := v.GetNullOrigin()
+	if v.isMergedWrite() && !t.HasRecord(writer) && v.ListClearedSubjects(key) == nil {
+		writer = v.Dot
+	}
 	superseded, _ := t.readSuperseded(writer)
 	if record := t.findRecord(writer); record != nil {
 		for _, cleared := range record.Versions {

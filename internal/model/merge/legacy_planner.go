@@ -33,12 +33,16 @@ func (p *Planner) deletesOriginalOf(move legacymove.Record) bool {
 // A pending one without the record of the move competes with that move.
 func (p *Planner) contestMove(deletions []Version) {
 	for _, deletion := range deletions {
-		if p.getConstraint().HasShownCopy && deletion.GetMove() == nil {
-			continue
-		}
 		presence := presenceValue{flags: flagDeleted, spelling: getSpelling(deletion.Value)}
 		if record := legacymove.ReadRecord(deletion.Value); isMoveOfEarlierRow(record, p.generation) { // see repeatMoveRecord
 			presence.move = record
+		}
+		if p.getConstraint().HasShownCopy && deletion.GetMove() == nil {
+			// This one opens a conflict only if a revert of the move returns the row.
+			presence.move, presence.flags = p.storedRecord.ReadMoves().GetLatestRecord(), flagDeleted|flagExact
+		}
+		if marks := deletion.getMarks().SelectSubject(ownSubject); len(marks) > 0 {
+			p.getOutcome().MovedIdentity = marks[0].Identity
 		}
 		pending := Version{Value: presence.encode()}
 		pending.Origin = deletion.GetOrigin()
@@ -155,8 +159,8 @@ func (p *Planner) revertSettledMoves(target *RevertTarget) {
 }
 
 // HasMoveData reports whether a key update of formats 2 and 3 has left a trace in the record, before or after the steps so far.
-func (p *Planner) HasMoveData() bool {
-	return p.storedRecord.ReadMoves() != nil || p.row.ReadMoves() != nil || (&Row{Versions: p.otherRows}).ReadMoves() != nil
+func (d *Draft) HasMoveData() bool {
+	return d.storedRecord.ReadMoves() != nil || d.row.ReadMoves() != nil || (&Row{Versions: d.otherRows}).ReadMoves() != nil
 }
 
 // omitOwnMove returns deletion, of the row that the target put in place of one that it moved, with the record from before that move.

@@ -125,17 +125,28 @@ func (d *Draft) isPendingDeletionOfEarlierRow(version *Version) bool {
 	return version.Generation < d.generation || version.hidesEarlierRows() && legacymove.ReadRecord(version.Value) == nil && d.row.HasCompetingMoves()
 }
 
-// keepSuppression follows an insert. That closes the range of a removal, which then belongs to no row if it is below getLegacyGeneration.
-// A pending copy keeps the conflict open, and so the moved row suppressed.
+// keepSuppression ends a step that can have closed the range of a move or of its removal. The two can then be in different rows, where they
+// open no conflict and so suppress nothing. A pending deletion with the other record puts the last row into that conflict.
 func (d *Draft) keepSuppression() {
-	if !d.storedRecord.HasCompetingMoves() || !d.storedRecord.hasRowWithCompetingMoves() {
+	isDormant := func(record *Record) bool {
+		return record.HasCompetingMoves() && len(record.ListSuppressingVersions()) > 0 && !record.hasRowWithCompetingMoves()
+	}
+	if !d.HasMoveData() || isDormant(d.storedRecord) {
 		return
 	}
 	d.editRecord(func(record *Record) {
-		if removals := record.ListSuppressingVersions(); len(removals) > 0 && !record.hasRowWithCompetingMoves() {
-			pending := Version{Value: presenceValue{move: legacymove.ReadRecord(removals[0].Value), flags: flagDeleted, spelling: getSpelling(removals[0].Value)}.encode()}
-			pending.Generation, pending.Origin = record.getLegacyGeneration(), removals[0].GetOrigin()
-			d.addToRecord(record, pending, commit.Pending)
+		if !isDormant(record) {
+			return
 		}
+		last, presence := record.SelectLastRow().Versions[0], record.GetPresence()
+		other := presence[slices.IndexFunc(presence, func(version Version) bool {
+			return !bytes.Equal(legacymove.ReadRecord(version.Value), legacymove.ReadRecord(last.Value))
+		})]
+		d.addToRecord(record, Version{
+			Value: presenceValue{move: legacymove.ReadRecord(other.Value), flags: flagDeleted, spelling: getSpelling(last.Value)}.encode(),
+			Annotation: commit.Annotation{
+				Generation: last.Generation, Origin: other.getFirstWriter(), Marks: commit.NewMarks(other.getMarks().SelectSubject(legacymove.DepartureSubject)),
+			},
+		}, commit.Pending)
 	})
 }

@@ -46,12 +46,14 @@ type RowConstraint struct {
 	NeedsValues bool
 	// YieldsKey makes the row's claim of its key pending. DefendsKey writes that claim again, above the change's.
 	YieldsKey, DefendsKey bool
-	// HasShownCopy applies to a row with RowOutcome.HasMovedAway, whose copy gets the pending deletion instead. The constraint of that copy
+	// HasShownCopy applies to a row with RowOutcome.HasMovedAway, whose copy gets the conflict instead. The constraint of that copy
 	// has the original's RowOutcome.Causes in OriginalDeletions, or one zero Dot for a revert's own deletion.
 	HasShownCopy      bool
 	OriginalDeletions []causal.Dot
 	// CopyDeletion, unless zero, is the commit by which a branch deleted the copy that its key update of format 2 or 3 had made of the row.
 	CopyDeletion causal.Dot
+	// DoubtedSubjects holds the GetSubject of each reference that can mean another insert than the one that its parent shows.
+	DoubtedSubjects []uint32
 	// References holds the cells that are shown instead of the change's NULLs, because the deletion of their parent is withheld.
 	// A cell without a value keeps its versions.
 	References []Version
@@ -66,6 +68,8 @@ type RowOutcome struct {
 	IsWithheld bool
 	// HasMovedAway is true if the deletion is withheld because a key update of formats 2 and 3 can have copied the row.
 	HasMovedAway bool
+	// MovedIdentity is then the row's identity, unless that is the default.
+	MovedIdentity uint32
 	// IsPrivate is true for a row that a branch inserted and deleted.
 	IsPrivate bool
 	// LastValues holds the branch's versions that its deletion removed, and Nulls the NULLs that the change writes.
@@ -91,6 +95,7 @@ func (p *Planner) Finish() []RowOutcome {
 			continue
 		}
 		p.contestCopy(constraint.OriginalDeletions)
+		p.doubtReferences(constraint.DoubtedSubjects)
 		if claim := *p.row.GetKeyRank(); constraint.DefendsKey {
 			p.rewriteClaims([]Version{claim}, commit.Derived)
 		} else if constraint.YieldsKey && claim.Priority != commit.Pending {

@@ -72,6 +72,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 	}
 	p.revertSettledMoves(target)
 	p.keepMovedRowsShown()
+	p.keepSuppression()
 	return nil
 }
 

@@ -146,6 +146,16 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"deleting the next row leaves a displaced deletion pending":         31404,
 		"insert leaves a moved row suppressed":                              30994,
 		"row that replaces a contested move is shown":                       31549,
+		"merged child of a restored concurrent insert is a conflict":        10702,
+		"merged deletion meets the concurrent revert of a move":             35785,
+		"merge delivers the losing values of a private row":                 35520,
+		"restore attaches a child that a branch detached":                   34173,
+		"deletion of a twice moved row keeps its children":                  35982,
+		"merged deletion reaches a row that lost a collision":               34108,
+		"merged edit reaches a row that a deletion hid":                     33681,
+		"revert of a deletion suppresses the moved row again":               34083,
+		"repeated move of a replaced row is suppressed again":               35045,
+		"restore shows no moved parent twice":                               35568,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -165,7 +175,9 @@ func TestSavedStoresOfFormat4(t *testing.T) {
 // TestOpenSavedStoresStillFail continues the histories of the README's known issue, each of which is expected to fail.
 func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
-	for seed, kind := range map[uint64]intent.LossKind{10702: intent.WrongParent, 30527: intent.LostKeyUpdate} {
+	for seed, kind := range map[uint64]intent.LossKind{
+		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
+	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
 }
