@@ -21,7 +21,6 @@ These identities caused [faults of their own](copy-identity-reaches-other-rows.m
 
 **Open.** Each late child is a needless conflict if only format 4 made the copy.
 
-Concurrent inserts of one key share an identity, and a copy has none of their tags. The copy of an open collision gets no identity, so its children stay conflicts. If the second insert arrives after the copy, the old table has a `schema` conflict for it, but its children join the copy of the first
-without one. Deriving that needs the children's conflicts to depend on the rows of a dropped table.
+The children of [concurrent inserts](copy-joins-child-of-colliding-insert.md) needed more.
 
-**Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`; `copy_joins_child_of_late_colliding_insert.py`, expected to fail.
+**Tests.** `TestMovedForeignKeyKeepsEachChildWithItsParent`, `TestRandomMigrations`.

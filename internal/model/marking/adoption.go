@@ -152,6 +152,7 @@ func (m *marker) adoptChildrenOfNewForeignKeys() (err error) {
 // adoptAllChildren leaves the children that broke key before it was dropped in their conflicts.
 func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 	getChangedReferences := sync.OnceValues(func() (map[string]bool, error) { return m.findChangedReferences(key) })
+	formerKey := m.findFormerKey(key)
 	adopt := func(child *merge.Row) error {
 		values, err := projectRow(key.Child, child)
 		reference := referencedValue{key, cascade.EncodeReference(key, values)}
@@ -160,8 +161,10 @@ func (m *marker) adoptAllChildren(key *schema.ForeignKey) error {
 		}
 		parents, err := m.listParents(reference)
 		marks := child.GetReferenceMarks(key.Child, key.ChildIndex, child.BirthKey)
-		if err != nil || m.isAttached(reference, marks, parents) {
+		if err != nil {
 			return err
+		} else if m.isAttached(reference, marks, parents) {
+			return m.detachFromCopy(reference, formerKey, child, marks)
 		} else if reference.acceptsAny(marks, parents...) ||
 			len(key.AbandonedTargets) > 0 && reference.acceptsAny(cascade.GetReferenceVersion(key, child).Marks.GetList(), parents...) { // as before the move
 			return m.attachChild(reference, child.GetID())

@@ -113,7 +113,16 @@ func markAllTags(key *schema.ForeignKey, parents []parent) merge.ReferenceMarks 
 }
 
 func (c childReference) markParents(reference referencedValue, parents []parent) {
-	c.addMarks(append(merge.MarkParent(c.key, []byte(reference.encoded), listIdentities(parents)...), c.markTags(parents)...))
+	tagMarks := c.markTags(parents)
+	c.addMarks(append(merge.MarkParent(c.key, []byte(reference.encoded), listIdentities(parents)...), tagMarks...))
+	if len(tagMarks) > 0 || len(parents) != 1 || !parents[0].isTagged || c.key.RefersToUniqueIndex() {
+		return
+	}
+	for index, write := range c.operation.Writes {
+		if mark := merge.MarkOwnParent(c.key); c.isOwnWrite(write) && !slices.Contains(write.Marks.GetList(), mark) {
+			c.operation.Writes[index].Marks = commit.NewMarks(append(slices.Clip(write.Marks.GetList()), mark))
+		}
+	}
 }
 
 func (c childReference) markReference() error {

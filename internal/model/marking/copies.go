@@ -105,6 +105,7 @@ func (m *CopyMarker) listInsertMarks(operation *commit.Operation, source commit.
 	// The copy of a collision has one of its inserts, which not every child means.
 	if inheritsIdentity && m.isParent && originals != nil && !original.HasCollision(m.State.GetCatalog().Tables[source]) {
 		marks = append(marks, commit.Mark{Identity: merge.GetCopyIdentity(original.GetIdentity(original.BirthKey), source)})
+		marks = append(marks, original.MarkOriginalTags()...)
 	}
 	return marks, nil
 }

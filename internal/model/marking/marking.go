@@ -252,6 +252,8 @@ func choosesParents(kind commit.Kind) bool {
 // IsNeeded reports whether Mark can change local. It reads no row, and is false for most commits.
 func (r Request) IsNeeded(local *commit.Commit) bool {
 	var operation commit.Operation
+	// A child in the commit needs merge.MarkOwnParent, also if the snapshot has no tagged parent.
+	var children, taggedParents []*schema.Table
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0 && operation.Read(&reader) == nil; {
 		for range listGuardedDeletions(local.Kind, &operation) {
 			return true
@@ -262,8 +264,16 @@ func (r Request) IsNeeded(local *commit.Commit) bool {
 			slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return r.mayAdoptChildren(local.Kind, &operation, key) })) {
 			return true
 		}
+		if len(table.ForeignKeys) > 0 && !slices.Contains(children, table) {
+			children = append(children, table)
+		}
+		if first := toVersion(&operation.Writes[0]); len(table.ReferencedBy) > 0 && first.Column == commit.PresenceColumn && first.HasFlag(merge.FlagTagged) && !slices.Contains(taggedParents, table) {
+			taggedParents = append(taggedParents, table)
+		}
 	}
-	return len(local.Schema) > 0
+	return len(local.Schema) > 0 || isTransactionKind(local.Kind) && slices.ContainsFunc(children, func(child *schema.Table) bool {
+		return slices.ContainsFunc(child.ForeignKeys, func(key *schema.ForeignKey) bool { return slices.Contains(taggedParents, key.Parent) })
+	})
 }
 
 func (r Request) mayMarkReference(operation *commit.Operation, key *schema.ForeignKey) bool {

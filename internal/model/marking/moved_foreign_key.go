@@ -1,6 +1,7 @@
 package marking
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/model/cascade"
@@ -114,4 +115,41 @@ func findKeyTaking(row *merge.Row) *merge.Version {
 		return &row.Versions[0]
 	}
 	return nil
+}
+
+// findFormerKey returns the foreign key from whose primary key the commit moves key, or nil.
+func (m *marker) findFormerKey(key *schema.ForeignKey) *schema.ForeignKey {
+	if !key.HasMoved() || key.PreviousDropClock != 0 {
+		return nil
+	}
+	catalog, former := m.Snapshot.GetCatalog(), key.FormerTargets[len(key.FormerTargets)-1]
+	for _, other := range catalog.ListLastForeignKeys(catalog.Tables[key.Child.ID]) {
+		if former.IsPrimaryKey && other.Parent != nil && other.Parent.ID == former.Table && other.ParentIndex == other.Parent.Primary &&
+			slices.EqualFunc(other.Columns, key.Columns, func(left, right schema.ColumnReference) bool { return left.ID == right.ID }) {
+			return other
+		}
+	}
+	return nil
+}
+
+// detachFromCopy keeps child, which has marks, in the conflict that it had under formerKey about which insert of its parent it means.
+func (m *marker) detachFromCopy(reference referencedValue, formerKey *schema.ForeignKey, child *merge.Row, marks merge.ReferenceMarks) error {
+	key, encoded := reference.key, []byte(reference.encoded)
+	if formerKey == nil || !marks.IsForFormerTarget(key, encoded) {
+		return nil
+	}
+	originals, err := m.listParents(referencedValue{formerKey, reference.encoded})
+	if !slices.ContainsFunc(originals, func(original parent) bool {
+		return original.row != nil && (original.row.HasUncertainChildren(formerKey.Parent) && child.HasUncertainParent(formerKey, original.row) ||
+			marks.IsForFormerTarget(formerKey, encoded) && child.MeansOtherOriginal(formerKey, original.row))
+	}) {
+		return err
+	}
+	m.Orphans = append(m.Orphans, Orphan{key, encoded, bytes.Clone(child.GetKey(child.BirthKey))})
+	_, err = m.extendOperation(key.Child, bytes.Clone(child.BirthKey), func(_ *merge.Record, draft *merge.Draft) bool {
+		draft.SelectRow(child.GetGeneration())
+		draft.RejectParents(key, encoded)
+		return true
+	})
+	return err
 }

@@ -22,6 +22,7 @@ type referencedValue struct {
 // parent is a row that children can refer to.
 type parent struct {
 	identity uint32
+	isTagged bool
 	// row is nil if the commit inserts the row, or if it has no tags.
 	row *merge.Row
 	// insertedTags holds the tag with which the commit inserts the row, unless that is zero or unknown.
@@ -32,7 +33,7 @@ func newParent(row *merge.Row) parent {
 	if !row.HasTags() {
 		return parent{identity: row.GetIdentity(row.BirthKey)}
 	}
-	return parent{identity: row.GetIdentity(row.BirthKey), row: row}
+	return parent{identity: row.GetIdentity(row.BirthKey), row: row, isTagged: true}
 }
 
 func listIdentities(parents []parent) (identities []uint32) {

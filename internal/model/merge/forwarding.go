@@ -156,12 +156,15 @@ func (r *Record) ListKeyHolders() []RowID {
 	return r.Forwarding.ListHolders()
 }
 
-// GetEntryMarks returns the marks of the row's entry in index: GetReferenceMarks and, if MayHaveCollision is true, one that
+// GetEntryMarks returns the marks of the row's entry in index: GetReferenceMarks, those of MarkOriginalTags and, if MayHaveCollision is true, one that
 // changes with every version, so that each change checks the row's children again.
 func (r *Row) GetEntryMarks(table *schema.Table, index *schema.Index, birthKey []byte) ReferenceMarks {
 	marks := r.GetReferenceMarks(table, index, birthKey)
 	if r.Verdicts != nil {
 		marks = append(marks, commit.Mark{Subject: verdictSubject, Identity: hashNonzero(AppendVerdicts(nil, r.Verdicts)) + r.GetGeneration()})
+	}
+	if index == table.Primary && len(marks) > 0 {
+		marks = append(marks, r.listOriginalTags().toMarks(originalTagSubject)...)
 	}
 	if index.Unique && r.MayHaveCollision() {
 		marks = append(marks, commit.Mark{Subject: tagSubject, Identity: uint32((&Row{Versions: r.Versions}).GetFingerprint())})

@@ -21,3 +21,8 @@ func MarkMissingParent(key *schema.ForeignKey, reference []byte) ReferenceMarks 
 func (m ReferenceMarks) HasMissingParentMark() bool {
 	return slices.ContainsFunc(m, func(mark commit.Mark) bool { return mark.Identity == missingParentIdentity })
 }
+
+// RejectParents makes the row, which has reference in the columns of key, a child of no row.
+func (d *Draft) RejectParents(key *schema.ForeignKey, reference []byte) {
+	d.AcceptParents(key, reference, []uint32{noIdentity}, nil)
+}

@@ -16,7 +16,11 @@ func GetCopyIdentity(original uint32, source commit.TableID) uint32 {
 
 // SelectTarget returns the marks of reference, the encoded value of key's columns, that were written for target.
 func (m ReferenceMarks) SelectTarget(key *schema.ForeignKey, target schema.ReferenceTarget, reference []byte) ReferenceMarks {
-	return m.SelectSubject(getTargetSubject(key, target.Table, func(ordinal int) commit.ColumnID { return target.Columns[ordinal] }, reference))
+	return m.SelectSubject(getFormerSubject(key, target, reference))
+}
+
+func getFormerSubject(key *schema.ForeignKey, target schema.ReferenceTarget, reference []byte) uint32 {
+	return getTargetSubject(key, target.Table, func(ordinal int) commit.ColumnID { return target.Columns[ordinal] }, reference)
 }
 
 // convertOtherTargets returns the marks, under the present subject, of a reference that has none for the present target. It is nil if
@@ -60,5 +64,68 @@ func IsIdentityMark(mark commit.Mark) bool { return mark.Subject == ownSubject }
 func (v *Version) repeatsIdentifiedCopy(presence []Version) bool {
 	return v.hasCopyRole(RoleCopy) && !slices.ContainsFunc(v.getMarks(), IsIdentityMark) && slices.ContainsFunc(presence, func(other Version) bool {
 		return other.Priority != commit.Pending && other.hasCopyRole(RoleCopy) && slices.ContainsFunc(other.getMarks(), IsIdentityMark)
+	})
+}
+
+// maxOriginalTagCount bounds the marks of MarkOriginalTags.
+const maxOriginalTagCount = 8
+
+// MarkOriginalTags returns the marks by which a copy of r names the inserts that it stands for: those of r, and of the rows from which r was copied.
+// Concurrent inserts of one key share an identity, so a child can mean an insert that the copy has missed. No marks stand for any insert.
+func (r *Row) MarkOriginalTags() ReferenceMarks {
+	inherited := r.listOriginalTags()
+	tags := r.GetTags().Add(inherited...)
+	if inherited == nil && r.AsRecord().HasCopyMark() || len(tags) > maxOriginalTagCount {
+		return nil
+	}
+	return tags.toMarks(originalTagSubject)
+}
+
+// MarkOwnParent returns the mark of a reference by key that stores no tags because its parent is a tagged insert of its own epoch. A
+// copy of the parent could not tell that from a reference to an insert without a tag.
+func MarkOwnParent(key *schema.ForeignKey) commit.Mark {
+	return commit.Mark{Subject: ownParentSubject, Identity: GetParentTagSubject(key)}
+}
+
+// listOriginalTags returns the union of the tags of MarkOriginalTags in the row's inserts, or nil if one of those has none.
+func (r *Row) listOriginalTags() (tags Tags) {
+	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
+		if !version.isKeyWrite() {
+			continue
+		}
+		own := version.getMarks().toTags(originalTagSubject)
+		if tags = tags.Add(own...); own == nil {
+			return nil
+		}
+	}
+	return tags
+}
+
+// HasOriginalTags reports whether the row with these entry marks has those of MarkOriginalTags.
+func (m ReferenceMarks) HasOriginalTags() bool {
+	return slices.ContainsFunc(m, func(mark commit.Mark) bool { return mark.Subject == originalTagSubject })
+}
+
+// IsForFormerTarget reports whether the child with these marks means a parent only as the copy of a row of an earlier target of key.
+func (m ReferenceMarks) IsForFormerTarget(key *schema.ForeignKey, reference []byte) bool {
+	return key.HasMoved() && len(m.SelectSubject(GetSubject(key, reference))) == 0
+}
+
+// MeansOtherOriginal reports whether the row, for which IsForFormerTarget is true, is in a foreign_key conflict because its author saw none of
+// the inserts that parent is a copy of, or because parent combines different copies.
+func (r *Row) MeansOtherOriginal(key *schema.ForeignKey, parent *Row) bool {
+	originals := parent.listOriginalTags()
+	if originals == nil {
+		return false
+	}
+	return parent.HasUncertainChildren(key.Parent) || slices.ContainsFunc(r.ListReferenceVersions(key), func(version Version) bool {
+		var seen Tags
+		for _, target := range key.FormerTargets {
+			subject := getFormerSubject(key, target, []byte{0xff})
+			if seen = seen.Add(version.getMarks().toTags(subject)...); slices.Contains(version.getMarks(), commit.Mark{Subject: ownParentSubject, Identity: subject}) {
+				seen = seen.Add(GetEpochTag(version.GetOrigin().Epoch))
+			}
+		}
+		return seen != nil && !seen.Intersects(originals)
 	})
 }

@@ -52,6 +52,8 @@ const (
 	seenStateSubject = math.MaxUint32 - 25 // see term.markSeen
 	reserveSubject   = math.MaxUint32 - 24 // see isReserveCopy
 
+	ownParentSubject         = math.MaxUint32 - 15 // see MarkOwnParent
+	originalTagSubject       = math.MaxUint32 - 14 // see MarkOriginalTags
 	referenceRegisterSubject = math.MaxUint32 - 13 // see markReferenceRegister
 	coveredSubject           = math.MaxUint32 - 12 // see markCovered
 	// seenTermsSubject marks a base with the sum of the terms that its author saw; see markSeenTerms.

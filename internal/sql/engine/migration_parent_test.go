@@ -87,3 +87,41 @@ func TestDeletionOfADuplicateGivesNoChildToTheOtherRow(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyIsNoParentForTheChildOfACollidingInsert(t *testing.T) {
+	const insertDan, insertEve = "INSERT INTO p VALUES (5, 'Dan'); INSERT INTO v VALUES (1, 5);", "INSERT INTO p VALUES (5, 'Eve'); INSERT INTO v VALUES (2, 5), (3, 1);"
+	copyAgain := strings.NewReplacer(" q", " r", " p;", " q;", "TABLE p", "TABLE q").Replace(copyPatients)
+	copyRows, moveKey, _ := strings.Cut(copyPatients, "; ALTER")
+	for _, test := range []struct {
+		left, right, afterSync string
+		expected               []string
+	}{
+		{copyPatients, "SELECT 1", "SELECT 1", []string{"v [2]"}},
+		{copyPatients, "CREATE TABLE other (id INT PRIMARY KEY); INSERT INTO v VALUES (4, 5)", "SELECT 1", []string{"v [2]", "v [4]"}},
+		{copyPatients + ";" + copyAgain, "SELECT 1", "SELECT 1", []string{"v [2]"}},
+		{copyPatients, "SELECT 1", copyAgain, []string{"v [2]"}},
+		{copyRows, "SELECT 1", "ALTER" + moveKey, []string{"v [1]", "v [2]"}},
+		{copyPatients, copyPatients, "SELECT 1", []string{"v [1]", "v [2]"}},
+	} {
+		t.Run(test.left+";"+test.right+";"+test.afterSync, func(t *testing.T) {
+			// A node that has no commit of another tags no insert.
+			for _, scripts := range [][2]string{{"SELECT 1", insertEve}, {"SELECT 1", "BEGIN;" + insertEve + "COMMIT;"}, {"INSERT INTO p VALUES (4, 'Di')", insertEve}} {
+				node, peer := mergeScripts(t, visitSetup, "SELECT 1", scripts[0])
+				node.root.execute(insertDan + test.left)
+				peer.root.execute(scripts[1] + test.right)
+				node.syncWith(peer)
+				node.root.execute(test.afterSync)
+				node.syncWith(peer)
+				peer.root.requireRows(listBrokenKeys, test.expected...)
+				peer.root.requireRows("INSERT INTO v VALUES (9, 1); SELECT * FROM mesh_conflicts; CALL mesh_resolve_all('keep', '--kind=foreign_key');" + listBrokenKeys)
+			}
+		})
+	}
+	// A dump loads children without the tags of their parents.
+	const load = "SET foreign_key_checks = 0; CREATE TABLE v " + visitColumns + "; INSERT INTO v VALUES (1, 1), (2, 1); CREATE TABLE p (id INT PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'Ada'); SET foreign_key_checks = 1"
+	node, peer := mergeScripts(t, doseSetup, "SELECT 1", load)
+	node.root.execute(copyPatients)
+	peer.root.execute("DELETE FROM v WHERE id = 1; INSERT INTO v VALUES (3, 1)")
+	node.syncWith(peer)
+	node.root.requireRows(listConflicts)
+}

@@ -82,12 +82,12 @@ type migrationHistory struct {
 	nodes  []*testNode
 	// notes lists the written values. No two are of one row, and none is of a row that can be deleted.
 	notes, deletedNames []string
-	reusedKeys          []int
 	writeCount          int
 }
 
-// The patients with the first editableCount keys get notes. The next as many are deleted, replaced and visited.
-const editableCount = 6
+// The patients with the first editableCount keys get notes. The next as many are deleted, replaced and visited. So are freeKeyCount more, which
+// several nodes can insert.
+const editableCount, freeKeyCount = 6, 2
 
 // TestRandomMigrations puts writes and syncs between the steps of a migration. Each write must be in the new table or in a conflict, and
 // each visit with its patient or in a conflict. A migration that no write overlaps must open none.
@@ -169,7 +169,7 @@ func (h *migrationHistory) runWrite(index int) {
 		return err == nil
 	}
 	h.writeCount++
-	note, id := fmt.Sprintf("note-%d.", h.writeCount), editableCount+1+h.random.IntN(editableCount)
+	note, id := fmt.Sprintf("note-%d.", h.writeCount), editableCount+1+h.random.IntN(editableCount+freeKeyCount)
 	names := session.execute(fmt.Sprint("SELECT name FROM patients WHERE id = ", id))
 	// Without a foreign key nothing says which table a reference means.
 	hasForeignKey := strings.Contains(session.execute("SHOW CREATE TABLE visits")[0], "REFERENCES `patients`")
@@ -184,11 +184,6 @@ func (h *migrationHistory) runWrite(index int) {
 		}
 	case !hasForeignKey:
 	case len(names) == 0:
-		// A copy does not tell the children of concurrent inserts apart.
-		if slices.Contains(h.reusedKeys, id) {
-			return
-		}
-		h.reusedKeys = append(h.reusedKeys, id)
 		tryStatement("INSERT INTO patients (id, name, note) VALUES (%d, 'next-%d.', 'none')", id, h.writeCount)
 	case choice <= 3:
 		if tryStatement("DELETE FROM patients WHERE id = %d", id) {

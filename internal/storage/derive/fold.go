@@ -95,7 +95,7 @@ func runFoldTask(ctx context.Context, base State, task FoldTask, rows *stepTable
 	updater.tracksKeys = isIndexInForeignKey(table, table.Primary)
 	updater.parentTagSubjects = merge.ListParentTagSubjects(table)
 	updater.tracksParentTags = slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
-		return key.Parent != nil && base.Counts[key.Parent.ID].Colliding > 0
+		return key.Parent != nil && (base.Counts[key.Parent.ID].Colliding > 0 || key.HasMoved())
 	})
 	for len(updater.indexRuns) <= len(table.Indexes) {
 		updater.indexRuns = append(updater.indexRuns, kv.Run{})

@@ -76,14 +76,17 @@ type parentSet struct {
 	// has those for which merge.Row.HasUncertainChildren is.
 	collidingKeys [][]byte
 	uncertainRows []*merge.Row
-	source        State
-	finders       map[*schema.Table]*rowFinder
-	err           error
+	// isCopy is true if the parent has the marks of merge.Row.MarkOriginalTags. copiedRow is nil until it is loaded.
+	isCopy    bool
+	copiedRow *merge.Row
+	source    State
+	finders   map[*schema.Table]*rowFinder
+	err       error
 }
 
 func (p *parentSet) loadParents(reference []byte) {
 	p.reference, p.identities, p.isFirstRow, p.collidingKeys, p.uncertainRows = reference, p.identities[:0], false, nil, nil
-	if p.hasVerdicts = false; p.reader == nil {
+	if p.hasVerdicts, p.isCopy, p.copiedRow = false, false, nil; p.reader == nil {
 		return
 	}
 	p.reader.visitEntries(reference, func(rowKey, entry []byte) {
@@ -91,7 +94,7 @@ func (p *parentSet) loadParents(reference []byte) {
 			return
 		}
 		marks := merge.DecodeReferenceMarks(p.reader.Table, rowKey, entry)
-		p.hasVerdicts = p.hasVerdicts || marks.HasVerdicts()
+		p.hasVerdicts, p.isCopy = p.hasVerdicts || marks.HasVerdicts(), p.reader.isWholeKey && marks.HasOriginalTags()
 		if p.identities = append(p.identities, marks.GetIdentity(rowKey)); marks.MayHaveCollision() && p.reader.isUniqueKey {
 			p.collidingKeys = append(p.collidingKeys, bytes.Clone(rowKey))
 		}
@@ -133,7 +136,7 @@ func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, r
 		return
 	} else if !marks.AcceptsParent(key, p.reference, p.identities) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey)
-	} else if p.isUncertainFor(key, childKey, marks) {
+	} else if p.isUncertainFor(key, childKey, marks) || p.isCopyOfOtherParent(key, childKey, marks) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey, suffixUncertainParent)
 	}
 }
@@ -152,6 +155,17 @@ func (p *parentSet) isUncertainFor(key *schema.ForeignKey, childKey []byte, mark
 	return child != nil && slices.ContainsFunc(p.uncertainRows, func(parent *merge.Row) bool {
 		return marks.AcceptsParent(key, p.reference, []uint32{parent.GetIdentity(parent.BirthKey)}) && child.HasUncertainParent(key, parent)
 	})
+}
+
+// isCopyOfOtherParent is isUncertainFor for merge.Row.MeansOtherOriginal.
+func (p *parentSet) isCopyOfOtherParent(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks) bool {
+	if !p.isCopy || !marks.IsForFormerTarget(key, p.reference) {
+		return false
+	} else if p.copiedRow == nil {
+		p.copiedRow = p.loadShownRow(key.Parent, p.reference)
+	}
+	child := p.loadShownRow(key.Child, childKey)
+	return child != nil && p.copiedRow != nil && child.MeansOtherOriginal(key, p.copiedRow)
 }
 
 // GetRowKey returns the present primary key at the end of an index entry's key.

@@ -225,7 +225,7 @@ func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []
 		if parents := s.listMeantRows(key, id, conflict.Value); len(parents) == 0 {
 			s.Conflicts[conflict] = true
 		} else if key.RefersToUniqueKey() && slices.ContainsFunc(parents, func(parent RowID) bool {
-			return hasUncertainParent(key, s.Versions[id], s.Versions[parent], parent.Key)
+			return hasUncertainParent(key, s.Versions[id], s.Versions[parent], parent.Key, conflict.Value)
 		}) {
 			s.Conflicts[conflict], s.UncertainChildren[conflict] = true, true
 		}

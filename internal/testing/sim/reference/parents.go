@@ -238,7 +238,7 @@ func listEqualVersions(register []Version) []Version {
 }
 
 // hasUncertainParent reports whether an author of the child's reference saw a separated insert of parent, or not all inserts of its collision.
-func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey string) bool {
+func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey, referenced string) bool {
 	subject := hashMark(encodeForeignKey(key), "\xff")
 	isUncertain := func(tags []uint32) bool {
 		return haveCommonTag(tags, parent.listSeparatedTags()) || parent.hasCollision(key.Parent) && !parent.hasSeenAllInserts(tags)
@@ -259,7 +259,7 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 			authors = child.listEqualReferences(key.Child.Columns[position], shown)
 		}
 	}
-	return slices.ContainsFunc(authors, func(author Version) bool {
+	return meansOtherOriginal(key, child, authors, parent, referenced) || slices.ContainsFunc(authors, func(author Version) bool {
 		seen := parent.listSeenTags(author, subject)
 		hasSeenAll := parent.hasSeenAllInserts(seen) && !slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(parent.listTags(), tag) })
 		deciders := slices.DeleteFunc(slices.Clone(acceptances), func(acceptance Version) bool {
@@ -275,6 +275,37 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey str
 				}
 				return isUncertain([]uint32{0}) || !slices.Contains(parent.listTags(), 0) && len(parent.listSeparatedTags()) > 0
 			})
+	})
+}
+
+// A mark of originalTagSubject, in a copy, is the tag of an insert that it stands for. One of ownParentSubject names a foreign key whose parent is
+// an insert of the reference's epoch.
+const originalTagSubject, ownParentSubject = 1<<32 - 15, 1<<32 - 16
+
+// meansOtherOriginal reports whether one of authors wrote the reference of child for an earlier parent table, and parent is no copy of what it saw.
+func meansOtherOriginal(key *schema.ForeignKey, child Row, authors []Version, parent Row, referenced string) bool {
+	if len(key.FormerTargets) == 0 || key.ParentIndex != key.Parent.Primary {
+		return false
+	}
+	var originals []uint32
+	for _, insert := range slices.DeleteFunc(parent.listCurrent(new(schema.Column)), func(version Version) bool { return !isInsert(version) }) {
+		tags := listIdentities(insert, originalTagSubject)
+		if originals = append(originals, tags...); tags == nil {
+			return false
+		}
+	}
+	if _, isMarked := listMarkedParents(key, child, hashMark(encodeForeignKey(key), referenced)); isMarked || originals == nil {
+		return false
+	}
+	return parent.hasCollision(key.Parent) || len(parent.listSeparatedTags()) > 0 || slices.ContainsFunc(authors, func(author Version) bool {
+		var seen []uint32
+		for _, target := range key.FormerTargets {
+			subject := hashMark(encodeTarget(key, target), "\xff")
+			if seen = append(seen, listIdentities(author, subject)...); slices.Contains(listIdentities(author, ownParentSubject), subject) {
+				seen = append(seen, getEpochTag(author))
+			}
+		}
+		return seen != nil && !haveCommonTag(seen, originals)
 	})
 }
 
