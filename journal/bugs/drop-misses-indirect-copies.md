@@ -22,10 +22,11 @@ temporary table, an edit in the copy's own transaction, and a `TRUNCATE` before 
 | A drop covers only what preceded the newest table or column. | A plain `DROP` on a busy server, and each table of a dump's reload, would list every write since. |
 | A newer table with the same keys is a copy. | Any two tables of a dump with the keys 1 to n. Its connection reads nothing, which the recorded fact shows. |
 | Any query followed by a write is a copy, for any later drop. | An ORM reads whole rows. The first values of each new column would make every older column a source for good. |
-| List each cleared write after the first snapshot. | A staging table that is filled, copied and truncated daily. A cleared write counts as read if its row's copy, or else the last run of the statement, had seen it. |
+| List each cleared write after the first snapshot. | A staging table that is filled, copied and truncated daily. A cleared write counts as read if the run that wrote its row's copy, or else the last run, had read it. So does an edit that a later batch has converted, which the applications tester, a model, had seen listed. |
+| A run has read what its commit's parents include. | A transaction's parents are later than its snapshot, and so are those of a branch's merge. Each run records the heads that it read. |
 | Leave a missed write out of the coverage, as without a clearing. | A coverage is a prefix of each epoch, so a later `TRUNCATE` listed every row. |
 
-**Cost.** A repeated `INSERT ... SELECT` adds a setting of about 70 bytes to its commit. Unfiltered `SET c = NULL` makes a commit even if no value changes. A query updates one map entry for each scan. More
+**Cost.** A repeated copy adds a setting of about 100 bytes to its commit. Unfiltered `SET c = NULL` makes a commit even if no value changes. A query updates one map entry for each scan. More
 drops list rows: after a recurring `INSERT ... SELECT` of the dropped column that scans its table, or after a connection has queried it and filled something newer. A branch that clears and drops lists all cleared rows if one write was missed.
 
 **Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it reads whole rows for a column that

@@ -44,6 +44,11 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey) // the children that return with it
 	}
 	values, err := new(merge.Projection).GetValues(table, row.record.BirthKey, restored)
+	for _, key := range table.ForeignKeys {
+		if reference := cascade.EncodeReference(key, values); reference != "" && cascade.HasUnwrittenReference(key, restored) {
+			r.transaction.KeepConflict(table, derive.GetForeignKeyConflict(key), []byte(reference), restored.GetKey(row.record.BirthKey))
+		}
+	}
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}

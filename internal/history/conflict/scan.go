@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"meshdb/internal/history"
+	"meshdb/internal/history/schemachange"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/storage/derive"
@@ -73,12 +74,31 @@ func (r *reader) scanPage(ctx context.Context, filter Filter, cursor *pageCursor
 	visitStored := func(stored store.Conflict) error { return visitCandidate(&openConflict{Conflict: stored}) }
 	for _, table := range derive.ListTables(r.view.GetCatalog()) {
 		if table.IsLocal == filter.IsLocal && selected.includesTable(table) {
-			if err := r.scanCandidates(ctx, table, &selected, cursor, visitStored); err != nil {
+			visit, err := r.skipCopiedLocalRows(table, visitStored)
+			if err == nil {
+				err = r.scanCandidates(ctx, table, &selected, cursor, visit)
+			}
+			if err != nil {
 				return err
 			}
 		}
 	}
 	return candidates.flush()
+}
+
+// skipCopiedLocalRows returns visit for the conflicts of table, except the rows of a dropped node-local table that this node has copied.
+func (r *reader) skipCopiedLocalRows(table *schema.Table, visit func(store.Conflict) error) (func(store.Conflict) error, error) {
+	if !table.IsLocal || table.Drop == nil {
+		return visit, nil
+	}
+	copyClock, err := schemachange.FindLocalCopyClock(r.view, table.ID)
+	return func(open store.Conflict) error {
+		record, err := r.rows.GetRow(table.ID, open.RowKey)
+		if err != nil || len(record.Versions) > 0 && record.Versions[0].Clock < copyClock {
+			return err
+		}
+		return visit(open)
+	}, err
 }
 
 // scanCandidates calls visit, which filters and counts, for conflicts of table. It adds to cursor the selected ones that it omits.

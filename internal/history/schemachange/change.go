@@ -28,19 +28,19 @@ type Origin struct {
 // Apply is store.Transaction.ChangeSchema for a change of origin.
 func Apply(ctx context.Context, transaction *store.Transaction, change schema.Change, origin Origin) error {
 	view, catalog := transaction.GetView(), transaction.GetCatalog()
-	if table := catalog.Tables[change.Table]; change.Kind == schema.KindDropColumn && table != nil && table.IsLocal {
-		records, err := loadCopyRecords(view, table.ID)
-		if err != nil {
+	switch table := catalog.Tables[change.Table]; {
+	case (change.Kind == schema.KindDropColumn || change.Kind == schema.KindDropTable) && table != nil && table.IsLocal:
+		var err error
+		if change.Successors, err = listSuccessors(view, table, change.Column); err != nil {
 			return err
 		}
-		for _, record := range records {
-			if findLiveColumn(table, record.TargetColumn) != nil && slices.Contains(record.SourceColumns, change.Column) {
-				change.Successors = append(change.Successors, record.TargetColumn)
-			}
-		}
-	}
-	if change.Kind == schema.KindAddForeignKey {
+	case change.Kind == schema.KindAddForeignKey:
 		return addForeignKey(ctx, transaction, change)
+	case change.Kind == schema.KindCreateIndex, change.Kind == schema.KindAddCheck:
+		if err := transaction.ChangeSchema(change); err != nil {
+			return err
+		}
+		return keepConstraintConflicts(ctx, transaction)
 	}
 	return transaction.ChangeSchemaExcept(change, func(planned *schema.Table) ([]causal.Dot, error) {
 		table := view.GetCatalog().Tables[planned.ID]
@@ -49,7 +49,7 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 		}
 		d := drop{
 			ctx: ctx, view: view, rows: view.NewRowReaders(), table: table, connectionCopies: origin.Copies,
-			ancestors: map[causal.Dot]*causal.CommitSet{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
+			runSnapshots: map[runID][]*causal.CommitSet{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
 		}
 		defer d.rows.Close()
 		d.isLive = func(other *schema.Table) bool {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"meshdb/internal/history"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -92,49 +91,4 @@ func (d *drop) rewindClearing(record *merge.Record, row *merge.Row, isClearing c
 		return row, causal.Dot{}, nil
 	}
 	return past.SelectRow(row.GetGeneration()), clearing, err
-}
-
-// omitReadWrites removes the cleared writes of changed that a later run of copied has read, since a table that is filled, copied and
-// cleared many times has no other trace of that. counterpart is the row's copy, or nil.
-func (d *drop) omitReadWrites(changed *changedRow, copied objectCopy, comparison *rowComparison, counterpart *merge.Row) (err error) {
-	changed.writes = slices.DeleteFunc(changed.writes, func(write lateWrite) bool {
-		if !write.isCleared || err != nil {
-			return false
-		}
-		reader := copied.lastRun
-		if counterpart != nil {
-			reader = counterpart.Versions[0].Stamp
-			if position := d.table.GetPosition(write.column); position >= 0 && comparison.targetPositions[position] >= 0 {
-				register := counterpart.GetRegister(comparison.target.Columns[comparison.targetPositions[position]].ID)
-				if len(register) > 0 {
-					reader = register[0].Stamp
-				}
-			}
-		}
-		if reader.Dot == write.dot || reader.Clock < write.version.Clock {
-			return false
-		} else if d.view.IsOnPath(write.dot, reader.Dot) || d.view.IsPruned(reader.Dot) {
-			return true
-		}
-		var ancestors *causal.CommitSet
-		if ancestors = d.ancestors[reader.Dot]; ancestors == nil {
-			if ancestors, err = history.FindAncestors(d.ctx, d.view, reader.Dot); errors.Is(err, commitlog.ErrHistoryPending) {
-				err = nil // the set has the ancestors up to the gap
-			}
-			d.ancestors[reader.Dot] = ancestors
-		}
-		return ancestors.Covers(write.dot)
-	})
-	return err
-}
-
-// findLastInsert returns the last commit by which node has inserted a row that table shows.
-func (d *drop) findLastInsert(table commit.TableID, node string) (last merge.Stamp, _ error) {
-	err := d.view.ScanRows(table, func(_ []byte, record *merge.Record) error {
-		if row := record.SelectLastRow(); row.IsShown() && row.Versions[0].Clock > last.Clock && d.view.GetNodeName(row.Versions[0].Dot) == node {
-			last = row.Versions[0].Stamp
-		}
-		return d.ctx.Err()
-	})
-	return last, err
 }

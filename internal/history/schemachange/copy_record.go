@@ -34,6 +34,8 @@ type Copy struct {
 	PrecedesOwnWrite bool `json:",omitzero"`
 	// Snapshot is the version vector that was read.
 	Snapshot []causal.Dot
+	// Heads can stand for it in the setting of a later run, which has no other field.
+	Heads []causal.Dot `json:",omitempty"`
 }
 
 func (c *Copy) hasSameTarget(other Copy) bool {
@@ -59,12 +61,16 @@ func formatCopyPrefix(source commit.TableID) string {
 	return fmt.Sprintf("%s%x/", store.CopyKeyPrefix, source)
 }
 
+func formatTargetPrefix(statement Copy) string {
+	return fmt.Sprintf("%s%x/%x/", formatCopyPrefix(statement.Source), statement.Target, statement.TargetColumn)
+}
+
 func formatCopyKey(view *store.View, statement Copy) string {
 	columns := fmt.Append(nil, statement.SourceColumns)
 	if statement.IsByClient {
 		columns = append(columns, "client"...)
 	}
-	return fmt.Sprintf("%s%x/%x/%x/%s", formatCopyPrefix(statement.Source), statement.Target, statement.TargetColumn, xxhash.Sum64(columns), view.Store.GetOptions().Node)
+	return fmt.Sprintf("%s%x/%s", formatTargetPrefix(statement), xxhash.Sum64(columns), view.Store.GetOptions().Node)
 }
 
 // RecordCopy adds the record of a statement of transaction to its commit. Without a Snapshot, the statement reads that of transaction. A
@@ -84,8 +90,16 @@ func RecordCopy(transaction *store.Transaction, statement Copy) error {
 	if err != nil {
 		return err
 	} else if isRecorded && !statement.IsComplete {
-		if !statement.PrecedesOwnWrite && !statement.IsByClient && statement.Target != 0 && statement.Target != statement.Source {
-			transaction.SetSetting(commit.Setting{Key: key + lastRunSuffix, Value: []byte("{}")})
+		if !statement.PrecedesOwnWrite && !statement.IsByClient && statement.Target != 0 && !transaction.GetCatalog().Tables[statement.Source].IsLocal {
+			run := struct {
+				Snapshot, Heads []causal.Dot `json:",omitempty"`
+			}{Snapshot: statement.Snapshot}
+			if run.Snapshot == nil {
+				run.Heads = view.GetHeads()
+			}
+			encoded, err := json.Marshal(run)
+			transaction.SetSetting(commit.Setting{Key: key + lastRunSuffix, Value: encoded})
+			return err
 		}
 		return nil
 	} else if statement.Snapshot == nil {

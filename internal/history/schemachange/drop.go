@@ -24,8 +24,8 @@ type drop struct {
 	connectionCopies []Copy
 	// clearings has the records of RecordClearing for the dropped object.
 	clearings []copyRecord
-	// ancestors caches those of the commits that omitReadWrites tests.
-	ancestors map[causal.Dot]*causal.CommitSet
+	// runSnapshots caches the results of listRunSnapshots.
+	runSnapshots map[runID][]*causal.CommitSet
 
 	// missed holds the commits with a write that a copy lacks. contested holds the rows that need a conflict although the drop covers their writes.
 	missed    map[causal.Dot]bool
@@ -54,7 +54,8 @@ type objectCopy struct {
 	// writer is the commit of the record, or zero.
 	writer causal.Dot
 	// lastRun is the last commit that has run a recorded statement with this target, or zero.
-	lastRun merge.Stamp
+	lastRun    merge.Stamp
+	isInferred bool
 }
 
 func (d *drop) listCopies() (copies []objectCopy, _ error) {
@@ -103,6 +104,7 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		} else if index := slices.IndexFunc(copies[:inferredCount], func(inferred objectCopy) bool { return inferred.hasSameTarget(record.Copy) }); index >= 0 {
 			hasSeen := copies[index].hasSeen // the inferred copy can compare values, and the record has what was read
 			copies[index].hasSeen = func(dot causal.Dot) bool { return hasSeen(dot) && copied.hasSeen(dot) }
+			copies[index].IsByClient = true
 		} else if !slices.ContainsFunc(statements, func(statement copyRecord) bool { return statement.hasSameTarget(record.Copy) }) {
 			if isOlder, err := d.hasRowsOlderThanTarget(record.Copy); err != nil {
 				return nil, err

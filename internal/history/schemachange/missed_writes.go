@@ -95,7 +95,7 @@ func (d *drop) compareWithTarget(copied objectCopy, comparison *rowComparison, c
 		}
 		return d.ctx.Err()
 	})
-	if err == nil && copied.lastRun.Dot.IsZero() && !copied.IsByClient {
+	if err == nil && copied.isInferred {
 		copied.lastRun, err = d.findLastInsert(copied.Target, copied.node)
 	}
 	for key, rows := range changes {
@@ -159,7 +159,7 @@ type lateWrite struct {
 	isHidden bool
 	// followsCopy is true if dot has run the copy before the write.
 	followsCopy bool
-	// isCleared is true if changedRow.clearing has superseded the write. version is set only if the drop follows a clearing.
+	// isCleared is true if changedRow.clearing has superseded the write. version has only its Stamp unless the drop follows a clearing.
 	isCleared bool
 	version   merge.Version
 }
@@ -189,7 +189,7 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, isClearin
 			}
 			write := lateWrite{column: column, dot: version.Dot, followsCopy: version.Dot == copied.writer}
 			write.isCleared = !slices.ContainsFunc(present.Versions, func(other merge.Version) bool { return other.GetReference() == version.GetReference() })
-			if write.isCleared || len(d.clearings) > 0 {
+			if write.version.Stamp = version.Stamp; write.isCleared || len(d.clearings) > 0 {
 				write.version = *version
 				write.version.Value, write.version.Marks = bytes.Clone(version.Value), commit.NewMarks(slices.Clone(version.Marks.GetList()))
 			}

@@ -34,7 +34,7 @@ func (r *Restoration) AddParent(key *schema.ForeignKey, reference string, child 
 func (r *Restoration) addParents(table *schema.Table, restored *merge.Row, values []value.Value) {
 	id := restored.GetID()
 	for _, key := range table.ForeignKeys {
-		if reference := EncodeReference(key, values); reference != "" {
+		if reference := EncodeReference(key, values); reference != "" && !HasUnwrittenReference(key, restored) {
 			marks := restored.GetReferenceMarks(table, key.ChildIndex, restored.BirthKey)
 			r.steps = append(r.steps, func() error { return r.visitParent(key, reference, id, marks) })
 		}
@@ -53,6 +53,14 @@ func (r *Restoration) addParents(table *schema.Table, restored *merge.Row, value
 			}
 		}
 	}
+}
+
+// HasUnwrittenReference reports whether row is older than a column of key, and shows the zero of its type. Nobody chose a parent for it then.
+func HasUnwrittenReference(key *schema.ForeignKey, row *merge.Row) bool {
+	return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		column := key.Child.Columns[position]
+		return column.IsAdded && column.IsStored && !column.Default.IsSet() && len(row.GetRegister(column.ID)) == 0
+	})
 }
 
 // isDisplaced reports whether another row has taken the primary key of a deleted row that was not added, or of a deleted ancestor of it.

@@ -27,13 +27,16 @@ func (r *Record) KeepHiddenValues(insert *commit.Operation, table *schema.Table)
 }
 
 // HasUncopiedValue reports whether r, a row of a node-local table, has a value in the dropped column id and none in the columns that replace
-// it. A migration copies only the rows of its own node.
+// it, or whether the table was copied and dropped. A migration copies only the rows of its own node.
 func (r *Row) HasUncopiedValue(table *schema.Table, id commit.ColumnID) bool {
 	hasValue := func(column *schema.Column) bool {
 		register := r.GetRegister(column.ID)
 		return len(register) > 0 && !register[0].Value.IsNull() && !bytes.Equal(register[0].Value, column.Fill)
 	}
+	if table.Drop != nil {
+		return len(table.Drop.Successors) > 0
+	}
 	column := FindColumn(table, id)
-	return table.Drop == nil && column != nil && len(column.Drop.Successors) > 0 && hasValue(column) &&
+	return column != nil && len(column.Drop.Successors) > 0 && hasValue(column) &&
 		!slices.ContainsFunc(column.Drop.Successors, func(successor commit.ColumnID) bool { return hasValue(FindColumn(table, successor)) })
 }

@@ -90,7 +90,8 @@ type Change struct {
 	// the drop of one, that of each creation which the author had seen. Formats 1 to 4 lack both.
 	Replaces         ID   `json:",omitzero"`
 	SeenReplacements []ID `json:",omitzero"`
-	// Successors lists, in the drop of a node-local table's column, the columns to which a migration has copied it. Formats 1 to 4 lack it.
+	// Successors lists, in the drop of a node-local table's column, the columns to which a migration has copied it. In the drop of
+	// such a table, it is commit.PresenceColumn if its rows were copied. Formats 1 to 4 lack it.
 	Successors []commit.ColumnID `json:",omitempty"`
 	// Missed lists, in a drop, the first commit of each epoch that Seen omits because a copy lacks one of its writes. Formats 1 to 4 lack it.
 	Missed []causal.Dot `json:",omitempty"`

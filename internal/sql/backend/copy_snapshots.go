@@ -40,7 +40,8 @@ func isNewerThanAny(catalog *schema.Catalog, table *schema.Table, id commit.Colu
 // origins is as in TraceCopies.
 func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.Column, source, target *table) error {
 	from, to := source.definition, target.definition
-	if !canMigrate(source, target) || from.ID == to.ID {
+	isLocal := from.IsLocal && source.branchName == target.branchName
+	if !canMigrate(source, target) && !isLocal || from.ID == to.ID {
 		return nil
 	}
 	statement := schemachange.Copy{Source: from.ID, Target: to.ID, EqualColumns: map[commit.ColumnID]commit.ColumnID{}}
@@ -77,6 +78,12 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 	opened, err := getTransaction(t.ctx).openForWrite(t.ctx, target.branchName)
 	if err != nil {
 		return err
+	}
+	if isLocal { // only a migration's statement may make a commit of a transaction that has none
+		if !usesMajority || !isNewer(opened.GetCatalog(), to, 0, from, 0) || t.looksUpRows(insert.Source) {
+			return nil
+		}
+		return schemachange.RecordCopy(opened.Transaction, statement)
 	}
 	hasRows, err := opened.hasRows(to)
 	keepsKey := slices.EqualFunc(from.Primary.Positions, to.Primary.Positions, func(position, targetPosition int) bool {

@@ -142,3 +142,22 @@ func TestClearedEditOfABranchOrASumIsListed(t *testing.T) {
 			"; UPDATE rx SET dose = dose + 982 WHERE id = 1;"+steps[1]+";"+listSchemaConflict, "[1]")
 	}
 }
+
+func TestDropListsTheEditThatARunHasNotReadAlthoughItsCommitFollows(t *testing.T) {
+	const createTable, copyFirst, copyRest = "CREATE TABLE rx2 LIKE rx;", "INSERT INTO rx2 SELECT * FROM rx WHERE id > 1;", "INSERT INTO rx2 SELECT * FROM rx WHERE id = 1;"
+	for _, steps := range [][2]string{
+		{createTable + "CREATE TEMPORARY TABLE c AS SELECT * FROM rx;", "INSERT INTO rx2 SELECT * FROM c;"},
+		{createTable + copyFirst + "BEGIN;" + copyRest, "COMMIT;"},
+		{createTable + "CALL mesh_branch('b'); USE `main@b`;" + copyFirst + copyRest + "USE main;", "CALL mesh_merge('b');"},
+	} {
+		for _, clearing := range []string{"", "TRUNCATE rx;"} {
+			t.Run(steps[0]+clearing, func(t *testing.T) {
+				node, peer := mergeScripts(t, doseSetup, "SELECT 1", "SELECT 1")
+				node.root.execute(steps[0] + "SELECT 1")
+				peer.root.execute(editDose)
+				node.syncWith(peer)
+				node.root.requireRows(steps[1]+clearing+dropDoseTable+";"+listDoseDetails, "[1] 1")
+			})
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // KeptConflicts holds the constraint breaks that a commit lists under a new conflict ID but does not cause: those of a row whose
-// primary key it updates, and those of a foreign key that it adds again. A commit is not refused for them.
+// primary key it updates, and those of a constraint that it adds again. A commit is not refused for them.
 type KeptConflicts []keptConflict
 
 type keptConflict struct {

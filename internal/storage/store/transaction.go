@@ -213,7 +213,7 @@ func (t *Transaction) newWriteSet() *kv.SpillingMap {
 
 func (s Savepoint) clone() Savepoint {
 	s.writes, s.changes, s.operations = s.writes.Copy(), slices.Clip(s.changes), slices.Clip(s.operations)
-	s.intents = s.intents.clone()
+	s.intents, s.keptConflicts = s.intents.clone(), slices.Clip(s.keptConflicts)
 	return s
 }
 

@@ -103,6 +103,11 @@ func (t *Transaction) ContestDrop(table commit.TableID, rows ContestedRows) {
 	t.pending.contestedRows = slices.Clip(append(t.pending.contestedRows, contestedRows{table, rows}))
 }
 
+// KeepConflict keeps a conflict, which the transaction's schema change opens again, from refusing its commit.
+func (t *Transaction) KeepConflict(table *schema.Table, conflict merge.Conflict, constraintValue, rowKey []byte) {
+	t.pending.keptConflicts.Add(table, conflict, constraintValue, rowKey)
+}
+
 // DistrustReferences keeps foreignKey, which the transaction adds, from adopting a child whose reference a commit wrote that isDistrusted selects.
 func (t *Transaction) DistrustReferences(foreignKey schema.ID, isDistrusted func(writer causal.Dot) bool) {
 	t.pending.distrusted = slices.Clip(append(t.pending.distrusted, writerTest{foreignKey, isDistrusted}))

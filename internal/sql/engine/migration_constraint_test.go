@@ -1,0 +1,64 @@
+package engine
+
+import "testing"
+
+func TestConstraintThatIsAddedAgainKeepsItsConflicts(t *testing.T) {
+	const table = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, note TEXT); INSERT INTO t VALUES (1, 1, 1, ''), (2, 2, 1, ''); REPLACE INTO t VALUES (1, 1, 1, ''); ALTER TABLE t "
+	for _, test := range []struct {
+		add, drop, left, right, breaking string
+		errorNumber                      int
+		expected                         []string
+	}{
+		{"ADD UNIQUE rule (a)", "DROP INDEX rule", "UPDATE t SET a = 7 WHERE id = 1", "UPDATE t SET id = 5, a = 7 WHERE id = 2", "INSERT INTO t VALUES (3, 7, 0, '')", 1062,
+			[]string{"unique [1] NULL", "unique [5] NULL"}},
+		{"ADD CONSTRAINT rule CHECK (a + b < 9)", "DROP CHECK rule", "UPDATE t SET a = 5 WHERE id = 1", "UPDATE t SET b = 5 WHERE id = 1", "UPDATE t SET a = 20 WHERE id = 2", 3819,
+			[]string{"check [1] NULL"}},
+	} {
+		for _, separator := range []string{", ", "; UPDATE t SET note = 'x'; ALTER TABLE t "} {
+			node, _ := mergeScripts(t, table+test.add, test.left, test.right)
+			node.root.requireRows("ALTER TABLE t "+test.drop+separator+test.add+";"+listConflicts, test.expected...)
+			node.root.requireError(test.breaking, test.errorNumber)
+			node.root.requireError("ALTER TABLE t "+test.drop+";"+test.breaking+"; ALTER TABLE t "+test.add, test.errorNumber)
+		}
+	}
+}
+
+func TestDropOfACopiedLocalTableListsTheRowsOfOtherNodes(t *testing.T) {
+	const columns, list = " (id INT PRIMARY KEY, payload TEXT) COMMENT 'mesh:local';", "SELECT row_key, detail LIKE '%kept%' FROM mesh_local_conflicts"
+	const setup, copyRows = "CREATE TABLE jobs" + columns + "CREATE TABLE tasks" + columns + "SELECT 1", "INSERT INTO tasks SELECT * FROM jobs;"
+	const insert = "INSERT INTO jobs VALUES (1, 'kept');"
+	node, peer := mergeScripts(t, setup, insert+copyRows+"INSERT INTO jobs VALUES (2, 'kept'); DROP TABLE jobs", insert+"SELECT 1")
+	node.root.requireRows(list, "[2] 1")
+	peer.root.requireRows(list, "[1] 1")
+	peer.root.requireRows(listConflicts)
+	peer.root.requireRows("CALL mesh_erase_dropped('jobs');" + list)
+	node.root.requireRows("CALL mesh_revert(mesh_last_commit());" + list)
+
+	node, peer = mergeScripts(t, setup, insert+copyRows+"DROP TABLE jobs", insert+copyRows+"SELECT 1")
+	node.root.requireRows(list)
+	peer.root.requireRows(list)
+	_, peer = mergeScripts(t, setup, insert+"DROP TABLE jobs", insert+"SELECT 1")
+	peer.root.requireRows(list)
+}
+
+func TestDropListsNoEditThatALaterBatchHasConverted(t *testing.T) {
+	const edit = "UPDATE rx SET dose = 987 WHERE id IN (1, 3)"
+	for _, steps := range [][3]string{
+		{"ALTER TABLE rx ADD mg INT;", "UPDATE rx SET mg = dose * 10", dropDoseColumn},
+		{"CREATE TABLE rx2 LIKE rx;", "INSERT INTO rx2 SELECT id, drug, dose * 10 FROM rx", dropDoseTable},
+	} {
+		first, rest := steps[0]+steps[1]+" WHERE id < 2", steps[1]+" WHERE id >= 2;"+steps[2]
+		runDropAfterEdit(t, "SELECT 1", first, "UPDATE rx SET dose = 987 WHERE id = 3", rest, func(session testSession, _ bool) { session.requireRows(listConflicts) })
+		runDropAfterEdit(t, "SELECT 1", first, edit, rest, func(session testSession, _ bool) { session.requireRows(listSchemaConflict+" LIMIT 1", "[1]") })
+	}
+	// A later edit of the new column is no batch.
+	newTestNode(t).root.requireRows(doseSetup+";"+copyDoseColumn+";"+editDose+"; UPDATE rx SET mg = 1 WHERE id = 1;"+dropDoseColumn+";"+listSchemaConflict, "[1]")
+}
+
+func TestRestoreOfARowThatIsOlderThanItsForeignKeyOpensAConflict(t *testing.T) {
+	const migration = `DELETE FROM rx WHERE id = 1; CREATE TABLE clinics (id INT PRIMARY KEY); INSERT INTO clinics VALUES (5);
+		ALTER TABLE rx ADD clinic INT NOT NULL; UPDATE rx SET clinic = 5; ALTER TABLE rx ADD FOREIGN KEY (clinic) REFERENCES clinics (id)`
+	node, _ := mergeScripts(t, doseSetup, migration, editDose)
+	node.root.requireRows("CALL mesh_resolve_all('restore');"+listBrokenKeys, "rx [1]")
+	node.root.requireRows("UPDATE rx SET clinic = 5 WHERE dose = 987;" + listConflicts)
+}
