@@ -19,7 +19,10 @@ because a join's projection passed on a reference to an outside patient; only an
 
 **Not fixable.** A client that reads a count and sends `UPDATE totals SET n = 1` sends the bytes of a client that sets 1 for another reason, possibly on another connection. Only refusing the query or every such write would stop it.
 
-**Open.** A column of a view or derived table counts as an owner key, and so does the first column of a composite unique key. A `LIMIT` in the ascending order of an index looks like one without `ORDER BY`, and passes.
+That rule first compared only column names, and accepted the first column of a unique key. A tester of the fix, a model, stored a scope's count in a shared table with `drugs.id = 5`. It now follows each column to its table,
+also through views, and needs the whole key.
+
+**Open.** `LAST_INSERT_ID(COUNT(*))` is not traced. A `LIMIT` in the ascending order of a bounded index range looks like one without `ORDER BY`, and passes.
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.

@@ -60,6 +60,8 @@ type sessionScopeReads struct {
 	isCall bool
 	// inVariables is keyed by the lowercase name of a user variable.
 	inVariables map[string]unknownResults
+	// replacedNames has the variables that the running SET only assigns.
+	replacedNames []string
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
 	inPrivateTables *schema.Table
 }
@@ -73,14 +75,14 @@ func SaveRoutineReads(ctx *sql.Context) (discardLater func()) {
 
 // StartScopeReads precedes each statement.
 func (t *Transaction) StartScopeReads(tree sqlparser.Statement) {
-	if t.ProcedureDepth == 0 {
+	if t.scopeReads.replacedNames = nil; t.ProcedureDepth == 0 {
 		t.scopeReads.inStatement = unknownResults{}
 		_, t.scopeReads.isCall = tree.(*sqlparser.Call)
 	}
 }
 
-// ForgetReplacedVariables precedes the planning of set, which looks up even the variables that it only assigns. submitted is set or its EXECUTE.
-func (t *Transaction) ForgetReplacedVariables(set *sqlparser.Set, submitted sqlparser.Statement) {
+// IgnoreReplacedVariables precedes the planning of set, which looks up even the variables that it only assigns. submitted is set or its EXECUTE.
+func (t *Transaction) IgnoreReplacedVariables(set *sqlparser.Set, submitted sqlparser.Statement) {
 	if len(t.scopeReads.inVariables) == 0 {
 		return
 	}
@@ -91,14 +93,14 @@ func (t *Transaction) ForgetReplacedVariables(set *sqlparser.Set, submitted sqlp
 	for _, assignment := range set.Exprs {
 		name := strings.TrimPrefix(assignment.Name.Name.Lowered(), "@")
 		if mentions := regexp.MustCompile("@`?"+regexp.QuoteMeta(name)+`\b`).FindAllString(text, 2); assignment.Scope == sqlparser.SetScope_User && len(mentions) == 1 {
-			delete(t.scopeReads.inVariables, name)
+			t.scopeReads.replacedNames = append(t.scopeReads.replacedNames, name)
 		}
 	}
 }
 
 // RecordVariableRead must accompany each read of a user variable, also while a statement is planned.
 func (t *Transaction) RecordVariableRead(name string) {
-	if reads := &t.scopeReads; reads.inVariables != nil {
+	if reads := &t.scopeReads; reads.inVariables != nil && !slices.Contains(reads.replacedNames, strings.ToLower(name)) {
 		reads.inStatement.add(reads.inVariables[strings.ToLower(name)])
 	}
 }
@@ -198,7 +200,7 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 // addAbsenceTests records the tables of query, which is the input of one operator.
 func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggregated bool) error {
 	tables, namesOwner := assignmentTracer{ctx: ctx}.listTables(query), false
-	tests, fixed, isPerOwner := map[commit.TableID]absenceTest{}, listFixedFields(ctx, query), false
+	tests, fixed, isPerOwner := map[commit.TableID]absenceTest{}, listFixedColumns(ctx, query), false
 	for _, tested := range tables {
 		opened, err := t.open(ctx, tested.branchName)
 		if err != nil {
@@ -218,11 +220,8 @@ func (t *Transaction) addAbsenceTests(ctx *sql.Context, query sql.Node, isAggreg
 		})
 		followsOwner := readsAll(rule.Positions) || readsAll(rule.Table.Primary.Positions) && (!isAggregated || isJoinedToChild)
 		tests[rule.Table.ID] = absenceTest{ignoresOwner: tests[rule.Table.ID].ignoresOwner || !followsOwner}
-		for _, field := range fixed {
-			if field.selectsOwner(held, rule) {
-				isPerOwner, namesOwner = true, namesOwner || field.isConstant
-			}
-		}
+		selectsOwners, hasConstantOwner := findOwnerSelection(fixed, held, rule)
+		isPerOwner, namesOwner = isPerOwner || selectsOwners, namesOwner || hasConstantOwner
 	}
 	reads := &t.Statement.scopeReads
 	if reads.tests == nil {

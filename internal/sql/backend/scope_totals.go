@@ -16,22 +16,55 @@ import (
 
 // An aggregate over a table of which the node has a part is exact only if each of its results is for chosen owners. This file finds what chooses them.
 
-// fixedField is a column that a query groups by, or requires to equal values that depend on none of its rows.
-type fixedField struct {
-	field *expression.GetField
+// fixedColumn is a column that a query groups by, or requires to equal values that depend on none of its rows.
+type fixedColumn struct {
+	// source is nil if the column is of a derived table, and only its name is known.
+	source *table
+	name   string
 	// operands has those values. isConstant is true if they do not depend on an enclosing query either.
 	operands   []sql.Expression
 	isConstant bool
-	// isDerived is true if field is of no stored table, so that its name says nothing.
-	isDerived bool
 }
 
-// listFixedFields returns those of query, whose root can be an aggregate.
-func listFixedFields(ctx *sql.Context, query sql.Node) (fixed []fixedField) {
-	tracer, isStoredByID := assignmentTracer{ctx: ctx}, map[sql.TableId]bool{}
+// querySources has the tables and derived tables of a query.
+type querySources map[sql.TableId]sql.Node
+
+// resolveField returns the column that field passes on, through any derived tables, or false if it is computed or of an enclosing query.
+func (s querySources) resolveField(ctx *sql.Context, operand sql.Expression) (_ fixedColumn, isColumn bool) {
+	if alias, isAlias := operand.(*expression.Alias); isAlias {
+		return s.resolveField(ctx, alias.Child)
+	}
+	field, isField := operand.(*expression.GetField)
+	if !isField {
+		return fixedColumn{}, false
+	}
+	source := s[field.TableId()]
+	derived, isDerived := source.(*plan.SubqueryAlias)
+	switch {
+	case source == nil && field.TableId() != 0:
+		return fixedColumn{}, false
+	case source != nil && isTableScan(source):
+		if tables := (assignmentTracer{ctx: ctx}).listTables(source); len(tables) > 0 {
+			return fixedColumn{source: tables[0], name: field.Name()}, true
+		}
+		return fixedColumn{}, false
+	case isDerived:
+		position := derived.Schema(ctx).IndexOfColName(field.Name())
+		for node := derived.Child; position >= 0 && len(node.Children()) == 1; node = node.Children()[0] {
+			if projection, isProjection := node.(*plan.Project); isProjection && position < len(projection.Projections) {
+				return s.resolveField(ctx, projection.Projections[position])
+			}
+		}
+	}
+	return fixedColumn{name: field.Name()}, true
+}
+
+// listFixedColumns returns those of query, whose root can be an aggregate.
+func listFixedColumns(ctx *sql.Context, query sql.Node) (fixed []fixedColumn) {
+	tracer, sources := assignmentTracer{ctx: ctx}, querySources{}
 	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
-		if source, hasID := node.(plan.TableIdNode); hasID && source.Id() != 0 {
-			isStoredByID[source.Id()] = isTableScan(node)
+		if source, hasID := node.(plan.TableIdNode); hasID && source.Id() != 0 && sources[source.Id()] == nil {
+			sources[source.Id()] = node
 		}
 		return true
 	})
@@ -39,25 +72,18 @@ func listFixedFields(ctx *sql.Context, query sql.Node) (fixed []fixedField) {
 		return slices.ContainsFunc(operands, func(operand sql.Expression) bool {
 			return tracer.containsExpression(operand, func(inspected sql.Expression) bool {
 				field, isField := inspected.(*expression.GetField)
-				if !isField {
-					return false
-				}
-				_, isInner := isStoredByID[field.TableId()]
-				return isInner || !mustBeInner
+				return isField && (sources[field.TableId()] != nil || !mustBeInner)
 			})
 		})
 	}
-	addField := func(compared sql.Expression, operands []sql.Expression) {
-		if alias, isAlias := compared.(*expression.Alias); isAlias {
-			compared = alias.Child
-		}
-		if field, isField := compared.(*expression.GetField); isField && !containsField(operands, true) {
-			isStored, isInner := isStoredByID[field.TableId()]
-			fixed = append(fixed, fixedField{field, operands, operands != nil && !containsField(operands, false), !isStored && (isInner || operands == nil)})
+	addColumn := func(compared sql.Expression, operands []sql.Expression) {
+		if column, isColumn := sources.resolveField(ctx, compared); isColumn && !containsField(operands, true) {
+			column.operands, column.isConstant = operands, operands != nil && !containsField(operands, false)
+			fixed = append(fixed, column)
 		}
 	}
 	for _, grouped := range listGroupingKeys(ctx, query) {
-		addField(grouped, nil)
+		addColumn(grouped, nil)
 	}
 	var addCondition func(sql.Expression)
 	addCondition = func(condition sql.Expression) {
@@ -67,13 +93,13 @@ func listFixedFields(ctx *sql.Context, query sql.Node) (fixed []fixedField) {
 			addCondition(condition.RightChild)
 		case expression.Equality:
 			if condition.RepresentsEquality() {
-				addField(condition.Left(), []sql.Expression{condition.Right()})
-				addField(condition.Right(), []sql.Expression{condition.Left()})
+				addColumn(condition.Left(), []sql.Expression{condition.Right()})
+				addColumn(condition.Right(), []sql.Expression{condition.Left()})
 			}
 		case *expression.InTuple:
-			addField(condition.Left(), condition.Right().Children())
+			addColumn(condition.Left(), condition.Right().Children())
 		case *expression.HashInTuple:
-			addField(condition.Left(), condition.Right().Children())
+			addColumn(condition.Left(), condition.Right().Children())
 		}
 	}
 	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
@@ -107,16 +133,24 @@ func listGroupingKeys(ctx *sql.Context, node sql.Node) (keys []sql.Expression) {
 	return keys
 }
 
-// selectsOwner reports whether f can confine the rows of the table of rule to chosen owners: it starts the owner key or a unique key.
-func (f fixedField) selectsOwner(held *heldScope, rule *scope.Rule) bool {
-	table := rule.Table
-	isNamed := func(position int) bool { return strings.EqualFold(f.field.Name(), table.Columns[position].Name) }
-	if f.isDerived {
-		return !f.isConstant || isNamed(rule.Positions[0]) || table.GetColumn(f.field.Name()) == nil
-	} else if isNamed(rule.Positions[0]) {
-		return rule.Kind != scope.KindRoot || !slices.ContainsFunc(f.operands, func(operand sql.Expression) bool { return isOutsideLiteral(held, operand) })
+// findOwnerSelection reports whether fixed has all columns of the owner key or of a unique key of the table of rule, and whether it gives the owner
+// key constant values.
+func findOwnerSelection(fixed []fixedColumn, held *heldScope, rule *scope.Rule) (isPerOwner, namesOwner bool) {
+	hasAll := func(positions []int, isAccepted func(fixedColumn) bool) bool {
+		return !slices.ContainsFunc(positions, func(position int) bool {
+			return !slices.ContainsFunc(fixed, func(column fixedColumn) bool {
+				return (column.source == nil || column.source.definition.ID == rule.Table.ID) && strings.EqualFold(column.name, rule.Table.Columns[position].Name) && isAccepted(column)
+			})
+		})
 	}
-	return isNamed(table.Primary.Positions[0]) || slices.ContainsFunc(table.Indexes, func(index *schema.Index) bool { return index.Unique && isNamed(index.Positions[0]) })
+	isInScope := func(column fixedColumn) bool {
+		return rule.Kind != scope.KindRoot || !slices.ContainsFunc(column.operands, func(operand sql.Expression) bool { return isOutsideLiteral(held, operand) })
+	}
+	isUniqueKey := func(index *schema.Index) bool {
+		return index.Unique && hasAll(index.Positions, func(fixedColumn) bool { return true })
+	}
+	return hasAll(rule.Positions, isInScope) || isUniqueKey(rule.Table.Primary) || slices.ContainsFunc(rule.Table.Indexes, isUniqueKey),
+		hasAll(rule.Positions, func(column fixedColumn) bool { return column.isConstant && isInScope(column) })
 }
 
 // isOutsideLiteral reports whether operand is a literal value of the root's column that the scope lacks.
@@ -135,7 +169,7 @@ func isOutsideLiteral(held *heldScope, operand sql.Expression) bool {
 	return false
 }
 
-// findOrderedLimit returns the first LIMIT below the root of query whose rows are sorted or come from an index in descending order, or else nil.
+// findOrderedLimit returns the first LIMIT below the root of query whose rows are sorted or come from an index for its order, or else nil.
 func findOrderedLimit(ctx *sql.Context, query sql.Node) sql.Node {
 	switch query.(type) {
 	case *plan.TopN:
@@ -149,7 +183,7 @@ func findOrderedLimit(ctx *sql.Context, query sql.Node) sql.Node {
 			case *plan.IndexedTableAccess:
 				if node.IsStatic() {
 					lookup, _, _ := node.GetLookup(ctx, nil) // a static lookup cannot fail
-					isOrdered = isOrdered || lookup.IsReverse
+					isOrdered = isOrdered || lookup.IsReverse || isWholeIndex(lookup)
 				}
 			}
 			return !isOrdered
@@ -162,6 +196,12 @@ func findOrderedLimit(ctx *sql.Context, query sql.Node) sql.Node {
 		return findOrderedLimit(ctx, children[0])
 	}
 	return nil
+}
+
+// isWholeIndex reports whether lookup has no bound, and so serves only to order the rows.
+func isWholeIndex(lookup sql.IndexLookup) bool {
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	return len(ranges) == 1 && !slices.ContainsFunc(ranges[0], func(column sql.MySQLRangeColumnExpr) bool { return column.Type() != sql.RangeType_All })
 }
 
 // usesColumn reports whether root or a subquery computes with a column that has name. A projection that only passes it on does not.

@@ -131,7 +131,7 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
-		s.transaction.ForgetReplacedVariables(tree, statement.tree)
+		s.transaction.IgnoreReplacedVariables(tree, statement.tree)
 		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
 		return s.runShow(ctx, statement, tree)
