@@ -9,10 +9,13 @@ tester, a model, showed five losses that format 4 did not have: a deletion witho
 that nobody holds. The change was undone.
 
 **Fix.** Every lost version that the laptop holds is written again, whatever the kind of its commit, and supersedes nothing that the server has. The tables show what the laptop showed, and the server's value stays in a conflict.
-A photo that the laptop lacks is pending. Under `max`, the write supersedes the values that its marks name as lowered; otherwise the greater one was shown silently. A write to a lost table or column fails the repair, as the laptop's own do.
+A photo that the laptop lacks is pending. Under `max`, the write supersedes the values that the laptop's base included and its record no longer had; otherwise the greater one was shown silently. A write to a lost table or column fails the repair, as the laptop's own do.
 The insert of an outside row, of which the laptop has no value, is no longer repeated.
+
+A tester of the fix, a model, found two faults. Under `max`, the first version superseded only the values that a write names as lowered, and so missed the backup's value after a raise and a correction. And a stale laptop repeated
+a deletion after a current one had repeated its revert. Such a deletion is now pending.
 
 **Cost.** One conflict for each lost cell or deletion. A laptop's own commits are whole, and close those that another laptop's repair opened for them. One needless conflict remains if the author's commits keep their IDs and it
 has edited the cell again. A difference under `sum`, and a write under `latest` or `max`, opens none, so it can apply without the rest of its commit.
 
-**Test.** `TestScopedRepairRepeatsLostWritesOfOtherNodes`, `TestScopedRepairsOfAuthorAndReaderOpenNoConflict`, and the scripts `scoped_repair_re*`.
+**Test.** `TestScopedRepairRepeatsLostWritesOfOtherNodes`, `TestScopedRepairOfStaleLaptopUndoesNoRevert`, `TestScopedRepairsOfAuthorAndReaderOpenNoConflict`, and the scripts `scoped_repair_re*`.

@@ -49,13 +49,14 @@ UNION ALL SELECT CONCAT_WS(' ', id, stock, highest, latest, dose) FROM drugs ORD
 			[2]string{"delete visits [11]", "none"}},
 		"lost insert and update": {commitSQL("INSERT INTO visits VALUES (11, 1, 'new')"), commitSQL("UPDATE visits SET note = 'newer' WHERE id = 11"),
 			[2]string{"update visits [11] note", "none"}},
-		"replaced row":        {insertDrug, commitSQL("REPLACE INTO visits VALUES (10, 2, 'other')"), [2]string{"delete visits [10]"}},
-		"key update":          {insertDrug, commitSQL("UPDATE visits SET id = 12 WHERE id = 10"), [2]string{"none"}},
-		"policies":            {insertDrug, commitSQL("UPDATE drugs SET stock = stock - 5, highest = 4, latest = 2 WHERE id = 1"), [2]string{"none"}},
-		"reverted difference": {commitSQL("UPDATE drugs SET stock = stock - 5 WHERE id = 1"), revertPrevious, [2]string{"none"}},
-		"reverted update":     {commitSQL("UPDATE drugs SET dose = 500 WHERE id = 1"), revertPrevious, [2]string{"update drugs [1] dose"}},
-		"branch merge":        {insertDrug, mergeBranch, [2]string{"update drugs [1] dose"}},
-		"transfer":            {insertDrug, commitSQL("UPDATE patients SET clinic = 1 WHERE id = 3"), [2]string{"update patients [3] clinic"}},
+		"replaced row":               {insertDrug, commitSQL("REPLACE INTO visits VALUES (10, 2, 'other')"), [2]string{"delete visits [10]"}},
+		"key update":                 {insertDrug, commitSQL("UPDATE visits SET id = 12 WHERE id = 10"), [2]string{"none"}},
+		"policies":                   {insertDrug, commitSQL("UPDATE drugs SET stock = stock - 5, highest = 4, latest = 2 WHERE id = 1"), [2]string{"none"}},
+		"reverted difference":        {commitSQL("UPDATE drugs SET stock = stock - 5 WHERE id = 1"), revertPrevious, [2]string{"none"}},
+		"reverted update":            {commitSQL("UPDATE drugs SET dose = 500 WHERE id = 1"), revertPrevious, [2]string{"update drugs [1] dose"}},
+		"raised and lowered maximum": {insertDrug, commitSQL("UPDATE drugs SET highest = 88 WHERE id = 1; UPDATE drugs SET highest = 4 WHERE id = 1"), [2]string{"none"}},
+		"branch merge":               {insertDrug, mergeBranch, [2]string{"update drugs [1] dose"}},
+		"transfer":                   {insertDrug, commitSQL("UPDATE patients SET clinic = 1 WHERE id = 3"), [2]string{"update patients [3] clinic"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
@@ -140,4 +141,22 @@ func TestScopedRepairChangesNothingWhileAnotherServerCanHoldItsBase(t *testing.T
 	laptop.requireFailure("name another --peer", "repair", "--peer", west.startServer().SyncAddress)
 	require.Contains(t, laptop.runCommand("repair", "--peer", east.startServer().SyncAddress), "No edit is lost")
 	require.Equal(t, "10|laptop; 11|laptop; 20|laptop; 30|v; 40|v", east.runSQL(listVisits))
+}
+
+func TestScopedRepairOfStaleLaptopUndoesNoRevert(t *testing.T) {
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema + "; ALTER TABLE patients ADD highest INT COMMENT 'mesh:merge=max'; UPDATE patients SET highest = 5")
+	stale, current := c.joinScoped("stale", "east", east), c.joinScoped("current", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	mistake := east.startServer().commitSQL("BEGIN; DELETE FROM patients WHERE id = 1; UPDATE patients SET highest = 88 WHERE id = 2; COMMIT")
+	stale.syncWith(east)
+	east.runCommand("revert", mistake)
+	current.syncWith(east)
+
+	restoreAndRepair(east, image, current, stale)
+	require.Equal(t, "10|v; 20|v; 30|v; 40|v", east.runSQL(listVisits))
+	require.Equal(t, "1|5; 2|5", east.runSQL("SELECT id, highest FROM patients WHERE clinic = 1 ORDER BY id"))
+	require.Equal(t, "delete patients [1]; delete visits [10]", east.runSQL(listRowConflicts))
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
+	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
 	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
@@ -18,8 +20,22 @@ import (
 // written again without superseding any version that the server has. The rest of the commit can be missing, as the copy that preceded a deletion,
 // so each value that they replace stays in a conflict.
 
-// lostRows has, for each record, the current versions of commits that the peer lacks. Their values are omitted.
-type lostRows map[derive.RowID][]lostVersion
+// lostRows describes the records with current versions of commits that the peer lacks.
+type lostRows struct {
+	records map[derive.RowID]*lostRecord
+	// base has commits that the damaged store's last download included.
+	base causal.Coverage
+}
+
+type lostRecord struct {
+	versions []lostVersion
+	// origins has the column and origin of all the record's versions. It is nil if the download withheld some.
+	origins map[commit.Reference]bool
+}
+
+func getOriginReference(version *merge.Version) commit.Reference {
+	return commit.Reference{Column: version.Column, ID: commit.VersionID{Dot: version.GetOrigin()}}
+}
 
 type lostVersion struct {
 	reference commit.Reference
@@ -31,11 +47,20 @@ type lostVersion struct {
 func (r *storeRepair) findLostRows() (err error) {
 	view := r.target.AcquireView()
 	defer view.Release()
-	r.lostRows = lostRows{}
+	r.lostRows.records = map[derive.RowID]*lostRecord{}
+	r.lostRows.base, err = view.GetNamedBaseCommits()
 	for table := range view.GetCatalog().Tables {
 		err = errors.Join(err, view.ScanRows(table, func(key []byte, record *merge.Record) error {
-			if lost := listLostVersions(record, r.evidence.ScopeBase); lost != nil {
-				r.lostRows[derive.RowID{Table: table, Key: string(key)}] = lost
+			lost := &lostRecord{versions: listLostVersions(record, r.evidence.ScopeBase)}
+			if lost.versions == nil {
+				return nil
+			}
+			r.lostRows.records[derive.RowID{Table: table, Key: string(key)}] = lost
+			if record.ListVerdictGenerations(merge.VerdictPartial) == nil && record.ListVerdictGenerations(merge.VerdictOutside) == nil {
+				lost.origins = map[commit.Reference]bool{}
+				for index := range record.Versions {
+					lost.origins[getOriginReference(&record.Versions[index])] = true
+				}
 			}
 			return nil
 		}))
@@ -67,27 +92,31 @@ func (r *storeRepair) restrictForeignCommits() error {
 	defer readers.Close()
 	for dot, read := range r.evidence.Commits {
 		for id, operation := range read.Operations {
-			if r.lostRows[id] != nil && r.evidence.IsOwnEpoch(dot.Epoch) {
+			if lost := r.lostRows.records[id]; lost != nil && r.evidence.IsOwnEpoch(dot.Epoch) {
 				for reference := range operation.Supersedes {
-					r.lostRows[id] = append(r.lostRows[id], lostVersion{reference: reference})
+					lost.versions = append(lost.versions, lostVersion{reference: reference})
 				}
 			}
 		}
 	}
 	for dot, read := range r.evidence.Commits {
-		if r.evidence.IsOwnEpoch(dot.Epoch) {
-			continue
-		}
+		isForeign := !r.evidence.IsOwnEpoch(dot.Epoch)
 		for id, operation := range read.Operations {
 			stored, err := readers.GetRow(id.Table, []byte(id.Key))
 			if err != nil {
 				return err
 			}
-			if r.restrictForeignOperation(operation, &read.Header, r.lostRows[id], stored); len(operation.Writes) == 0 {
+			lost := cmp.Or(r.lostRows.records[id], new(lostRecord))
+			if isForeign {
+				r.restrictForeignOperation(operation, &read.Header, lost.versions, stored)
+			}
+			if r.supersedeReplacedMaxima(operation, view.GetCatalog().Tables[id.Table], lost, stored); isForeign && len(operation.Writes) == 0 {
 				delete(read.Operations, id)
 			}
 		}
-		if read.Header.Schema, read.Header.Settings = nil, nil; len(read.Operations) == 0 {
+		if !isForeign {
+			continue
+		} else if read.Header.Schema, read.Header.Settings = nil, nil; len(read.Operations) == 0 {
 			delete(r.evidence.Commits, dot)
 		}
 	}
@@ -99,18 +128,48 @@ func (r *storeRepair) restrictForeignOperation(operation *evidence.Operation, he
 	maps.DeleteFunc(operation.Supersedes, func(reference commit.Reference, _ bool) bool { return r.evidence.IsHeld(reference.ID.Dot) })
 	for reference, write := range operation.Writes {
 		index := slices.IndexFunc(lost, func(version lostVersion) bool { return version.reference == reference })
-		if index < 0 || slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return isSalvagedWith(&version, &write, header) }) {
+		if index < 0 || stored.HasUndone(write.Column, cmp.Or(write.Origin, header.Dot)) ||
+			slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return isSalvagedWith(&version, &write, header) }) {
 			delete(operation.Writes, reference)
 			continue
 		}
-		if write.Value.IsReference() && !r.target.GetValues().Has(store.LazyValue{Reference: write.Value.GetReference()}.GetKey()) {
+		switch {
+		case write.Value.IsReference() && !r.target.GetValues().Has(store.LazyValue{Reference: write.Value.GetReference()}.GetKey()):
 			write.Priority = commit.Pending // the server's value stays readable
-		} else if lost[index].isShown && write.Priority == commit.Derived {
+		case r.precedesReturn(&write, header, stored):
+			write.Priority = commit.Pending
+		case lost[index].isShown && write.Priority == commit.Derived:
 			write.Priority, write.IsPriorValue = commit.Direct, false // it must outrank the version that it had superseded
 		}
 		operation.Writes[reference] = write
-		for _, lowered := range stored.ListLoweredVersions(&write) { // the policy would show it, without a conflict
-			operation.Supersedes[lowered] = true
+	}
+}
+
+// precedesReturn reports whether write, of the commit with header, deletes a row of stored that a later revert or resolution has returned. That
+// has probably undone this deletion, but nothing records it.
+func (r *storeRepair) precedesReturn(write *commit.Write, header *commit.Header, stored *merge.Record) bool {
+	written := merge.Version{Value: write.Value}
+	return write.Column == commit.PresenceColumn && written.IsDeletion() && slices.ContainsFunc(stored.GetPresence(), func(version merge.Version) bool {
+		return version.Generation == write.Generation && version.Kind != commit.KindWrite && !version.IsDeletion() && version.Priority != commit.Pending &&
+			version.Clock > header.Clock && !r.lostRows.base.Covers(version.Dot)
+	})
+}
+
+// supersedeReplacedMaxima makes operation supersede, under the policy max, each version of stored that the damaged store's base included and its
+// record no longer had. The policy would show it in place of a lower value, without a conflict. table can be nil.
+func (r *storeRepair) supersedeReplacedMaxima(operation *evidence.Operation, table *schema.Table, lost *lostRecord, stored *merge.Record) {
+	if table == nil || lost.origins == nil {
+		return
+	}
+	for _, write := range operation.Writes {
+		if column := merge.FindColumn(table, write.Column); column == nil || column.Policy != schema.PolicyMax || write.Priority == commit.Pending {
+			continue
+		}
+		for _, version := range stored.GetRegister(write.Column) {
+			isSalvagedCopy := version.Kind == commit.KindWrite && r.lostRows.base.Covers(version.GetOrigin())
+			if version.Generation == write.Generation && (isSalvagedCopy || r.lostRows.base.Covers(version.Dot)) && !lost.origins[getOriginReference(&version)] {
+				operation.Supersedes[version.GetReference()] = true
+			}
 		}
 	}
 }

@@ -46,6 +46,16 @@ func (v *View) IsOutsideCommit(dot causal.Dot) bool {
 	return v.state.IsScoped && !v.Store.graph.Covers(dot) && dot.Sequence <= v.findOutsideEpoch(dot.Epoch).last
 }
 
+// GetNamedBaseCommits returns the commits of a scoped store's base that its graph has, or that are no later than one that a download has named.
+func (v *View) GetNamedBaseCommits() (causal.Coverage, error) {
+	named := v.SelectBase().ToCoverage()
+	return named, v.state.ScanPrefix(kv.LocalSpace, []byte(outsideEpochPrefix), func(key, _ []byte) error {
+		epoch := causal.Epoch(binary.BigEndian.Uint64(key[len(outsideEpochPrefix):]))
+		named.Add(causal.Dot{Epoch: epoch, Sequence: v.findOutsideEpoch(epoch).last})
+		return nil
+	})
+}
+
 // AddOutsideCommit records that the download names dot, a commit of node that the graph lacks.
 func (r BaseReplacement) AddOutsideCommit(dot causal.Dot, node string) {
 	state := r.change.state
