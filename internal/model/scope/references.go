@@ -23,6 +23,9 @@ func (r *Rule) AppendReferences(references []Reference, row *merge.Row) []Refere
 	start, hasCell := len(references), false
 	for _, position := range r.Positions {
 		register := row.GetRegister(r.Table.Columns[position].ID)
+		if len(register) > 1 && len(row.GetSeparatedTags()) > 0 {
+			register = merge.OmitReserveCopies(r.Table.Columns[position], register)
+		}
 		for index := range register {
 			references, hasCell = append(references, Reference{r.encodeReference(row, row.GetKey(row.BirthKey), &register[index]), &register[index]}), true
 		}
@@ -60,11 +63,11 @@ func (r *Rule) listImpliedReferences(row *merge.Row, written []Reference) (impli
 	return implied
 }
 
-// IsAmbiguous reports whether reference, one of the references of row, can be meant for either entity of a collision.
+// IsAmbiguous reports whether reference, one of the references of row, can be meant for either entity of a collision, also for one that was separated since.
 func (r *Rule) IsAmbiguous(row *merge.Row, reference Reference, references []Reference) bool {
 	if !row.IsDeleted() {
-		return hasUntaggedCollision(row, references) ||
-			row.HasCollision(r.Table) && len(subtractTags(listSeenTags(row, reference.Version), row.GetSeparatedTags())) > 1 && !r.IsInPrimaryKey()
+		return hasUntaggedCollision(row, references) || !r.IsInPrimaryKey() && (len(row.ListLateSharedTags(reference.Version)) > 0 ||
+			row.HasCollision(r.Table) && len(subtractTags(listSeenTags(row, reference.Version), row.GetSeparatedTags())) > 1)
 	}
 	// The deletions have superseded the evidence of a collision, and some references. What remains must give the inserts one owner.
 	references = append(r.listDeletedReferences(row), references...)

@@ -20,6 +20,8 @@ type evictedInserts struct {
 	mutex sync.Mutex
 	epoch causal.Epoch
 	keys  map[derive.RowID]bool
+	// endsEpoch is true if any commit must open a new epoch.
+	endsEpoch bool
 }
 
 // RecordEviction precedes the removal of record, at id. It is safe for concurrent use.
@@ -32,11 +34,32 @@ func (r BaseReplacement) RecordEviction(id derive.RowID, record *merge.Record) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.epoch != epoch {
-		e.epoch, e.keys = epoch, map[derive.RowID]bool{}
-	}
-	if len(e.keys) < maxEvictedInsertCount {
+	if e.selectEpochLocked(epoch); !e.endsEpoch {
 		e.keys[id] = true
+		e.endsEpoch = len(e.keys) >= maxEvictedInsertCount
+	}
+}
+
+// RecordPartialRecord precedes the replacement of held, at id, by received. If that has only an insert with tag zero, and omits one of the node's
+// epoch, the epoch's edits and children of the row would store no tag, and so mean the omitted insert. It is safe for concurrent use.
+func (r BaseReplacement) RecordPartialRecord(id derive.RowID, held, received *merge.Record) {
+	e, epoch := &r.view.Store.evictedInserts, r.view.Store.GetLocalEpoch()
+	if epoch == 0 || received.ListVerdictGenerations(merge.VerdictPartial) == nil {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.epoch == epoch && e.keys[id] || slices.ContainsFunc(held.GetPresence(), func(version merge.Version) bool {
+		return version.GetOrigin().Epoch == epoch && !received.HasPresenceFrom(version.GetOrigin())
+	}) {
+		e.selectEpochLocked(epoch)
+		e.endsEpoch = true
+	}
+}
+
+func (e *evictedInserts) selectEpochLocked(epoch causal.Epoch) {
+	if e.epoch != epoch {
+		e.epoch, e.keys, e.endsEpoch = epoch, map[derive.RowID]bool{}, false
 	}
 }
 
@@ -61,5 +84,5 @@ func (e *evictedInserts) needsNewEpoch(epoch causal.Epoch, group []*localCommit)
 			}
 		}
 	}
-	return len(e.keys) >= maxEvictedInsertCount
+	return e.endsEpoch
 }

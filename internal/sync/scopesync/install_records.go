@@ -224,6 +224,7 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			i.replacement.RecordEviction(id, record)
 		} else if i.view.GetScope() != nil {
 			i.addArrivals(record, received)
+			i.replacement.RecordPartialRecord(id, record, received)
 		}
 		wasShown := record.SelectLastRow().IsVisible()
 		if record.History.HasArchive {

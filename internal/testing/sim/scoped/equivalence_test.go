@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sync/scopesync/scopetest"
 )
 
 // fleetPair runs each step on a fleet with scoped laptops, and on one with full laptops.
@@ -27,7 +29,7 @@ func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
 }
 
 func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 2}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 3016}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
 }
 
 func runPairHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
@@ -61,6 +63,13 @@ func (p *fleetPair) runOnBoth(runStep func(*fleet)) {
 
 func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	scoped, full := p.scoped.listNodes()[nodeIndex], p.full.listNodes()[nodeIndex]
+	if p.hasCrossReferences && scoped.clinic != "" {
+		// The full laptop has also read outside rows, which would make a later write of them computed.
+		for _, n := range []*node{scoped, full} {
+			n.CloseSession()
+			n.Session = scopetest.OpenSession(n.fleet.t, n.Store, n.replica.Authority)
+		}
+	}
 	drawn := p.drawStatement(scoped, nil)
 	listRows(full)               // as drawStatement does on scoped: a session's reads decide whether its writes are computed
 	full.Run(listConflictsQuery) // as drawResolution does: the action delete discards only the conflicts that the session has listed
@@ -156,9 +165,11 @@ func (p *fleetPair) requireEqualServers(index int) {
 		return slices.Sorted(slices.Values(lines))
 	}
 	expected, actual := describeServer(p.full.servers[index]), describeServer(p.scoped.servers[index])
-	for _, line := range p.scoped.servers[index].Run("SELECT kind, table_name, row_key, column_name, detail FROM mesh_conflicts WHERE row_key IS NOT NULL") {
-		if conflict, _, _ := strings.Cut(line, "|{"); !slices.Contains(expected, conflict) {
-			p.full.t.Log("only in the scoped fleet:", line)
+	for name, f := range map[string]*fleet{"scoped": p.scoped, "full": p.full} {
+		for _, line := range f.servers[index].Run("SELECT kind, table_name, row_key, column_name, detail FROM mesh_conflicts WHERE row_key IS NOT NULL") {
+			if conflict, _, _ := strings.Cut(line, "|{"); slices.Contains(expected, conflict) != slices.Contains(actual, conflict) {
+				p.full.t.Logf("only in the %s fleet: %s", name, line)
+			}
 		}
 	}
 	require.Equal(p.full.t, expected, actual)

@@ -70,7 +70,7 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5492}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5390, 5492, 6580}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
