@@ -85,6 +85,7 @@ A laptop's result can differ from a full laptop's if its statement depends on an
 | 242 | A deletion marker | Inserts the next generation | Is hidden, in a `delete` conflict |
 | 556 | An insert of a collision | Writes or accepts for all inserts | Only for its own |
 | 621 | An orphan with the parent's key | Updates or deletes it | Leaves it |
+| 4219 | A hidden duplicate of the deleted row | Deletes it too, in a conflict | Leaves it, and it is shown |
 | With cross references | A row with the primary key or `UNIQUE` value; a child by a second foreign key | Fails with 1062; sets it to NULL | Opens a conflict |
 
 Equality is impossible for these offline. Take two clusters that differ only in whether the outside record exists. Unless the scope learns other scopes' keys, its laptop has the same bytes in both, and so answers and commits

@@ -56,7 +56,7 @@ func countInserts(n *node, key [2]string) string {
 	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
 }
 
-// isBlind reports whether full has a marker, an insert or a child that drawn depends on, and that scoped lacks.
+// isBlind reports whether full has a marker, an insert, a hidden duplicate or a child that drawn depends on, and that scoped lacks.
 func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 	lacksRows := func(expected, actual []string) bool {
 		require.Subset(p.full.t, expected, actual, "only the scoped %s has a row that %s depends on", scoped, drawn.text)
@@ -65,7 +65,11 @@ func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 	if drawn.insertedKey[0] != "" && !slices.Equal(describePresence(scoped, drawn.insertedKey), describePresence(full, drawn.insertedKey)) {
 		return true
 	}
-	return slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) ||
+	// A statement that frees a key also moves or deletes its hidden duplicates.
+	duplicateQuery := fmt.Sprintf("SELECT COUNT(*) FROM mesh_conflicts WHERE kind = 'unique' AND detail->>'$.constraint' = 'PRIMARY' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'",
+		drawn.row.table, drawn.row.getKey())
+	return drawn.freesKey && scoped.Run(duplicateQuery)[0] < full.Run(duplicateQuery)[0] ||
+		slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) ||
 		slices.ContainsFunc(drawn.childQueries, func(query string) bool { return lacksRows(full.Run(query), scoped.Run(query)) })
 }
 

@@ -25,7 +25,7 @@ type fleetPair struct {
 // A statement that the scoped laptop refuses runs in neither fleet, and checkBlindWrite takes one that depends on outside records. The servers sync
 // before a laptop changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
+	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139, 4219}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
 }
 
 func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {

@@ -85,6 +85,8 @@ type statement struct {
 	insertedKey [2]string
 	// childQueries select the rows whose references the statement changes or follows, apart from the cascades along owner keys.
 	childQueries []string
+	// freesKey is true for a DELETE of row.
+	freesKey bool
 }
 
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
@@ -192,7 +194,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
 			w.addGrant(text, row.clinic, step, false)
-		}, row, row.listLineage()[0], nil}
+		}, row, row.listLineage()[0], nil, false}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	seenEntities := listConflictValues(n, row.patient, "entity")
@@ -219,7 +221,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		drawn.text = fmt.Sprintf("UPDATE %s SET total = total + %s WHERE %s", row.table, step, row.getCondition())
 	case draw < 80:
 		drawn.text = fmt.Sprintf("DELETE FROM %s WHERE %s", row.table, row.getCondition())
-		drawn.childQueries = w.listCrossReferenceQueries(row)
+		drawn.childQueries, drawn.freesKey = w.listCrossReferenceQueries(row), true
 		drawn.recordEffect = func() {
 			deleted := slices.DeleteFunc(rows, func(shown shownRow) bool { return !slices.Contains(shown.listLineage(), row.listLineage()[0]) })
 			w.deletedRows = append(w.deletedRows, deleted...)
