@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/model/schema"
+	"meshdb/internal/sql/rowlock"
 	"meshdb/internal/storage/store"
 )
 
@@ -164,6 +165,10 @@ func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
 		return nil
 	}
 	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
+	if err == nil && stored.isGuarded(ctx) {
+		locker := newRowLocker(ctx, opened) // IsStale checks the read after a new lock
+		err = locker.acquireLock(rowlock.NewRangeRequest(locker.getSpace(stored.definition, stored.definition.Primary), rowlock.Exclusive, nil, nil))
+	}
 	if err == nil {
 		getTransaction(ctx).recordUnlockedRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})
 	}

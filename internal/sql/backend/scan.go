@@ -42,7 +42,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	} else {
 		index := lookup.Index.(*Index)
 		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
-		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows &&
+		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows && !t.isGuarded(ctx) &&
 			(statement.SearchedTable == "" || scan.transaction.isolation != RepeatableRead) { // it would lock the whole table
 			err = scan.avoidWideRanges()
 		}

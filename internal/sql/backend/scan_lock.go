@@ -48,7 +48,18 @@ func FormatSearchedTable(databaseName, tableName string) string {
 
 // isSearched reports whether t is the Statement.SearchedTable.
 func (t *table) isSearched(ctx *sql.Context) bool {
-	databaseName, tableName, _ := strings.Cut(getTransaction(ctx).Statement.SearchedTable, "\x00")
+	return t.hasName(ctx, getTransaction(ctx).Statement.SearchedTable)
+}
+
+// isGuarded reports whether t is the Statement.GuardedTable. Without a lock, two inserts would both pass NOT EXISTS, or take one MAX + 1.
+func (t *table) isGuarded(ctx *sql.Context) bool {
+	transaction := getTransaction(ctx)
+	return transaction.isolation != ReadCommitted && !t.IsTemporary() && t.past == nil && t.hasName(ctx, transaction.Statement.GuardedTable)
+}
+
+// hasName takes a result of FormatSearchedTable.
+func (t *table) hasName(ctx *sql.Context, name string) bool {
+	databaseName, tableName, _ := strings.Cut(name, "\x00")
 	return strings.EqualFold(tableName, t.Name()) && strings.EqualFold(cmp.Or(databaseName, ctx.GetCurrentDatabase()), t.getDatabaseName())
 }
 
@@ -69,6 +80,10 @@ const maxUnheldRestartCost = 8
 // chooseLocks returns nil if s, whose ranges are set, locks nothing.
 func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	t, isRead := s.transaction, s.isLockingRead()
+	if !isRead && !s.isSearch && s.table.isGuarded(ctx) {
+		t.attempt.checksStaleness = true
+		return &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, waitsForRanges: true, holdsRanges: true}
+	}
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
 	if s.table.IsTemporary() || s.table.past != nil || !isRead && (!s.isSearch || isWholeTable && (t.isolation != RepeatableRead || t.Statement.HasSubquery)) {

@@ -67,7 +67,9 @@ type Statement struct {
 	WaitPolicy WaitPolicy
 	// SearchedTable is from FormatSearchedTable, in an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
 	SearchedTable string
-	HasSubquery   bool
+	// GuardedTable, in the same form, is the target of the running INSERT, also in its functions and BEFORE triggers. Its reads take locks.
+	GuardedTable string
+	HasSubquery  bool
 	// AuthorizedTargets, unless it is nil, lists the stored tables that the statement itself may write.
 	AuthorizedTargets []TableIdentity
 	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.

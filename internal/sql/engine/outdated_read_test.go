@@ -74,8 +74,9 @@ func TestConcurrentTransactionsPayOnce(t *testing.T) {
 	const guardedPayment = "INSERT INTO ledger (item) SELECT 7 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE item = 7);"
 	for _, later := range []string{"UPDATE counter SET n = n + 1", "UPDATE counter SET n = (SELECT COUNT(*) FROM ledger)"} {
 		first.execute("DELETE FROM ledger; BEGIN;" + guardedPayment)
-		second.execute("BEGIN;" + guardedPayment + "UPDATE counter SET n = n + 1; COMMIT")
-		first.requireError(later, 1213)
+		finish := second.startWaiting("BEGIN;" + guardedPayment + "UPDATE counter SET n = n + 1; COMMIT; SELECT COUNT(*) FROM ledger")
+		first.execute(later + "; COMMIT")
+		require.Equal(t, []string{"1"}, finish())
 	}
 }
 

@@ -1,0 +1,17 @@
+# Concurrent guarded inserts both passed
+
+**Found by** a model that measured a limit of the manual.
+
+**Symptom.** Six connections ran `INSERT ... WHERE NOT EXISTS` for 200 references, and stored 765 rows. With `MAX(number) + 1`, 1,200 rows got 265 numbers. InnoDB repeats none.
+
+**Cause.** The reads of a write took no lock, and a commit validates only written rows.
+
+**Fix.** An `INSERT`, its functions and its `BEFORE` triggers lock what they read of the inserted table. The lock is exclusive, so the second insert waits, where InnoDB's shared locks deadlock.
+
+**Rejected.** Locks in `AFTER` triggers: two inserts that then sum their table would each wait for the other's row.
+
+**Test.** `guarded_insert_test.go` in internal/sql/engine.
+
+**Cost.** Such inserts run in turn, and a copy within one table blocks the writers of its source until the commit.
+
+**Still open.** A guard on another table, as in `INSERT INTO a ... WHERE NOT EXISTS (... FROM b)`, or in an `UPDATE`'s subquery, locks nothing. Two such transactions both commit if they write different rows.
