@@ -13,3 +13,4 @@ Each of these histories failed a check although the product was right. A model r
 | `TestHistories` 7000069 | An update writes two equal pending copies of one write once. | The comparison does too. |
 | `TestRandomHistories` 3582, 4129 | A `restore` was reverted, put in effect again, and reverted once more. That hides the edit that it had shown, in its `delete` conflict, as the first revert does. The check knew the restored row only by the restore's own commit. | It also accepts a commit whose settings put that restore in effect again. |
 | `-survey keys` 12032784 | A resolution deleted a hidden duplicate, with the value of a column whose drop had seen it. The oracle ended such a value only with a shown row. | It ends it with a hidden duplicate too. |
+| `-survey keys` 12041717 | A `restore` put a deleted value in a conflict, a revert showed it, and the revert of the `restore` deleted it again. The oracle counted such a value as its request's own only for a revert. | It does for `restore` and `choose` too, if no conflict held it before. |

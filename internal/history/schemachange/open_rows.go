@@ -28,9 +28,6 @@ func (d *drop) contestOpenRows(isCopied bool) error {
 			d.contested.Add(id)
 		}
 	}
-	if d.column == nil {
-		return nil
-	}
 	return d.view.ScanConflicts(d.table, func(open store.Conflict) error {
 		if open.Kind != merge.ConflictDelete {
 			return nil

@@ -171,13 +171,13 @@ func (d *Draft) ContestDrop(after *schema.Table, missed []Version) {
 	if len(missed) > 0 {
 		d.rewriteMissed(missed)
 		return
-	} else if after.Drop != nil {
+	} else if after.Drop != nil && d.row.IsShown() {
 		d.Affirm()
 		return
 	}
 	d.beginStep()
 	d.rewriteSelected(func(version *Version) bool {
-		return d.table.GetPosition(version.Column) >= 0 && after.GetPosition(version.Column) < 0 && !version.Value.IsNull()
+		return d.table.GetPosition(version.Column) >= 0 && (after.Drop != nil || after.GetPosition(version.Column) < 0) && !version.Value.IsNull()
 	})
 }
 

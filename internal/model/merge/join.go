@@ -35,6 +35,9 @@ func (d *RowDelta) Extract(row *Record, base causal.Coverer) (err error) {
 	d.Versions = append(d.Versions[:0], row.Versions...)
 	omitCovered(d.Versions, base)
 	d.History, err = DecodeHistory(d.History[:0], row.History.stored)
+	if row.HasDeletion() {
+		d.History = appendInferredRecords(d.History, row, func(dot causal.Dot) bool { return !base.Covers(dot) }, isOverwrittenUnrecorded)
+	}
 	d.History = slices.DeleteFunc(d.History, func(record Supersession) bool { return base.Covers(record.By.Dot) })
 	for _, record := range d.History {
 		omitCovered(record.Versions, base)
@@ -98,6 +101,9 @@ func (r *Record) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverer, 
 			}
 		}
 		r.History.Add(record)
+	}
+	if r.HasDeletion() {
+		r.addInferredRecords(&remote, func(dot causal.Dot) bool { return !localSet.Covers(dot) && !isDeferred(dot) }, remoteSet)
 	}
 	if len(superseded.GetPresence()) > 0 || len(superseded.Versions) > 0 && r.HasDeletion() {
 		r.keepLastValues(superseded.Versions, delta.History, func(dot causal.Dot) bool { return localSet.Covers(dot) || isDeferred(dot) })

@@ -20,9 +20,13 @@ func (p *Planner) isOlderWrite(version, written *Version) bool {
 // isHiddenByPrior reports whether prior would hide version without the reverted write, although the policy prefers version. They were in a conflict, or the
 // reverted commit has itself shown version by removing prior.
 func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version) bool {
-	if p.stamp.Kind != commit.KindRevert || !p.before.IsShown() || version.Priority == commit.Pending || prior.isDrafted() || compareVersions(version, prior) < 0 ||
-		(!p.isExpected(&p.before.GetRegister(column.ID)[0]) || !version.competesWith(column, prior)) &&
-			(column.Policy != schema.PolicyLatest || p.getRelation(version) != relationKnown) {
+	if p.stamp.Kind != commit.KindRevert || !p.before.IsShown() || prior.isDrafted() || compareVersions(version, prior) < 0 {
+		return false
+	}
+	shown, isLatest := &p.before.GetRegister(column.ID)[0], column.Policy == schema.PolicyLatest
+	// A pending version that is newer than the reverted write can have replaced prior without superseding it.
+	wasInConflict := p.isExpected(shown) && version.competesWith(column, prior) && (version.Priority != commit.Pending || isLatest && version.Clock < shown.Clock)
+	if !wasInConflict && (!isLatest || p.getRelation(version) != relationKnown) {
 		return false
 	}
 	return p.countSupersessions(prior) <= 1 && (column.Policy != schema.PolicyMax || findGreatest(column, []Version{*prior, *version}).GetID() == prior.GetID())

@@ -53,8 +53,8 @@ func (u *user) runAgainstFullHistory(isRestore bool, request func(*store.Store) 
 	require.Equal(u.t, describeOutcome(&expected), describeOutcome(&actual), "node %s gives another result than full history", u.node.label)
 }
 
-// omitCollectionEffects removes the conflicts in which the results of a restore can differ. All their values are shown, or were deleted before it.
-// The pruned node lacks such a conflict if it has collected those values, and adds an update conflict if it cannot tell that an edit had replaced one.
+// omitCollectionEffects removes the conflicts that the restore of a pruned node can lack, because it has collected their values. All those are shown, or
+// were deleted before it.
 func omitCollectionEffects(before, complete, pruned *intent.Observation) {
 	hasConflict := func(shown *intent.Observation, open intent.Conflict) bool {
 		return slices.ContainsFunc(shown.Conflicts, func(other intent.Conflict) bool { return reflect.DeepEqual(other, open) })
@@ -64,9 +64,6 @@ func omitCollectionEffects(before, complete, pruned *intent.Observation) {
 			return held.Number != 0 && !pruned.ShowsValue(held) && (before.ShowsValue(held) || before.HoldsValue(held))
 		})
 	}
-	pruned.Conflicts = slices.DeleteFunc(pruned.Conflicts, func(open intent.Conflict) bool {
-		return open.Kind == "update" && isOptional(open) && !hasConflict(complete, open)
-	})
 	complete.Conflicts = slices.DeleteFunc(complete.Conflicts, func(open intent.Conflict) bool {
 		return (open.Kind == "update" || open.Kind == "delete") && isOptional(open) && !hasConflict(pruned, open)
 	})

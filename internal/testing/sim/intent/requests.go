@@ -206,6 +206,9 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell, selectsValues b
 		s.addFact(factKept, cell)
 	}
 	s.addLocations(false)
+	if selectsValues {
+		s.addHeldValues()
+	}
 }
 
 // isDeletedWithDuplicate is isRelocated for a dropped value of a hidden duplicate, which the resolution of one of resolved has deleted.
@@ -262,9 +265,14 @@ func (s Step) RecordRevert(targets ...*Request) {
 		wasOutranked := known.kind == factValue && !s.Before.ShowsValue(known.Value) && s.isSettled(known.Value, s.Before, s.knewBefore)
 		return !wasOutranked && (s.Before.countHeld(known.Value) == 0 || s.After.countShown(known.Value) > 0)
 	})
+	s.addHeldValues()
+}
+
+// addHeldValues counts the hidden values that the request has put in a conflict as its own, so that its revert can remove them.
+func (s Step) addHeldValues() {
 	for _, open := range s.After.Conflicts {
 		for _, held := range open.Values {
-			if s.After.countHeld(held) > s.Before.countHeld(held) && s.Before.countShown(held) == 0 {
+			if s.After.countHeld(held) > s.Before.countHeld(held) && s.Before.countShown(held) == 0 && (s.Request.isRevert || !s.Before.HoldsValue(held)) {
 				s.Request.values = append(s.Request.values, held)
 			}
 		}
