@@ -86,9 +86,26 @@ func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
 	return loaded, reader.Close()
 }
 
-// MergeOverlaps completes the external sort of each space whose tables overlap.
+// MergeOverlaps completes the external sort of each space whose tables overlap, and divides each table between whose spaces another lies.
 func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
-	return p.MergeSpaces(pool, slices.Collect(maps.Keys(p.Tables)))
+	if err := p.MergeSpaces(pool, slices.Collect(maps.Keys(p.Tables))); err != nil {
+		return err
+	}
+	return p.replaceTables(p.findInterleavedPaths())
+}
+
+// findInterleavedPaths returns the tables whose ranges are not adjacent in key order. Pebble ingests no table that spans another.
+func (p *Spill) findInterleavedPaths() map[string]bool {
+	interleaved, isVisited, previous := map[string]bool{}, map[string]bool{}, ""
+	for _, target := range slices.SortedFunc(maps.Keys(p.Tables), Space.compare) {
+		for _, table := range p.Tables[target] {
+			if table.path != previous && isVisited[table.path] {
+				interleaved[table.path] = true
+			}
+			isVisited[table.path], previous = true, table.path
+		}
+	}
+	return interleaved
 }
 
 // MergeSpaces is MergeOverlaps for the given spaces.
@@ -108,10 +125,16 @@ func (p *Spill) MergeSpaces(pool concurrent.Pool, spaces []Space) error {
 		}
 		p.Tables[target] = merged[index]
 	}
-	if err == nil {
-		err = p.copyRanges(replacedPaths)
+	if err != nil {
+		return err
 	}
-	for path := range replacedPaths {
+	return p.replaceTables(replacedPaths)
+}
+
+// replaceTables is copyRanges, and deletes the tables in paths.
+func (p *Spill) replaceTables(paths map[string]bool) error {
+	err := p.copyRanges(paths)
+	for path := range paths {
 		err = errors.Join(err, p.files.Database.Options.FileSystem.Remove(path))
 	}
 	return err
@@ -126,7 +149,7 @@ func hasOverlap(tables []StagedRange) bool {
 	return false
 }
 
-// copyRanges moves the ranges that remain in paths to new tables. They had shared a table with a merged space.
+// copyRanges moves the ranges that remain in paths to new tables, each of one space.
 func (p *Spill) copyRanges(paths map[string]bool) error {
 	for target, tables := range p.Tables {
 		for index, table := range slices.Backward(tables) {
