@@ -14,3 +14,6 @@ Each of these histories failed a check although the product was right. A model r
 | `TestRandomHistories` 3582, 4129 | A `restore` was reverted, put in effect again, and reverted once more. That hides the edit that it had shown, in its `delete` conflict, as the first revert does. The check knew the restored row only by the restore's own commit. | It also accepts a commit whose settings put that restore in effect again. |
 | `-survey keys` 12032784 | A resolution deleted a hidden duplicate, with the value of a column whose drop had seen it. The oracle ended such a value only with a shown row. | It ends it with a hidden duplicate too. |
 | `-survey keys` 12041717 | A `restore` put a deleted value in a conflict, a revert showed it, and the revert of the `restore` deleted it again. The oracle counted such a value as its request's own only for a revert. | It does for `restore` and `choose` too, if no conflict held it before. |
+| `-survey policies` 12056014 | The write that a policy preferred had been reverted, and put in effect again. | Only a revert that stands ends that preference. |
+
+One check became stricter. After `separate`, the two inserts still counted as one row, so a write could be shown on either. It must now be on the insert that its author saw, unless that author held both.

@@ -6,6 +6,7 @@ An earlier tester, a model, wrote the script. A server changed a phone and colle
 
 **Fix.** A node that has applied a version's commit and lacks the version has superseded it. So the state sync infers that record: the receiver if the sender lacks the deletion, and the sender if the version was gone when the deletion arrived.
 The first attempt had only the receiver's part. It passed the scenario but not the script, whose laptop sends its deletion first.
+The second gave a record to a colliding insert, which has none because it replaced nothing; `TestBackfillRebuildsTheHistoryOfRandomFleets` showed that. Inserts, and rows with several deletions, are now left out.
 
 **Cost.** A state sync decodes the history of each deleted row that gets an edit. The format is unchanged.
 

@@ -18,18 +18,19 @@ type overwriteTest func(timeline *Timeline, removal *Supersession, removed *Vers
 func appendInferredRecords(records []Supersession, row *Record, isSelected func(causal.Dot) bool, isOverwritten overwriteTest) []Supersession {
 	timeline := NewTimeline(row, records)
 	for _, edit := range row.Versions[len(row.GetPresence()):] {
-		if edit.Priority == commit.Pending || !isSelected(edit.Dot) || slices.ContainsFunc(records, func(record Supersession) bool { return record.By.Dot == edit.Dot }) {
+		// An insert has replaced nothing, and a second deletion can be what superseded the version.
+		deletions := row.ListDeletionsOf(edit.Generation)
+		if edit.Priority == commit.Pending || !isSelected(edit.Dot) || len(deletions) != 1 ||
+			slices.ContainsFunc(row.GetPresence(), func(presence Version) bool { return presence.Dot == edit.Dot }) ||
+			slices.ContainsFunc(records, func(record Supersession) bool { return record.By.Dot == edit.Dot }) {
 			continue
 		}
-		inferred := Supersession{By: edit.Stamp}
-		for _, deletion := range row.ListDeletionsOf(edit.Generation) {
-			removal := timeline.findRecord(deletion.Dot)
-			for index := 0; removal != nil && index < len(removal.Versions); index++ {
-				removed := &removal.Versions[index]
-				if isColumn(removed.Column) && !removed.Column.IsTermRegister() && !removed.IsLastValue() && findWrite(row.GetRegister(removed.Column), edit.GetID()) >= 0 &&
-					isOverwritten(&timeline, removal, removed) {
-					inferred.Versions = append(inferred.Versions, Version{Stamp: Stamp{Dot: removed.Dot}, Column: removed.Column, Ordinal: removed.Ordinal})
-				}
+		inferred, removal := Supersession{By: edit.Stamp}, timeline.findRecord(deletions[0].Dot)
+		for index := 0; removal != nil && index < len(removal.Versions); index++ {
+			removed := &removal.Versions[index]
+			if isColumn(removed.Column) && !removed.Column.IsTermRegister() && !removed.IsLastValue() && findWrite(row.GetRegister(removed.Column), edit.GetID()) >= 0 &&
+				isOverwritten(&timeline, removal, removed) {
+				inferred.Versions = append(inferred.Versions, Version{Stamp: Stamp{Dot: removed.Dot}, Column: removed.Column, Ordinal: removed.Ordinal})
 			}
 		}
 		if len(inferred.Versions) > 0 {

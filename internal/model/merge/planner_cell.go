@@ -57,6 +57,11 @@ func (p *Planner) replaceCell(column *schema.Column, values []Version, isDeleted
 	if !keepsVersions {
 		p.supersedeExpected(column.ID)
 	}
+	if values[0].isOutcome() && p.stamp.Kind == commit.KindRevert { // its copy is no outcome, with which alone a reserve copy competes
+		values = slices.Concat(values, p.removeHighest(column, len(p.getCell(column)), func(version Version) bool {
+			return version.isReserveCopy() && version.competesWith(column, &values[0])
+		}))
+	}
 	switch {
 	case isDeletedSince:
 		p.writeDeletedCell(column, values)

@@ -238,6 +238,9 @@ func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causa
 		p.restoreDroppedCell(column, removed, deleter)
 	case p.isGreatestToRestore(column, prior):
 		greatest := *findGreatest(column, prior)
+		p.demoteVersions(column, func(version Version) bool {
+			return version.Priority != commit.Pending && compareVersions(&version, &greatest) > 0 && version.competesWith(column, &greatest) && p.isShownAbove(column, &greatest, &version)
+		})
 		greatest.Marks = commit.NewMarks(greatest.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
 		p.rewrite(greatest, p.getRestorePriority(column.ID))
 	default:

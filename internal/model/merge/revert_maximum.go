@@ -29,7 +29,19 @@ func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version
 	if !wasInConflict && (!isLatest || p.getRelation(version) != relationKnown) {
 		return false
 	}
+	return p.isShownAbove(column, prior, version)
+}
+
+// isShownAbove reports whether only the reverted commit has superseded prior, and column would show that beside version, which ranks lower.
+func (p *Planner) isShownAbove(column *schema.Column, prior, version *Version) bool {
 	return p.countSupersessions(prior) <= 1 && (column.Policy != schema.PolicyMax || findGreatest(column, []Version{*prior, *version}).GetID() == prior.GetID())
+}
+
+// demoteVersions makes pending the versions of column, which merges by maximum, that isLoser selects. A copy yields to a prior value only from below it.
+func (p *Planner) demoteVersions(column *schema.Column, isLoser func(Version) bool) {
+	for _, loser := range p.removeHighest(column, len(p.getCell(column)), isLoser) {
+		p.rewrite(loser, commit.Pending)
+	}
 }
 
 // countSupersessions returns the number of retained commits that superseded version.
@@ -108,10 +120,8 @@ func (p *Planner) undoesWrite(version, written *Version) bool {
 // writeAmongConcurrentValues is writeAboveLosers for a column that merges by maximum, whose versions all stay candidates. If priority is derived, those had
 // lost to the replaced write, and so are no later edits to which a prior value yields.
 func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Version, priority commit.Priority) {
-	if priority == commit.Derived { // a copy yields to the prior value only from below it
-		for _, loser := range p.removeHighest(column, len(p.getCell(column)), func(version Version) bool { return p.isHiddenByPrior(column, &version, &values[0]) }) {
-			p.rewrite(loser, commit.Pending)
-		}
+	if priority == commit.Derived {
+		p.demoteVersions(column, func(version Version) bool { return p.isHiddenByPrior(column, &version, &values[0]) })
 	}
 	var marks ReferenceMarks
 	if priority == commit.Derived && slices.ContainsFunc(p.getCell(column), func(version Version) bool { return version.Priority != commit.Pending }) {

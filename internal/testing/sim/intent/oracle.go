@@ -189,6 +189,8 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []Loss) {
 				continue
 			}
 			losses = append(losses, newLoss(current.getLossKind(), "%s is neither in effect nor in a conflict", current))
+		} else if o.isOnOtherInsert(current, shown) {
+			losses = append(losses, newLoss(IncompleteSeparation, "%s is shown only on the row from which its own was separated", current))
 		} else if location := (Cell{Key: current.Key, Tag: current.Tag}); current.isComputed && current.kind == factLocation {
 			if computedKeyCounts[location]++; computedKeyCounts[location] > 1 && len(shown.listKeys(current.Tag)) > 0 {
 				losses = append(losses, newLoss(LostKeyUpdate, "%s was computed twice and counts once", current))

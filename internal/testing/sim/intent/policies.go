@@ -28,7 +28,7 @@ func (o *Oracle) isSettled(written Value, shown *Observation, knows Knowledge) b
 	own := o.facts[ownIndex]
 	for index, other := range o.facts {
 		if other.kind != factValue || other.Column != own.Column || o.getRow(other.Tag) != o.getRow(own.Tag) || index != o.findFirstWrite(other.Value) ||
-			index == ownIndex || !knows(other.author) || !shown.ShowsValue(other.Value) && !shown.HoldsValue(other.Value) && slices.ContainsFunc(other.author.revertedBy, knows) {
+			index == ownIndex || !knows(other.author) || !shown.ShowsValue(other.Value) && !shown.HoldsValue(other.Value) && other.author.isUndone(knows) {
 			continue
 		}
 		isConcurrent := !own.author.hasSeen(other.author) || !own.author.step.Before.ShowsValue(other.Value) && shown.ShowsValue(other.Value) && other.isRevived(own)

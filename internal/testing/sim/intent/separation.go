@@ -90,3 +90,16 @@ func (s Step) isKeptBySeparation(target *Request, prior Cell) bool {
 		return shown.Value == prior.Value && s.isSeparated(shown.Tag)
 	})
 }
+
+// isOnOtherInsert reports whether a transaction wrote current to one insert, which has a row of its own again, and only the row of another shows it.
+func (o *Oracle) isOnOtherInsert(current *fact, shown *Observation) bool {
+	if current.kind != factValue || !current.author.isWrite || len(shown.listKeys(current.Tag)) == 0 ||
+		slices.ContainsFunc(shown.Cells, func(cell Cell) bool { return cell.Value == current.Value && cell.Tag == current.Tag }) {
+		return false
+	}
+	// The author can have meant either row if it held another insert of this one.
+	return !slices.ContainsFunc(o.facts, func(insert *fact) bool {
+		return insert.kind == factValue && insert.Name == tagColumn && insert.Number != current.Tag && o.getRow(insert.Number) == o.getRow(current.Tag) &&
+			current.author.hasSeen(insert.author)
+	})
+}
