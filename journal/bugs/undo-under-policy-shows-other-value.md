@@ -17,6 +17,7 @@ More seeds failed, all but the last under `max`:
 | 12027168 | `restore` repeated only the greatest value, not the edit that it showed, so a concurrent revert removed that. | It repeats all. |
 | 12029244 | A revert put back a lowered value behind a resolution's outcome, and had no visible effect. | That is a conflict. |
 | 12056002 | The revert of a deletion showed the copy that had lost to the deleted value. | That copy becomes pending, in their conflict. |
+| 12065691 | A revert ranked its prior value above a greater one, which then yielded in a needless conflict. | It does so only if the prior value was shown beside that. |
 | 12028830, 12045200, 12047542 | A revert had shown a branch's value that had lost to a SQL write. Undoing the revert did not show that write again. | The write ranks as it did. |
 
 **Test.** `internal/testing/sim/testdata/policy_copies`, and those seeds in `TestPolicyIntentHistories`.

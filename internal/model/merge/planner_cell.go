@@ -133,7 +133,7 @@ func (p *Planner) hadLost(column *schema.Column, version *Version) bool {
 // hadLostToPrior reports whether version would be hidden by prior without the reverted write, although it equals that write.
 func (p *Planner) hadLostToPrior(column *schema.Column, version, prior *Version) bool {
 	return p.stamp.Kind == commit.KindRevert && compareVersions(version, prior) > 0 && p.isExpected(&p.before.GetRegister(column.ID)[0]) &&
-		(p.hasEqualLosers || version.Clock <= prior.Clock || p.getRelation(version) == relationKnown)
+		(p.hasEqualLosers || version.Clock <= prior.Clock || p.getRelation(version) == relationKnown) && isPreferred(column, prior, version)
 }
 
 // writeAboveLosers writes values, which are derived if isLoser is true for every version left in the column. A loser

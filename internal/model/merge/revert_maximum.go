@@ -34,7 +34,12 @@ func (p *Planner) isHiddenByPrior(column *schema.Column, version, prior *Version
 
 // isShownAbove reports whether only the reverted commit has superseded prior, and column would show that beside version, which ranks lower.
 func (p *Planner) isShownAbove(column *schema.Column, prior, version *Version) bool {
-	return p.countSupersessions(prior) <= 1 && (column.Policy != schema.PolicyMax || findGreatest(column, []Version{*prior, *version}).GetID() == prior.GetID())
+	return p.countSupersessions(prior) <= 1 && isPreferred(column, prior, version)
+}
+
+// isPreferred reports whether column shows higher beside lower, which ranks below it.
+func isPreferred(column *schema.Column, higher, lower *Version) bool {
+	return column.Policy != schema.PolicyMax || findGreatest(column, []Version{*higher, *lower}).GetID() == higher.GetID()
 }
 
 // demoteVersions makes pending the versions of column, which merges by maximum, that isLoser selects. A copy yields to a prior value only from below it.

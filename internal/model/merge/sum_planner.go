@@ -40,7 +40,9 @@ func (p *Planner) revertTerms(target *rowEffect) error {
 	for _, column := range listTermColumns(p.table) {
 		written, superseded := decodeTerms(target.Written.GetTerms(column)), target.Superseded.GetTerms(column)
 		changed, returnsTerms := slices.Clone(written), target.isReturned && (p.row.IsShown() || target.Superseded.findLiveVersion() != nil)
-		if target.Kind == commit.KindRevert && target.Written.IsDeleted() && (returnsTerms || p.row.IsShown()) {
+		// A restore returns the last values of a deletion that stays, as one does that target only repeated.
+		keepsDeletion := slices.Contains(p.row.ListDeletions(), target.Dot)
+		if target.Kind == commit.KindRevert && target.Written.IsDeleted() && (returnsTerms || p.row.IsShown() || keepsDeletion) {
 			last := filterGeneration(p.getTimeline().readLastValues(target.Dot), p.generation)
 			changed = decodeTerms(slices.Concat(target.Written.GetTerms(column), last.GetTerms(column)))
 		}

@@ -42,7 +42,7 @@ func TestSumHistories(t *testing.T) {
 // TestSumRegressions replays histories of TestSumHistories that undo one of two reverts of an update. The other must stay in effect.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{485, 620, 684} {
+	for _, seed := range []uint64{485, 620, 684, 13000497} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumHistory(t, seed) })
 	}
 }
