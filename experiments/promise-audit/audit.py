@@ -74,6 +74,7 @@ def record_run(arguments: argparse.Namespace, output_directory: Path) -> None:
             node.start_process()
         if not wait_until(lambda: all(node.is_ready() for node in nodes) and has_converged(nodes)):
             recorder.append_entry("failure", message="the nodes did not converge before the load")
+        recorder.append_entry("load")
         load.start_clients()
         if arguments.faults:
             load.start_client("faults", 2, faults.inject_fault)

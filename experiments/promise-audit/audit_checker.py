@@ -2,19 +2,13 @@
 import collections
 import hashlib
 import math
-import re
 from typing import Any, Optional
 
+from audit_errors import ErrorJudge
 from audit_record import CLINIC_BY_SCOPE, COLUMNS, PARENTS, Entry, generate_photo, hash_bytes
 
 Cell = tuple[str, str]
 EDITED_COLUMNS = {"patients": ["transfer", "phone", "last_seen"], "visits": ["note"]}
-# The errors that the manual allows for this load. Any other one is a violation of `valid_requests`.
-EXPECTED_ERRORS = re.compile("|".join([
-    r"^(2013|1213|1205|1180|1194|410|503) ", r"^1062 .*counters\.PRIMARY", "no longer has that state", "lazy value .* is not available",
-    "no such row: table patients", "mesh_fetch_row needs a link", "it was restored or has lost writes",
-    r"the link to \w+ has ended", "but its download failed", "the node is not ready",
-]))
 
 
 def parse_commit(commit: str) -> tuple[str, int]:
@@ -242,6 +236,9 @@ class Checker:
         logins = set(snapshot["logins"])
         for tag in logins:
             self.assert_promise("local_tables", self.transactions[tag]["node"] == snapshot["node"], "has another node's row", tag)
+        # Each insert of a login also increments the first one. Damage can destroy either write.
+        if not any(entry["node"] == snapshot["node"] and entry["end"] < snapshot["end"] for entry in self.entries["damage"]):
+            self.assert_promise("local_updates", snapshot["login_use_count"] == len(logins), snapshot["login_use_count"], "!=", len(logins))
         for tag, transaction in own.items():
             if transaction.get("has_local_row"):
                 self.assert_promise("local_tables", (tag in logins) == (tag in events), tag, "is in only one of logins and events")
@@ -324,29 +321,55 @@ class Checker:
             for value, in entry.get("rows", []):
                 self.assert_promise("lazy_values", value == hash_bytes(generate_photo(entry["tag"])), entry)
             if entry["is_final"] and "error" in entry:
-                writer = self.transactions.get(entry["tag"], {"node": None})
-                self.assert_promise("lazy_values", not writer.get("is_replicated") and self.can_lose_photo(writer, entry["tag"]), entry)
+                self.assert_promise("lazy_values", self.can_lose_photo(entry["tag"]), entry)
 
-    def can_lose_photo(self, writer: Entry, tag: str) -> bool:
-        """Return whether the writer's disk was replaced by one without the photo, or `repair` has reported it as lost there."""
+    def can_lose_photo(self, tag: str) -> bool:
+        """Return whether each disk that is known to have kept the photo has lost it: its writer's, and those of servers."""
+        writer = self.transactions.get(tag)
+        if not writer or not self.has_disk_lost_photo(writer, tag):
+            return False
+        server_reads = [entry for entry in self.entries["photo"]
+                        if entry["tag"] == tag and entry.get("rows") and entry["node"].startswith("server")]
+        has_server_fault = any(fault["node"].startswith("server") and fault["node"] != writer["node"] and fault["end"] > writer["start"]
+                               for fault in self.entries["disk"])
+        return all(self.has_disk_lost_photo(read, tag) for read in server_reads) and (has_server_fault or not self.was_confirmed(writer))
+
+    def was_confirmed(self, writer: Entry) -> bool:
+        """Return whether mesh_min_replicas, or a later status of the same disk, has said that another server holds its values."""
+        disk_end = min(fault["end"] for fault in self.entries["disk"] if fault["node"] == writer["node"] and fault["end"] > writer["start"])
+        return bool(writer.get("is_replicated")) or any(
+            entry["node"] == writer["node"] and entry["path"] == "status" and entry["response"].get("unconfirmed_value_count") == 0
+            and writer.get("acknowledged_at", math.inf) < entry["start"] and entry["end"] < disk_end for entry in self.entries["http"])
+
+    def has_disk_lost_photo(self, holder: Entry, tag: str) -> bool:
+        """Return whether the disk of a write or read was replaced by an earlier one, or the photo's file was damaged there."""
         def is_later(entry: Entry) -> bool:
-            return bool(entry["node"] == writer["node"] and entry["generation"] > writer["generation"])
+            return bool(entry["node"] == holder["node"] and entry["generation"] > holder["generation"])
         digest = hashlib.sha256(generate_photo(tag)).hexdigest()
-        is_replaced = any(is_later(fault) and fault["kind"] != "damage" and writer["end"] > fault["saved_until"]
+        is_replaced = any(is_later(fault) and fault["kind"] != "damage" and holder["end"] > fault["saved_until"]
                           for fault in self.entries["disk"])
-        return is_replaced or any(is_later(repair) and key.startswith(digest)
-                                  for repair in self.entries["repair"] for key in repair["report"].get("lost_values", []))
+        # Only a writer's `repair` names a lost value.
+        is_damaged = holder["type"] == "photo" and any(entry["node"] == holder["node"] and entry["file"].startswith("values/")
+                                                       for entry in self.entries["damage"])
+        return is_replaced or is_damaged or any(is_later(repair) and key.startswith(digest)
+                                                for repair in self.entries["repair"] for key in repair["report"].get("lost_values", []))
 
     def check_errors(self) -> None:
         for entry in self.entries["failure"]:
             self.assert_promise("recovery", False, entry["message"])
         self.assertion_counts["recovery"] += len(self.entries["fault"])
+        judge = ErrorJudge(self.entries, self.scopes)
         for entry in self.entries["sql"] + self.entries["http"]:
             error = f"{entry['code']} {entry['error']}" if "code" in entry else ""
             if entry.get("status", 0) >= 300:
                 error = f"{entry['status']} {entry['response']}"
-            self.assert_promise("valid_requests", not error or EXPECTED_ERRORS.search(error),
+            self.assert_promise("valid_requests", not error or judge.is_explained(entry, error),
                                 entry["node"], entry["end"], entry.get("statement", entry.get("path")), error)
+        for entry in self.entries["command"]:
+            if entry["arguments"][0] == "verify" and entry["status"]:
+                self.assert_promise("lazy_values", judge.has_damaged_value(entry), entry["node"], entry["stderr"])
+        bundles = [entry["response"] for entry in self.entries["http"] if entry["path"] == "bundles" and entry["status"] == 200]
+        self.assert_promise("valid_requests", any(bundle.get("value_count") for bundle in bundles), "no bundle delivered a lazy value")
         self.assert_promise("valid_requests", any("reverted_tag" in entry for entry in self.entries["transaction"]), "no revert succeeded")
 
     def check_feeds(self) -> None:

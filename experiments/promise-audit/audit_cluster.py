@@ -59,7 +59,7 @@ class Node:
         return result.stdout
 
     def verify_files(self) -> None:
-        """Run `verify`. A server can lack photos, which the checker judges by the final reads."""
+        """Run `verify`. The checker judges whether a fault explains a photo that a server has lost."""
         try:
             self.run_command("verify")
         except RequestError as error:
@@ -92,14 +92,17 @@ class Node:
     def read_token(self) -> str:
         return (self.directory / "token").read_text().strip()
 
-    def send_request(self, method: str, path: str, body: Optional[Entry] = None) -> Entry:
+    def send_request(self, method: str, path: str, body: Entry | bytes | None = None) -> Entry:
+        """Return the decoded response. That of a bundle's download has its bytes in `content`."""
         start = time.time()
+        content_type = "application/octet-stream" if isinstance(body, bytes) else "application/json"
         try:
             with contextlib.closing(http.client.HTTPConnection(HOST, self.http_port, timeout=TIMEOUT_SECONDS)) as connection:
-                connection.request(method, f"/api/v1/{path}", None if body is None else json.dumps(body),
-                                   {"Authorization": f"Bearer {self.read_token()}", "Content-Type": "application/json"})
+                connection.request(method, f"/api/v1/{path}", json.dumps(body) if isinstance(body, dict) else body,
+                                   {"Authorization": f"Bearer {self.read_token()}", "Content-Type": content_type})
                 response = connection.getresponse()
-                status, result = response.status, json.load(response)
+                status = response.status
+                result = {"content": response.read()} if status == 200 and path.endswith("/bundle") else json.load(response)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             status, result = 2013, {"error": str(error)}
         self.recorder.append_entry("http", node=self.name, start=start, method=method, path=path, body=body, status=status, response=result)

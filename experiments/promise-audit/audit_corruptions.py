@@ -5,14 +5,15 @@ from typing import Any, Callable
 from audit_checker import Checker
 from audit_record import COLUMNS, Entry
 
-SHARED_ENTRY_TYPES = ("cluster", "transaction", "branch_merge", "revert", "disk", "repair")
+SHARED_ENTRY_TYPES = ("cluster", "transaction", "branch_merge", "revert", "disk", "damage", "repair", "fault", "cut")
 
 
 class Record:
     """The part of a record that the corruptions need. They change only its copied entries."""
 
     def __init__(self, entries: list[Entry]) -> None:
-        self.entries = [entry for entry in entries if entry["type"] in SHARED_ENTRY_TYPES or "mesh_fetch_row" in entry.get("statement", "")]
+        self.entries = [entry for entry in entries if entry["type"] in SHARED_ENTRY_TYPES or entry.get("path") in ("bundles", "gc")
+                        or "mesh_fetch_row" in entry.get("statement", "")]
         self.entries += copy.deepcopy([entry for entry in entries if entry["type"] == "photo" or entry.get("purpose") == "final"])
         self.snapshots = {entry["node"]: entry for entry in self.entries if entry.get("purpose") == "final"}
         self.events = Checker.get_events(self.snapshots["server1"])
@@ -71,6 +72,17 @@ def show_foreign_patients(record: Record) -> None:
     record.snapshots["scoped1"]["tables"]["patients"] = record.snapshots["server1"]["tables"]["patients"]
 
 
+def lose_local_update(record: Record) -> None:
+    damaged_nodes = {entry["node"] for entry in record.entries if entry["type"] == "damage"}
+    next(snapshot for node, snapshot in record.snapshots.items() if node not in damaged_nodes)["login_use_count"] -= 1
+
+
+def refuse_request_without_fault(record: Record) -> None:
+    start = record.entries[0]["end"]
+    record.entries.append({"type": "sql", "node": "server1", "start": start, "end": start, "statement": "SELECT 1", "code": 1105,
+                           "error": "the node is not ready"})
+
+
 CORRUPTIONS: dict[str, Callable[[Record], object]] = {
     "durability": remove_shown_transaction,
     "no_loss": remove_shown_transaction,
@@ -90,11 +102,13 @@ CORRUPTIONS: dict[str, Callable[[Record], object]] = {
     "generated_keys": lambda record: record.set_cell("referrals", "id", 1),
     "branch_merge": lambda record: record.remove_row("events", record.find_transaction(lambda entry: "branch" in entry)["tag"]),
     "local_tables": lambda record: record.snapshots["laptop1"]["logins"].append(record.find_transaction(lambda entry: True)["tag"]),
+    "local_updates": lose_local_update,
     "lazy_values": lambda record: next(entry for entry in record.entries if entry["type"] == "photo").update(rows=[["sha256:0"]]),
     "scope_rows": lambda record: record.snapshots["scoped1"]["tables"].update(visits=[]),
     "scope_eviction": show_foreign_patients,
     "change_feed": omit_feed_change,
     "as_of": show_present_as_past,
+    "valid_requests": refuse_request_without_fault,
 }
 
 

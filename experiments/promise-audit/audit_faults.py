@@ -8,9 +8,11 @@ import time
 from pathlib import Path
 from typing import Iterator
 
-from audit_cluster import HOST, Network, Node, RequestError, wait_until
+from audit_cluster import HOST, Connection, Network, Node, RequestError, wait_until
+from audit_load import record_snapshot_at
 
 FAULT_KINDS = ["kill", "kill_all", "pause", "partition", "backup", "copy", "empty", "damage"]
+AS_OF_QUERY_COUNT = 6
 
 
 class Faults:
@@ -64,6 +66,9 @@ class Faults:
             if not node.process:
                 node.start_process()
         node.recorder.append_entry("fault", kind=kind, node=node.name, start=start)
+        for _ in range(AS_OF_QUERY_COUNT):  # times before and after the loss of the disk, or the restart
+            with contextlib.suppress(RequestError), Connection(node) as connection:
+                record_snapshot_at(connection, generator.uniform(start - 2, time.time()))
 
     def inject_disk_fault(self, generator: random.Random, kind: str, node: Node, duration_seconds: float) -> None:
         """Replace the directory by a backup, an older copy or a new join, or damage a file. Half the time, the node has unsent commits."""

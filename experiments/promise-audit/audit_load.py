@@ -10,7 +10,7 @@ import urllib.parse
 from typing import Any, Callable, Iterator, Optional
 
 from audit_cluster import Connection, Node, RequestError, wait_until
-from audit_record import CLINIC_BY_SCOPE, COLUMNS, PARENTS, SCHEMA, Entry, generate_photo
+from audit_record import CLINIC_BY_SCOPE, COLUMNS, MAX_AS_OF_AGE_SECONDS, PARENTS, SCHEMA, Entry, generate_photo
 
 SEQUENCE_NUMBERS = itertools.count(1)
 ROLES = ["kept", "kept", "duplicate", "deletable"]
@@ -202,7 +202,8 @@ def record_snapshot(connection: Connection, purpose: str, as_of: Optional[str] =
     if not as_of:
         conflicts = connection.run_query("SELECT id, kind, table_name, row_key, column_name, detail FROM mesh_conflicts")
         fields["conflicts"] = sorted([*row[:3], json.loads(row[3]), row[4], json.loads(row[5])] for row in conflicts)
-        fields["logins"] = [tag for tag, in connection.run_query("SELECT tag FROM logins")]
+        logins = connection.run_query("SELECT tag, use_count FROM logins")
+        fields.update(logins=[tag for tag, _ in logins], login_use_count=sum(use_count for _, use_count in logins))
     if purpose == "feed":
         cursor = connection.run_query("SELECT mesh_change_cursor()")[0][0]
     connection.run_query("COMMIT")
@@ -211,12 +212,18 @@ def record_snapshot(connection: Connection, purpose: str, as_of: Optional[str] =
     return cursor
 
 
+def record_snapshot_at(connection: Connection, as_of_time: float) -> None:
+    text = datetime.datetime.fromtimestamp(as_of_time, datetime.timezone.utc).strftime("%Y-%m-%d %H:%M:%S.%f")
+    record_snapshot(connection, "as_of", text, as_of_time=as_of_time)
+
+
 def record_photo(connection: Connection, photo_id: int, tag: str, is_final: bool) -> None:
     try:
         result: Entry = {"rows": connection.run_query("SELECT image FROM photos WHERE id = %s AND tag = %s", photo_id, tag)}
     except RequestError as error:
         result = {"error": error.message}
-    connection.node.recorder.append_entry("photo", node=connection.node.name, tag=tag, is_final=is_final, **result)
+    connection.node.recorder.append_entry("photo", node=connection.node.name, generation=connection.disk_generation, tag=tag,
+                                          is_final=is_final, **result)
 
 
 class FeedConsumer:
@@ -274,6 +281,7 @@ class Load:
         for index in range(3):
             self.start_client(f"merge-{index}", 4, self.merge_and_revert, f"revert{index}")
         self.start_client("branch", 5, self.merge_branch)
+        self.start_client("bundle", 1.5, self.carry_bundles)
         self.start_client("gc", 10, self.collect_history)
 
     def stop_clients(self) -> None:
@@ -297,6 +305,7 @@ class Load:
     def read_state(self, generator: random.Random, node: Node) -> None:
         with Connection(node) as connection:
             record_snapshot(connection, "read")
+            node.send_request("GET", "status")
             if not node.scope:
                 node.send_request("GET", "digest")
             photo_id, tag = generator.choice(connection.run_query("SELECT id, tag FROM photos"))
@@ -305,9 +314,15 @@ class Load:
             if choice < 0.25 and last_transaction and last_transaction["generation"] == connection.disk_generation:
                 record_snapshot(connection, "as_of", last_transaction["commit"], as_of_tag=last_transaction["tag"])
             elif choice < 0.5:
-                as_of_time = time.time() - generator.uniform(0, 15)
-                text = datetime.datetime.fromtimestamp(as_of_time, datetime.timezone.utc).strftime("%Y-%m-%d %H:%M:%S.%f")
-                record_snapshot(connection, "as_of", text, as_of_time=as_of_time)
+                record_snapshot_at(connection, time.time() - generator.uniform(0, MAX_AS_OF_AGE_SECONDS))
+
+    def carry_bundles(self, generator: random.Random) -> None:
+        """Carry a bundle from any node to a server, and the answer back. A bundle crosses each cut."""
+        node = generator.choice(self.nodes)
+        server = generator.choice([other for other in self.nodes if other.is_server and other is not node])
+        for writer, recipient in (node, server), (server, node):
+            with contextlib.suppress(RequestError):
+                recipient.send_request("POST", "bundles", writer.send_request("POST", f"members/{recipient.name}/bundle")["content"])
 
     def fetch_patient(self, generator: random.Random, node: Node) -> None:
         tag = f"patient-{generator.randrange(60)}"

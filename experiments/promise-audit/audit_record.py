@@ -9,6 +9,7 @@ from typing import Any
 
 Entry = dict[str, Any]
 
+MAX_AS_OF_AGE_SECONDS = 15
 CLINIC_BY_SCOPE = {"north": 1, "south": 2}
 # The columns that a snapshot reads. Each row has a unique `tag`, which is also the first value of its edited cells.
 COLUMNS = {
