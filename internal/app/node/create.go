@@ -70,7 +70,7 @@ func Join(ctx context.Context, options Options, invitation, address string) (*No
 		defer removeIfEmpty()
 	}
 	return openAfter(options, func(fileSystem vfs.FS) error {
-		if options.ExpectedKeySource != "" && fileSystem == getFileSystem(nil) {
+		if options.CreateSecret != nil && fileSystem == getFileSystem(nil) {
 			return fmt.Errorf("%s already holds a node that is not encrypted; run `meshdb encrypt` first", options.Directory)
 		}
 		_, err := peer.Enrol(ctx, fileSystem, options.Directory, invitation, address)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/storage/keyring"
 	"meshdb/internal/sync/membership"
 	"meshdb/internal/sync/peer"
 )
@@ -36,4 +38,14 @@ func TestJoinResumesAfterCrashWhileWritingIdentity(t *testing.T) {
 	_, err = laptop.Network.Sync(t.Context(), listener.Addr().String(), nil)
 	require.NoError(t, err)
 	require.NoError(t, laptop.WaitUntilReady(t.Context()))
+}
+
+func TestJoinWithAKeyRefusesAPlainDirectory(t *testing.T) {
+	options := Options{Directory: filepath.Join(t.TempDir(), "laptop")}
+	created, err := Init(t.Context(), options, "laptop")
+	require.NoError(t, err)
+	require.NoError(t, created.Close())
+	options.CreateSecret = func() (*keyring.Secret, error) { return nil, errors.New("no secret is needed") }
+	_, err = Join(t.Context(), options, "", "")
+	require.ErrorContains(t, err, "run `meshdb encrypt` first")
 }

@@ -100,6 +100,9 @@ func (v Value) ToJSON() any {
 func (t *Type) ToJSON(v Value) any {
 	if t.class == classDatetime && !v.IsNull() && t.fits(v) {
 		return formatDatetime(v.getUnixMicros(), t.scale)
+	} else if t.class == classDuration && !v.IsNull() && t.fits(v) && t.scale > 0 {
+		seconds, fraction, _ := strings.Cut(v.String(), ".")
+		return seconds + "." + (fraction + "000000")[:max(t.scale, len(strings.TrimRight(fraction, "0")))]
 	}
 	return v.ToJSON()
 }

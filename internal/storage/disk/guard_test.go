@@ -190,6 +190,29 @@ func TestLargeDamagedBlockFailsBeforePebbleSearchesIt(t *testing.T) {
 	require.Equal(t, 1, reportCount)
 }
 
+func TestFailedReadOfAStagedTableIsNoDamageOfTheStore(t *testing.T) {
+	disk := vfs.NewMem()
+	var reported []string
+	require.NoError(t, disk.MkdirAll("store/staging", 0o700))
+	guard, err := NewGuard(Options{
+		Directory: damage.Directory{FileSystem: disk, Path: "./store"}, Logger: slog.New(slog.DiscardHandler),
+		ReportMediaError: func(path string) { reported = append(reported, path) },
+	}, pebble.DefaultOptions())
+	require.NoError(t, err)
+	defer guard.Close()
+	for _, path := range []string{"store/staging/1.sst", "store/000003.sst"} {
+		created, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, created.Close())
+		file, err := guard.Open(path)
+		require.NoError(t, err)
+		_, err = file.ReadAt(make([]byte, 8), 0)
+		require.ErrorIs(t, err, ErrUnreadableTable)
+		require.NoError(t, file.Close())
+	}
+	require.Equal(t, []string{"store/000003.sst"}, reported)
+}
+
 func TestClientsOfASlowDiskShareEachRound(t *testing.T) {
 	const clientCount, commitCount = 64, 20
 	synctest.Test(t, func(t *testing.T) {

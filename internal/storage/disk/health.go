@@ -63,8 +63,13 @@ func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	} else if count == len(buffer) && count >= minCheckedBlockBytes && !damage.IsBlockIntact(buffer) {
 		err = fmt.Errorf("%w: the block at offset %d has a wrong checksum", ErrUnreadableTable, offset)
 	}
-	if errors.Is(err, damage.ErrDamaged) || err != nil && oserror.IsMediaError(err) {
+	if (errors.Is(err, damage.ErrDamaged) || err != nil && oserror.IsMediaError(err)) && f.isOfDatabase() {
 		f.guard.options.ReportMediaError(f.name)
 	}
 	return count, err
+}
+
+// isOfDatabase is false for a staged table, which is in a subdirectory. The job that cannot read it fails and removes it.
+func (f tableFile) isOfDatabase() bool {
+	return f.guard.PathJoin(f.guard.options.Directory.Path, f.guard.PathBase(f.name)) == f.guard.PathJoin(f.name)
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -25,11 +26,15 @@ func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
 	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
+	n.savedLoss.Store(loss)
+	if unsaved := n.loadUnsavedLoss(); unsaved != nil {
+		loss = cmp.Or(loss, unsaved)
+		n.savedLoss.Store(new(readiness.Loss)) // it equals no state, so saveLoss writes the next and removes the mark
+	}
 	n.readiness.Store(&readiness.State{Loss: loss, Restore: restore, HasStartedEmpty: source.IsEmpty(), AcceptedCommits: acceptedCommits})
 	if loss != nil {
 		n.reportLoss(loss)
 	}
-	n.savedLoss.Store(loss)
 	for _, report := range reports {
 		n.reports.put(report)
 	}

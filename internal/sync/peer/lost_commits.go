@@ -90,6 +90,9 @@ func (n *Network) saveLoss() error {
 		}
 	}
 	if err := readiness.SaveLoss(n.store, loss); err != nil {
+		n.savedLoss.Store(new(readiness.Loss)) // the end of the Loss must remove the mark too
+		return errors.Join(err, n.setUnsavedLossMark(loss != nil))
+	} else if err := n.setUnsavedLossMark(false); err != nil {
 		return err
 	}
 	n.savedLoss.Store(loss)

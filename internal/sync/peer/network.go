@@ -95,11 +95,12 @@ type Network struct {
 	withdrawalMutex sync.Mutex // orders the calls of WithdrawEndedConfirmations
 
 	// saveMutex orders the writes of local state, and guards the record of what they wrote.
-	saveMutex         sync.Mutex
-	savedLoss         atomic.Pointer[readiness.Loss]
-	savedSyncStatus   SyncStatus
-	savedAwaited      map[string][]causal.Dot
-	savedReportNumber uint64
+	saveMutex          sync.Mutex
+	savedLoss          atomic.Pointer[readiness.Loss]
+	hasUnsavedLossMark bool
+	savedSyncStatus    SyncStatus
+	savedAwaited       map[string][]causal.Dot
+	savedReportNumber  uint64
 
 	mutex       sync.Mutex
 	isClosed    bool
