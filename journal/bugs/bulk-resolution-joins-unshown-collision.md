@@ -21,3 +21,5 @@ The next console tester, a model, found both.
 A third tester, a model, then found children that the search missed: one that is hidden in a `delete` conflict, and one that refers to the losing insert's `UNIQUE` value.
 The first attempt protected every collision in a table that a foreign key refers to. That refused the bulk `choose` of 50 childless seed rows in `TestResolveAllIsOneCommit`, which is ordinary use, and was undone.
 A collision is now also protected while a child table has a `delete` conflict, a conflict on its reference, or an orphan of a `UNIQUE` value. That is conservative: such a conflict can be of another patient.
+
+The fourth tester, a model, did the same on a scoped laptop, whose child was in a `full_only` table. A scoped node can lack any child, so there every collision of a referenced table is protected. `scoped_bulk_keep_joins_collision.py` shows it.

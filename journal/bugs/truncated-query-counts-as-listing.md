@@ -7,3 +7,5 @@ Found by the clients tester, a model. A resolution then discarded an allergy tha
 **Fix.** `RowHandler.KeepsRow` decides first.
 
 **Test.** `TestATruncatedQueryListsOnlyTheConflictsThatItReturns`.
+
+**A `HEAD` request** also counted as a listing, since it matches the route of `GET`. The console tester, a model, found it. It now records nothing; `head_request_counts_as_listing.py` shows it.

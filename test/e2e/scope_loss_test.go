@@ -118,6 +118,27 @@ func TestScopedLaptopOfAnIsolatedServerOnlyUploadsToASubstitute(t *testing.T) {
 	require.Nil(t, laptop.getStatus().Sync.Problem)
 }
 
+func TestDownloadByBundleEndsTheUploadOnlyProblem(t *testing.T) {
+	c, east, west := newScopedCluster(t)
+	laptop := editOnIsolatedServer(c, east, west, func() {})
+	west.startServer()
+	laptop.start(east)
+	west.waitForRows("SELECT CAST(note AS CHAR) FROM visits WHERE id = 11", "laptop")
+	laptop.stop()
+	require.Equal(t, "upload_only", laptop.getStatus().Sync.Problem.Code)
+	west.stop()
+	laptop.start()
+	for _, pair := range [][2]testNode{{laptop, west}, {west, laptop}} {
+		path := filepath.Join(t.TempDir(), "bundle")
+		pair[0].runCommand("bundle", "write", pair[1].Name, path)
+		pair[1].runCommand("bundle", "apply", path)
+	}
+	require.Equal(t, "west", laptop.getStatus().Scope.LastDownloadFrom)
+	if problem := laptop.getStatus().Sync.Problem; problem != nil {
+		require.NotEqual(t, "upload_only", problem.Code)
+	}
+}
+
 func TestRestoredAndClonedScopedLaptopsKeepAllEdits(t *testing.T) {
 	c, east, _ := newScopedCluster(t)
 	laptop := c.joinScoped("laptop", "east", east)

@@ -26,7 +26,7 @@ func respondWithListings[Response any](s *Server, handle func(*call) (Response, 
 		response, err := handle(c)
 		if err != nil {
 			return err
-		} else if len(c.listingReceipts) == 0 {
+		} else if len(c.listingReceipts) == 0 || c.request.Method == http.MethodHead {
 			c.writeJSON(http.StatusOK, response)
 			return nil
 		}

@@ -58,9 +58,12 @@ func (r *resolution) checkBulkDecision(open *openConflict, row *draftRow) error 
 }
 
 // findTableWithUnindexedChild returns a table with an open conflict that can hold a child which no index finds under the parent's shown
-// values: a hidden row, a losing reference, or a reference to a losing UNIQUE value.
+// values: a hidden row, a losing reference, or a reference to a losing UNIQUE value. A scoped node can lack any child.
 func (r *resolution) findTableWithUnindexedChild(parent *schema.Table) (*schema.Table, error) {
 	for _, key := range parent.ReferencedBy {
+		if r.view.GetState().IsScoped {
+			return key.Child, nil
+		}
 		candidates := []merge.Conflict{{Kind: merge.ConflictDelete}}
 		if key.RefersToUniqueIndex() {
 			candidates = append(candidates, merge.Conflict{Kind: merge.ConflictForeignKey, Subject: uint64(key.ID)})

@@ -31,11 +31,12 @@ func (w accountWrite) getCredentialsUser() (user string, hasCredentials bool) {
 	return suffix, true
 }
 
-// HasUser reports whether an account has that user name. root exists without a setting.
+// HasUser reports whether an account, and no role, has that user name. root exists without a setting.
 func (r *Registry) HasUser(name string) (bool, error) {
 	settings, err := r.ListAccountSettings()
 	for key, setting := range settings {
-		if user, isAccount := (accountWrite{Key: key, Value: setting}).getCredentialsUser(); isAccount && user == name {
+		if user, isAccount := (accountWrite{Key: key, Value: setting}).getCredentialsUser(); isAccount && user == name &&
+			!strings.HasPrefix(key, password.KeyPrefix) && !isRole(setting) {
 			return true, nil
 		}
 	}

@@ -156,6 +156,9 @@ func (n *Network) updateUploadOnlyProblemLocked(hasWorkingLink bool) bool {
 	status := &n.syncStatus
 	problem, isRecorded := n.findUploadOnlyProblemLocked(), status.Problem != nil && status.Problem.Code == ProblemUploadOnly
 	if !hasWorkingLink {
+		if isRecorded && n.scopeReplica.GetLastSource() == status.Problem.Member { // it has downloaded since, as by a bundle
+			status.Problem, isRecorded = nil, false
+		}
 		return isRecorded
 	} else if isRecorded || problem != nil && (status.Problem == nil || status.Problem.Code == ProblemFailed) {
 		status.Problem = problem

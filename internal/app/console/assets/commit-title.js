@@ -44,7 +44,7 @@ function formatSummary(tables) {
 
 /** Returns the best title that needs no request. @param {Commit} commit */
 export function getCommitTitle(commit) {
-  if (commit.pruned) return 'Commit past the retention period';
+  if (commit.pruned) return 'Commit that this node does not retain';
   return commit.message || titles.get(commit.id)
     || (commit.kind === 'write' ? `Change of ${formatCount(commit.row_count, 'row')}` : commitKindLabels[commit.kind]);
 }
