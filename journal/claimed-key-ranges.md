@@ -69,4 +69,5 @@ replaces and records the `instance` file.
   a collision in about 30% of such rollouts, and now have none.
 - A third attempt at that collision built nothing either. A slice of the proposal for each server is exact only if they agree on their ranks, and with 100 servers holds 655 keys, so every laptop would claim again at once:
   10,560 more claims take another 32% of the key space. A pool for each server is exact once all have seen it, but is itself a random claim until then, which is the case of the disconnected rollout.
+- The fourth attempt [ends it for small clusters](bugs/reused-invitation-repeats-keys.md), where the key space has room for a slot for each server.
 - A new `BIGINT` cursor started at random, so a copied table could continue below the node's own keys. It now jumps from the node's highest cursor. Starting above the table's rows would put all nodes close together.

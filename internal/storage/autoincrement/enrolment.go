@@ -6,14 +6,16 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/store"
 )
 
 // An invitation proposes the first range of its member, so that members who enrol through disconnected servers get distinct ones.
-// The range is a function of the invitation's public key.
+// The range is a function of the invitation's public key. In a small cluster it has slots, and each server enrols into another one, so that
+// two directories which redeem one invitation through disconnected servers get distinct ranges too.
 
-// proposalPrefix, with a member's name, is the local key of the start that its latest invitation proposes.
+// proposalPrefix, with a member's name, is the local key of the range that its latest invitation proposes.
 const proposalPrefix = "keys/proposal/"
 
 // maxProposalAttemptCount ends the search in a key space that is nearly full. An empty one takes startFractionDivisor attempts on average.
@@ -23,31 +25,68 @@ const maxProposalAttemptCount = 4096
 // through other, disconnected servers then count from different keys, until a sync shows that their claims overlap.
 const enrolmentOffsetLimit = minClaimLength / 8
 
+const (
+	slotCount = 8
+	// One in slottedKeyDivisor invitation keys proposes slots. An earlier release has checked only the first slot of such a key.
+	slottedKeyDivisor = 16
+	// maxSlottedServerCount is the number of servers whose slots the inviter makes distinct. That takes 625 attempts on average.
+	maxSlottedServerCount  = 5
+	maxSlottedAttemptCount = 4 * maxProposalAttemptCount
+	// maxSlottedReservationCount, of claims and proposals, limits the slots to 6% of the key space.
+	maxSlottedReservationCount = 256
+)
+
 func getProposal(invitationKey []byte) keyRange {
-	start := FounderRangeEnd + xxhash.Sum64(invitationKey)%(intKeyLimit-FounderRangeEnd-minClaimLength+1)
+	hash := xxhash.Sum64(invitationKey)
+	start := FounderRangeEnd + hash%(intKeyLimit-FounderRangeEnd-minClaimLength+1)
+	if end := start + slotCount*minClaimLength; hash>>32%slottedKeyDivisor == 0 && end <= intKeyLimit {
+		return keyRange{start, end}
+	}
 	return keyRange{start, start + minClaimLength}
+}
+
+// getSlot returns the part of the proposal of invitationKey that an enrolment through server claims.
+func getSlot(invitationKey []byte, server string) keyRange {
+	proposal := getProposal(invitationKey)
+	start := proposal.start + xxhash.Sum64String(string(invitationKey)+server)%(proposal.getLength()/minClaimLength)*minClaimLength
+	return keyRange{start, start + minClaimLength}
+}
+
+func hasDistinctSlots(invitationKey []byte, servers []string) bool {
+	slots := map[keyRange]bool{}
+	for _, server := range servers {
+		slots[getSlot(invitationKey, server)] = true
+	}
+	return len(slots) == len(servers)
 }
 
 func loadProposals(node *store.Store) (proposals []keyRange, _ error) {
 	stored, err := node.ListLocal(proposalPrefix)
 	for _, encoded := range stored {
-		start, _ := binary.Uvarint(encoded)
-		proposals = append(proposals, keyRange{start, start + minClaimLength})
+		reader := wire.NewReader(encoded)
+		start := reader.ReadUvarint()
+		proposals = append(proposals, keyRange{start, start + max(minClaimLength, reader.ReadUvarint())})
 	}
 	return proposals, err
 }
 
 // ProposeRange calls generateInvitationKey until it returns a public key that proposes an unreserved range, and records that for member.
-// The caller serializes its calls.
-func ProposeRange(node *store.Store, member string, generateInvitationKey func() []byte) error {
+// servers lists the other nodes through which member can join, the likeliest first. The caller serializes its calls.
+func ProposeRange(node *store.Store, member string, servers []string, generateInvitationKey func() []byte) error {
 	space, err := loadKeySpace(node)
 	if err != nil {
 		return err
 	}
-	starts := space.listStarts(FounderRangeEnd, minClaimLength)
-	for range maxProposalAttemptCount {
-		if start := getProposal(generateInvitationKey()).start; slices.ContainsFunc(starts, keyRange{start, start + 1}.overlaps) {
-			return node.SetLocal(proposalPrefix+member, binary.AppendUvarint(nil, start), false)
+	length, attemptCount := uint64(slotCount*minClaimLength), maxSlottedAttemptCount
+	if servers = servers[:min(len(servers), maxSlottedServerCount)]; len(servers) < 2 || len(space.claims)+len(space.proposals) >= maxSlottedReservationCount {
+		length, attemptCount, servers = minClaimLength, maxProposalAttemptCount, nil
+	}
+	starts := space.listStarts(FounderRangeEnd, length)
+	for range attemptCount {
+		key := generateInvitationKey()
+		proposal := getProposal(key)
+		if proposal.getLength() == length && slices.ContainsFunc(starts, keyRange{proposal.start, proposal.start + 1}.overlaps) && hasDistinctSlots(key, servers) {
+			return node.SetLocal(proposalPrefix+member, binary.AppendUvarint(binary.AppendUvarint(nil, proposal.start), length), false)
 		}
 	}
 	return nil
@@ -66,8 +105,8 @@ func ClaimForEnrolment(node *store.Store, member string, invitationKey, nodeKey 
 	if err != nil || !isFound {
 		return nil, err
 	}
-	proposal := getProposal(invitationKey)
-	if chosen.owner = owner; slices.Contains(space.proposals, proposal) {
+	proposal := getSlot(invitationKey, node.GetOptions().Node)
+	if chosen.owner = owner; slices.ContainsFunc(space.proposals, func(own keyRange) bool { return own.start == getProposal(invitationKey).start }) {
 		// The inviter has checked chosen as it checked the proposal, which a disconnected server can have given to another directory.
 		return []commit.Setting{chosen.encodeSetting()}, node.SetLocal(proposalPrefix+member, nil, false)
 	} else if !slices.ContainsFunc(space.claims, func(existing claim) bool { return existing.overlaps(proposal) }) {

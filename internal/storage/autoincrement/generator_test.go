@@ -2,6 +2,7 @@ package autoincrement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,7 +109,7 @@ func TestInvitationsGiveDistinctRangesThroughDisconnectedServers(t *testing.T) {
 	attemptCount := 0
 	for index := range memberCount {
 		member := fmt.Sprint("laptop", index)
-		require.NoError(t, ProposeRange(administrator.Store, member, func() []byte {
+		require.NoError(t, ProposeRange(administrator.Store, member, []string{"server", "other"}, func() []byte {
 			attemptCount++
 			invitationKey = fmt.Append(nil, attemptCount)
 			return invitationKey
@@ -157,7 +158,7 @@ func TestReusedInvitationGivesDistinctFirstKeys(t *testing.T) {
 func TestInviterAndDisconnectedServerGiveOneInvitationDistinctRanges(t *testing.T) {
 	inviter, server := storetest.NewNode(t, "inviter"), storetest.NewNode(t, "server")
 	var invitationKey []byte
-	require.NoError(t, ProposeRange(inviter.Store, "laptop", func() []byte {
+	require.NoError(t, ProposeRange(inviter.Store, "laptop", []string{"server"}, func() []byte {
 		invitationKey = append(invitationKey, 1)
 		return invitationKey
 	}))
@@ -198,4 +199,35 @@ func TestInterleavedCursorSurvivesRestart(t *testing.T) {
 	require.EqualValues(t, 3, generateKeys(t, generator, request).First)
 	require.NoError(t, generator.PrepareCommit(true))
 	require.EqualValues(t, 23, generateKeys(t, openGenerator(t, node, Options{}), request).First)
+}
+
+func TestDisconnectedServersGiveEachInvitationDistinctRanges(t *testing.T) {
+	inviter, names := storetest.NewNode(t, "inviter"), []string{"north", "south", "east", "west", "centre"}
+	var servers []*storetest.Node
+	for _, name := range names {
+		servers = append(servers, storetest.NewNode(t, name))
+	}
+	attemptCount := 0
+	for index := range 20 {
+		member := fmt.Sprint("laptop", index)
+		require.NoError(t, ProposeRange(inviter.Store, member, names, func() []byte {
+			attemptCount++
+			return fmt.Append(nil, attemptCount)
+		}))
+		for disk, server := range servers {
+			settings, err := ClaimForEnrolment(server.Store, member, fmt.Append(nil, attemptCount), fmt.Append(nil, member, "/", disk))
+			require.NoError(t, err)
+			require.NoError(t, server.CommitSettings(store.CommitOptions{Settings: settings}))
+		}
+	}
+	var claims []claim
+	for _, server := range servers {
+		enrolled, err := loadClaims(server.Store)
+		require.NoError(t, err)
+		for _, added := range enrolled {
+			require.False(t, slices.ContainsFunc(claims, func(other claim) bool { return other.overlaps(added.keyRange) }), "claim %v", added)
+			claims = append(claims, added)
+		}
+	}
+	require.Len(t, claims, 20*len(servers))
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (r *Registry) Invite(options InviteOptions) (string, error) {
 	}
 	var key ed25519.PrivateKey
 	r.enrolmentMutex.Lock()
-	err = autoincrement.ProposeRange(r.store, options.Name, func() []byte {
+	err = autoincrement.ProposeRange(r.store, options.Name, members.listEnrollingNodes(r.identity.GetName(), options.Name), func() []byte {
 		key = generateKey()
 		return getPublicKey(key)
 	})
@@ -102,4 +103,14 @@ func parseInvitation(text string) (key ed25519.PrivateKey, granted *Chain, err e
 	}
 	key, err = restoreKey(encoded[:ed25519.SeedSize], granted.GetLeaf().InvitationKey)
 	return key, granted, err
+}
+
+// listEnrollingNodes returns the full nodes through which the member invited can join, except inviter. The servers come first.
+func (m *Roster) listEnrollingNodes(inviter, invited string) []string {
+	servers := m.ListServers(inviter)
+	others := slices.DeleteFunc(slices.Clone(m.ListNames()), func(name string) bool {
+		_, isServer := m.Addresses[name]
+		return isServer || name == inviter || m.IsRevoked(name) || m.IsScoped(name)
+	})
+	return slices.DeleteFunc(append(servers, others...), func(name string) bool { return name == invited })
 }
