@@ -31,6 +31,15 @@ Those rules left 14 failures in 3,000 further stores, from seed 33,001. One was 
 | 35520 | A merge omitted the losing values of a row that the branch had inserted and deleted, if the node had another row there. Format 4 did so too. | A conflict holds them. |
 | 10702 | A `restore` of format 3 had shown a concurrent insert in place of a deleted parent. A branch's child of the deleted one was merged under it. | The child is a `foreign_key` conflict if the branch has seen no version of such a parent. |
 
+Then 10 of 3,000 further stores failed, from seed 36,001, and two of the earlier ones took a new course.
+
+| Stores | Fault | Rule now |
+|---|---|---|
+| 37897, 30744 | The rule for 35045 was too wide: undoing the revert of a key swap hid both rows. | A revert suppresses a row only by a removal that preceded its target, and a merge only by one of the node. |
+| 35203, 37503 | The children of a copy with a pending deletion were deleted, if they referred to a `UNIQUE` value. | That deletion is planned before the foreign keys. |
+| 37913, 38425 | The revert of a move returned a row whose copy had a pending deletion, or one that arrived after a resolution. | Each is a `delete` conflict of the copy. |
+| 36742 | An insert on a branch of format 3 had superseded the pending deletion of the key's moved row. | The merge leaves that deletion. |
+
 In 11213 no value was lost unseen: the row existed twice, and each resolution deleted one. It now takes another course, because the twin is in a conflict.
 
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child

@@ -83,13 +83,13 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (_ *Plan, e
 		err = plan.addSeparatedRows()
 	}
 	if err == nil {
+		err = plan.contestCopies(ctx)
+	}
+	if err == nil {
 		err = plan.applyForeignKeys(ctx)
 	}
 	if err == nil {
 		err = plan.omitMovesOfDeletedRows()
-	}
-	if err == nil {
-		err = plan.contestCopies(ctx)
 	}
 	if err == nil {
 		err = plan.doubtReferences()

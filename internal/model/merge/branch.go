@@ -14,7 +14,12 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 		return
 	}
 	p.beginStep()
-	p.getRelation = change.relate
+	p.getRelation = func(version *Version) relation {
+		if p.outlastsLegacyInsert(version, change.After) {
+			return relationKnown
+		}
+		return change.relate(version)
+	}
 	change.findRenumberedRow()
 	p.buffer = change.appendWrites(p.buffer[:0])
 	written, superseded := &Record{Versions: p.buffer}, change.listSuperseded()
@@ -36,7 +41,7 @@ func (p *Planner) MergeBranch(change *BranchChange) {
 		p.alignGroupWrites()
 	}
 	p.keepMovedRowsShown()
-	p.keepSuppression()
+	p.keepSuppression(func(removal Version) bool { return !removal.isDrafted() })
 }
 
 func isContent(version Version) bool { return isColumn(version.Column) || !version.IsDeletion() }

@@ -59,7 +59,7 @@ func (r *Row) AppendConflictsContext(ctx context.Context, conflicts []Conflict, 
 		}
 		return conflicts
 	}
-	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && (r.ReadMoves().HasEqualArrivals() || r.HasDeletedCopy()) ||
+	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && (r.ReadMoves().HasEqualArrivals() || r.HasDeletedCopy() || r.hasDeletedArrival()) ||
 		values == nil && len(r.Strays)+len(r.ListUndeletedTags()) > 0 {
 		conflicts = append(conflicts, Conflict{Kind: ConflictDelete})
 	}

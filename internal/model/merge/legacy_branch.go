@@ -136,3 +136,10 @@ func (p *Planner) doubtReferences(subjects []uint32) {
 		p.addAcceptance(ReferenceMarks{{Subject: subject, Identity: noIdentity}})
 	}
 }
+
+// outlastsLegacyInsert reports whether version is the pending deletion of the selected row, which has moved away, and onBranch has an insert of
+// format 3 above it. That insert superseded the deletion without deciding its conflict.
+func (p *Planner) outlastsLegacyInsert(version *Version, onBranch *Record) bool {
+	return version.Priority == commit.Pending && !isColumn(version.Column) && version.IsDeletion() &&
+		onBranch.getLegacyGeneration() > p.generation && p.before.HasCompetingMoves()
+}

@@ -152,3 +152,12 @@ func (r *Record) hasRowWithCompetingMoves() bool {
 	}
 	return false
 }
+
+// hasDeletedArrival is HasDeletedCopy for the revert of a move. It also counts a pending deletion, and one that arrived after a resolution.
+func (r *Row) hasDeletedArrival() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.HasFlag(FlagDeletesCopy) && !version.HasFlag(FlagRowless) && version.isEffectiveDeletion() && version.hasMoveData()
+	}) && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.IsDeletion() && version.Kind != commit.KindResolution && !version.HasFlag(FlagDeletesCopy|FlagRowless|FlagRepeated)
+	})
+}

@@ -56,6 +56,9 @@ func (p *Planner) contestCopy(origins []causal.Dot) {
 	for _, origin := range origins {
 		p.beginStep()
 		p.withholdDeletion(Version{Value: presenceDeleted, Annotation: commit.Annotation{Origin: origin}})
+		if !origin.IsZero() {
+			p.getOutcome().Causes = append(p.getOutcome().Causes, origin)
+		}
 	}
 }
 
@@ -174,4 +177,11 @@ func (t *RevertTarget) omitOwnMove(deletion Version) Version {
 	prior, _ := t.Superseded.ReadMoves().RepeatRecord()
 	deletion.Value = replaceMoveRecord(deletion.Value, prior)
 	return deletion
+}
+
+// hasSeenRemoval reports whether removal suppressed a moved row before the target. The revert of a move returns its row even if the copy has been
+// removed since.
+func (t *RevertTarget) hasSeenRemoval(removal Version) bool {
+	return t.Superseded.HasCompetingMoves() && len(t.Superseded.ListSuppressingVersions()) > 0 ||
+		!removal.isDrafted() && removal.Clock > MaxMarkerChecksum && removal.Clock < t.Clock
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge/legacymove"
 	"meshdb/internal/model/schema"
@@ -126,8 +127,9 @@ func (d *Draft) isPendingDeletionOfEarlierRow(version *Version) bool {
 }
 
 // keepSuppression ends a step that can have closed the range of a move or of its removal. The two can then be in different rows, where they
-// open no conflict and so suppress nothing. A pending deletion with the other record puts the last row into that conflict.
-func (d *Draft) keepSuppression() {
+// open no conflict and so suppress nothing. A pending deletion with the other record puts the last row into that conflict,
+// if isInEffect is true for a removal.
+func (d *Draft) keepSuppression(isInEffect func(removal Version) bool) {
 	isDormant := func(record *Record) bool {
 		return record.HasCompetingMoves() && len(record.ListSuppressingVersions()) > 0 && !record.hasRowWithCompetingMoves()
 	}
@@ -135,7 +137,7 @@ func (d *Draft) keepSuppression() {
 		return
 	}
 	d.editRecord(func(record *Record) {
-		if !isDormant(record) {
+		if !isDormant(record) || !slices.ContainsFunc(record.ListSuppressingVersions(), isInEffect) {
 			return
 		}
 		last, presence := record.SelectLastRow().Versions[0], record.GetPresence()
@@ -149,4 +151,18 @@ func (d *Draft) keepSuppression() {
 			},
 		}, commit.Pending)
 	})
+}
+
+// RecordUncertainMove adds a step that gives legacymove.NewUncertainRecord to the selected row's only presence, if that is a deletion by the commit
+// deleter, as format 1 wrote it. A key update of that format differs in nothing from a deletion and an insert.
+func (d *Draft) RecordUncertainMove(deleter causal.Dot, destination []byte) {
+	presence := d.storedRecord.GetPresence()
+	if len(presence) != 1 || presence[0].Dot != deleter || !presence[0].isEffectiveDeletion() || presence[0].Generation > 0 || presence[0].hasMoveData() {
+		return
+	}
+	d.beginStep()
+	deletion := presence[0]
+	deletion.Value = replaceMoveRecord(deletion.Value, legacymove.NewUncertainRecord(destination))
+	d.supersedeRegister(commit.PresenceColumn)
+	d.rewrite(deletion, deletion.Priority)
 }

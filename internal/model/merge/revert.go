@@ -72,7 +72,7 @@ func (p *Planner) Revert(target *RevertTarget) error {
 	}
 	p.revertSettledMoves(target)
 	p.keepMovedRowsShown()
-	p.keepSuppression()
+	p.keepSuppression(target.hasSeenRemoval)
 	return nil
 }
 

@@ -79,7 +79,7 @@ func (d *Draft) Insert(intent Intent, values []value.Value, foldsMarkers bool) {
 	builder := intent.startOperation(&operation, d.table, &d.row)
 	builder.addInsertedValues(values)
 	d.applyToRow(&operation)
-	d.keepSuppression()
+	d.keepSuppression(func(Version) bool { return true })
 }
 
 // Update adds a step that changes the selected row from before, its projection, to after. A NULL is written even if it is unchanged, if

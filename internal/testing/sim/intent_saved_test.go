@@ -156,6 +156,12 @@ func TestSavedStoreRegressions(t *testing.T) {
 		"revert of a deletion suppresses the moved row again":               34083,
 		"repeated move of a replaced row is suppressed again":               35045,
 		"restore shows no moved parent twice":                               35568,
+		"replacement of a row that moved back keeps its children":           35203,
+		"revert of a move hides no later row":                               30744,
+		"repeated key swap hides neither row":                               37897,
+		"revert of a move meets a pending deletion of its copy":             37913,
+		"late deletion of a copy reopens its conflict":                      38425,
+		"merged insert leaves the deletion of a moved row pending":          36742,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

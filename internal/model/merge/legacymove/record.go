@@ -1,7 +1,7 @@
 // Package legacymove reads the primary key updates of formats 2 and 3, which it calls moves. A move deleted its row, left a Record
 // under the old key, and wrote a copy, its arrival, under the new key. Late commits address that copy, so no upgrade can rewrite it.
 //
-// The package is frozen: its results are part of what stores of those formats show. Nothing writes a new Record.
+// The package is frozen: its results are part of what stores of those formats show. Only NewUncertainRecord makes a new Record.
 package legacymove
 
 import (
@@ -78,4 +78,10 @@ func (r Record) MarkCopied(generation uint32) Record {
 		return encodeRecord(header|flagCopied, destination)
 	}
 	return r
+}
+
+// NewUncertainRecord returns the record for a deletion of generation zero that can have been a move to destination, which can be empty. It follows
+// no other record, so it competes with each concurrent deletion and suppresses nothing.
+func NewUncertainRecord(destination []byte) Record {
+	return encodeRecord(1<<checksumShift, destination)
 }
