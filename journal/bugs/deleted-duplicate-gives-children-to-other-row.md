@@ -10,4 +10,6 @@ A tester, a model, gave two patients one chart number on two nodes. `DELETE` of 
 
 **Cost.** Such a program must now accept the new parent with `keep`.
 
+**Open.** A merge opens no `foreign_key` conflict, so it withholds a branch's deletion of such a row in a `delete` conflict, unless the branch has decided its children (`merge_withholds_deletion_of_unique_duplicate.py`).
+
 **Test.** `TestDeletionOfADuplicateGivesNoChildToTheOtherRow`.

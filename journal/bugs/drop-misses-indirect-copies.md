@@ -26,10 +26,21 @@ temporary table, an edit in the copy's own transaction, and a `TRUNCATE` before 
 | A run has read what its commit's parents include. | A transaction's parents are later than its snapshot, and so are those of a branch's merge. Each run records the heads that it read. |
 | Leave a missed write out of the coverage, as without a clearing. | A coverage is a prefix of each epoch, so a later `TRUNCATE` listed every row. |
 
-**Cost.** A repeated copy adds a setting of about 100 bytes to its commit. Unfiltered `SET c = NULL` makes a commit even if no value changes. A query updates one map entry for each scan. More
+Two more testers, both models, found that the first rule for clearings had traded needless conflicts for silent losses. Each has a script.
+
+| Fault | Rule now |
+|---|---|
+| An offline `SET c = NULL` of all rows, or an application's reload, counted as a step of the migration. | A step is of the node of the copy or the drop, has seen the copy, and no new value of its node follows it. |
+| A commit that deleted one row and inserted another into the target had moved it. | The keys must be equal; without common keys, the commit must have run the copy. |
+| Any later write of the copy's cell, and any later batch, counted as having read a cleared write. | Only a run's recorded snapshot counts and, for a row without a copy, only that of a run without a condition. |
+| Two nodes cleared, or `gc` ran before the drop. | Each clearing is undone. Without the prior values, each row of the last clearing is listed. |
+| An application's deletion was one of the batches that empty the table. | Beside batches, a deletion of one row is listed. |
+| A copy of no row made a commit each time. | These settings only accompany a commit. |
+
+**Cost.** A repeated copy adds a setting of about 100 bytes to its commit. So does each clearing. The drop of a staging table lists the rows that a filtered copy left out. A query updates one map entry for each scan. More
 drops list rows: after a recurring `INSERT ... SELECT` of the dropped column that scans its table, or after a connection has queried it and filled something newer. A branch that clears and drops lists all cleared rows if one write was missed.
 
 **Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it reads whole rows for a column that
-another connection drops; writes that are concurrent with such a column's backfill are still listed. After batches without a common key and a clearing, an edit between the batches counts as read.
+another connection drops; writes that are concurrent with such a column's backfill are still listed. Nothing tells a user's deletion on the migrating node from a migration that deletes row by row, or one of several rows from a batch.
 
-**Tests.** `TestDropListsTheEditThatAnyCopyMissed`, `TestDropListsTheEditThatFollowsTheCopyInItsTransaction`, `TestClearingHidesNoMissedInsertOrDeletion`, `TestDropAfterOrdinaryWorkOpensNoConflict`, and six more migrations in `TestRandomMigrations`.
+**Tests.** `TestDropListsTheEditThatAnyCopyMissed`, `TestDropListsTheEditThatFollowsTheCopyInItsTransaction`, `TestClearingHidesNoMissedInsertOrDeletion`, `TestApplicationsClearingIsAMissedWrite`, `TestDropAfterOrdinaryWorkOpensNoConflict`, and six more migrations in `TestRandomMigrations`.

@@ -17,6 +17,9 @@ that the deletion of their parent had seen.
 **Cost.** Without checks, a child's insert
 reads its parent if that table has tombstones. After `gc` has removed them all, such a child gets no mark and stays a conflict.
 
+**Open.** While the node's history is pending, it cannot tell whether the deletion had seen a child, and leaves that in a conflict (`pending_history_orphans_reloaded_child.py`, by the console tester, a model). Comparing the
+clocks instead would give the new row a late child with an earlier clock. Refusing the insert was an earlier bug. The deletion would have to store its version vector, or write each child that it leaves.
+
 The open seeds 3592 of `TestRandomHistories`, 150006293 of the intent survey and 385 of the scoped comparison now pass. An adoption changed each history; their failures were not traced.
 
 **Tests.** `TestNewRowDoesNotAdoptTheOrphanOfAnother`, `TestNewRowAdoptsAChildThatWasWrittenWithoutAParent`, `TestNewRowOfARecreatedTableAdoptsNoLateChild`.

@@ -49,7 +49,7 @@ func Apply(ctx context.Context, transaction *store.Transaction, change schema.Ch
 		}
 		d := drop{
 			ctx: ctx, view: view, rows: view.NewRowReaders(), table: table, connectionCopies: origin.Copies,
-			runSnapshots: map[runID][]*causal.CommitSet{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
+			runSnapshots: map[runID][]runSnapshot{}, missed: map[causal.Dot]bool{}, contested: store.ContestedRows{},
 		}
 		defer d.rows.Close()
 		d.isLive = func(other *schema.Table) bool {

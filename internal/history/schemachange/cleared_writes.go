@@ -1,8 +1,12 @@
 package schemachange
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -13,82 +17,209 @@ import (
 // A migration can clear the old table or column before it drops that. Those deletions or NULLs are no missed writes, but a write that
 // they have superseded can be one. This file finds them.
 
-// clearingTest reports whether version is a deletion or a NULL by which a migration has cleared the dropped object.
-type clearingTest func(version *merge.Version) bool
+// clearing is a commit that has deleted rows of the dropped table, or set its column to NULL.
+type clearing struct {
+	dot causal.Dot
+	// isStep is true for a step of the migration. Any other clearing is a missed write itself.
+	isStep bool
+	// isMove is true if the commit has copied exactly the rows that it deleted.
+	isMove bool
+	// isLast is true if the commit is the last of RecordClearing on its node.
+	isLast bool
+	// runs lists the last runs of the copy before the commit.
+	runs []causal.Dot
+}
 
-func (d *drop) newClearingTest(copied objectCopy) (clearingTest, error) {
-	clearings := slices.DeleteFunc(slices.Clone(d.clearings), func(record copyRecord) bool {
-		return record.writer != copied.writer && copied.hasSeen(record.writer)
-	})
-	isRecorded := func(version *merge.Version) bool {
-		return slices.ContainsFunc(clearings, func(record copyRecord) bool {
-			return version.Dot == record.writer || d.column == nil && version.Clock > record.clock && d.view.GetNodeName(version.Dot) == d.view.GetNodeName(record.writer)
-		})
-	}
+// clearings holds those of one copy, by commit.
+type clearings map[causal.Dot]*clearing
+
+// rowSet summarizes the rows that a commit has deleted or inserted. keySum is zero unless the copy has the keys of its source.
+type rowSet struct {
+	rowCount int
+	keySum   uint64
+	clock    causal.Clock
+}
+
+func (s rowSet) add(version *merge.Version, key string) rowSet {
+	return rowSet{s.rowCount + 1, s.keySum + xxhash.Sum64String(key), version.Clock}
+}
+
+// isRemoval reports whether version deletes its row or, in the drop of a column, sets that to NULL.
+func (d *drop) isRemoval(version *merge.Version) bool {
 	if d.column != nil {
-		return func(version *merge.Version) bool {
-			return version.Column == d.column.ID && version.Value.IsNull() && isRecorded(version)
-		}, nil
+		return version.Column == d.column.ID && version.Value.IsNull()
 	}
-	isOwn := func(dot causal.Dot) bool { return d.view.GetNodeName(dot) == copied.node }
-	deletionCounts, insertCounts, err := d.countMoves(copied, isRecorded)
-	ownDeletionCount, insertCount := 0, 0
-	for dot, count := range deletionCounts {
-		if isOwn(dot) {
-			ownDeletionCount += count
-		}
-	}
-	for _, count := range insertCounts {
-		insertCount += count
-	}
-	// A commit, or the node of the copy, has moved rows if it has deleted as many as it has copied.
-	hasNodeMovedRows := len(clearings) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 || insertCount > 0 && ownDeletionCount >= insertCount
-	return func(version *merge.Version) bool {
-		deletionCount, insertCount := deletionCounts[version.Dot], insertCounts[version.Dot]
-		return isDeletion(version) && (isRecorded(version) || deletionCount > 0 && (hasNodeMovedRows && isOwn(version.Dot) || insertCount > 0 && deletionCount >= insertCount))
-	}, err
+	return isDeletion(version) && !version.HasFlag(merge.FlagRowless)
 }
 
 func isDeletion(version *merge.Version) bool {
 	return version.Column == commit.PresenceColumn && version.IsDeletion()
 }
 
-// countMoves counts, by commit, the deletions since copied that isExcluded does not select and, if there are any, the rows that its target has gained.
-func (d *drop) countMoves(copied objectCopy, isExcluded clearingTest) (deletionCounts, insertCounts map[causal.Dot]int, _ error) {
-	deletionCounts, insertCounts = map[causal.Dot]int{}, map[causal.Dot]int{}
-	err := d.view.ScanDeletedRows(d.table.ID, func(_ []byte, record *merge.Record) error {
-		for _, version := range record.GetPresence() {
-			if isDeletion(&version) && !version.HasFlag(merge.FlagRowless) && !isExcluded(&version) && !copied.hasSeen(version.Dot) {
-				deletionCounts[version.Dot]++
+func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clearings, error) {
+	found := clearings{}
+	if d.column != nil && len(d.clearingRecords) == 0 {
+		return found, nil
+	}
+	removals, refillClocks, err := d.collectRemovals(copied, comparison)
+	if err != nil || len(removals) == 0 {
+		return found, err
+	}
+	inserts, insertCount, ownDeletionCount := map[causal.Dot]rowSet{}, 0, 0
+	if d.column == nil {
+		if inserts, err = d.collectInserts(copied, comparison); err != nil {
+			return nil, err
+		}
+	}
+	var ownDeletions []causal.Dot
+	var last causal.Dot
+	for dot, removed := range removals {
+		if removed.clock > removals[last].clock {
+			last = dot
+		}
+		header, err := findHeader(d.view, dot)
+		if err != nil {
+			return nil, err
+		}
+		record, isLast, err := d.findClearingRecord(dot, header)
+		node, inserted := d.view.GetNodeName(dot), inserts[dot]
+		switch {
+		case err != nil:
+			return nil, err
+		case inserted.rowCount == removed.rowCount && inserted.keySum == removed.keySum && (comparison.hasKey() || hasRun(header, copied)):
+			found[dot] = &clearing{dot: dot, isStep: true, isMove: true}
+		case record == nil && node == copied.node && d.column == nil:
+			ownDeletions, ownDeletionCount = append(ownDeletions, dot), ownDeletionCount+removed.rowCount
+		case record != nil:
+			found[dot] = &clearing{dot: dot, isLast: isLast, runs: append(record.Runs, dot)}
+			// An application's is that of another node, one that new values follow, or one that precedes the copy.
+			if (node == copied.node || node == d.view.Store.GetOptions().Node) && refillClocks[node] < removed.clock {
+				if found[dot].isStep, err = d.followsCopy(dot, removed.clock, copied); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	for dot, inserted := range inserts {
+		if found[dot] == nil || !found[dot].isMove {
+			insertCount += inserted.rowCount
+		}
+	}
+	// The node of the copy has moved rows if it has emptied the table, or deleted as many as were copied. Beside batches, the deletion of one row is an
+	// application's, unless it is the last.
+	if len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && slices.Contains(ownDeletions, last) || insertCount > 0 && ownDeletionCount >= insertCount {
+		slices.SortFunc(ownDeletions, func(left, right causal.Dot) int { return cmp.Compare(removals[right].clock, removals[left].clock) })
+		for index, dot := range ownDeletions {
+			isStep := index == 0 || removals[dot].rowCount > 1 || ownDeletionCount == len(ownDeletions)
+			found[dot] = &clearing{dot: dot, isStep: isStep, runs: []causal.Dot{copied.lastRun.Dot}}
+		}
+	}
+	return found, nil
+}
+
+// collectRemovals returns the removals that copied has not seen, by commit, and the clock of each node's last insert or value that is still shown.
+func (d *drop) collectRemovals(copied objectCopy, comparison *rowComparison) (removals map[causal.Dot]rowSet, refillClocks map[string]causal.Clock, _ error) {
+	removals, refillClocks = map[causal.Dot]rowSet{}, map[string]causal.Clock{}
+	var projection merge.Projection
+	err := d.view.ScanRows(d.table.ID, func(birthKey []byte, record *merge.Record) error {
+		for row := range record.IterateRows() {
+			for index := range row.Versions {
+				switch version := &row.Versions[index]; {
+				case copied.hasSeen(version.Dot):
+				case d.isRemoval(version):
+					values, err := projection.GetHiddenValues(d.table, birthKey, row)
+					if err != nil {
+						return err
+					}
+					removals[version.Dot] = removals[version.Dot].add(version, comparison.encodeSourceKey(values))
+				case row.IsShown() && (d.column == nil && version.Column == commit.PresenceColumn || d.column != nil && version.Column == d.column.ID):
+					node := d.view.GetNodeName(version.Dot)
+					refillClocks[node] = max(refillClocks[node], version.Clock)
+				}
 			}
 		}
 		return d.ctx.Err()
 	})
-	if err == nil && len(deletionCounts) > 0 {
-		err = d.view.ScanRows(copied.Target, func(_ []byte, record *merge.Record) error {
-			if row := record.SelectLastRow(); row.IsShown() && (row.Versions[0].Dot == copied.writer || !copied.hasSeen(row.Versions[0].Dot)) {
-				insertCounts[row.Versions[0].Dot]++
-			}
-			return d.ctx.Err()
-		})
-	}
-	return deletionCounts, insertCounts, err
+	return removals, refillClocks, err
 }
 
-// rewindClearing returns row, of record, as it was before a commit cleared it, and that commit. It returns row and the zero Dot if none
-// did, or if the node lacks the prior values.
-func (d *drop) rewindClearing(record *merge.Record, row *merge.Row, isClearing clearingTest) (*merge.Row, causal.Dot, error) {
-	index := slices.IndexFunc(row.Versions, func(version merge.Version) bool { return isClearing(&version) && !version.HasFlag(merge.FlagRowless) })
-	if index < 0 {
-		return row, causal.Dot{}, nil
+// collectInserts returns the rows that the target of copied has gained, by commit.
+func (d *drop) collectInserts(copied objectCopy, comparison *rowComparison) (map[causal.Dot]rowSet, error) {
+	inserts := map[causal.Dot]rowSet{}
+	var projection merge.Projection
+	err := d.view.ScanRows(copied.Target, func(birthKey []byte, record *merge.Record) error {
+		row := record.SelectLastRow()
+		if !row.IsShown() || row.Versions[0].Dot != copied.writer && copied.hasSeen(row.Versions[0].Dot) {
+			return d.ctx.Err()
+		}
+		values, err := projection.GetHiddenValues(comparison.target, birthKey, row)
+		if key := ""; err == nil {
+			if comparison.hasKey() {
+				key = comparison.encodeTargetKey(values)
+			}
+			inserts[row.Versions[0].Dot] = inserts[row.Versions[0].Dot].add(&row.Versions[0], key)
+		}
+		return cmp.Or(err, d.ctx.Err())
+	})
+	return inserts, err
+}
+
+// findClearingRecord returns nil unless RecordClearing has recorded the commit dot for the dropped object. header is nil if the log lacks it.
+func (d *drop) findClearingRecord(dot causal.Dot, header *commit.Header) (_ *copyRecord, isLast bool, _ error) {
+	if index := slices.IndexFunc(d.clearingRecords, func(record copyRecord) bool { return record.writer == dot }); index >= 0 {
+		return &d.clearingRecords[index], true, nil
 	}
-	clearing, past := row.Versions[index].Dot, new(merge.Record)
+	for index := 0; header != nil && index < len(header.Settings); index++ {
+		if setting := header.Settings[index]; strings.HasPrefix(setting.Key, formatTargetPrefix(Copy{Source: d.table.ID})) {
+			if record, err := decodeCopyRecord(setting.Key, setting.Value); err != nil || d.isClearingRecord(&record) {
+				return &record, false, err
+			}
+		}
+	}
+	return nil, false, nil
+}
+
+func (d *drop) isClearingRecord(record *copyRecord) bool {
+	return record.Target == 0 && (d.column == nil && record.SourceColumns == nil || d.column != nil && slices.Contains(record.SourceColumns, d.column.ID))
+}
+
+// hasRun reports whether the commit of header, which can be nil, has run a recorded statement with the source and target of copied.
+func hasRun(header *commit.Header, copied objectCopy) bool {
+	return header != nil && slices.ContainsFunc(header.Settings, func(setting commit.Setting) bool {
+		return strings.HasPrefix(setting.Key, formatTargetPrefix(copied.Copy))
+	})
+}
+
+// followsCopy reports whether the commit dot, which has clock, has seen the record of copied, or else the creation of its target.
+func (d *drop) followsCopy(dot causal.Dot, clock causal.Clock, copied objectCopy) (bool, error) {
+	creation, creationClock := d.view.GetCatalog().GetCreation(copied.Target, copied.TargetColumn)
+	order, err := loadCommitOrder(d.ctx, d.view, dot)
+	if order == nil {
+		return clock > creationClock && d.view.GetNodeName(dot) == copied.node, err
+	}
+	return order.isAncestor(cmp.Or(copied.writer, creation)), err
+}
+
+// rewindClearings returns row, of record, as it was before the commits of found cleared it, and one of those. It returns row and nil if none
+// did, and row and that commit if the node lacks the prior values.
+func (d *drop) rewindClearings(record *merge.Record, row *merge.Row, found clearings) (*merge.Row, *clearing, error) {
+	var undone []causal.Dot
+	for index := range row.Versions {
+		if version := &row.Versions[index]; found[version.Dot] != nil && d.isRemoval(version) {
+			undone = append(undone, version.Dot)
+		}
+	}
+	if undone == nil {
+		return row, nil, nil
+	}
+	past := new(merge.Record)
 	supersessions, err := d.rows.GetHistory(d.table.ID, record.BirthKey, record)
+	timeline := merge.NewTimeline(record, supersessions)
 	if err == nil {
-		err = new(merge.NewTimeline(record, supersessions)).Rewind(past, func(dot causal.Dot) bool { return dot == clearing })
+		err = timeline.Rewind(past, func(dot causal.Dot) bool { return slices.Contains(undone, dot) })
 	}
-	if errors.Is(err, commitlog.ErrHistoryPending) || errors.Is(err, merge.ErrContentCollected) {
-		return row, causal.Dot{}, nil
+	if errors.Is(err, commitlog.ErrHistoryPending) || errors.Is(err, merge.ErrContentCollected) || err == nil && !timeline.HasRecord(undone[0]) {
+		return row, found[undone[0]], nil
 	}
-	return past.SelectRow(row.GetGeneration()), clearing, err
+	return past.SelectRow(row.GetGeneration()), found[undone[0]], err
 }

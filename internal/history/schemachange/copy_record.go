@@ -28,14 +28,18 @@ type Copy struct {
 	HasAllColumns bool `json:",omitzero"`
 	// IsComplete is true if the statement reads each row of Source, and Target keeps no result of an earlier copy.
 	IsComplete bool `json:",omitzero"`
+	// IsUnfiltered is true if the statement inserts rows, and reads each row of Source.
+	IsUnfiltered bool `json:",omitzero"`
 	// IsByClient is true if a connection has read Source by queries, and has then filled Target with values from its client or from variables.
 	IsByClient bool `json:",omitzero"`
 	// PrecedesOwnWrite is true if the transaction has changed Source afterwards.
 	PrecedesOwnWrite bool `json:",omitzero"`
 	// Snapshot is the version vector that was read.
 	Snapshot []causal.Dot
-	// Heads can stand for it in the setting of a later run, which has no other field.
+	// Heads can stand for it in the setting of a later run, which has no other field but IsUnfiltered.
 	Heads []causal.Dot `json:",omitempty"`
+	// Runs lists, in the record of a clearing, the last commit of each recorded statement that has read Source.
+	Runs []causal.Dot `json:",omitempty"`
 }
 
 func (c *Copy) hasSameTarget(other Copy) bool {
@@ -93,12 +97,13 @@ func RecordCopy(transaction *store.Transaction, statement Copy) error {
 		if !statement.PrecedesOwnWrite && !statement.IsByClient && statement.Target != 0 && !transaction.GetCatalog().Tables[statement.Source].IsLocal {
 			run := struct {
 				Snapshot, Heads []causal.Dot `json:",omitempty"`
-			}{Snapshot: statement.Snapshot}
+				IsUnfiltered    bool         `json:",omitzero"`
+			}{Snapshot: statement.Snapshot, IsUnfiltered: statement.IsUnfiltered}
 			if run.Snapshot == nil {
 				run.Heads = view.GetHeads()
 			}
 			encoded, err := json.Marshal(run)
-			transaction.SetSetting(commit.Setting{Key: key + lastRunSuffix, Value: encoded})
+			transaction.AnnotateCommit(commit.Setting{Key: key + lastRunSuffix, Value: encoded})
 			return err
 		}
 		return nil
@@ -110,23 +115,26 @@ func RecordCopy(transaction *store.Transaction, statement Copy) error {
 	return err
 }
 
-// RecordClearing records a statement that sets column to NULL in all rows of table or, if column is zero, deletes all rows. The record has no
-// Target. It is that of the last such statement for a column, and of the first since a copy for a table.
+// RecordClearing records a statement that sets column to NULL in all rows of table or, if column is zero, deletes all rows. The record has no Target.
 func RecordClearing(transaction *store.Transaction, table commit.TableID, column commit.ColumnID) error {
-	if column != 0 {
-		return RecordCopy(transaction, Copy{Source: table, SourceColumns: []commit.ColumnID{column}, IsComplete: true})
+	view, clearing := transaction.GetView(), Copy{Source: table}
+	if view.GetState().IsScoped {
+		return nil
+	} else if column != 0 {
+		clearing.SourceColumns = []commit.ColumnID{column}
 	}
-	records, err := loadCopyRecords(transaction.GetView(), table)
-	var last copyRecord
+	records, err := loadCopyRecords(view, table)
 	for _, record := range records {
-		if record.clock > last.clock && (record.Target != 0 || record.SourceColumns == nil) && record.Target != table {
-			last = record
+		if record.Target != 0 && !slices.Contains(clearing.Runs, record.lastRun.Dot) {
+			clearing.Runs = append(clearing.Runs, record.lastRun.Dot)
 		}
 	}
-	if err != nil || last.Target == 0 && !transaction.HasPendingSetting(formatCopyPrefix(table)) {
+	if err != nil {
 		return err
 	}
-	return RecordCopy(transaction, Copy{Source: table, IsComplete: true})
+	encoded, err := json.Marshal(clearing)
+	transaction.AnnotateCommit(commit.Setting{Key: formatCopyKey(view, clearing), Value: encoded})
+	return err
 }
 
 // ListCopySettings returns the last value of each record in commits, for their merge. They are of a branch with the given base, which
@@ -138,7 +146,7 @@ func ListCopySettings(commits []commit.Commit, base []causal.Dot) (settings []co
 				continue
 			}
 			record, err := decodeCopyRecord(setting.Key, setting.Value)
-			if commits[index].Kind != commit.KindMerge && err == nil && record.Source != 0 {
+			if commits[index].Kind != commit.KindMerge && err == nil && record.Target != 0 {
 				record.Snapshot = append(record.Snapshot, base...)
 				setting.Value, err = json.Marshal(record)
 			}

@@ -22,10 +22,10 @@ type drop struct {
 	// isLive reports whether a table of view outlasts the statement.
 	isLive           func(*schema.Table) bool
 	connectionCopies []Copy
-	// clearings has the records of RecordClearing for the dropped object.
-	clearings []copyRecord
+	// clearingRecords has the records of RecordClearing for the dropped object.
+	clearingRecords []copyRecord
 	// runSnapshots caches the results of listRunSnapshots.
-	runSnapshots map[runID][]*causal.CommitSet
+	runSnapshots map[runID][]runSnapshot
 
 	// missed holds the commits with a write that a copy lacks. contested holds the rows that need a conflict although the drop covers their writes.
 	missed    map[causal.Dot]bool
@@ -54,8 +54,7 @@ type objectCopy struct {
 	// writer is the commit of the record, or zero.
 	writer causal.Dot
 	// lastRun is the last commit that has run a recorded statement with this target, or zero.
-	lastRun    merge.Stamp
-	isInferred bool
+	lastRun merge.Stamp
 }
 
 func (d *drop) listCopies() (copies []objectCopy, _ error) {
@@ -70,8 +69,8 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		}
 	}
 	for _, record := range records {
-		if record.Target == 0 && (d.column == nil && record.SourceColumns == nil || d.column != nil && slices.Contains(record.SourceColumns, d.column.ID)) {
-			d.clearings = append(d.clearings, record)
+		if d.isClearingRecord(&record) {
+			d.clearingRecords = append(d.clearingRecords, record)
 		} else if !record.IsByClient {
 			statements = append(statements, record)
 		}
@@ -104,7 +103,6 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		} else if index := slices.IndexFunc(copies[:inferredCount], func(inferred objectCopy) bool { return inferred.hasSameTarget(record.Copy) }); index >= 0 {
 			hasSeen := copies[index].hasSeen // the inferred copy can compare values, and the record has what was read
 			copies[index].hasSeen = func(dot causal.Dot) bool { return hasSeen(dot) && copied.hasSeen(dot) }
-			copies[index].IsByClient = true
 		} else if !slices.ContainsFunc(statements, func(statement copyRecord) bool { return statement.hasSameTarget(record.Copy) }) {
 			if isOlder, err := d.hasRowsOlderThanTarget(record.Copy); err != nil {
 				return nil, err

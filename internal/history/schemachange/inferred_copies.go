@@ -43,7 +43,7 @@ func (d *drop) inferTableCopies(records []copyRecord) (copies []objectCopy, _ er
 		}
 		copied := objectCopy{
 			Copy:    Copy{Source: d.table.ID, Target: id, SourceColumns: slices.Sorted(maps.Keys(columns)), EqualColumns: columns},
-			hasSeen: order.isAncestor, node: d.view.GetNodeName(creation), isInferred: true,
+			hasSeen: order.isAncestor, node: d.view.GetNodeName(creation),
 		}
 		isCopy, err := d.sharesRows(newRowComparison(d.table, target, copied.Copy), copied.hasSeen)
 		if err == nil && !isCopy { // the rows can have other keys
@@ -170,7 +170,7 @@ func (d *drop) inferColumnCopies(records []copyRecord) (copies []objectCopy, _ e
 			return nil, err
 		} else if hasSeen != nil {
 			copied := Copy{Source: d.table.ID, Target: d.table.ID, SourceColumns: []commit.ColumnID{d.column.ID}, TargetColumn: target.ID}
-			copies = append(copies, objectCopy{Copy: copied, hasSeen: hasSeen, node: d.view.GetNodeName(creation), isInferred: true})
+			copies = append(copies, objectCopy{Copy: copied, hasSeen: hasSeen, node: d.view.GetNodeName(creation)})
 		}
 	}
 	return copies, nil

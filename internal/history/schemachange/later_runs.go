@@ -1,6 +1,7 @@
 package schemachange
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -16,32 +17,35 @@ import (
 // run has read.
 
 // omitReadWrites removes the writes of changed that were read by the run of copied that wrote counterpart, the row's copy. If that is nil,
-// the last run counts, but only for a cleared write, which has no other trace.
+// a cleared write can have been read by the last run before its clearing, if that had no condition.
 func (d *drop) omitReadWrites(changed *changedRow, copied objectCopy, comparison *rowComparison, counterpart *merge.Row) (err error) {
 	changed.writes = slices.DeleteFunc(changed.writes, func(write lateWrite) bool {
-		position := d.table.GetPosition(write.column)
-		if err != nil || copied.IsByClient || !write.isCleared && (counterpart == nil || write.isHidden || position < 0 || copied.isInferred) {
-			return false
-		}
-		run := copied.lastRun
-		if counterpart != nil {
-			run = counterpart.Versions[0].Stamp
-			if position >= 0 && comparison.targetPositions[position] >= 0 {
-				if register := counterpart.GetRegister(comparison.target.Columns[comparison.targetPositions[position]].ID); len(register) > 0 {
-					run = register[0].Stamp
-				}
+		var runs []causal.Dot
+		switch position := d.table.GetPosition(write.column); {
+		case write.isHidden:
+		case counterpart == nil && write.isCleared:
+			runs = changed.clearing.runs
+		case counterpart != nil && position >= 0:
+			runs = []causal.Dot{counterpart.Versions[0].Dot}
+			if other := comparison.targetPositions[position]; other >= 0 && len(counterpart.GetRegister(comparison.target.Columns[other].ID)) > 0 {
+				runs[0] = counterpart.GetRegister(comparison.target.Columns[other].ID)[0].Dot
 			}
 		}
-		if run.Dot == write.dot || run.Clock < write.version.Clock {
-			return false
-		} else if write.isCleared && d.view.IsPruned(run.Dot) {
-			return true
-		}
-		var snapshots []*causal.CommitSet
-		snapshots, err = d.listRunSnapshots(copied, run.Dot)
-		return len(snapshots) > 0 && !slices.ContainsFunc(snapshots, func(snapshot *causal.CommitSet) bool { return !snapshot.Covers(write.dot) })
+		return slices.ContainsFunc(runs, func(run causal.Dot) bool {
+			snapshots, listErr := d.listRunSnapshots(copied, run)
+			err = cmp.Or(err, listErr)
+			return len(snapshots) > 0 && !slices.ContainsFunc(snapshots, func(snapshot runSnapshot) bool {
+				return !snapshot.Covers(write.dot) || counterpart == nil && (!snapshot.isUnfiltered || snapshot.Covers(changed.clearing.dot))
+			})
+		})
 	})
 	return err
+}
+
+// runSnapshot is the commits that a statement has read.
+type runSnapshot struct {
+	*causal.CommitSet
+	isUnfiltered bool
 }
 
 type runID struct {
@@ -51,8 +55,8 @@ type runID struct {
 }
 
 // listRunSnapshots returns what the commit run has read in each of its statements with the source and target of copied. A commit's parents
-// can be later than that, so they count only for an inferred copy.
-func (d *drop) listRunSnapshots(copied objectCopy, run causal.Dot) (snapshots []*causal.CommitSet, _ error) {
+// can be later than that.
+func (d *drop) listRunSnapshots(copied objectCopy, run causal.Dot) (snapshots []runSnapshot, _ error) {
 	id := runID{run, copied.Target, copied.TargetColumn}
 	if cached, isCached := d.runSnapshots[id]; isCached {
 		return cached, nil
@@ -62,9 +66,6 @@ func (d *drop) listRunSnapshots(copied objectCopy, run causal.Dot) (snapshots []
 		return nil, err
 	}
 	var records []Copy
-	if copied.isInferred && header.Kind == commit.KindWrite {
-		records = []Copy{{Heads: header.Parents}}
-	}
 	for _, setting := range header.Settings {
 		if strings.HasPrefix(setting.Key, formatTargetPrefix(copied.Copy)) {
 			record, err := decodeCopyRecord(setting.Key, setting.Value)
@@ -84,19 +85,8 @@ func (d *drop) listRunSnapshots(copied objectCopy, run causal.Dot) (snapshots []
 			}
 			snapshot.Unite(ancestors)
 		}
-		snapshots = append(snapshots, snapshot)
+		snapshots = append(snapshots, runSnapshot{snapshot, record.IsUnfiltered})
 	}
 	d.runSnapshots[id] = snapshots
 	return snapshots, nil
-}
-
-// findLastInsert returns the last commit by which node has inserted a row that table shows.
-func (d *drop) findLastInsert(table commit.TableID, node string) (last merge.Stamp, _ error) {
-	err := d.view.ScanRows(table, func(_ []byte, record *merge.Record) error {
-		if row := record.SelectLastRow(); row.IsShown() && row.Versions[0].Clock > last.Clock && d.view.GetNodeName(row.Versions[0].Dot) == node {
-			last = row.Versions[0].Stamp
-		}
-		return d.ctx.Err()
-	})
-	return last, err
 }

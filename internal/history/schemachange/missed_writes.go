@@ -21,37 +21,45 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	comparison := newRowComparison(d.table, d.view.GetCatalog().Tables[copied.Target], copied.Copy)
 	changes := map[string][]*changedRow{}
 	var projection merge.Projection
-	isClearing, err := d.newClearingTest(copied)
+	found, err := d.findClearings(copied, comparison)
 	if err != nil {
 		return err
 	}
-	err = d.view.ScanRows(d.table.ID, func(birthKey []byte, record *merge.Record) error {
+	// row is present or, unless undone is nil, what that was before it.
+	addChanges := func(record *merge.Record, row, present *merge.Row, undone *clearing) error {
+		changed := d.findChanges(row, present, copied, found)
+		if changed == nil {
+			return nil
+		}
+		values, err := projection.GetHiddenValues(d.table, record.BirthKey, row)
+		if err != nil {
+			return err
+		}
+		changed.id, changed.clearing, changed.values = present.GetID(), undone, comparison.convertValues(values)
+		if copied.Target != d.table.ID {
+			key := comparison.encodeSourceKey(values)
+			changes[key] = append(changes[key], changed)
+			return nil
+		} else if values, err = projection.GetHiddenValues(d.table, record.BirthKey, present); err == nil {
+			err = d.compareRow(changed, copied, comparison, record, present, values)
+		}
+		d.addMissed(changed)
+		return err
+	}
+	err = d.view.ScanRows(d.table.ID, func(_ []byte, record *merge.Record) error {
 		for present := range record.IterateRows() {
-			row, clearing, err := d.rewindClearing(record, present, isClearing)
+			past, undone, err := d.rewindClearings(record, present, found)
+			if err == nil {
+				err = addChanges(record, present, present, nil)
+			}
+			if err == nil && past != present {
+				err = addChanges(record, past, present, undone)
+			} else if undone != nil && undone.isLast { // nothing shows what it has superseded
+				index := slices.IndexFunc(present.Versions, func(version merge.Version) bool { return version.Dot == undone.dot && d.isRemoval(&version) })
+				d.contested.Add(present.GetID(), cloneVersion(&present.Versions[index]))
+			}
 			if err != nil {
 				return err
-			}
-			changed := d.findChanges(row, present, copied, isClearing)
-			if changed == nil {
-				continue
-			}
-			changed.clearing = clearing
-			values, err := projection.GetHiddenValues(d.table, birthKey, row)
-			if err != nil {
-				return err
-			}
-			changed.id, changed.values = merge.RowID{Key: string(birthKey), Generation: row.GetGeneration()}, comparison.convertValues(values)
-			if copied.Target == d.table.ID {
-				if values, err = projection.GetHiddenValues(d.table, birthKey, present); err == nil {
-					err = d.compareRow(changed, copied, comparison, record, present, values)
-				}
-				if err != nil {
-					return err
-				}
-				d.addMissed(changed)
-			} else {
-				key := comparison.encodeSourceKey(values)
-				changes[key] = append(changes[key], changed)
 			}
 		}
 		return d.ctx.Err()
@@ -65,12 +73,12 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 // compareWithTarget completes changes, which is by rowComparison.encodeSourceKey, with the rows of another table.
 func (d *drop) compareWithTarget(copied objectCopy, comparison *rowComparison, changes map[string][]*changedRow) error {
 	var projection merge.Projection
-	hasCopy, writers := map[string]bool{}, map[causal.Dot]bool{}
+	hasCopy, writers, deleters := map[string]bool{}, map[causal.Dot]bool{}, map[causal.Dot]bool{}
 	err := d.view.ScanRows(comparison.target.ID, func(birthKey []byte, record *merge.Record) error {
 		for row := range record.IterateRows() {
 			if !comparison.hasKey() {
 				for _, version := range row.Versions {
-					writers[version.Dot] = true
+					writers[version.Dot], deleters[version.Dot] = true, deleters[version.Dot] || isDeletion(&version)
 				}
 				continue
 			}
@@ -95,18 +103,16 @@ func (d *drop) compareWithTarget(copied objectCopy, comparison *rowComparison, c
 		}
 		return d.ctx.Err()
 	})
-	if err == nil && copied.isInferred {
-		copied.lastRun, err = d.findLastInsert(copied.Target, copied.node)
-	}
 	for key, rows := range changes {
 		// The row that has taken the key of a deleted one stands for both.
-		isReplaced := slices.ContainsFunc(rows, func(changed *changedRow) bool { return !changed.isDeleted })
+		isReplaced := slices.ContainsFunc(rows, func(changed *changedRow) bool { return !changed.isDeleted && changed.clearing == nil })
 		for _, changed := range rows {
 			if changed.isDeleted && comparison.hasKey() && (!hasCopy[key] || isReplaced) {
 				continue
 			}
 			changed.writes = slices.DeleteFunc(changed.writes, func(write lateWrite) bool {
-				return writers[write.dot] && !write.followsCopy || write.isCleared && writers[changed.clearing] && changed.clearing != copied.writer
+				return writers[write.dot] && !write.followsCopy && (!changed.isDeleted || write.column != commit.PresenceColumn || deleters[write.dot]) ||
+					write.isCleared && changed.clearing.isMove && !comparison.hasKey() && !write.followsCopy
 			})
 			if err == nil && !hasCopy[key] {
 				err = d.omitReadWrites(changed, copied, comparison, nil)
@@ -131,7 +137,7 @@ func (d *drop) addMissed(changed *changedRow) {
 	for _, write := range changed.writes {
 		if write.isHidden {
 			d.contested.Add(changed.id)
-		} else if write.isCleared || len(d.clearings) > 0 { // a coverage without the write would lack a later clearing of its epoch
+		} else if write.isCleared || len(d.clearingRecords) > 0 { // a coverage without the write would lack a later clearing of its epoch
 			d.contested.Add(changed.id, write.version)
 		} else if d.missed[write.dot] = true; !write.origin.IsZero() {
 			d.missed[write.origin] = true
@@ -143,8 +149,8 @@ func (d *drop) addMissed(changed *changedRow) {
 type changedRow struct {
 	id        merge.RowID
 	isDeleted bool
-	// clearing is the result of rewindClearing. The other fields describe the row before that commit.
-	clearing causal.Dot
+	// clearing is the result of rewindClearings. The other fields describe the row before that commit.
+	clearing *clearing
 	// values is the result of rowComparison.convertValues.
 	values []value.Value
 	// writes holds those that are not known to be carried over.
@@ -159,13 +165,14 @@ type lateWrite struct {
 	isHidden bool
 	// followsCopy is true if dot has run the copy before the write.
 	followsCopy bool
-	// isCleared is true if changedRow.clearing has superseded the write. version has only its Stamp unless the drop follows a clearing.
+	// isCleared is true if changedRow.clearing has superseded the write. version is set only if the drop follows a clearing.
 	isCleared bool
 	version   merge.Version
 }
 
-// findChanges returns nil if copied has read all that the drop hides of row, which is the result of rewindClearing for present.
-func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, isClearing clearingTest) *changedRow {
+// findChanges returns nil if copied has read all that the drop hides of row. If that is the result of rewindClearings for
+// present, only the superseded writes count.
+func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, found clearings) *changedRow {
 	var writes []lateWrite
 	var restoration causal.Dot
 	for index := range row.Versions {
@@ -184,14 +191,15 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, isClearin
 			restoration = version.Dot
 		}
 		if isCopied || d.column == nil && (isPresence || version.Column == commit.KeyColumn) {
-			if isDeletion(version) && version.HasFlag(merge.FlagRowless) || isClearing(version) {
+			if isDeletion(version) && version.HasFlag(merge.FlagRowless) || found[version.Dot] != nil && found[version.Dot].isStep && d.isRemoval(version) {
 				continue
 			}
 			write := lateWrite{column: column, dot: version.Dot, followsCopy: version.Dot == copied.writer}
 			write.isCleared = !slices.ContainsFunc(present.Versions, func(other merge.Version) bool { return other.GetReference() == version.GetReference() })
-			if write.version.Stamp = version.Stamp; write.isCleared || len(d.clearings) > 0 {
-				write.version = *version
-				write.version.Value, write.version.Marks = bytes.Clone(version.Value), commit.NewMarks(slices.Clone(version.Marks.GetList()))
+			if row != present && !write.isCleared {
+				continue
+			} else if write.isCleared || len(d.clearingRecords) > 0 {
+				write.version = cloneVersion(version)
 			}
 			if !version.Origin.IsZero() && !copied.hasSeen(version.Origin) {
 				write.origin = version.Origin
@@ -203,6 +211,12 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, isClearin
 		return nil
 	}
 	return &changedRow{isDeleted: row.IsDeleted(), writes: writes}
+}
+
+func cloneVersion(version *merge.Version) merge.Version {
+	cloned := *version
+	cloned.Value, cloned.Marks = bytes.Clone(version.Value), commit.NewMarks(slices.Clone(version.Marks.GetList()))
+	return cloned
 }
 
 // compareRow removes the writes of changed that counterpart, a row of the target's record with values, has or has had.

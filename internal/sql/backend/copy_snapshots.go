@@ -92,7 +92,8 @@ func (t assignmentTracer) recordRowCopy(insert *plan.InsertInto, origins []*sql.
 	if err != nil || !usesMajority && !keepsKey && (hasRows || !isNewer(opened.GetCatalog(), to, 0, from, 0)) && t.looksUpRows(insert.Source) {
 		return err
 	}
-	statement.IsComplete = !hasRows && !containsNode(t.ctx, insert.Source, isFilter)
+	statement.IsUnfiltered = !containsNode(t.ctx, insert.Source, isFilter)
+	statement.IsComplete = !hasRows && statement.IsUnfiltered
 	return t.recordStatement(opened, statement)
 }
 

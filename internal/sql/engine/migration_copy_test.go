@@ -110,7 +110,7 @@ func TestDropListsTheEditThatFollowsTheCopyInItsTransaction(t *testing.T) {
 }
 
 func TestDropAfterOrdinaryWorkOpensNoConflict(t *testing.T) {
-	const loadStaging = "INSERT INTO total SELECT id + 100, UPPER(drug), dose * 2 FROM rx WHERE dose > 5; TRUNCATE rx;"
+	const loadStaging = "INSERT INTO total SELECT id + 100, UPPER(drug), dose * 2 FROM rx; TRUNCATE rx;"
 	const moveRow = "BEGIN; INSERT INTO total (drug, dose) SELECT drug, dose + 1 FROM rx; DELETE FROM rx; COMMIT;"
 	const createTotal = "CREATE TABLE total (id INT AUTO_INCREMENT PRIMARY KEY, drug TEXT, dose INT);"
 	for _, test := range [][3]string{
@@ -160,4 +160,58 @@ func TestDropListsTheEditThatARunHasNotReadAlthoughItsCommitFollows(t *testing.T
 			})
 		}
 	}
+}
+
+func TestApplicationsClearingIsAMissedWrite(t *testing.T) {
+	const reload = "BEGIN; DELETE FROM rx; INSERT INTO rx VALUES (2, 'b', 6), (3, 'c', 7); COMMIT"
+	const renamed = "CREATE TABLE n (k INT AUTO_INCREMENT PRIMARY KEY, v TEXT); INSERT INTO n (v) SELECT CONCAT(drug, dose) FROM rx"
+	for _, test := range [][3]string{
+		{copyDoseTable, reload, dropDoseTable},
+		{copyDoseTable, "TRUNCATE rx; INSERT INTO rx VALUES (1, 'a', 5), (2, 'b', 6), (3, 'c', 7); DELETE FROM rx WHERE id = 1", dropDoseTable},
+		{copyDoseTable, "BEGIN; DELETE FROM rx WHERE id = 1; INSERT INTO rx2 VALUES (7, 'g', 1); COMMIT", dropDoseTable},
+		{renamed, "BEGIN; DELETE FROM rx WHERE id = 1; INSERT INTO n (v) VALUES ('g'); COMMIT", dropDoseTable},
+		{copyDoseColumn, "UPDATE rx SET dose = NULL; UPDATE rx SET dose = 1 WHERE id = 2", dropDoseColumn},
+		{"CREATE TABLE rx2 LIKE rx; DELETE FROM rx WHERE id = 1; INSERT INTO rx2 SELECT * FROM rx WHERE id < 3", "INSERT INTO rx VALUES (1, 'z', 0)",
+			"INSERT INTO rx2 SELECT * FROM rx WHERE id >= 3; TRUNCATE rx;" + dropDoseTable},
+		{copyDoseTable, "DELETE FROM rx WHERE id = 1", "DELETE FROM rx LIMIT 9;" + dropDoseTable},
+		{renamed, editDose, "TRUNCATE rx; INSERT INTO n (v) SELECT CONCAT(drug, dose) FROM rx WHERE id > 9;" + dropDoseTable},
+		{copyDoseColumn, editDose, "UPDATE rx SET mg = mg + 1; UPDATE rx SET dose = NULL;" + dropDoseColumn},
+	} {
+		t.Run(test[1]+";"+test[2], func(t *testing.T) {
+			runDropAfterEdit(t, "SELECT 1", test[0], test[1], test[2], func(session testSession, _ bool) {
+				require.Contains(t, session.execute("SELECT row_key FROM mesh_conflicts"), "[1]")
+			})
+		})
+	}
+	for _, steps := range [][3]string{{copyDoseColumn, "UPDATE rx SET dose = NULL", dropDoseColumn}, {renamed, "DELETE FROM rx", dropDoseTable}} {
+		// The clearing has not seen the copy, or is of a third node.
+		_, peer := mergeScripts(t, doseSetup, steps[0], steps[1])
+		peer.root.requireRows(steps[2]+";"+listSchemaConflict, "[1]", "[2]", "[3]")
+		node, peer := mergeScripts(t, doseSetup, steps[0], "SELECT 1")
+		peer.root.execute(steps[1])
+		node.syncWith(peer)
+		node.root.requireRows(steps[2]+";"+listSchemaConflict, "[1]", "[2]", "[3]")
+
+		// Two nodes clear an edit.
+		node, peer = mergeScripts(t, doseSetup, steps[0], editDose)
+		node.root.execute(steps[1])
+		peer.root.execute(steps[1])
+		node.syncWith(peer)
+		peer.root.requireRows(steps[2]+";"+listDoseDetails, "[1] 1")
+
+		node, peer = mergeScripts(t, doseSetup, steps[0], editDose)
+		node.root.execute(steps[1])
+		node.syncWith(peer)
+		node.node.CollectAll()
+		require.Contains(t, node.root.execute(steps[2]+";"+listSchemaConflict), "[1]")
+	}
+}
+
+func TestRepeatedCopyOfNoRowMakesNoCommit(t *testing.T) {
+	const poll = "INSERT INTO rx2 SELECT * FROM rx WHERE dose > 100;"
+	session := newTestNode(t).root
+	session.execute(doseSetup + "; CREATE TABLE rx2 LIKE rx;" + poll + "UPDATE rx SET drug = NULL")
+	last := session.getLastCommit()
+	session.execute(poll + "UPDATE rx SET drug = NULL")
+	require.Equal(t, last, session.getLastCommit())
 }

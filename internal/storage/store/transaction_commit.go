@@ -68,6 +68,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	if err == nil {
 		err = t.separateLocalTables(local)
 	}
+	if err == nil && local.isReplicated() {
+		local.commit.Settings = append(local.commit.Settings, t.pending.annotations...)
+	}
 	if err == nil {
 		err = local.checkScope()
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
@@ -19,8 +18,8 @@ const CopyKeyPrefix = "copy/"
 
 // migrationState is the part of a Savepoint that this file sets. Its slices are never modified, and have no spare capacity.
 type migrationState struct {
-	settings      []commit.Setting
-	contestedRows []contestedRows
+	settings, annotations []commit.Setting
+	contestedRows         []contestedRows
 	// distrusted has the calls of DistrustReferences, and distrustedParents those of DistrustParents.
 	distrusted, distrustedParents distrustedWriters
 }
@@ -62,9 +61,10 @@ func (t *Transaction) UnsetSetting(key string) {
 	t.pending.settings = slices.Clip(slices.DeleteFunc(slices.Clone(t.pending.settings), func(setting commit.Setting) bool { return setting.Key == key }))
 }
 
-// HasPendingSetting reports whether SetSetting has written a key with prefix.
-func (t *Transaction) HasPendingSetting(prefix string) bool {
-	return slices.ContainsFunc(t.pending.settings, func(setting commit.Setting) bool { return strings.HasPrefix(setting.Key, prefix) })
+// AnnotateCommit is SetSetting for a setting that is no reason to make a commit.
+func (t *Transaction) AnnotateCommit(setting commit.Setting) {
+	others := slices.DeleteFunc(slices.Clone(t.pending.annotations), func(other commit.Setting) bool { return other.Key == setting.Key })
+	t.pending.annotations = slices.Clip(append(others, setting))
 }
 
 // HasSetting reports whether the snapshot or SetSetting has written key.
