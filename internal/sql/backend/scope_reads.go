@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
@@ -353,13 +354,33 @@ func (w rowWriter) findAbsentParent(rule *scope.Rule, values []value.Value) (*sc
 	reads := &getTransaction(w.ctx).Statement.scopeReads
 	for _, key := range rule.Table.ForeignKeys {
 		reference := cascade.EncodeReference(key, values)
-		if reference == "" || key == rule.OwnerKey || key.Parent == nil || !slices.Contains(reads.incompleteTables, key.Parent.ID) ||
+		if reference == "" || key.Parent == nil || !slices.Contains(reads.incompleteTables, key.Parent.ID) ||
 			!usesColumn(w.ctx, reads.root, key.Columns[0].Name) {
 			continue
 		}
-		if parents, err := w.readRows(key.Parent, key.ParentIndex, []byte(reference), 1); len(parents) == 0 {
+		if parents, err := w.readRows(key.Parent, key.ParentIndex, []byte(reference), 1); err != nil || len(parents) == 0 && key != rule.OwnerKey {
+			return key.Parent, err
+		} else if len(parents) > 0 {
+			continue
+		}
+		// A download can evict the parent of a row that the tail has inserted.
+		if isOrphan, err := w.isKnownOrphan(key, values, []byte(reference)); !isOrphan {
 			return key.Parent, err
 		}
 	}
 	return nil, nil
+}
+
+// isKnownOrphan reports whether the node knows that no row has reference, the value of key in the row with values.
+func (w rowWriter) isKnownOrphan(key *schema.ForeignKey, values []value.Value, reference []byte) (bool, error) {
+	readers := w.source.GetView().NewRowReaders()
+	defer readers.Close()
+	if parent, err := readers.GetRow(key.Parent.ID, reference); err != nil || len(parent.GetPresence()) > 0 && parent.ListVerdictGenerations(merge.VerdictOutside) == nil {
+		return err == nil, err
+	}
+	id, record, err := readers.GetShownRow(key.Child.ID, key.Child.AppendKey(nil, key.Child.Primary, values))
+	if record == nil { // the transaction has inserted the row
+		return err == nil, err
+	}
+	return record.SelectRow(id.Generation).FindConflictVerdict(derive.GetForeignKeyConflict(key), reference) != nil, nil
 }

@@ -63,7 +63,11 @@ func (s *Selector) applyLateTransfers(rule *scope.Rule, row *merge.Row, referenc
 			return len(recorded) == 1 && !slices.Equal(recorded[0], reference.Key) && slices.Equal(former.ListTagsOf(&deletion), merge.Tags{tag})
 		})
 	}
-	return append(transfers, slices.DeleteFunc(references, func(reference scope.Reference) bool {
+	references = slices.DeleteFunc(references, func(reference scope.Reference) bool {
 		return (reference.Version.Column == commit.PresenceColumn || isRepeated(reference.Version)) && isReplaced(reference)
-	})...)
+	})
+	// A later transfer of row cannot supersede one in another record, although its author can have seen that.
+	return append(slices.DeleteFunc(transfers, func(transfer scope.Reference) bool {
+		return slices.ContainsFunc(references, func(reference scope.Reference) bool { return reference.Version.Clock > transfer.Version.Clock })
+	}), references...)
 }

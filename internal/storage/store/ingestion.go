@@ -40,6 +40,21 @@ func (s *Store) Ingest(ctx context.Context, source Source) error {
 		return err
 	}
 	defer s.mergeLock.release()
+	return s.repeatIngestionLocked(ctx, source)
+}
+
+// IngestExclusively is Ingest, but local transactions wait for it at their commit.
+func (s *Store) IngestExclusively(ctx context.Context, source Source) error {
+	if err := s.mergeLock.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.mergeLock.release()
+	s.exclusiveGate.Lock()
+	defer s.exclusiveGate.Unlock()
+	return s.repeatIngestionLocked(ctx, source)
+}
+
+func (s *Store) repeatIngestionLocked(ctx context.Context, source Source) error {
 	for {
 		if err := s.ingestLocked(ctx, source); errors.Is(err, ErrNoChange) {
 			return nil

@@ -20,6 +20,9 @@ import (
 // scopeStateKey is the key of the ScopeState in kv.LocalSpace.
 const scopeStateKey = "scope/base"
 
+// ErrTailRemains reports a download that must include the local commits. Nothing was installed.
+var ErrTailRemains = errors.New("the node has commits that the download does not include")
+
 // ScopeState describes the base of a scoped store. It is immutable.
 type ScopeState struct {
 	Name   string
@@ -182,6 +185,14 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 	if previous := view.GetScope(); previous != nil {
 		state.recentCommits = slices.Clone(previous.recentCommits)
 		state.formerHeads = slices.DeleteFunc(slices.Clone(previous.formerHeads), func(head causal.Dot) bool { return !isInTail[head] })
+		if previous.Name != state.Name { // the install cannot hide the rows of a commit that overlaps it; see Store.IngestExclusively
+			i.job.validateReplay = func(group *localGroup) error {
+				if slices.ContainsFunc(group.commits, isReplicatedCommit) {
+					return ErrTailRemains
+				}
+				return nil
+			}
+		}
 	}
 	admitted.base, admitted.Clock = change, clock
 	return BaseReplacement{change, view, causal.Coverage{}}, nil
@@ -210,7 +221,7 @@ func (s *ScopeState) digestWithTail(tail []commit.Commit) causal.Hash {
 // write adds the change to batch, and updates next. previous is the summary of the last write.
 func (c *baseChange) write(batch *pebble.Batch, previous, next *summary) (err error) {
 	if previous.scope != nil && previous.scope.Name != c.state.Name {
-		c.state.formerHeads = slices.Clone(previous.heads) // with those of the local commits during the ingestion
+		c.state.formerHeads = slices.Clone(previous.heads)
 	}
 	next.scope, next.heads = c.state, slices.Concat(previous.heads, c.addedHeads)
 	next.heads = slices.DeleteFunc(next.heads, func(head causal.Dot) bool { return slices.Contains(c.removedHeads, head) })

@@ -119,7 +119,7 @@ func (r *Replica) installTransfer(ctx context.Context, member string, received *
 	knownCount := int64(r.GetScopeBase().CommitCount)
 	var coveredCount int64
 	_, err = scopesync.Install(ctx, r.Store, bufio.NewReaderSize(received.rows, chunkBytes), scopesync.InstallOptions{
-		Definitions: definitions,
+		Definitions: definitions, DelaysCommits: true,
 		PrepareLocalValues: func(before *store.View, covered []causal.Range) (values map[string][]byte, err error) {
 			coveredCount = causal.CountCommits(covered)
 			next, values, err = r.prepareReceipt(before, member, received)

@@ -291,6 +291,11 @@ func TestTransferConcurrentWithSeparationChangesScopes(t *testing.T) {
 		require.NoError(t, north.Upload(server))
 		server.Run("UPDATE visits SET note = 'after the transfer' WHERE id = 30")
 		requireHolder("2")
+		if action == "keep" {
+			server.Run("UPDATE patients SET clinic = 3 WHERE id = 4")
+			requireHolder("3")
+			server.Run("UPDATE patients SET clinic = 1 WHERE id = 4")
+		}
 		resolve("clinic", action)
 		requireHolder(expectedClinic)
 	}

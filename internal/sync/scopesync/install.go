@@ -29,7 +29,7 @@ var (
 	// ErrAlreadyInstalled is ErrStaleDownload for a download that the node's base includes.
 	ErrAlreadyInstalled = fmt.Errorf("%w, which already has its rows", ErrStaleDownload)
 	// ErrUploadFirst reports a download that must include the node's tail: it evicts a row that the tail alone would show, or has moved.
-	ErrUploadFirst = errors.New("the node has commits that the download does not include")
+	ErrUploadFirst = store.ErrTailRemains
 	// ErrNeedsWholeCopy reports that the records which the download omits are not those that the node has computed.
 	ErrNeedsWholeCopy = errors.New("the download does not account for every row that this node has written")
 )
@@ -41,6 +41,8 @@ type InstallOptions struct {
 	PrepareLocalValues func(before *store.View, covered []causal.Range) (map[string][]byte, error)
 	// Definitions, if set, are the node's own. With them, a download cannot evict a row to which the tail gives another owner.
 	Definitions *scope.Definitions
+	// DelaysCommits makes local commits wait for a download that changes the scope. Otherwise one of them fails it with ErrUploadFirst.
+	DelaysCommits bool
 }
 
 // InstallResult describes an installed download.
@@ -62,7 +64,9 @@ func Install(ctx context.Context, target *store.Store, source io.Reader, options
 	if err == nil {
 		job.header, err = decodeHeader(encoded)
 	}
-	if err == nil {
+	if err == nil && options.DelaysCommits && changesScope(target, job.base.Name) {
+		err = target.IngestExclusively(ctx, &job)
+	} else if err == nil {
 		err = target.Ingest(ctx, &job)
 	}
 	if err != nil {
@@ -74,6 +78,12 @@ func Install(ctx context.Context, target *store.Store, source io.Reader, options
 	}
 	job.result.Base, job.result.IsWhole = job.base, job.isWhole
 	return job.result, nil
+}
+
+func changesScope(target *store.Store, name string) bool {
+	view := target.AcquireView()
+	defer view.Release()
+	return view.GetScope() != nil && view.GetScope().Name != name
 }
 
 // installation is the store.Source of a download.
@@ -89,8 +99,9 @@ type installation struct {
 	// tail is what remains of it, and tailOperations its operations in causal order.
 	tail           commitlog.RangeSet
 	tailOperations map[derive.RowID][]tailOperation
-	// rules is nil without a tail or InstallOptions.Definitions, and if the scope changes.
-	rules *scope.Rules
+	// rules is nil without a tail or InstallOptions.Definitions.
+	rules        *scope.Rules
+	changesScope bool
 	// coveredKeys has, for each table, the sorted keys that the commits of result.Covered wrote.
 	coveredKeys map[commit.TableID][]string
 	// keptChecksum is to equal omittedChecksum.
@@ -111,12 +122,13 @@ func (j *installation) AddTo(ingestion *store.Ingestion) error {
 		return err
 	}
 	remaining := j.divideTail(previous)
+	j.changesScope = previous.Name != j.base.Name
 	tail, err := j.view.ReadCommits(ingestion.GetPool().Context, remaining)
 	if err != nil {
 		return err
 	}
 	j.tail, j.tailOperations = newRangeSet(remaining), indexOperations(tail)
-	if len(tail) > 0 && j.options.Definitions != nil && previous.Name == j.base.Name {
+	if len(tail) > 0 && j.options.Definitions != nil {
 		j.rules = scope.NewRules(j.view.GetCatalog(), j.options.Definitions)
 	}
 	if j.replacement, err = ingestion.ReplaceBase(j.base, j.manifest.Clock, tail); errors.Is(err, causal.ErrInvalidAncestry) {

@@ -245,15 +245,32 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			if err := operation.Read(new(wire.NewReader(replayed.encoded))); err != nil {
 				return kv.MarkCorrupt(err)
 			}
-			if record.Apply(&operation, replayed.stamp); received == nil && wasShown && i.writesOwnerKey(&operation) {
+			if record.Apply(&operation, replayed.stamp); received == nil && wasShown && !i.changesScope && i.writesOwnerKey(&operation) {
 				return fmt.Errorf("%w, and it evicts a row of table %s that they have moved", ErrUploadFirst, i.table.Name)
 			}
 		}
 		if len(operations) == 0 {
 			return nil
 		}
+		if i.changesScope && (i.rules == nil || i.rules.ByTable[i.table.ID] == nil || i.rules.ByTable[i.table.ID].Kind != scope.KindShared) {
+			i.hideInsertedRows(record)
+			return nil
+		}
 		return i.checkReplayedRows(record)
 	})
+}
+
+// hideInsertedRows hides each row of record that the tail, which is of the former scope, has inserted or returned. A later commit could copy its values.
+func (i *interval) hideInsertedRows(record *merge.Record) {
+	var verdicts []merge.Verdict
+	for row := range record.IterateRows() {
+		if !row.HasVerdict(merge.VerdictOutside) && slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool {
+			return !version.IsDeletion() && i.tail[version.Dot.Epoch].Contains(version.Dot)
+		}) {
+			verdicts = append(verdicts, merge.Verdict{Generation: row.GetGeneration(), Kind: merge.VerdictOutside})
+		}
+	}
+	record.Verdicts = slices.Concat(record.Verdicts, verdicts)
 }
 
 // writesOwnerKey reports whether operation updates the reference that decides whether its row is in the scope.

@@ -73,20 +73,20 @@ func TestCursorSurvivesRestartButNotRestore(t *testing.T) {
 func TestReassignmentKeepsTailOfFormerScope(t *testing.T) {
 	server, laptop := newClinic(t)
 	laptop.Run("UPDATE patients SET name = 'Eve';\nINSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nUPDATE visits SET patient = 3;\nDELETE FROM allergies")
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'new');\nINSERT INTO drugs VALUES (9, 'shared')")
 	server.Run("CALL mesh_assign_scope('laptop', 'south')")
 	hasTailOfFormerScope := func() bool {
 		view := laptop.AcquireView()
 		defer view.Release()
 		return view.HasTailOfFormerScope()
 	}
-	for range 2 {
-		result, _ := laptop.Download(server)
-		assert.Equal(t, "south", result.Base.Name)
-		laptop.CutPower()
-		assert.True(t, hasTailOfFormerScope())
-		assert.Equal(t, []string{"2", "3"}, laptop.Run("SELECT id FROM patients ORDER BY id"))
-		server.Run("UPDATE drugs SET name = CONCAT(name, 'x')")
-	}
+	result, _ := laptop.Download(server)
+	assert.Equal(t, "south", result.Base.Name)
+	laptop.CutPower()
+	laptop.GetDigest() // verifies the store
+	assert.True(t, hasTailOfFormerScope())
+	assert.Equal(t, []string{"2", "20", "9"}, laptop.Run("SELECT id FROM patients UNION ALL SELECT id FROM visits UNION ALL SELECT id FROM drugs WHERE id = 9"))
+	assert.Empty(t, laptop.Run("SELECT id FROM mesh_conflicts"))
 	require.NoError(t, laptop.Upload(server))
 	laptop.Run("UPDATE patients SET name = 'Sam' WHERE id = 2")
 	laptop.Download(server)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/storage/store"
+	"meshdb/internal/sync/scopesync"
 	"meshdb/internal/sync/scopesync/scopetest"
 )
 
@@ -86,7 +87,7 @@ func TestMergeJobsKeepConcurrentLocalTableWrites(t *testing.T) {
 	}
 }
 
-func TestReassignmentKeepsOverlappingCommitThatAlsoWritesLocalTable(t *testing.T) {
+func TestReassignmentWaitsForCommitThatAlsoWritesLocalTable(t *testing.T) {
 	server, _ := newClinic(t)
 	server.Run(createSessions)
 	beforeInstall := func() {}
@@ -95,12 +96,6 @@ func TestReassignmentKeepsOverlappingCommitThatAlsoWritesLocalTable(t *testing.T
 	beforeInstall = func() {
 		node.Run("BEGIN;\nINSERT INTO sessions VALUES (1, 0, '');\nUPDATE patients SET name = 'Eve';\nCOMMIT")
 	}
-	node.Download(server)
-	beforeInstall = func() {}
-	view := node.AcquireView()
-	require.True(t, view.HasTailOfFormerScope())
-	view.Release()
-	node.Sync(server)
-	require.Equal(t, []string{"Eve"}, server.Run("SELECT name FROM patients WHERE id = 1"))
-	require.Equal(t, []string{"1"}, node.Run("SELECT id FROM sessions"))
+	_, err := node.Install(export(t, server, node.NewRequest()))
+	require.ErrorIs(t, err, scopesync.ErrUploadFirst)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/sync/scopesync/scopetest"
 )
@@ -167,5 +168,22 @@ UNION ALL SELECT CONCAT_WS(' ', id, patient, note) FROM visits UNION ALL SELECT 
 		}
 		laptop.Sync(server)
 		assert.Equal(t, full.Run(listTables), server.Run(listTables), scripts)
+	}
+}
+
+func TestCleanupOfOrphansSparesChildOfEvictedParent(t *testing.T) {
+	const deleteOrphans = "DELETE FROM visits WHERE patient NOT IN (SELECT id FROM patients)"
+	for change, isRefused := range map[string]bool{"UPDATE patients SET clinic = 2 WHERE id = 1": true, "DELETE FROM patients WHERE id = 1": false} {
+		server, laptop := newClinic(t)
+		laptop.Run(insertVisit)
+		server.Run(change)
+		if !isRefused {
+			require.NoError(t, laptop.Upload(server))
+		}
+		laptop.Download(server)
+		_, err := laptop.TryRun(deleteOrphans)
+		assert.Equal(t, isRefused, err != nil, "%s: %v", change, err)
+		laptop.Sync(server)
+		assert.Equal(t, isRefused, len(server.Run("SELECT id FROM visits WHERE id = 11")) == 1, change)
 	}
 }
