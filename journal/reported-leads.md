@@ -45,5 +45,5 @@ Each open bug but the last three has a script in `test/knownbugs`. Leads about S
 | One temporary name merges two nodes' tables or columns | [Open](bugs/shared-temporary-name-merges-tables.md) | A `schema` conflict holds the second rename. |
 | A bundle or state sync holds a large commit in memory | [Open](bugs/bundle-holds-large-commit-in-memory.md) | 1,014 MB for 300 MB |
 | Over 1,048,576 epochs block a first copy | [Open](bugs/epoch-count-limits-first-copy.md) | From reading; not run |
-| Two servers made no progress for 11 minutes | Unexplained, and not run again | [Faults that could cause it](faulty-peers.md) were fixed; the run left no trace. |
+| Two servers made no progress for 11 minutes | Unexplained | [Faults that could cause it](faulty-peers.md) were fixed; the run left no trace. In four later runs beside 5 or 24 laptops with a damaged table, each of 120 edits reached the other server within 6 s. |
 | Four of 640 nodes received up to 10% of commits twice | Unexplained, and not run again | [The runs](fleet-return-runs.md) |

@@ -8,6 +8,8 @@ A server that was invited again without a revocation did the same to a laptop th
 **Fix.** Each further enrolment of a name ends its confirmations of commits and lazy values, and voids its last contact until the next one. A collection and a bundle first wait for that withdrawal, which was asynchronous.
 The withdrawal no longer discards the answers on an open link to the replacement.
 
+Another tester then applied the lost server's last bundle, which confirmed everything again. A bundle now confirms nothing if its writer's name has a later enrolment, by the clocks of those settings.
+
 **Cost.** A member that only replaced its `identity` file is asked again too. After the upgrade, so is each one that had ever joined twice.
 
-**Tests.** `TestConfirmationsEndWhenTheirServerJoinsAgain`, `TestConfirmationsEndWhenALaptopBecomesScoped`, `TestCollectionKeepsCommitsWhoseConfirmationIsWithdrawnJustBefore`.
+**Tests.** `TestLateBundleOfAReplacedServerConfirmsNothing`, `TestConfirmationsEndWhenTheirServerJoinsAgain`, `TestConfirmationsEndWhenALaptopBecomesScoped`, `TestCollectionKeepsCommitsWhoseConfirmationIsWithdrawnJustBefore`.

@@ -13,7 +13,8 @@ A directory that was copied without `backup` did the same.
 - The accepted commits were not loaded at a start, so a link renewed a loss after `accept-loss` and a restart.
 
 **A regression.** A tester, a model, found that a healthy server which had replaced another under its name then stayed down: laptops report the predecessor's commits as its loss.
-It cannot tell those from its own, so a replacement keeps the earlier rule for a reported loss. `laptop_link_stops_replacement_server.py` shows it.
+It cannot tell those from its own, so a replacement keeps the earlier rule for a reported loss.
+Another tester then restored such a replacement from a copy, so that holds only while its directory was never copied (`restored_replacement_trusts_partial_witness.py`). `laptop_link_stops_replacement_server.py` shows it.
 
 **Cost.** With other servers out of reach, a restored node needs `accept-loss` even if a laptop has returned everything.
 

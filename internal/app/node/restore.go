@@ -71,9 +71,9 @@ func (n *Node) recordRestore(id string) {
 	}
 }
 
-// requireServerCheck sets the flag of readiness.SetServerCheck. A node with a full disk still starts.
+// requireServerCheck marks the store as a copy, and sets the flag of readiness.SetServerCheck. A node with a full disk still starts.
 func (n *Node) requireServerCheck() {
-	if err := readiness.SetServerCheck(n.Store, true); err != nil {
+	if err := errors.Join(readiness.MarkAsCopy(n.Store), readiness.SetServerCheck(n.Store, true)); err != nil {
 		n.options.Logger.Warn("recording that the next start must ask every server failed", "error", err)
 	}
 }

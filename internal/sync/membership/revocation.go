@@ -165,6 +165,20 @@ func (m *Roster) CountReplacements() map[string]int {
 	return counts
 }
 
+// IsReplaced reports whether view has an enrolment of the name of leaf that is later than its own. The founder's is the earliest.
+func IsReplaced(view *store.View, leaf *Certificate, members *Roster) (bool, error) {
+	var own, latest causal.Clock
+	err := view.ScanSettings(enrolmentPrefix+leaf.Name+"/", func(key string, version store.SettingVersion) {
+		if key == GetEnrolmentKey(leaf) {
+			own = version.Clock
+		} else if members.enrolments[key] != nil {
+			latest = max(latest, version.Clock)
+		}
+	})
+	isKnown := own != 0 || bytes.Equal(members.enrolments[""].GetLeaf().NodeKey, leaf.NodeKey)
+	return isKnown && latest > own, err
+}
+
 // HasValidKey reports whether name has an enrolment of nodeKey that is not revoked.
 func (m *Roster) HasValidKey(name string, nodeKey []byte) bool {
 	for _, enrolled := range m.enrolments {

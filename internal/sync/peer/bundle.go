@@ -160,6 +160,12 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (bundle.Repo
 	if err == nil {
 		err = n.applyBundleValues(ctx, reader, &report, isCurrent)
 	}
+	if err == nil && report.ValueCount > 0 {
+		var isReplaced bool
+		if isReplaced, err = n.isReplaced(reader.Writer.GetLeaf()); isReplaced {
+			err = n.values.AdoptValues(ctx, []string{report.Writer})
+		}
+	}
 	return report, err
 }
 
@@ -201,6 +207,11 @@ func (n *Network) applyBundleCommits(ctx context.Context, reader *bundle.Reader,
 		return false, err
 	}
 	n.WithdrawEndedConfirmations() // it must not void the contact that this bundle is
+	if isReplaced, replacedErr := n.isReplaced(reader.Writer.GetLeaf()); isReplaced || replacedErr != nil {
+		// The writer's disk is gone, so it holds nothing, not even the commits that it has brought.
+		n.withdrawConfirmations()
+		return false, cmp.Or(err, replacedErr)
+	}
 	isLatest, isSuperseded, timeErr := n.recordBundle(report.Writer, header, err == nil)
 	// A bundle with new commits can be from a restored writer whose clock is behind.
 	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)

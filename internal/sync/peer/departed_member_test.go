@@ -76,6 +76,7 @@ func TestServerCountsTheValuesOfARevokedWriter(t *testing.T) {
 	north.sendBundle(south)
 	south.sendBundle(north)
 	require.True(t, south.hasPhoto(1))
+	north.sendBundle(south) // south counts the value too, until this answer
 	require.Zero(t, north.GetValues().GetUnconfirmed().Count+south.GetValues().GetUnconfirmed().Count)
 }
 
@@ -110,4 +111,27 @@ func TestCollectionKeepsCommitsWhoseConfirmationIsWithdrawnJustBefore(t *testing
 	view := server.AcquireView()
 	defer view.Release()
 	require.False(t, view.IsPruned(written))
+}
+
+func TestLateBundleOfAReplacedServerConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	c := newPhotoCluster(t)
+	c.laptop.putPhoto(1, 1)
+	c.carryBundle(c.laptop, c.servers[1])
+	late, _ := c.servers[1].writeBundle("laptop")
+	replacement := c.replaceSouth()
+	c.laptop.Pull(c.servers[0].Node)
+	c.laptop.applyBundle(late)
+	require.NotEmpty(t, c.laptop.ListUnconfirmed())
+	require.EqualValues(t, 1, c.laptop.GetValues().GetUnconfirmed().Count)
+	replacement.start(Options{AdvertisedAddress: "self"})
+	replacement.network.WaitUntilReady(replacement.getContext())
+	replacement.restartAsCommand()
+	for range 2 { // the first round can have the base of the predecessor
+		c.carryBundle(c.laptop, replacement)
+		c.carryBundle(replacement, c.laptop)
+	}
+	require.Empty(t, c.laptop.ListUnconfirmed(), "the bundles of the replacement count")
+	require.Zero(t, c.laptop.GetValues().GetUnconfirmed().Count)
+	c.requireSafe(nil)
 }

@@ -16,11 +16,12 @@ func (n *Network) loadState(restore *readiness.RestoreProgress) (err error) {
 	loss, lossErr := readiness.LoadLoss(n.store)
 	acceptedCommits, acceptedErr := readiness.LoadAcceptedCommits(n.store)
 	needsServerCheck, checkErr := readiness.NeedsServerCheck(n.store)
-	n.isCheckingServers = needsServerCheck && n.listener != nil
+	wasCopied, copyErr := readiness.WasCopied(n.store)
+	n.wasCopied, n.isCheckingServers = wasCopied, needsServerCheck && n.listener != nil
 	var reports []*contactReport
 	source := n.store
 	n.contacts, err = loadContacts(source)
-	err = errors.Join(err, acceptedErr, checkErr, n.recordPastDisconnects())
+	err = errors.Join(err, acceptedErr, checkErr, copyErr, n.recordPastDisconnects())
 	err = errors.Join(err, lossErr, localstate.Load(source, syncStatusKey, &n.syncStatus), localstate.Load(source, reportsKey, &reports))
 	err = errors.Join(err, localstate.Load(source, reachabilityKey, &n.reachability), localstate.Load(source, awaitedKey, &n.awaited), n.loadUnreceived())
 	n.savedAwaited = maps.Clone(n.awaited)

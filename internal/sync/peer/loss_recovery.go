@@ -55,7 +55,7 @@ func (n *Network) recordCatchUpLocked(event readiness.CaughtUp) {
 	}
 	self := n.identity.GetName()
 	event.Cluster = readiness.Cluster{IsServer: members.Addresses[self] != "", OtherMembers: map[string]bool{}}
-	event.Cluster.IsReplacement = members.CountReplacements()[self] > 0
+	event.Cluster.IsReplacement = !n.wasCopied && members.CountReplacements()[self] > 0
 	for name := range members.Newest {
 		if name != self && !members.IsRevoked(name) {
 			event.Cluster.OtherMembers[name] = members.Addresses[name] != ""

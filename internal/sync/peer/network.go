@@ -76,6 +76,7 @@ type Network struct {
 	advertisedAddress string
 	version           string
 	isTemporary       bool
+	wasCopied         bool // see readiness.WasCopied
 	handleLoss        func()
 	tlsConfig         *tls.Config
 	logger            *slog.Logger

@@ -84,6 +84,17 @@ func (n *Network) WithdrawEndedConfirmations() {
 	}
 }
 
+// isReplaced is membership.IsReplaced for the latest view.
+func (n *Network) isReplaced(leaf *membership.Certificate) (bool, error) {
+	members, err := n.members.GetRoster()
+	if err != nil {
+		return false, err
+	}
+	view := n.store.AcquireView()
+	defer view.Release()
+	return membership.IsReplaced(view, leaf, members)
+}
+
 // voidContacts invalidates the contact.nodeKey of each of members, so that its last contact confirms nothing. An open link records
 // its key again. It returns those of members that have a contact.
 func (n *Network) voidContacts(members []string) (contacted []string, _ error) {

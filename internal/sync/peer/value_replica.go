@@ -81,6 +81,10 @@ func (r valueReplica) HasServer() bool {
 	return err != nil || len(members.ListServers("")) > 0
 }
 
+func (r valueReplica) IsRevoked(member string) bool {
+	return r.members.GetLoadedRoster().IsRevoked(member)
+}
+
 func (r valueReplica) ListOwnTips() []causal.Dot { return r.listOwnTips() }
 
 func (r valueReplica) FindWriter(dot causal.Dot) (member string, isApplied bool) {

@@ -24,6 +24,18 @@ func SetServerCheck(target *store.Store, isNeeded bool) error {
 	return localstate.Save(target, serverCheckKey, isNeeded)
 }
 
+// copiedKey is a local key that is set once a store has been opened in another directory than its own.
+const copiedKey = "peer/copied"
+
+// MarkAsCopy durably sets that key.
+func MarkAsCopy(target *store.Store) error { return localstate.Save(target, copiedKey, true) }
+
+// WasCopied reports whether MarkAsCopy was ever called.
+func WasCopied(source *store.Store) (wasCopied bool, _ error) {
+	err := localstate.Load(source, copiedKey, &wasCopied)
+	return wasCopied, err
+}
+
 // NeedsServerCheck returns the flag of SetServerCheck.
 func NeedsServerCheck(source *store.Store) (isNeeded bool, _ error) {
 	err := localstate.Load(source, serverCheckKey, &isNeeded)

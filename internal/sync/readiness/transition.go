@@ -71,7 +71,7 @@ type CaughtUp struct {
 // Cluster is the membership as this node knows it. A server is a member with an advertised address.
 type Cluster struct {
 	IsServer bool
-	// IsReplacement means that an earlier node had this one's name. Peers report that node's commits as lost.
+	// IsReplacement means that an earlier node had this one's name, and that WasCopied is false. Peers report that node's commits as lost.
 	IsReplacement bool
 	// OtherMembers tells for each other member that is not revoked whether it is a server.
 	OtherMembers map[string]bool

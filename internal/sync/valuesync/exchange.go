@@ -35,6 +35,8 @@ type Replica interface {
 	HeldRecords
 	// HasServer reports whether the cluster has a server, as far as this node knows.
 	HasServer() bool
+	// IsRevoked reports whether member is revoked. It does not block.
+	IsRevoked(member string) bool
 	// ScanReferences visits the references of the latest view: all, or only those that a table or conflict shows.
 	ScanReferences(ctx context.Context, includesHistory bool, visit func(Reference)) error
 	// ScanBranchReferences visits those that a table or conflict of a branch shows.

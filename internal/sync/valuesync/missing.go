@@ -23,6 +23,8 @@ type missingValue struct {
 	commit causal.Dot
 	// scanNumber is missingSet.lastStartedScan when a reference was last reported.
 	scanNumber uint64
+	// isAdopted is set by the first adoptIfWriterIsRevoked, whose pin can report the arrival again.
+	isAdopted bool
 }
 
 // listNewest returns the keys of the values, newest first.
@@ -83,7 +85,7 @@ func (e *Exchange) addMissingLocked(reference Reference) {
 		known.scanNumber, known.commit = e.missing.lastStartedScan, cmp.Or(reference.Commit, known.commit)
 		return
 	}
-	e.missing.values[reference.Key] = &missingValue{reference.Clock, reference.Commit, e.missing.lastStartedScan}
+	e.missing.values[reference.Key] = &missingValue{clock: reference.Clock, commit: reference.Commit, scanNumber: e.missing.lastStartedScan}
 	e.missing.totals.Add(reference.Key)
 	for _, link := range e.links {
 		if _, isOffered := link.peerOffers[reference.Key]; isOffered {
@@ -111,6 +113,7 @@ func (e *Exchange) recordArrival(key valuestore.Key) {
 		return
 	}
 	e.recordHeld(key)
+	e.adoptIfWriterIsRevoked(key)
 	for _, link := range e.listLinks(func(*Link) bool { return true }) {
 		wasOffered, err := link.closeOffer(key)
 		if link.logFailure(err); wasOffered || link.peer.IsServer {
@@ -119,6 +122,24 @@ func (e *Exchange) recordArrival(key valuestore.Key) {
 	}
 	// This can complete a sync, so it follows the messages.
 	e.update(func() { e.removeMissingLocked(key) })
+}
+
+// adoptIfWriterIsRevoked is AdoptValues for a missing value that arrives after the revocation of its writer.
+func (e *Exchange) adoptIfWriterIsRevoked(key valuestore.Key) {
+	var writer string
+	e.mutex.Lock()
+	if missing := e.missing.values[key]; missing != nil && !missing.isAdopted {
+		writer, _ = e.replica.FindWriter(missing.commit)
+		missing.isAdopted = true
+	}
+	if e.mutex.Unlock(); writer == "" || !e.replica.IsRevoked(writer) {
+		return
+	}
+	lease := e.values.NewLease()
+	defer lease.Release()
+	if err := lease.Pin(key); err != nil {
+		e.logger.Warn("pinning a lazy value of a revoked member failed", "member", writer, "error", err)
+	}
 }
 
 // WatchLocalWrites makes a server notice, until ctx ends, the missing values that are written here. It starts with a scan.
