@@ -21,6 +21,10 @@ A loop that runs on another connection than its `ALTER TABLE` is still a save: i
 The applications tester, a model, found that two recounts of a `sum` column through a connection pool passed for one backfill, and counted once. Such a value is now computed, so two conflict.
 Treating it as a difference, as format 4 did, would double a backfill that two busy servers run.
 
+**Regressions of that fix.** A further tester, a model, found two. A range of keys counted as naming one row, so a batched backfill lost again; only an equality does now. Any stored function counted as a read, so a save through
+a formatting function erased an edit under `latest`; now the function must have read a table. The tester also showed that the guard of a resumable backfill, `AND flag = 0`, passed for an optimistic lock, which lost the backfill or doubled a `sum`.
+It does so only if the statement names one row. `SET x = IF(..., 1, x)` and an upsert are still no backfill: the first says to leave the cell, and the second is how applications save.
+
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
 
 **Test.** `testdata/backfills`.

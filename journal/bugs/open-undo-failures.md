@@ -1,18 +1,41 @@
 # Open failures of reverts and `restore`
 
-None of these is fixed. The simulator found the seeds, and testers, all models, wrote the scripts.
+None of these is fixed. The simulator found the seed, and testers, all models, wrote the scripts.
+
+## A repeated merge hides a lowered `max` value
+
+`TestOpenIntentHistoriesStillFail` replays seed 12074883 of `-survey policies`. A branch's merge sets a `max` cell, a write raises it, and another lowers it below the merged value. The node is restored from a backup, and merges
+the branch again before it has synced. The second copy is then shown, and the lowered value is in no conflict.
+
+A write names only the greater values that it replaces, so nothing relates the last write to the branch's. Naming each replaced merge would make a raising write look like a lowering one, to which other copies yield in needless conflicts.
+Letting a first merge yield to any later lowering write would add such conflicts too, and miss a second merge that is later than that write. A mark of its own would do, on every write of a cell after a merge. Neither was built.
 
 ## Scripts
 
-Each ends in a visible conflict or a refusal. The fixes were considered, not implemented.
+Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.
 
-| Script | Obstacle |
+| Script | The other history | What would tell them apart |
+|---|---|---|
+| `deletion_of_other_insert_hides_moved_row` | Both nodes load the same seed row. One deletes it, and the other renumbers it. Showing it would return a deleted row. A key that a branch inserted and deleted is the same case. | Only the deleted values, which `gc` removes. Each insert and deletion marker would need a digest of them. |
+| `late_restore_refused_for_other_patients_child` | The missed edit gave the visit to the patient who is restored. Restoring her without it would lose it silently. | The parent in each deleted child's marker: about 8 bytes more than its 13 to 16, for good, which also tells a scope of another's patient. |
+| `merge_revert_refused_for_unrelated_deletion` | An application copied the dropped table's row with a converted value. `testdata/reverts_of_migrations` has these very commits, and the revert would return the deleted row. | Nothing. A `delete` conflict could replace the refusal, but would show the deleted patient meanwhile. |
+
+## Without a script
+
+| Limit | Why it stays |
 |---|---|
-| `deletion_of_other_insert_hides_moved_row` | A deletion would have to apply only to the inserts whose tags it saw. |
-| `merge_revert_refused_for_unrelated_deletion` | Narrowing the refusal by values would let a transformed copy return a deleted row. |
-| `repair_undoes_restore_of_deleted_row` | `restore` does not record which deletion it undoes, and the copy that `repair` writes looks like one that closes a range. |
-| `late_restore_conflicts_with_replaced_update`, `late_restore_refused_for_other_patients_child` | Not designed. |
+| The revert of a `restore` takes an older edit whose commit is pruned for one that the `restore` had seen, and a `delete` conflict holds it. | The log no longer has the ancestry. |
+| Under `latest` or `max`, inserts of one key that differ only in such columns are one row, with the children of both. | The policy says so. A table of sessions or counters would otherwise conflict in every row. |
+| During a collision, a `max` column shows the greater insert's value. | The conflict is open, and `separate` gives each row its own. |
+| `restore` returns a deleted ancestor of a returning child, and that ancestor's children. | The child needs it. A dry run lists these rows. |
+| `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
+| The history of `keep` shows a `sum` without its terms, and a diff can miss a former hidden duplicate. | Not attempted. |
+| A restored branch can merge its work twice, in conflicts, or be blocked by a scratch table. | Not attempted. |
 
 ## Conflicts that the stricter rules add
 
 `meshbench return --scale 0.05 --seed 5202` opens the same 44 conflicts under formats 4 and 5, and `meshbench features --scale 0.1` lists the same 11,593.
+
+At full scale, `meshbench features --cores 0` passed its exact checks of the three reverts of 100,000 rows under both formats: in `revert_update`, one conflict for each of the 5% of rows that were edited since, and no other.
+Both then listed 115,946 open conflicts in all. The reverts took 3.2, 3.2 and 4.2 s under format 5, and 2.1, 2.0 and 2.2 s under format 4. Those are single runs at different times on a machine
+with a load near 100, so they do not show a difference in speed. The run of format 5 later failed in `lazy_sync`, where `mesh_missing_values` lacked one of 100 photos; that was not traced.

@@ -10,6 +10,6 @@ Seeds 11000720 and 11000723 showed that a key update moves a hidden duplicate wi
 The oracle had also not counted the moved duplicate's own values as written.
 
 Seeds 12003469 and 12003182 showed the same for the choice of a key, and for a revert that changes only the key: an edit under the other key merged without a conflict. Both now repeat the group as pending values.
-A concurrent edit under the chosen key conflicts too.
+A concurrent edit under the chosen key conflicts too. The choice marks those values with its key, or the revert of an earlier edit would remove them (seed 12068081).
 
 **Test.** `internal/testing/sim/testdata/key_groups`.

@@ -98,7 +98,9 @@ func (d *Draft) chooseKey(id commit.VersionID) {
 	d.writeOutcome(chosen)
 	for _, column := range d.listKeyGroupColumns(append(slices.Clip(versions), chosen)...) {
 		if shown := d.row.FindShown(d.table, column); shown != nil {
-			d.rewrite(*shown, commit.Pending)
+			repeated := *shown
+			repeated.Marks = commit.NewMarks(shown.getMarks().ReplaceSubject(keyGroupSubject, commit.Mark{Subject: keyGroupSubject, Identity: hashNonzero(chosen.Value)}))
+			d.rewrite(repeated, commit.Pending)
 		}
 	}
 }

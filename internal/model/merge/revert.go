@@ -171,10 +171,17 @@ func (p *Planner) listPriorValues(target *rowEffect, column *schema.Column) []Ve
 		if row.findLiveVersion() != nil && (written[0].Priority != commit.Pending || len(row.GetRegister(column.ID)) == len(written)) {
 			return (&Row{Versions: row.GetPresence()}).listKeyVersions(p.table, p.birthKey)
 		}
-	case column.IsAdded && written[0].Priority != commit.Pending && !target.Written.IsDeleted() && target.wroteFirst(&written[0]):
+	case (column.IsAdded || p.hadNoVersion(target, column)) && written[0].Priority != commit.Pending && !target.Written.IsDeleted() && target.wroteFirst(&written[0]):
 		return []Version{{Column: column.ID, Priority: commit.Derived, Value: column.WrittenFill}}
 	}
 	return nil
+}
+
+// hadNoVersion reports whether column showed its Fill before target, which superseded nothing in it. A row has no version of a column that was
+// dropped when the row was inserted.
+func (p *Planner) hadNoVersion(target *rowEffect, column *schema.Column) bool {
+	return p.table.GetPosition(column.ID) >= 0 && (target.Kind == commit.KindWrite ||
+		target.Kind == commit.KindMerge && len(p.before.GetRegister(column.ID)) == len(target.Written.GetRegister(column.ID)))
 }
 
 // revertPresence undoes the changes of target to the live versions, affirmations and pending deletions.

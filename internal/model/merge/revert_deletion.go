@@ -278,7 +278,7 @@ func (p *Planner) restoreDroppedCell(column *schema.Column, removed *Row, delete
 // revert or merge that replaced prior can rank below it too, but is a surviving edit.
 func (p *Planner) hadLostTo(column *schema.Column, version, prior *Version) bool {
 	if column.Policy == schema.PolicyLatest {
-		return p.isOlderWrite(version, prior)
+		return p.isOlderWrite(version, prior) && (version.Priority != commit.Direct || !version.isCopyOf(prior)) // a restore repeats the edit that it shows
 	} else if version.Priority == commit.Pending {
 		return !version.ReplacesDeleted
 	} else if column.Policy == schema.PolicyMax || compareVersions(version, prior) < 0 {

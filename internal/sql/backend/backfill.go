@@ -21,73 +21,82 @@ import (
 // rows assigns all columns, from constants, variables or a list, and means none of the unchanged ones. So a statement that also assigns an original
 // column counts only for the values that it derives from the row itself.
 func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
-	var derived, all columnSet
+	statement := &getTransaction(t.ctx).Statement
 	setsOriginalColumn := false
+	t.visitAssignments(assignments, func(_ *expression.GetField, _ sql.Expression, target *table, column *schema.Column) {
+		setsOriginalColumn = setsOriginalColumn || !isAddedColumn(target, column)
+	})
+	t.visitAssignments(assignments, func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+		definition := target.definition
+		if !isAddedColumn(target, column) || statement.computedColumns.contains(definition, column) {
+			return
+		}
+		inputs := t.classifyInputs(operand, field, definition)
+		switch {
+		case inputs.readsOwnRow, !setsOriginalColumn && inputs.readsOtherTable,
+			!setsOriginalColumn && column.HasUpdateConflicts() && column.Policy != schema.PolicySum && t.isChosenByRow(field, definition, len(assignments) == 1):
+			statement.backfilledColumns.add(definition, column)
+		case (!setsOriginalColumn || inputs.readsKey) && t.operandContains(operand, isStoredFunctionCall):
+			statement.functionBackfills.add(definition, column)
+		default:
+			return
+		}
+		if column.Policy == schema.PolicySum && t.mayBeRecount(operand, definition) {
+			t.addColumn(definition, column)
+		}
+	})
+}
+
+// visitAssignments calls visit for each stored table that one of assignments writes. column is nil if the table lacks it.
+func (t assignmentTracer) visitAssignments(assignments []sql.Expression, visit func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column)) {
 	for _, assignment := range assignments {
-		field, isField := assignment.Children()[0].(*expression.GetField)
-		if !isField {
-			continue
-		}
-		for _, target := range t.listTables(t.findSource(field)) {
-			column := target.definition.GetColumn(field.Name())
-			if column == nil || !column.IsAdded || target.definition.IsLocal || target.IsTemporary() {
-				setsOriginalColumn = true
-				continue
-			}
-			if getTransaction(t.ctx).Statement.computedColumns.contains(target.definition, column) {
-				continue
-			}
-			operand := assignment.Children()[1]
-			readsOwnRow, readsOtherTable := t.classifyInputs(operand, field, target.definition)
-			if readsOwnRow {
-				derived.add(target.definition, column)
-			}
-			if readsOwnRow || readsOtherTable || column.HasUpdateConflicts() && column.Policy != schema.PolicySum && t.isChosenByRow(field, target.definition, len(assignments) == 1) {
-				all.add(target.definition, column)
-			}
-			if column.Policy == schema.PolicySum && (readsOwnRow || readsOtherTable) && t.mayBeRecount(operand, target.definition) {
-				t.addColumn(target.definition, column)
+		if field, isField := assignment.Children()[0].(*expression.GetField); isField {
+			for _, target := range t.listTables(t.findSource(field)) {
+				visit(field, assignment.Children()[1], target, target.definition.GetColumn(field.Name()))
 			}
 		}
-	}
-	if getTransaction(t.ctx).Statement.backfilledColumns = all; setsOriginalColumn {
-		getTransaction(t.ctx).Statement.backfilledColumns = derived
 	}
 }
 
-// classifyInputs reports what operand, the new value of assigned, reads. A stored function can read any table, and by an argument from the row that row.
-func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expression.GetField, definition *schema.Table) (readsOwnRow, readsOtherTable bool) {
-	isReplicated := func(read *table) bool { return !read.IsTemporary() && !read.definition.IsLocal }
-	callsFunction := t.operandContains(operand, isStoredFunctionCall)
+func isReplicatedTable(read *table) bool { return !read.IsTemporary() && !read.definition.IsLocal }
+
+func isAddedColumn(target *table, column *schema.Column) bool {
+	return column != nil && column.IsAdded && isReplicatedTable(target)
+}
+
+// assignmentInputs says what the new value of a cell reads. A column of the row counts as readsKey if identifiesRow is true for it.
+type assignmentInputs struct{ readsOwnRow, readsKey, readsOtherTable bool }
+
+func (t assignmentTracer) classifyInputs(operand sql.Expression, assigned *expression.GetField, definition *schema.Table) (inputs assignmentInputs) {
 	t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *plan.Subquery:
-			readsOtherTable = readsOtherTable || slices.ContainsFunc(t.listTables(inspected.Query), isReplicated)
+			inputs.readsOtherTable = inputs.readsOtherTable || slices.ContainsFunc(t.listTables(inspected.Query), isReplicatedTable)
 		case *expression.GetField:
 			if !strings.EqualFold(inspected.Table(), assigned.Table()) {
-				readsOtherTable = readsOtherTable || slices.ContainsFunc(t.listTables(t.findSource(inspected)), isReplicated)
+				inputs.readsOtherTable = inputs.readsOtherTable || slices.ContainsFunc(t.listTables(t.findSource(inspected)), isReplicatedTable)
 			} else if position := slices.Index(definition.Columns, definition.GetColumn(inspected.Name())); position >= 0 {
-				readsOwnRow = readsOwnRow || callsFunction || !t.identifiesRow(assigned, definition, position)
+				isKey := t.identifiesRow(assigned, definition, position)
+				inputs.readsKey, inputs.readsOwnRow = inputs.readsKey || isKey, inputs.readsOwnRow || !isKey
 			}
 		}
 		return false
 	})
-	return readsOwnRow, readsOtherTable || callsFunction
+	return inputs
 }
 
-// isChosenByRow reports whether the statement's condition selects rows by a column of definition other than assigned. An application saves several
-// columns of a row by its key, with any filter. A migration does that too if it loops over rows, but its session has added a column and read the table.
+// isChosenByRow reports whether the statement's condition selects rows by a column of definition other than assigned, or by another table. An application saves
+// several columns of one row by its key, with any filter. A migration does that too if it loops over rows, but its session has added a column and read the table.
 func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definition *schema.Table, isSoleAssignment bool) bool {
-	readsKey, readsOtherColumn := false, false
+	readsKey, readsData := false, len(slices.DeleteFunc(t.listTables(t.root), func(read *table) bool { return !isReplicatedTable(read) })) > 1
 	for position, column := range definition.Columns {
 		if !strings.EqualFold(column.Name, assigned.Name()) && t.isInCondition(assigned, column.Name) {
 			isKey := t.identifiesRow(assigned, definition, position)
-			readsKey, readsOtherColumn = readsKey || isKey, readsOtherColumn || !isKey
+			readsKey, readsData = readsKey || isKey, readsData || !isKey
 		}
 	}
 	hasReadTable, hasAddedColumn := getTransaction(t.ctx).readNumbers.extendedTables[definition.ID]
-	namesRow := slices.ContainsFunc(append([]*schema.Index{definition.Primary}, definition.Indexes...), func(index *schema.Index) bool { return t.isSelectedBy(assigned, definition, index) })
-	return (readsKey || readsOtherColumn) && (isSoleAssignment || hasReadTable) || readsOtherColumn && (hasAddedColumn || !namesRow)
+	return (readsKey || readsData) && (isSoleAssignment || hasReadTable) || readsData && (hasAddedColumn || !t.selectsOneRow(assigned, definition))
 }
 
 // mayBeRecount reports whether operand can total rows that another session has written, as an application with a connection pool does after an insert.
@@ -114,16 +123,12 @@ func (t assignmentTracer) mayBeRecount(operand sql.Expression, definition *schem
 	})
 }
 
-// identifiesRow reports whether the column at position only selects among constants: it is in the primary key, or in an index for which isSelectedBy is true.
+// identifiesRow reports whether the column at position only selects among constants: it is in the primary key, or in a unique key whose values the
+// statement's condition lists.
 func (t assignmentTracer) identifiesRow(assigned *expression.GetField, definition *schema.Table, position int) bool {
 	return slices.Contains(definition.Primary.Positions, position) || slices.ContainsFunc(definition.Indexes, func(index *schema.Index) bool {
-		return slices.Contains(index.Positions, position) && t.isSelectedBy(assigned, definition, index)
+		return slices.Contains(index.Positions, position) && t.countSelectedKeys(assigned, definition, index) > 0
 	})
-}
-
-// isSelectedBy reports whether index is unique, and the statement's condition reads all of its columns.
-func (t assignmentTracer) isSelectedBy(assigned *expression.GetField, definition *schema.Table, index *schema.Index) bool {
-	return index.Unique && !slices.ContainsFunc(index.Positions, func(position int) bool { return !t.isInCondition(assigned, definition.Columns[position].Name) })
 }
 
 // recordAddedColumn notes that the session migrates table.
@@ -134,10 +139,17 @@ func (r *readNumbers) recordAddedColumn(table commit.TableID) {
 	r.extendedTables[table] = false
 }
 
+func (s *Statement) listBackfilledColumns(table commit.TableID) []commit.ColumnID {
+	if !s.hasFunctionRead {
+		return s.backfilledColumns[table]
+	}
+	return slices.Concat(s.backfilledColumns[table], s.functionBackfills[table])
+}
+
 // markBackfilled follows the running statement's update of a row to values.
 func (t *Transaction) markBackfilled(target *source, table *schema.Table, values []value.Value) {
 	var positions []int
-	for _, id := range t.Statement.backfilledColumns[table.ID] {
+	for _, id := range t.Statement.listBackfilledColumns(table.ID) {
 		positions = append(positions, table.GetPosition(id))
 	}
 	if positions != nil {
@@ -147,11 +159,11 @@ func (t *Transaction) markBackfilled(target *source, table *schema.Table, values
 
 // backfillUnchangedRow is markBackfilled for the row at key, to which the running statement has assigned the values that it shows.
 func (t *Transaction) backfillUnchangedRow(target *source, table *schema.Table, key []byte) error {
-	if t.Statement.backfilledColumns[table.ID] == nil {
+	if len(t.Statement.listBackfilledColumns(table.ID)) == 0 {
 		return nil
 	}
 	values, err := target.Get(table, key)
-	if values == nil || !slices.ContainsFunc(t.Statement.backfilledColumns[table.ID], func(id commit.ColumnID) bool {
+	if values == nil || !slices.ContainsFunc(t.Statement.listBackfilledColumns(table.ID), func(id commit.ColumnID) bool {
 		return bytes.Equal(values[table.GetPosition(id)], table.Columns[table.GetPosition(id)].Fill)
 	}) {
 		return err

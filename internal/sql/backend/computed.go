@@ -100,8 +100,8 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 			tracer.traceVariableWrite(node)
 		}
 		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
-		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
 		tracer.traceBackfills(node.UpdateExprs.ExplicitUpdateExprs())
+		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
 		if tracer.traceInsert(node); tracer.hasPrivateTable(node.Destination) {
 			tracer.traceVariableWrite(node.Source)
@@ -109,15 +109,17 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 	}
 }
 
-// TraceFunctionTotal sets Statement.hasFunctionTotal for node, which a stored function is about to execute.
+// TraceFunctionTotal sets Statement.hasFunctionTotal and hasFunctionRead for node, which a stored function is about to execute.
 func TraceFunctionTotal(ctx *sql.Context, node sql.Node) {
 	statement := &getTransaction(ctx).Statement
 	statement.hasFunctionTotal = statement.hasFunctionTotal || assignmentTracer{ctx: ctx}.totalsEditedRows(node)
+	statement.hasFunctionRead = statement.hasFunctionRead || slices.ContainsFunc(assignmentTracer{ctx: ctx}.listTables(node), isReplicatedTable)
 }
 
 // ResumeStatement returns from a nested statement to enclosing.
 func (t *Transaction) ResumeStatement(enclosing Statement) {
 	enclosing.hasFunctionTotal = enclosing.hasFunctionTotal || t.Statement.hasFunctionTotal
+	enclosing.hasFunctionRead = enclosing.hasFunctionRead || t.Statement.hasFunctionRead
 	t.Statement, t.hasVariableTotal = enclosing, t.hasVariableTotal || enclosing.hasFunctionTotal && enclosing.assignsVariables
 }
 
@@ -215,6 +217,8 @@ func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
 			mayBeReadResult := transaction.provider.findNodeReads(definition.ID).hasColumn(column.ID) && !t.hasInput(assignment.Children()[1])
 			switch {
 			case !isCompared && !mayBeReadResult || !identifiesRow(definition.Primary) && !slices.ContainsFunc(definition.Indexes, identifiesRow):
+			case isCompared && transaction.Statement.backfilledColumns.contains(definition, column) && !t.selectsOneRow(field, definition):
+				// A resumable backfill skips the rows that it has filled.
 			case isCompared:
 				t.addColumn(definition, column)
 			default:

@@ -129,6 +129,9 @@ type Statement struct {
 	computedColumns   columnSet
 	assignsVariables  bool
 	backfilledColumns columnSet // see traceBackfills
+	// functionBackfills count as backfilledColumns once hasFunctionRead says that a stored function has read a replicated table.
+	functionBackfills columnSet
+	hasFunctionRead   bool
 	pooledColumns     columnSet // those that get a constant, and that another session has read in some row
 	// functionColumns holds the columns that are assigned the result of a stored function.
 	functionColumns columnSet

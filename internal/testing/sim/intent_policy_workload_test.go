@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"meshdb/internal/testing/sim/intent"
 )
 
@@ -51,4 +53,10 @@ func TestPolicyIntentHistories(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
 	}
+}
+
+// TestOpenIntentHistoriesStillFail replays the history of journal/bugs/open-undo-failures.md, which is expected to fail.
+func TestOpenIntentHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 12074883, nil).FailureKinds)
 }
