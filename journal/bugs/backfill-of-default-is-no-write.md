@@ -19,7 +19,8 @@ the connection has added a column to the table. Counting every assignment of tha
 A loop that runs on another connection than its `ALTER TABLE` is still a save: its statements and its connection equal an application's.
 
 The applications tester, a model, found that two recounts of a `sum` column through a connection pool passed for one backfill, and counted once. Such a value is now computed, so two conflict.
-Treating it as a difference, as format 4 did, would double a backfill that two busy servers run.
+Treating it as a difference, as format 4 did, would double a backfill that two busy servers run. The first version exempted the connection that had added the column. A reviewer, a model, showed that two migrations which each count their own new row
+then count once, so they conflict too. Two counts of rows that were written before both nodes last started are still one value.
 
 **Regressions of that fix.** A further tester, a model, found two. A range of keys counted as naming one row, so a batched backfill lost again; only an equality does now. Any stored function counted as a read, so a save through
 a formatting function erased an edit under `latest`; now the function must have read a table. The tester also showed that the guard of a resumable backfill, `AND flag = 0`, passed for an optimistic lock, which lost the backfill or doubled a `sum`.

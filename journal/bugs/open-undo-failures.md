@@ -10,6 +10,17 @@ the branch again before it has synced. The second copy is then shown, and the lo
 A write names only the greater values that it replaces, so nothing relates the last write to the branch's. Naming each replaced merge would make a raising write look like a lowering one, to which other copies yield in needless conflicts.
 Letting a first merge yield to any later lowering write would add such conflicts too, and miss a second merge that is later than that write. A mark of its own would do, on every write of a cell after a merge. Neither was built.
 
+## Histories of the reference model
+
+Of 500 histories of each test from seed 13,000,000, `TestWideIntentHistories` and `TestLinkIntentHistories` failed none. These failed, and all but 13000142 did so before the latest fixes too.
+
+| Test | Seeds | Symptom |
+|---|---|---|
+| `TestHistories` | 13000065, 13000463 | A repeated key has another spelling than the reference expects. Not traced. |
+| `TestHistories` | 13000142, 13000337 | A transaction opens a constraint's conflict that the reference does not expect. Not traced. |
+| `TestPolicyHistories` | 13000026, 13000181, 13000199, 13000395 | After `separate`, the conflict of a `sum` column stays open under its ID, for a term whose author saw both inserts. The check expects it to close. |
+| `TestPolicyHistories` | 13000439 | A former `sum` column of a returned collision shows a total, and the reference NULL. Not traced. |
+
 ## Scripts
 
 Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.

@@ -41,7 +41,7 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 		default:
 			return
 		}
-		if column.Policy == schema.PolicySum && t.mayBeRecount(operand, definition) {
+		if column.Policy == schema.PolicySum && t.mayBeRecount(operand) {
 			t.addColumn(definition, column)
 		}
 	})
@@ -100,12 +100,9 @@ func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definitio
 }
 
 // mayBeRecount reports whether operand can total rows that another session has written, as an application with a connection pool does after an insert.
-// Two such values must not count once, although those of two migrations must.
-func (t assignmentTracer) mayBeRecount(operand sql.Expression, definition *schema.Table) bool {
+// Two such values must not count once, even in a migration: each node can have rows that the other lacks.
+func (t assignmentTracer) mayBeRecount(operand sql.Expression) bool {
 	transaction := getTransaction(t.ctx)
-	if _, hasAddedColumn := transaction.readNumbers.extendedTables[definition.ID]; hasAddedColumn {
-		return false
-	}
 	totalsEditedRows := func(query sql.Node) bool {
 		return query != nil && t.hasTotal(query) && slices.ContainsFunc(t.listTables(query), func(read *table) bool {
 			_, isEdited := transaction.provider.editedTables.Load(read.definition.ID)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/testing/sim/workload"
 )
 
 func TestHistories(t *testing.T) {
@@ -38,4 +40,17 @@ func TestHistoryReplaysFromItsSeed(t *testing.T) {
 func TestUpdateKeepsOneOfEqualCopies(t *testing.T) {
 	t.Parallel()
 	RunHistory(t, 7000069)
+}
+
+// TestOpenReferenceHistoriesStillFail replays two histories of journal/bugs/open-undo-failures.md, each of which is expected to fail.
+func TestOpenReferenceHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for seed, run := range map[uint64]func(testing.TB, uint64){
+		13000065: func(t testing.TB, seed uint64) { RunHistory(t, seed) },
+		13000439: func(t testing.TB, seed uint64) { runWorkload(t, seed, workload.Policies) },
+	} {
+		recorder := &failureRecorder{TB: t}
+		recorder.runWithCleanups(func() { run(recorder, seed) })
+		require.True(t, recorder.Failed(), "seed %d passes; if its bug is fixed, make it a regression seed", seed)
+	}
 }

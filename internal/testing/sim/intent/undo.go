@@ -12,7 +12,9 @@ func (s Step) CheckUndo(target *Request) (losses []Loss) {
 		return !isExact && (after.countHeld(cell.Value) > 0 || before.isInHiddenDuplicate(cell.Value) && after.hasDuplicateKey(cell.Table, []int{cell.Key}))
 	}
 	for _, cell := range before.Cells {
-		isOutranked := !isExact && before.HoldsValue(cell.Value) && s.isSettled(cell.Value, after, s.Knows) // the policy has settled that conflict
+		isOutranked := !isExact && before.HoldsValue(cell.Value) && s.isSettled(cell.Value, after, func(request *Request) bool {
+			return s.Knows(request) && slices.ContainsFunc(request.values, func(written Value) bool { return written.Column == cell.Column && after.ShowsValue(written) })
+		}) // the policy has settled that conflict
 		if !slices.Contains(after.Cells, cell) && !isInConflict(cell) && !isOutranked {
 			losses = append(losses, newLoss(InexactUndo, "%s of row %d did not return", cell.Value, cell.Tag))
 		}
