@@ -19,7 +19,7 @@ func newSQLCommand() *cobra.Command {
 		Use:   "sql --data DIR [SQL]",
 		Short: "Run SQL from an argument, standard input or a shell",
 		Long: `Run SQL as the account root, in one session. Without an argument, read statements from standard input, such as
-a mysqldump file, or start a shell on a terminal. A script stops at its first error.
+a mysqldump file, or start a shell on a terminal. A script stops at its first error, and fails if it ends with uncommitted changes.
 
 With --json, each statement prints one line: an object with "row_count" and, for a query, "columns" and "rows".`,
 		Example: `  meshdb sql --data north "SELECT COUNT(*) FROM patients"
@@ -54,6 +54,8 @@ type statementRunner struct {
 	printsSummaries bool
 	// stopProgress is called before the first output, which would mix with a progress line.
 	stopProgress func()
+	// isUncommitted is api.Summary.IsUncommitted of the last statement.
+	isUncommitted bool
 }
 
 func runSession(i *invocation, target api.Target, run func(*statementRunner) error) error {
@@ -74,6 +76,9 @@ func (r *statementRunner) runScript(script io.Reader) error {
 			return fmt.Errorf("line %d: %w", statement.Line, err)
 		}
 	}
+	if r.isUncommitted {
+		return errors.New("the last transaction has no COMMIT or ROLLBACK, so its changes were rolled back")
+	}
 	return nil
 }
 
@@ -85,6 +90,7 @@ func (r *statementRunner) runStatement(statement string) error {
 	}
 	summary, err := r.session.Execute(statement, printer)
 	if err == nil {
+		r.isUncommitted, summary.IsUncommitted = summary.IsUncommitted, false // it is no part of the output
 		err = printer.finish(summary)
 	}
 	return errors.Join(err, r.output.Flush())

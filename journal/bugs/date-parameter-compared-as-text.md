@@ -8,6 +8,8 @@
 
 **Fix.** A date or time parameter keeps its type, unless it is assigned to or compared with a column, which gives the text its type.
 
+Compared with a number or text column it keeps its type too, as a later lead showed on MySQL 8.4 (`TestDateParameterIsComparedAsDateWithAnyColumn`).
+
 **Test.** `TestParametersKeepTheirTypes`.
 
 **Cost.** A statement with such a parameter is planned at each execution; not measured.

@@ -5,7 +5,6 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | `fee - ?` with the text `'0.1'` gave 0.19999999999999998, and changed digits beyond 15 | A parameter became a string literal | A plain number's text is a number as an operand of arithmetic |
-| `a / b > 0.3333` missed 1 / 3 | The quotient was rounded first, as in MariaDB | A statement compares all its digits |
 | `CAST` truncated a fraction of a second, and an assignment rounded it | As in MariaDB | A statement rounds; MariaDB is now compared under `TIME_ROUND_FRACTIONAL` |
 | `2.5e0` was stored as 3 | The library rounds half away from zero | A statement rounds half to even |
 | `information_schema` lacked the precision of `TIME(3)` and `FLOAT(7,2)`, and generation expressions; it gave triggers the reader's collation | The library's rows | They are corrected |
@@ -19,3 +18,9 @@
 
 **Undone.** `GREATEST` and `LEAST` of a number and a text compared as text, as in MySQL. `GREATEST(n, ?)` with 10 and the text `'3'` then gave 3, where MySQL, MariaDB and format 4 give 10, since MySQL types a
 parameter by its neighbours. Nine statements of the comparison with MariaDB differed too. The numeric result stays, and so does that of `FIND_IN_SET`, where MySQL's depends on the list's length in bytes.
+
+A comparison saw all digits of a quotient, so that `a / b > 0.3333` found 1 / 3. A tester, a model, then showed that `a / b = 2 / 3` was false and `a / b < 2 / 3` deleted the row: a folded constant, a subquery
+and a function still had four digits. Carrying nine through all of them would also make `1 / 3 * 3 = 1` false, as it is in MySQL. Both sides are rounded again (`TestEqualQuotientsAreEqual`).
+
+**Not fixed.** A generated column compares two literals by bytes, and a default in its writer's collation. The first result is replicated and indexed, so it needs a new version of stored expressions. `MATCH` is not sorted by relevance under `DISTINCT` or in boolean mode;
+add `ORDER BY`. The scripts are in `test/knownbugs/testdata/open/sql_results`.

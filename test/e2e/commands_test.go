@@ -217,6 +217,8 @@ func TestSQLCommand(t *testing.T) {
 		laptop.requireFailure("line 3: ERROR 1062", "sql",
 			"BEGIN;\nDELETE FROM patients WHERE id = 3;\nINSERT INTO patients VALUES (1, 'Again', NULL);\nCOMMIT")
 		require.Equal(t, "3", laptop.runSQL("SELECT COUNT(*) FROM patients"), "the failed script rolled back")
+		laptop.requireFailure("has no COMMIT", "sql", "BEGIN; DELETE FROM patients WHERE id = 3")
+		require.Equal(t, "3", laptop.runSQL("BEGIN; DELETE FROM patients WHERE id = 3; ROLLBACK; BEGIN; SELECT COUNT(*) FROM patients"))
 
 		require.Equal(t, "0xff00fe", laptop.runSQL("CREATE TABLE scans (id INT PRIMARY KEY, image BLOB);"+
 			"INSERT INTO scans VALUES (1, _binary '\xff\\0\xfe'); SELECT image FROM scans"))

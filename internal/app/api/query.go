@@ -73,6 +73,8 @@ type Summary struct {
 	RowCount     uint64   `json:"row_count"`
 	LastInsertID uint64   `json:"last_insert_id,omitzero"`
 	Warnings     []string `json:"warnings,omitempty"`
+	// IsUncommitted is true, only in POST /session, if the session's end would now roll back a write.
+	IsUncommitted bool `json:"uncommitted,omitzero"`
 }
 
 // StatementResult is the outcome of one statement. Columns and Rows are absent if it has no result set.

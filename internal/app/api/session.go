@@ -96,5 +96,7 @@ func streamStatement(c *call, session *engine.Session, statement string, events 
 	if err != nil {
 		return sessionEvent{Error: classifyError(err, classInternal)}
 	}
-	return sessionEvent{Summary: new(convertSummary(result))}
+	summary := convertSummary(result)
+	summary.IsUncommitted = session.HasUncommittedChanges()
+	return sessionEvent{Summary: &summary}
 }

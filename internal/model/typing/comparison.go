@@ -6,7 +6,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 func getAligned(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
@@ -155,9 +154,6 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	if rightRow, isRightRow := right.(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) && len(leftRow) > 1 {
 		return expandRowComparison(ctx, comparison, leftRow, rightRow)
 	}
-	if isInStatement(ctx) && (hasQuotient(left) || hasQuotient(right)) {
-		return getAligned(ctx, replaceOperands(ctx, comparison, exposeDigits(left), exposeDigits(right)))
-	}
 	leftType, rightType := left.Type(ctx), right.Type(ctx)
 	if ComparesAsJSON(leftType, rightType) {
 		return replaceOperands(ctx, comparison, &jsonSortKey{left}, &jsonSortKey{right})
@@ -176,12 +172,6 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	}
 	left, right = CoerceCompared(ctx, left, right)
 	return replaceOperands(ctx, comparison, left, right)
-}
-
-// hasQuotient reports whether operand is DECIMAL arithmetic with more digits than its type.
-func hasQuotient(operand sql.Expression) bool {
-	operation, isArithmetic := operand.(*arithmetic)
-	return isArithmetic && types.IsDecimal(operation.resultType) && (operation.operator == sqlparser.DivStr || hasQuotient(operation.left) || hasQuotient(operation.right))
 }
 
 // ComparesExactly reports whether go-mysql-server's equality of two types is right, apart from collations.

@@ -29,12 +29,11 @@ func TestTextParameterIsExactInArithmetic(t *testing.T) {
 }
 
 func TestStatementsRoundAsMySQLDoes(t *testing.T) {
-	session, _ := newSessionPair(t, `CREATE TABLE t (a INT, b INT, at DATETIME(1), n INT, second DATETIME AS (CAST(at AS DATETIME)), is_above INT AS (a / b > 0.3333));
+	session, _ := newSessionPair(t, `CREATE TABLE t (a INT, b INT, at DATETIME(1), n INT, second DATETIME AS (CAST(at AS DATETIME)));
 		INSERT INTO t (a, b, at) VALUES (1, 3, '2024-01-01 23:59:59.7')`)
 	session.requireRows("SELECT CAST(at AS DATETIME), CAST(at AS DATE), CAST('-10:00:00.76' AS TIME(1)), CAST('9999-12-31 23:59:59.7' AS DATETIME) FROM t",
 		"2024-01-02 00:00:00 2024-01-01 -10:00:00.8 NULL")
-	session.requireRows("SELECT a / b = 0.3333, a / b > 0.3333, 0.6667 > 2 * (a / b), 1 / 3 = 0.3333, 1 / 4 = 0.25 FROM t WHERE a / b > 0.3333", "0 1 1 0 1")
-	session.requireRows("SELECT second, is_above FROM t", "2024-01-01 23:59:59 0") // replicated results do not change
+	session.requireRows("SELECT second FROM t", "2024-01-01 23:59:59") // replicated results do not change
 	for double, expected := range map[string]string{"2.5e0": "2", "3.5e0": "4", "-2.5e0": "-2", "COALESCE(a, 1) * 0.5e0": "0", "2.5": "3", "'2.5'": "3"} {
 		session.requireRows("UPDATE t SET n = "+double+"; INSERT INTO t (n) SELECT "+double+" FROM t LIMIT 1; SELECT DISTINCT n FROM t", expected)
 	}
@@ -71,5 +70,13 @@ func TestLockingClauseNamesTableOfJoinWithUsing(t *testing.T) {
 		second.requireError("SELECT id FROM ward WHERE id = 1 FOR UPDATE NOWAIT", 3572)
 		_, err := second.run("SELECT id FROM " + join + " FOR UPDATE OF bed")
 		require.ErrorContains(t, err, "bed")
+	}
+}
+
+// MariaDB gives these results. MySQL compares more digits of some operands.
+func TestEqualQuotientsAreEqual(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (2, 3)")
+	for _, operand := range []string{"2 / 3", "(SELECT MAX(a / b) FROM t)", "COALESCE(a / b, 0)", "ABS(a / b)"} {
+		session.requireRows("SELECT COUNT(*) FROM t WHERE a / b = "+operand+" AND NOT a / b < "+operand, "1")
 	}
 }

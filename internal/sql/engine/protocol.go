@@ -37,6 +37,8 @@ type preparedStatement struct {
 	database string
 	// arithmeticParameters is the result of listArithmeticParameters.
 	arithmeticParameters []string
+	// comparedToOtherType is the result of findNonTemporalComparisons.
+	comparedToOtherType map[string]bool
 }
 
 // MaxPreparedStatementCount bounds the open prepared statements of a connection. It is MySQL's default for a server.
@@ -221,8 +223,9 @@ func (protocolHandler) ComPrepare(
 		}
 		statement.reusable.Template = client.session.state.plans.Prepare(text, statement.tree, int(prepare.ParamsCount))
 		client.session.planRoot = nil
+		defer func() { client.session.boundRoot = nil }()
 		columns, err := client.session.describeResult(ctx, statement)
-		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase(), listArithmeticParameters(statement.tree)}
+		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase(), listArithmeticParameters(statement.tree), findNonTemporalComparisons(ctx, client.session.boundRoot)}
 		fields = client.session.describePlannedColumns(ctx, columns)
 		return err
 	})
@@ -249,7 +252,7 @@ func (protocolHandler) ComStmtExecute(
 			return err
 		}
 		convertArithmeticParameters(statement.arithmeticParameters, statement.bindings)
-		restoreParameterTypes(ctx, statement.reusable.Template, prepare.ParamsType, statement.bindings)
+		restoreParameterTypes(ctx, &statement, prepare.ParamsType)
 		statement.reusable = statement.reusable.Template.Bind(statement.bindings)
 		if current := ctx.GetCurrentDatabase(); current != statement.database && statement.database != "" {
 			ctx.SetCurrentDatabase(statement.database)

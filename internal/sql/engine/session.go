@@ -57,6 +57,8 @@ type Session struct {
 	planRoot sql.Node
 	// resultColumns has the types of the last result that was sent.
 	resultColumns sql.Schema
+	// boundRoot is the plan of the statement that is being prepared, also if that returns no rows.
+	boundRoot sql.Node
 	// hasProcedureRows tells whether the last result that was sent is the result set of a stored procedure.
 	hasProcedureRows bool
 	triggers         triggerState

@@ -354,6 +354,7 @@ func (s *Session) bindResult(ctx *sql.Context, statement parsedStatement) (sql.S
 	if err != nil {
 		return nil, err
 	}
+	s.boundRoot = node
 	switch tree := statement.tree.(type) {
 	case *sqlparser.Insert:
 		if len(tree.Returning) == 0 {

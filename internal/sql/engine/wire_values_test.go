@@ -28,6 +28,20 @@ func TestParametersKeepTheirTypes(t *testing.T) {
 	node.root.requireRows("SELECT id, HEX(data) FROM t", "2 A5FF")
 }
 
+func TestDateParameterIsComparedAsDateWithAnyColumn(t *testing.T) {
+	const dateType = 10
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, number INT, label VARCHAR(20), day DATE, KEY (number), KEY (label))")
+	client := connectPacketClient(t, node)
+	for _, condition := range []string{"number = ?", "label = ?", "day = ?", "label IN (?)", "number BETWEEN 20240101 AND ?", "id IN (SELECT * FROM (SELECT id FROM t WHERE label <= ?) d)"} {
+		for range 3 {
+			node.root.execute("REPLACE INTO t VALUES (1, 20240102, '2024-1-2', '2024-01-02'), (2, 20240103, '2024-01-03', '2024-01-03')")
+			client.executeWithParameter("DELETE FROM t WHERE "+condition, dateType, []byte{2024 & 255, 2024 >> 8, 1, 2})
+			require.Equal(t, []string{"2"}, node.root.execute("SELECT id FROM t"), condition)
+		}
+	}
+}
+
 func TestParameterHasOneTypeInEveryExecution(t *testing.T) {
 	const datetimeType = 12
 	node := newTestNode(t)

@@ -1,0 +1,11 @@
+# A script without `COMMIT` exited 0 and stored nothing
+
+**Found by** the clients tester, a model, as a lead.
+
+**Symptom.** `meshdb sql "BEGIN; INSERT ..."` succeeded, and the session's end rolled the insert back. `POST /query` refuses that.
+
+**Cause.** A session's events did not tell of uncommitted changes.
+
+**Fix.** Each summary does, and a script fails if its last one has them.
+
+**Test.** `TestSQLCommand`.
