@@ -10,7 +10,7 @@ import (
 )
 
 // A write's joins, subqueries and triggers lock nothing, but its changes depend on their rows, so the snapshot never moves past a change of those.
-// InnoDB would have delayed that change until the commit. So a later statement that only reads those rows again keeps the snapshot, and needs no error.
+// InnoDB would have delayed that change until the commit. So a later write that only reads those rows again keeps the snapshot, and needs no error.
 
 // recordUnlockedRead is recordRead for a read without a lock.
 func (t *Transaction) recordUnlockedRead(opened *source, read store.Read) {
@@ -43,16 +43,16 @@ func (s *source) advanceSnapshot(ctx context.Context) error {
 	return s.AdvanceSnapshot(ctx, slices.Concat(s.reads, s.writeReads))
 }
 
-// repeatsChangedRead reports whether an earlier write has read the keys of read, and they have changed since.
+// repeatsChangedRead reports whether the statement is a write, an earlier one has read the keys of read, and they have changed since.
 func (t *Transaction) repeatsChangedRead(opened *source, read *store.Read) bool {
-	isRepeated := slices.ContainsFunc(opened.repeatableReads, func(earlier store.Read) bool {
+	isRepeated := t.Statement.IsWrite && slices.ContainsFunc(opened.repeatableReads, func(earlier store.Read) bool {
 		if !containsKeys(&earlier, read) {
 			return false
 		}
 		isCurrent, err := opened.IsReadCurrent(&earlier)
 		return !isCurrent && err == nil
 	})
-	if isRepeated && t.Statement.IsWrite && !slices.Contains(opened.outdatedTables, read.Table.ID) {
+	if isRepeated && !slices.Contains(opened.outdatedTables, read.Table.ID) {
 		opened.outdatedTables = append(opened.outdatedTables, read.Table.ID)
 	}
 	return isRepeated

@@ -103,3 +103,10 @@ func TestGuardNeverMissesAnEarlierCommit(t *testing.T) {
 		first.requireRows("COMMIT; SELECT COUNT(*) FROM ledger", "1")
 	}
 }
+
+func TestFirstQueryAfterJoinedUpdateMissesNoCommit(t *testing.T) {
+	first, second := newSessionPair(t, wardSchema)
+	first.execute("BEGIN; UPDATE ward JOIN bed ON bed.ward_id + 0 = ward.id + 100 SET ward.n = 1")
+	second.execute(addBed)
+	first.requireError(countBeds, 1213)
+}
