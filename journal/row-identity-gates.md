@@ -124,7 +124,7 @@ None of the five lost writes and two undone deletions of the first set had been 
 ### Open
 
 A key update of format 3 is a copy, and its inserts have no tags. No reader can supply what they did not record. 3298, 3563 and 5443 were
-[fixed later](acceptance-by-origin.md#saved-stores), where new stores are counted too. `TestOpenSavedStoresStillFail` keeps 5263 and three of those.
+[fixed later](acceptance-by-origin.md#saved-stores), where new stores are counted too. [Further rules](bugs/upgrade-loses-track-of-moved-rows.md) followed, and have the present counts.
 
 | Stores | Result | Also if format 3 continues it |
 |---|---|---|

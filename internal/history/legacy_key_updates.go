@@ -12,26 +12,39 @@ import (
 	"meshdb/internal/storage/store"
 )
 
-// format1KeyUpdatesKey is the local key that exists once RecordFormat1KeyUpdates has succeeded.
+// format1KeyUpdatesKey is the local key that exists from the migration of a store of format 1 until its key updates are marked.
 const format1KeyUpdatesKey = "upgrade/key_updates"
 
-// RecordFormat1KeyUpdates must precede the first sync after the upgrade of a store that format 1 created. That format wrote a key update as an
-// unrelated deletion and insert, so a concurrent deletion would leave the row shown silently. One commit marks each deletion in an unconfirmed
-// commit that also inserted into its table, which makes that a delete conflict.
-func RecordFormat1KeyUpdates(ctx context.Context, target *store.Store) error {
-	if done, err := target.GetLocal(format1KeyUpdatesKey); done != nil || err != nil || target.GetInitialFormatVersion() > 1 {
+// maxMarkedCommitCount bounds the commits that are read at once. A node without peers has only unconfirmed ones.
+const maxMarkedCommitCount = 4096
+
+// RecordFormat1KeyUpdates must precede the first sync after the upgrade of a store of format 1. That format wrote a key update as an unrelated
+// deletion and insert, so a concurrent deletion would leave the row shown silently. A commit marks each deletion in an unconfirmed commit
+// that also inserted into its table, which makes that a delete conflict. Unless canCommit is true, that is left to a later call.
+func RecordFormat1KeyUpdates(ctx context.Context, target *store.Store, canCommit bool) error {
+	if target.GetMigratedFormatVersion() == 1 {
+		if err := target.SetLocal(format1KeyUpdatesKey, []byte{1}, true); err != nil {
+			return err
+		}
+	}
+	if pending, err := target.GetLocal(format1KeyUpdatesKey); pending == nil || err != nil || !canCommit {
 		return err
 	}
-	if err := commitUncertainMoves(ctx, target); err != nil {
-		return err
+	for _, unconfirmed := range target.ListUnconfirmed() {
+		for first := unconfirmed.First; first <= unconfirmed.Last; first += maxMarkedCommitCount {
+			part := causal.Range{Epoch: unconfirmed.Epoch, First: first, Last: min(unconfirmed.Last, first+maxMarkedCommitCount-1)}
+			if err := commitUncertainMoves(ctx, target, part); err != nil {
+				return err
+			}
+		}
 	}
-	return target.SetLocal(format1KeyUpdatesKey, []byte{1}, true)
+	return target.SetLocal(format1KeyUpdatesKey, nil, true)
 }
 
-func commitUncertainMoves(ctx context.Context, target *store.Store) error {
+func commitUncertainMoves(ctx context.Context, target *store.Store, unconfirmed causal.Range) error {
 	return changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 		view := transaction.GetView()
-		commits, err := view.ReadCommits(ctx, target.ListUnconfirmed())
+		commits, err := view.ReadCommits(ctx, []causal.Range{unconfirmed})
 		chunks, operationCount := changeset.GroupByRow(commits), 0
 		for start, end := 0, 0; start < len(chunks) && err == nil; start = end {
 			var rows []changeset.Row

@@ -48,7 +48,8 @@ func TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion(t *testing.T) {
 				moveInFormat1(t, laptop, 1, 5, newName)
 				laptop.Write(func(w *storetest.Writer) { w.Remove("patients", 2) })
 				rows := laptop.ListRows("patients")
-				require.NoError(t, commitUncertainMoves(t.Context(), laptop.Store))
+				require.NoError(t, laptop.SetLocal(format1KeyUpdatesKey, []byte{1}, true))
+				require.NoError(t, RecordFormat1KeyUpdates(t.Context(), laptop.Store, true))
 				require.Equal(t, rows, laptop.ListRows("patients"))
 				require.Empty(t, laptop.ListConflicts())
 

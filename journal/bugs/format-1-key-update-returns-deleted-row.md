@@ -9,7 +9,7 @@ differs from any other deletion's. A concurrent deletion then opens a `delete` c
 
 The record hides no row. Treating the pair as a real move was rejected: an application that replaces `(1, 'latex', 'mild')` by `(1, 'nuts', 'mild')` writes the same commit, and its new row would be hidden.
 
-**Cost.** One commit at the upgrade of such a directory. An unsent deletion and insert that was no key update also conflicts with a concurrent deletion. A commit that a peer has confirmed is not
+**Cost.** A commit at the upgrade of such a directory. An unsent deletion and insert that was no key update also conflicts with a concurrent deletion. A commit that a peer has confirmed is not
 marked, because the repeated deletion would hide an insert that had seen the first. A deletion by a third node that is concurrent with that one stays silent.
 
 **Tests.** `TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion`; the script `format_1_key_update_returns_deleted_row`.

@@ -42,6 +42,21 @@ Then 10 of 3,000 further stores failed, from seed 36,001, and two of the earlier
 
 In 11213 no value was lost unseen: the row existed twice, and each resolution deleted one. It now takes another course, because the twin is in a conflict.
 
+## What remains
+
+| Stores | Reading | Why it has no rule |
+|---|---|---|
+| 30527, 33231, 38257 | A move arrives after an equal one, whose row somebody has given another key since. It opens no conflict. | The later author had seen that key, and no value is lost. The late move wrote no key version to compete with. |
+| 34572 | A key update of the key's next row takes the conflict of two competing moves to its new key. | The conflict is open, where the oracle does not look for it. |
+| 35760 | A child is shown under another patient. | Format 3 had given it that parent before the upgrade, by an acceptance that does not say what it covers. |
+| 33589 | Two rows that a resolution kept are missing. | The same node deleted them with SQL afterwards. The oracle's reason was not traced. |
+| 35789, 36157, 38522 | A revert hides a moved row, or the row under its key. A `delete` conflict holds the values. | 38522 needs a change of the frozen reader, which takes a row that the revert wrote again for the moved one. |
+| 37122 | A hidden duplicate follows the shown row to another parent. | No row of format 3 is needed for that, and the manual states it. |
+
+About 8 of 3,000 stores of format 3 list a further `foreign_key` conflict after the upgrade. In each of the three that were read, a revert had left a pending reference with the shown value and another
+parent. That conflict is right, and format 3 missed it. In 32605 one closes, because the shown row is the parent that the child meant. Stores 22225 and 24131 of format 4 gain an `update` conflict of the key,
+because a key update now competes with each concurrent insert that it had not seen.
+
 **Cost.** A merge or revert that deletes a row which has moved away scans that table once. A merge into a store that is older than format 4 reads the parent of each child
 that it writes. The rules for 5263, 31404, 32885 and 10702 can open a conflict that format 4 would not need.
 

@@ -171,10 +171,8 @@ func (n *Node) startServices() (err error) {
 	if err != nil {
 		return err
 	}
-	if !n.isUnusedBackup && !n.Identity.IsScoped() {
-		if err := history.RecordFormat1KeyUpdates(context.Background(), n.Store); err != nil { // a node with a full disk must start
-			n.options.Logger.Warn("recording the key updates of format 1 failed, and is repeated at the next start", "error", err)
-		}
+	if err := history.RecordFormat1KeyUpdates(context.Background(), n.Store, !n.isUnusedBackup); err != nil { // a node with a full disk must start
+		n.options.Logger.Warn("recording the key updates of format 1 failed, and is repeated at the next start", "error", err)
 	}
 	rosterChanged := make(chan struct{}, 1)
 	n.Network, err = peer.Start(peer.Options{
