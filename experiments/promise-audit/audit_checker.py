@@ -330,16 +330,25 @@ class Checker:
             return False
         server_reads = [entry for entry in self.entries["photo"]
                         if entry["tag"] == tag and entry.get("rows") and entry["node"].startswith("server")]
-        has_server_fault = any(fault["node"].startswith("server") and fault["node"] != writer["node"] and fault["end"] > writer["start"]
-                               for fault in self.entries["disk"])
-        return all(self.has_disk_lost_photo(read, tag) for read in server_reads) and (has_server_fault or not self.was_confirmed(writer))
+        confirmed_at = self.find_confirmation_time(writer)
+        return all(self.has_disk_lost_photo(read, tag) for read in server_reads) and (
+            confirmed_at is None or self.can_server_lose_value(writer, confirmed_at))
 
-    def was_confirmed(self, writer: Entry) -> bool:
-        """Return whether mesh_min_replicas, or a later status of the same disk, has said that another server holds its values."""
+    def find_confirmation_time(self, writer: Entry) -> Optional[float]:
+        """Return when mesh_min_replicas, or else a later status of the same disk, said that another server holds the values."""
+        if writer.get("is_replicated"):
+            return float(writer["end"])
         disk_end = min(fault["end"] for fault in self.entries["disk"] if fault["node"] == writer["node"] and fault["end"] > writer["start"])
-        return bool(writer.get("is_replicated")) or any(
-            entry["node"] == writer["node"] and entry["path"] == "status" and entry["response"].get("unconfirmed_value_count") == 0
-            and writer.get("acknowledged_at", math.inf) < entry["start"] and entry["end"] < disk_end for entry in self.entries["http"])
+        statuses = [entry for entry in self.entries["http"] if (entry["node"], entry["path"]) == (writer["node"], "status")]
+        return min((entry["end"] for entry in statuses if entry["response"].get("unconfirmed_value_count") == 0
+                    and writer.get("acknowledged_at", math.inf) < entry["start"] and entry["end"] < disk_end), default=None)
+
+    def can_server_lose_value(self, writer: Entry, confirmed_at: float) -> bool:
+        """Return whether another server has since got a disk from before `confirmed_at`, or a damaged file of a value."""
+        faults = [fault for fault in self.entries["disk"] if fault["kind"] != "damage" and fault["saved_until"] < confirmed_at]
+        faults += [entry for entry in self.entries["damage"] if entry["file"].startswith("values/")]
+        return any(fault["node"].startswith("server") and fault["node"] != writer["node"] and fault["end"] > writer["start"]
+                   for fault in faults)
 
     def has_disk_lost_photo(self, holder: Entry, tag: str) -> bool:
         """Return whether the disk of a write or read was replaced by an earlier one, or the photo's file was damaged there."""

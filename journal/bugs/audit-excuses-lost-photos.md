@@ -12,7 +12,7 @@ A later change, by a model, closed the rest of the audit's gaps:
 
 - It carries bundles between any node and a server, across the cuts, and fails unless one delivers a photo.
 - After each fault it asks that node `AS OF` six times from around the fault, and each snapshot checks the updates of node-local rows.
-- A lost photo also needs the loss of each server's disk that has read it, and of some server's if its writer had reported it as confirmed.
+- A lost photo also needs the loss of each server's disk that has read it, and, if it was confirmed, another server's disk from before that, or a damaged value there. A second reader, a model, rejected a first version that took any fault of a server for that.
 - Each error but those of contention needs its cause: a fault of that node, a cut, a `gc` or a scoped end (`audit_errors.py`). Faults are frequent, so the rules for 1180 and for a missing photo remain weak.
 
 Its first three runs broke no other check. They showed five documented refusals that the rules lacked: of `AS OF` before a first copy or a scoped download, of a scoped bundle that is ahead of its server, of a bundle for a
