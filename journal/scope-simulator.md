@@ -88,15 +88,16 @@ A laptop's result can differ from a full laptop's if its statement depends on an
 | 4219 | A hidden duplicate of the deleted row | Deletes it too, in a conflict | Leaves it, and it is shown |
 | With cross references | A row with the primary key or `UNIQUE` value; a child by a second foreign key | Fails with 1062; sets it to NULL | Opens a conflict |
 
-Equality is impossible for these offline. Take two clusters that differ only in whether the outside record exists. Unless the scope learns other scopes' keys, its laptop has the same bytes in both, and so answers and commits
+An equal commit is impossible for these offline. Take two clusters that differ only in whether the outside record exists. Unless the scope learns other scopes' keys, its laptop has the same bytes in both, and so answers and commits
 alike. A full laptop does not: it fails an insert in one cluster, or writes another row or generation. The laptop could refuse in both, but that is every insert of an explicit key and every deletion of a parent.
 Only the first two rows could be repaired later, by a merge rule that gives an insert a new generation if its base includes the deletion or key update. That would change a row's ID after its commit, on which its edits and children
-depend, and was not built.
+depend, and was not built. So those two remain open, with the scripts in `open/outside_keys`.
 
 The same argument covers what a full node writes to a row during a collision of two clinics' patients. The statement is the same whichever patient its author meant, so a scope that got it could get the other patient's value.
 
 The comparison used to omit these statements. `checkBlindWrite` now runs each on a copy of the laptop and its server, and requires what remains true: the write is refused, or its value is shown or in a conflict
-that its author lists, and no value disappears that the author did not hold. A statement counts as blind only if the two laptops' records show one of the differences above.
+that its author lists, and no value disappears that the author did not hold. A statement counts as blind only if the two laptops' records show one of the differences above, and the statements
+show that the row has belonged to another clinic. The first version lacked that second condition. A second reader, a model, showed that it then passed although no scope got its own patients' markers.
 
 ## Open
 

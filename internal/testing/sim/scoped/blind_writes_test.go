@@ -56,21 +56,36 @@ func countInserts(n *node, key [2]string) string {
 	return n.Run(fmt.Sprintf(query, key[0], key[1]))[0]
 }
 
-// isBlind reports whether full has a marker, an insert, a hidden duplicate or a child that drawn depends on, and that scoped lacks.
-func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
-	lacksRows := func(expected, actual []string) bool {
-		require.Subset(p.full.t, expected, actual, "only the scoped %s has a row that %s depends on", scoped, drawn.text)
-		return len(actual) < len(expected)
+// hasBeenOutside reports, from the statements alone, whether a row with a table and key has belonged to a patient of another clinic than clinic.
+func (p *fleetPair) hasBeenOutside(key [2]string, clinic string) bool {
+	entities := p.listEntitiesOfKey(key)
+	for _, parent := range p.newParents[key] {
+		entities = append(entities, parent.entity)
 	}
-	if drawn.insertedKey[0] != "" && !slices.Equal(describePresence(scoped, drawn.insertedKey), describePresence(full, drawn.insertedKey)) {
+	return slices.ContainsFunc(p.grants, func(granted *grant) bool {
+		return granted.clinic != clinic && slices.ContainsFunc(entities, func(entity string) bool { return p.findEntity(entity) == p.findEntity(granted.entity) })
+	})
+}
+
+// isBlind reports whether full has a marker, an insert, a hidden duplicate or a child that drawn depends on, that scoped lacks, and that hasBeenOutside.
+func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
+	isOutside := func(key [2]string) bool { return p.hasBeenOutside(key, scoped.clinic) }
+	lacksOutsideRow := func(query string) bool {
+		expected, actual := full.Run(query), scoped.Run(query)
+		require.Subset(p.full.t, expected, actual, "only the scoped %s has a row that %s depends on", scoped, drawn.text)
+		return slices.ContainsFunc(expected, func(line string) bool {
+			return !slices.Contains(actual, line) && isOutside([2]string(strings.Split(line, "|")))
+		})
+	}
+	if isOutside(drawn.insertedKey) && !slices.Equal(describePresence(scoped, drawn.insertedKey), describePresence(full, drawn.insertedKey)) {
 		return true
 	}
 	// A statement that frees a key also moves or deletes its hidden duplicates.
 	duplicateQuery := fmt.Sprintf("SELECT COUNT(*) FROM mesh_conflicts WHERE kind = 'unique' AND detail->>'$.constraint' = 'PRIMARY' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'",
 		drawn.row.table, drawn.row.getKey())
-	return drawn.freesKey && scoped.Run(duplicateQuery)[0] < full.Run(duplicateQuery)[0] ||
-		slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) }) ||
-		slices.ContainsFunc(drawn.childQueries, func(query string) bool { return lacksRows(full.Run(query), scoped.Run(query)) })
+	return drawn.freesKey && scoped.Run(duplicateQuery)[0] < full.Run(duplicateQuery)[0] && isOutside(drawn.row.listLineage()[0]) ||
+		slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) && isOutside(key) }) ||
+		slices.ContainsFunc(drawn.childQueries, lacksOutsideRow)
 }
 
 // listVisibleValues returns the unique values in the rows of n, and those in its conflicts.

@@ -22,7 +22,7 @@ func (w *workload) listCrossReferenceQueries(parent shownRow) (queries []string)
 		return nil
 	}
 	for _, table := range []string{"visits", "results"} {
-		queries = append(queries, fmt.Sprintf("SELECT id FROM %s WHERE donor = %s OR chart = (SELECT chart FROM patients WHERE id = %[2]s)", table, parent.id))
+		queries = append(queries, buildKeyQuery(table, fmt.Sprintf("donor = %s OR chart = (SELECT chart FROM patients WHERE id = %[1]s)", parent.id)))
 	}
 	return queries
 }

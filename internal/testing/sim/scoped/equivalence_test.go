@@ -115,7 +115,11 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 	}
 	previous, isAccepted := scoped.getLastCommit(), scoped.beginStatement(drawn.text)
 	if isAccepted && !full.finishStatement(full.beginStatement(fullText)) { // an outside row has the primary key or the UNIQUE value
-		require.Regexp(p.full.t, "^(INSERT|UPDATE patients SET chart)", fullText, "only the scoped fleet accepts it on %s", scoped)
+		taken := drawn.insertedKey
+		if chart, isChart := strings.CutPrefix(fullText, "UPDATE patients SET chart = "); isChart {
+			taken = [2]string(strings.Split(full.Run(buildKeyQuery("patients", "chart = "+strings.Fields(chart)[0]))[0], "|"))
+		}
+		require.True(p.full.t, p.hasBeenOutside(taken, scoped.clinic), "only the scoped fleet accepts on %s: %s", scoped, drawn.text)
 		scoped.finishStatement(false)
 		checkBlindWrite()
 	} else if scoped.finishStatement(isAccepted) {

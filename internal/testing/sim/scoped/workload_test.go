@@ -83,7 +83,7 @@ type statement struct {
 	row          shownRow
 	// insertedKey is the table and key of an insert.
 	insertedKey [2]string
-	// childQueries select the rows whose references the statement changes or follows, apart from the cascades along owner keys.
+	// childQueries select the table and key of the rows whose references the statement changes or follows, apart from the cascades along owner keys.
 	childQueries []string
 	// freesKey is true for a DELETE of row.
 	freesKey bool
@@ -150,18 +150,27 @@ func listRows(n *node) []shownRow {
 
 var childTables = map[string][]string{"patients": {"visits", "allergies"}, "visits": {"results"}}
 
+// buildKeyQuery returns the query for the table name and the shownRow.getKey of each row of table that satisfies condition.
+func buildKeyQuery(table, condition string) string {
+	key := "id"
+	if table == "allergies" {
+		key = "parent, ',', id"
+	}
+	return fmt.Sprintf("SELECT '%s', CONCAT('[', %s, ']') FROM %[1]s WHERE %[3]s", table, key, condition)
+}
+
 // listChildQueries returns a query of each table for the rows whose owner key has the key of parent.
 func listChildQueries(parent shownRow) (queries []string) {
 	for _, table := range childTables[parent.table] {
-		queries = append(queries, fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", table, parent.id))
+		queries = append(queries, buildKeyQuery(table, "parent = "+parent.id))
 	}
 	return queries
 }
 
 // listChildren returns the rows on n that refer to the key of parent. They have only a table, an ID and a parent.
 func listChildren(n *node, parent shownRow) (children []shownRow) {
-	for index, table := range childTables[parent.table] {
-		for _, id := range n.Run(listChildQueries(parent)[index]) {
+	for _, table := range childTables[parent.table] {
+		for _, id := range n.Run(fmt.Sprintf("SELECT id FROM %s WHERE parent = %s ORDER BY id", table, parent.id)) {
 			children = append(children, shownRow{table: table, id: id, parent: parent.id})
 		}
 	}
