@@ -23,7 +23,14 @@ import (
 func (m *marker) adoptSeenChildren() error {
 	for _, reference := range m.changedReferences {
 		key, change := reference.key, m.parentChanges[reference]
-		mayPassValue := len(change.added) > 0 && isTransactionKind(m.kind) && (len(change.removed) > 0 || m.Snapshot.HasConflicts(key.Child.ID))
+		mayHaveOrphans := m.Snapshot.HasConflicts(key.Child.ID)
+		if m.IsScoped && !mayHaveOrphans && len(change.added) > 0 { // it lists no conflict for a child in its tail
+			var err error
+			if mayHaveOrphans, err = m.holdsOnlyDeletedRows(reference); err != nil {
+				return err
+			}
+		}
+		mayPassValue := len(change.added) > 0 && isTransactionKind(m.kind) && (len(change.removed) > 0 || mayHaveOrphans)
 		mayDeleteDuplicate := len(change.added) == 0 && key.RefersToUniqueIndex() && len(change.deleted) == len(change.removed) && choosesParents(m.kind) &&
 			m.Snapshot.HasConflicts(key.Parent.ID)
 		if !key.RefersToUniqueKey() || !mayPassValue && !mayDeleteDuplicate {
@@ -91,6 +98,16 @@ func (m *marker) wasPrimaryKeyUsed(reference referencedValue) (bool, error) {
 	}
 	record, err := m.Snapshot.CopyRecord(reference.key.Parent.ID, []byte(reference.encoded))
 	return err == nil && len(record.Versions) > 0, err
+}
+
+// holdsOnlyDeletedRows reports whether reference is a primary key whose record has a marker and no live row. A scoped node then knows that its
+// base has no such parent.
+func (m *marker) holdsOnlyDeletedRows(reference referencedValue) (bool, error) {
+	if !cascade.RefersToPrimaryKey(reference.key) {
+		return false, nil
+	}
+	record, err := m.Snapshot.CopyRecord(reference.key.Parent.ID, []byte(reference.encoded))
+	return err == nil && record.HasDeletion() && !record.HasLiveRow(), err
 }
 
 // selectShownParents returns parents, which had reference before the commit, without the hidden duplicates.

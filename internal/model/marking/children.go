@@ -139,8 +139,12 @@ func (c childReference) markReference() error {
 
 // markMissingParent tells a reference that is written without a parent from one whose parent was deleted, which no other row adopts.
 func (c childReference) markMissingParent() error {
-	if !c.AllowsOrphans || !isTransactionKind(c.kind) || c.IsScoped && !c.key.Parent.IsLocal {
+	if !c.AllowsOrphans || !isTransactionKind(c.kind) {
 		return nil
+	} else if c.IsScoped && !c.key.Parent.IsLocal {
+		if isMissing, err := c.holdsOnlyDeletedRows(c.referencedValue); !isMissing {
+			return err // the parent can be outside the scope
+		}
 	}
 	wasUsed, err := c.wasPrimaryKeyUsed(c.referencedValue)
 	if wasUsed || c.key.HasMoved() {

@@ -282,7 +282,7 @@ func (r Request) mayMarkReference(operation *commit.Operation, key *schema.Forei
 	} else if len(operation.Writes) == 1 && operation.Writes[0].Column == commit.PresenceColumn && new(toVersion(&operation.Writes[0])).IsDeletion() {
 		return false
 	}
-	if r.AllowsOrphans && r.Snapshot.HasTombstones(key.Parent.ID) {
+	if r.AllowsOrphans && (r.IsScoped || r.Snapshot.HasTombstones(key.Parent.ID)) { // a download has markers without tombstones
 		return true
 	}
 	// A branch merge can bring a child that is marked for another row, without any mark in the parent table.

@@ -322,3 +322,12 @@ func TestPatientMergeMovesCollidedVisitWithinClinic(t *testing.T) {
 		assert.Empty(t, node.Run(readVisit), "the visit waits for its resolution")
 	}
 }
+
+func TestInsertOfDeletedKeyAdoptsChildThatWasWrittenWithoutParent(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nDELETE FROM patients WHERE id = 3")
+	laptop.Sync(server)
+	laptop.Run("SET foreign_key_checks = 0;\nINSERT INTO visits VALUES (30, 3, 1, 'loaded'), (31, 2, 1, 'outside');\nINSERT INTO patients VALUES (3, 1, NULL, 'Cem')")
+	laptop.Sync(server)
+	assert.Empty(t, server.Run("SELECT kind, row_key FROM mesh_conflicts"))
+}
