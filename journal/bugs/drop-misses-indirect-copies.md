@@ -35,12 +35,13 @@ Two more testers, both models, found that the first rule for clearings had trade
 | Any later write of the copy's cell, and any later batch, counted as having read a cleared write. | Only a run's recorded snapshot counts and, for a row without a copy, only that of a run without a condition. |
 | Two nodes cleared, or `gc` ran before the drop. | Each clearing is undone. Without the prior values, each row of the last clearing is listed. |
 | An application's deletion was one of the batches that empty the table. | Beside batches, a deletion of one row is listed. |
+| An ORM's conversion counted only for a drop by its own connection, since it reads whole rows. | It counts for each column while the log retains it, although that lists the later edits of an unrelated one. |
 | A copy of no row made a commit each time. | These settings only accompany a commit. |
 
 **Cost.** A repeated copy adds a setting of about 100 bytes to its commit. So does each clearing. The drop of a staging table lists the rows that a filtered copy left out. A query updates one map entry for each scan. More
 drops list rows: after a recurring `INSERT ... SELECT` of the dropped column that scans its table, or after a connection has queried it and filled something newer. A branch that clears and drops lists all cleared rows if one write was missed.
 
-**Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it reads whole rows for a column that
-another connection drops; writes that are concurrent with such a column's backfill are still listed. Nothing tells a user's deletion on the migrating node from a migration that deletes row by row, or one of several rows from a batch.
+**Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it fills at most half of the rows and
+another connection makes the drop (`drop_loses_edit_after_copy_by_two_connections.py`); writes that are concurrent with such a column's backfill are still listed. Nothing tells a user's deletion on the migrating node from a migration that deletes row by row, or one of several rows from a batch.
 
 **Tests.** `TestDropListsTheEditThatAnyCopyMissed`, `TestDropListsTheEditThatFollowsTheCopyInItsTransaction`, `TestClearingHidesNoMissedInsertOrDeletion`, `TestApplicationsClearingIsAMissedWrite`, `TestDropAfterOrdinaryWorkOpensNoConflict`, and six more migrations in `TestRandomMigrations`.

@@ -137,10 +137,10 @@ func (d *drop) hasRowsOlderThanTarget(copied Copy) (isOlder bool, _ error) {
 }
 
 // isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows under their column names replaces no single
-// column. Nor does a client's use of whole rows, unless its connection makes the drop.
+// column. A client that has read whole rows can have used any column, so its record counts only while the log retains it.
 func (d *drop) isCurrent(record *copyRecord) (bool, error) {
 	if d.column == nil && record.Target == d.table.ID || d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) ||
-		record.HasAllColumns && (record.IsByClient && !record.writer.IsZero() || record.TargetColumn == 0 && d.hasColumnNames(record.Target))) {
+		record.HasAllColumns && (record.IsByClient && !record.writer.IsZero() && d.view.IsPruned(record.writer) || record.TargetColumn == 0 && d.hasColumnNames(record.Target))) {
 		return false, nil
 	}
 	return d.hasResult(record, map[string]bool{})

@@ -252,10 +252,7 @@ func (w rowWriter) extendFill(table *schema.Table, column commit.ColumnID, writt
 			continue
 		}
 		copied := source.toCopy(table.ID, column)
-		if source.minRowCount, copied.IsByClient = 2*fill.rowCount, true; column != 0 && source.hasAllColumns {
-			continue
-		}
-		copied.HasAllColumns = source.hasAllColumns
+		source.minRowCount, copied.IsByClient, copied.HasAllColumns = 2*fill.rowCount, true, source.hasAllColumns
 		if err := schemachange.RecordCopy(w.source.Transaction, copied); err != nil {
 			return err
 		}

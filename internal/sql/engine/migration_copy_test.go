@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +51,8 @@ func TestDropListsTheEditThatAnyCopyMissed(t *testing.T) {
 		{phones, "CREATE TEMPORARY TABLE c AS SELECT * FROM rx; INSERT INTO amounts (rx, amount) SELECT id, dose FROM c", dropDoseTable},
 		{none, convertDoseTable, dropDoseTable},
 		{none, convertDoseColumn, dropDoseColumn},
+		{none, strings.Replace(convertDoseColumn, "id, dose", "*", 1), dropDoseColumn},
+		{none, "CREATE TABLE d (rx INT PRIMARY KEY, mg INT); SELECT * FROM rx; INSERT INTO d VALUES (1, 50), (2, 60), (3, 70)", dropDoseColumn},
 		{none, "SELECT * FROM rx;" + "CREATE TABLE n (k INT PRIMARY KEY, v TEXT); INSERT INTO n VALUES (1, 'a5'); INSERT INTO n VALUES (2, 'b6')", dropDoseTable},
 		{none, copyDoseTable, "TRUNCATE rx;" + dropDoseTable},
 		{none, copyDoseTable, "DELETE FROM rx;" + dropDoseTable},
@@ -69,10 +72,12 @@ func TestDropListsTheEditThatAnyCopyMissed(t *testing.T) {
 	}
 }
 
-func TestDropListsTheEditThatItsConnectionMissedInWholeRows(t *testing.T) {
+func TestDropListsTheEditThatItsConnectionMissedInAFewRows(t *testing.T) {
 	const saveRows = "ALTER TABLE rx ADD mg INT; SELECT * FROM rx; UPDATE rx SET drug = 'a', dose = 5, mg = 50 WHERE id = 1"
 	runDropAfterEdit(t, "SELECT 1", saveRows, editDose, dropDoseColumn, func(session testSession, isSameConnection bool) {
-		require.Equal(t, isSameConnection, len(session.execute(listDoseDetails)) == 1)
+		if isSameConnection {
+			session.requireRows(listDoseDetails, "[1] 1")
+		}
 	})
 }
 
