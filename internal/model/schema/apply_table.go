@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -151,8 +152,10 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 	}
 	var merge attributeMerge
 	mergeAttribute(&merge, "name", &name, expected, tableName{change.Database, change.Name})
-	if name == table.name {
-		return merge.getError()
+	if err := merge.getError(); err != nil && table.isCreatedTwice {
+		return fmt.Errorf("%w; several nodes had created this table, so %s has the rows of all, and those for %s must be moved with SQL", err, table.name.name, change.Name)
+	} else if name == table.name {
+		return err
 	}
 	if holder := e.findLiveTable(name); holder != nil && holder != table {
 		return newError(ErrTableExists, "%s", name.name)

@@ -110,6 +110,9 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	if change.Kind == KindAddForeignKey && e.applied[change.ID] && e.tables[change.Table] != nil {
 		e.editTable(change.Table).extendForeignKey(change)
 	}
+	if change.Kind == KindCreateTable && e.tables[change.Table] != nil {
+		e.editTable(change.Table).isCreatedTwice = true
+	}
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||
 		e.repeatsUndoneDrop(change) {

@@ -57,6 +57,8 @@ type tableState struct {
 	changes        []appliedChange
 	creationClock  causal.Clock // of the first creation
 	replacesParent bool         // see Table.ReplacesParent
+	// isCreatedTwice is true once equal creations on several nodes have counted once.
+	isCreatedTwice bool
 	dropState
 }
 

@@ -62,3 +62,11 @@ func TestRestoreOfARowThatIsOlderThanItsForeignKeyOpensAConflict(t *testing.T) {
 	node.root.requireRows("CALL mesh_resolve_all('restore');"+listBrokenKeys, "rx [1]")
 	node.root.requireRows("UPDATE rx SET clinic = 5 WHERE dose = 987;" + listConflicts)
 }
+
+func TestConflictOfASharedTemporaryNameSaysThatRowsAreMixed(t *testing.T) {
+	const create, list = "CREATE TABLE tmp (id INT PRIMARY KEY);", "SELECT detail LIKE '%heights has the rows of all%weights%' OR detail LIKE '%weights has the rows of all%heights%' FROM mesh_conflicts"
+	node, _ := mergeScripts(t, "SELECT 1;"+doseSetup, create+"RENAME TABLE tmp TO heights", create+"RENAME TABLE tmp TO weights")
+	node.root.requireRows(list, "1")
+	node, _ = mergeScripts(t, create+doseSetup, "RENAME TABLE tmp TO heights", "RENAME TABLE tmp TO weights")
+	node.root.requireRows(list, "0")
+}
