@@ -17,6 +17,6 @@ that was already uncertain in a conflict. A reference to an insert of its own ep
 | Store the epoch's tag itself. | The first commit of a process, and a large one, do not know their epoch. |
 
 **Cost.** 8 bytes for each copied parent, and for each reference to a row with an explicit key from the same process. A child of a moved foreign key that has not been written since is checked with two more reads. A late child of an
-*equal* insert is a conflict too. Children that format 4 wrote lack the mark, and scopes do not use it: they place such a child with the copy.
+*equal* insert is a conflict too. Children that format 4 wrote lack the mark. No scope gets such a child through the copy.
 
-**Tests.** `TestCopyIsNoParentForTheChildOfACollidingInsert`; `TestRandomMigrations` now inserts one key on several nodes.
+**Tests.** `TestCopyIsNoParentForTheChildOfACollidingInsert`, `TestChildOfACollidingInsertDoesNotFollowTheCopyOfAnother`; `TestRandomMigrations` now inserts one key on several nodes.

@@ -164,7 +164,7 @@ func (r *Row) GetEntryMarks(table *schema.Table, index *schema.Index, birthKey [
 		marks = append(marks, commit.Mark{Subject: verdictSubject, Identity: hashNonzero(AppendVerdicts(nil, r.Verdicts)) + r.GetGeneration()})
 	}
 	if index == table.Primary && len(marks) > 0 {
-		marks = append(marks, r.listOriginalTags().toMarks(originalTagSubject)...)
+		marks = append(marks, r.ListOriginalTags().toMarks(originalTagSubject)...)
 	}
 	if index.Unique && r.MayHaveCollision() {
 		marks = append(marks, commit.Mark{Subject: tagSubject, Identity: uint32((&Row{Versions: r.Versions}).GetFingerprint())})

@@ -73,7 +73,7 @@ const maxOriginalTagCount = 8
 // MarkOriginalTags returns the marks by which a copy of r names the inserts that it stands for: those of r, and of the rows from which r was copied.
 // Concurrent inserts of one key share an identity, so a child can mean an insert that the copy has missed. No marks stand for any insert.
 func (r *Row) MarkOriginalTags() ReferenceMarks {
-	inherited := r.listOriginalTags()
+	inherited := r.ListOriginalTags()
 	tags := r.GetTags().Add(inherited...)
 	if inherited == nil && r.AsRecord().HasCopyMark() || len(tags) > maxOriginalTagCount {
 		return nil
@@ -87,8 +87,8 @@ func MarkOwnParent(key *schema.ForeignKey) commit.Mark {
 	return commit.Mark{Subject: ownParentSubject, Identity: GetParentTagSubject(key)}
 }
 
-// listOriginalTags returns the union of the tags of MarkOriginalTags in the row's inserts, or nil if one of those has none.
-func (r *Row) listOriginalTags() (tags Tags) {
+// ListOriginalTags returns the union of the tags of MarkOriginalTags in the row's inserts, or nil if one of those has none.
+func (r *Row) ListOriginalTags() (tags Tags) {
 	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
 		if !version.isKeyWrite() {
 			continue
@@ -114,18 +114,23 @@ func (m ReferenceMarks) IsForFormerTarget(key *schema.ForeignKey, reference []by
 // MeansOtherOriginal reports whether the row, for which IsForFormerTarget is true, is in a foreign_key conflict because its author saw none of
 // the inserts that parent is a copy of, or because parent combines different copies.
 func (r *Row) MeansOtherOriginal(key *schema.ForeignKey, parent *Row) bool {
-	originals := parent.listOriginalTags()
+	originals := parent.ListOriginalTags()
 	if originals == nil {
 		return false
 	}
 	return parent.HasUncertainChildren(key.Parent) || slices.ContainsFunc(r.ListReferenceVersions(key), func(version Version) bool {
-		var seen Tags
-		for _, target := range key.FormerTargets {
-			subject := getFormerSubject(key, target, []byte{0xff})
-			if seen = seen.Add(version.getMarks().toTags(subject)...); slices.Contains(version.getMarks(), commit.Mark{Subject: ownParentSubject, Identity: subject}) {
-				seen = seen.Add(GetEpochTag(version.GetOrigin().Epoch))
-			}
-		}
-		return seen != nil && !seen.Intersects(originals)
+		return version.MeansNoOriginal(key, originals)
 	})
+}
+
+// MeansNoOriginal reports whether v, which holds a reference by key, names inserts of a former target, and none with one of the tags originals.
+func (v *Version) MeansNoOriginal(key *schema.ForeignKey, originals Tags) bool {
+	var seen Tags
+	for _, target := range key.FormerTargets {
+		subject := getFormerSubject(key, target, []byte{0xff})
+		if seen = seen.Add(v.getMarks().toTags(subject)...); slices.Contains(v.getMarks(), commit.Mark{Subject: ownParentSubject, Identity: subject}) {
+			seen = seen.Add(GetEpochTag(v.GetOrigin().Epoch))
+		}
+	}
+	return seen != nil && !seen.Intersects(originals)
 }

@@ -182,6 +182,9 @@ func (p *Parent) GetFingerprint() uint64 {
 	if p.Access.IsAuthorOnly {
 		fingerprint |= 1 << 32
 	}
+	for _, tag := range p.OriginalTags {
+		fingerprint = (fingerprint*prime + uint64(tag) + 1) | 1<<63
+	}
 	if p.Row != nil && p.Access.isLimited {
 		for _, tags := range []merge.Tags{p.Access.tags, p.Row.GetTags(), p.Row.GetSeparatedTags()} {
 			for _, tag := range append(slices.Clip(tags), merge.Tag(len(tags))) {

@@ -198,6 +198,8 @@ type Parent struct {
 	Access   Access
 	// Row is nil unless the parent has, or had, concurrent inserts.
 	Row *merge.Row
+	// OriginalTags is merge.Row.ListOriginalTags.
+	OriginalTags merge.Tags
 	// removalClock is that of the deletion or key update of a former parent, if a child table has lacked its owner key since. Else it is zero.
 	removalClock causal.Clock
 }
@@ -241,6 +243,9 @@ func (r *Rule) listMeantIdentities(row *merge.Row, reference Reference) (identit
 func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bool {
 	switch identities := r.listMeantIdentities(row, reference); {
 	case identities != nil && !slices.Contains(identities, parent.Identity), r.mayMeanLaterRow(row, reference, parent):
+		return false
+	case parent.OriginalTags != nil && reference.Version.MeansNoOriginal(r.OwnerKey, parent.OriginalTags) &&
+		row.GetMarksOf(reference.Version).IsForFormerTarget(r.OwnerKey, reference.Key):
 		return false
 	case parent.Row == nil:
 		return true

@@ -317,7 +317,7 @@ func newParent(row *merge.Row, access scope.Access) *scope.Parent {
 	if !access.IsMember {
 		return nil
 	}
-	parent := &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: access}
+	parent := &scope.Parent{Identity: row.GetIdentity(row.BirthKey), Access: access, OriginalTags: row.ListOriginalTags()}
 	if row.MayHaveUncertainChildren() {
 		parent.Row = row
 	}
