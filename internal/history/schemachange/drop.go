@@ -24,6 +24,8 @@ type drop struct {
 	connectionCopies []Copy
 	// clearingRecords has the records of RecordClearing for the dropped object.
 	clearingRecords []copyRecord
+	// followsClearing is true if there is such a record, or a copy so far has had a result of findClearings.
+	followsClearing bool
 	// runSnapshots caches the results of listRunSnapshots.
 	runSnapshots map[runID][]runSnapshot
 

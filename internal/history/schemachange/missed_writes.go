@@ -25,6 +25,7 @@ func (d *drop) findMissedWrites(copied objectCopy) error {
 	if err != nil {
 		return err
 	}
+	d.followsClearing = d.followsClearing || len(found)+len(d.clearingRecords) > 0
 	// row is present or, unless undone is nil, what that was before it.
 	addChanges := func(record *merge.Record, row, present *merge.Row, undone *clearing) error {
 		changed := d.findChanges(row, present, copied, found)
@@ -137,7 +138,7 @@ func (d *drop) addMissed(changed *changedRow) {
 	for _, write := range changed.writes {
 		if write.isHidden {
 			d.contested.Add(changed.id)
-		} else if write.isCleared || len(d.clearingRecords) > 0 { // a coverage without the write would lack a later clearing of its epoch
+		} else if write.isCleared || d.followsClearing { // a coverage without the write would lack a later clearing of its epoch
 			d.contested.Add(changed.id, write.version)
 		} else if d.missed[write.dot] = true; !write.origin.IsZero() {
 			d.missed[write.origin] = true
@@ -198,7 +199,7 @@ func (d *drop) findChanges(row, present *merge.Row, copied objectCopy, found cle
 			write.isCleared = !slices.ContainsFunc(present.Versions, func(other merge.Version) bool { return other.GetReference() == version.GetReference() })
 			if row != present && !write.isCleared {
 				continue
-			} else if write.isCleared || len(d.clearingRecords) > 0 {
+			} else if write.isCleared || d.followsClearing {
 				write.version = cloneVersion(version)
 			}
 			if !version.Origin.IsZero() && !copied.hasSeen(version.Origin) {

@@ -220,3 +220,8 @@ func TestRepeatedCopyOfNoRowMakesNoCommit(t *testing.T) {
 	session.execute(poll + "UPDATE rx SET drug = NULL")
 	require.Equal(t, last, session.getLastCommit())
 }
+
+func TestMissedWriteListsNoRowOfALaterBatchOfDeletions(t *testing.T) {
+	const moreRows, batches = "INSERT INTO rx VALUES (4, 'd', 1), (5, 'e', 1)", "DELETE FROM rx WHERE id < 4; DELETE FROM rx WHERE id >= 4;"
+	newTestNode(t).root.requireRows(doseSetup+";"+moreRows+";"+copyDoseTable+"; DELETE FROM rx WHERE id = 1;"+batches+dropDoseTable+";"+listSchemaConflict, "[1]")
+}
