@@ -116,9 +116,32 @@ func (r *replica) commitTransaction(begun *transaction) {
 		r.checkOperations(begun.base, r.getCommit(result.Commit), operations)
 		r.checkIsolation(begun, result.Commit)
 		if options.AllowedConflicts == nil {
-			require.Empty(r.t, listOpenedBreaks(r.getStatesAround(result.Commit)), "commit %s breaks a constraint", result.Commit)
+			before, after := r.getStatesAround(result.Commit)
+			require.Empty(r.t, slices.DeleteFunc(listOpenedBreaks(before, after), func(opened reference.Conflict) bool { return isChildOfDeletedDuplicate(before, after, opened) }),
+				"commit %s breaks a constraint", result.Commit)
 		}
 	}
+}
+
+// isChildOfDeletedDuplicate reports whether opened is the foreign_key conflict of an unchanged reference to a UNIQUE value that several rows
+// shared in before, of which after has deleted one, keeps one, and has given none another value.
+func isChildOfDeletedDuplicate(before, after *reference.State, opened reference.Conflict) bool {
+	keys := before.Catalog.Tables[opened.Row.Table].ForeignKeys
+	index := slices.IndexFunc(keys, func(key *schema.ForeignKey) bool { return uint64(key.ID) == opened.Subject })
+	if opened.Kind != reference.KindForeignKey || index < 0 || !keys[index].RefersToUniqueIndex() || cascade.EncodeReference(keys[index], before.Rows[opened.Row]) != opened.Value {
+		return false
+	}
+	key, isDeleted, isKept := keys[index], false, false
+	for id, values := range before.Rows {
+		if id.Table != key.Parent.ID || cascade.EncodeReferenced(key, values) != opened.Value {
+			continue
+		} else if after.Rows[id] == nil {
+			isDeleted = true
+		} else if isKept = true; cascade.EncodeReferenced(key, after.Rows[id]) != opened.Value {
+			return false
+		}
+	}
+	return isDeleted && isKept
 }
 
 // hasOtherParent reports whether begun writes the reference of broken, whose value has passed to other rows since
