@@ -23,7 +23,7 @@ Those rules left 14 failures in 3,000 further stores, from seed 33,001. One was 
 | Stores | Fault | Rule now |
 |---|---|---|
 | 35785 | The second rule at first wrote nothing under the old key. A concurrent revert of the move then returned the deleted row silently. | The old key gets a pending deletion too, which opens a conflict only if the row returns. |
-| 35568 | The `restore` of a child returned its moved parent beside the copy, so the patient existed twice. | It is refused, with the copy's key. |
+| 35568 | The `restore` of a child returned its moved parent beside the copy, so the patient existed twice. | The returned row is in a `delete` conflict. A refusal was tried first, but the console offers that `restore`, and names its effect. |
 | 35982 | The children of a row that had moved twice were not kept, because the row's identity was unknown. | It is read from the deletion. |
 | 34083, 35045 | A revert put a move and its removal into different rows, where they suppressed nothing. | As for 30994. |
 | 34108, 33681 | A merge of format 3 had left a branch's row as losing values of another. Later work on it was written for a row that the node lacks. | It applies to the row with those values. |
@@ -43,6 +43,10 @@ Then 10 of 3,000 further stores failed, from seed 36,001, and two of the earlier
 In 11213 no value was lost unseen: the row existed twice, and each resolution deleted one. It now takes another course, because the twin is in a conflict.
 
 ## What remains
+
+With all those rules, 10 of 3,000 further stores from seed 39,001 fail when they are continued, and none shows other tables after the upgrade. So the goal of no silent loss is not met.
+39352 and 40104 lose a write in a revert, 39577 returns a deleted row, and in 39471 a row has a reference that the oracle attributes to nobody. Those four are not traced to a cause, nor are
+three displaced edits, two inexact undos and one incomplete separation. These of the earlier stores still fail:
 
 | Stores | Reading | Why it has no rule |
 |---|---|---|

@@ -8,9 +8,9 @@ import (
 	"meshdb/internal/model/schema"
 )
 
-// refuseMovedParent returns an error if a key update of format 2 or 3 has deleted parent, and its copy is shown. Restoring it for a
-// child would show the row twice, without a conflict.
-func (r *resolution) refuseMovedParent(parent *draftRow) (err error) {
+// contestMovedParent follows the return of parent for a child. If a key update of format 2 or 3 had deleted it and its copy is shown, the
+// row now exists twice, which a delete conflict tells.
+func (r *resolution) contestMovedParent(parent *draftRow) (err error) {
 	if !slices.ContainsFunc(parent.record.GetPresence(), func(version merge.Version) bool { return version.HasMovedRow(parent.id.Generation) }) {
 		return nil
 	}
@@ -22,14 +22,8 @@ func (r *resolution) refuseMovedParent(parent *draftRow) (err error) {
 			return err
 		}
 	}
-	copies := r.shownCopies[parent.table][merge.GetDefaultIdentity(parent.record.BirthKey, parent.id.Generation)]
-	if len(copies) == 0 {
-		return nil
+	if len(r.shownCopies[parent.table][merge.GetDefaultIdentity(parent.record.BirthKey, parent.id.Generation)]) > 0 {
+		parent.selectDraft().ContestReturnedOriginal()
 	}
-	copied, err := r.loadRow(parent.table, copies[0])
-	if err != nil {
-		return err
-	}
-	return copied.refuse("is the parent, to which a key update of format 2 or 3 gave that key, and restore would show it twice; " +
-		"write the child's values for that row with SQL, and resolve any remaining conflict with delete")
+	return nil
 }

@@ -26,11 +26,6 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 		return nil, err
 	}
 	isNamed := r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})]
-	if deleted.IsMissingParent && !isNamed {
-		if err := r.refuseMovedParent(row); err != nil {
-			return nil, err
-		}
-	}
 	showsEdits := isNamed || deleted.IsMissingParent && len(row.stored.Versions) > len(row.stored.GetPresence())
 	if err := row.selectDraft().Restore(&deleted.Tombstone, showsEdits); err != nil && deleted.Tombstone.IsComplete {
 		return nil, row.refuse("lacks values that a resolution has discarded; revert that resolution, or see meshdb history and insert the row again")
@@ -38,6 +33,11 @@ func (r restorer) RestoreRow(deleted *cascade.DeletedRow) ([]*merge.Row, error) 
 		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
 	} else if row.selectDraft().GetRow().IsVacated() && (isNamed || deleted.IsMissingParent) {
 		return nil, row.refuse(vacatedRowProblem)
+	}
+	if deleted.IsMissingParent && !isNamed {
+		if err := r.contestMovedParent(row); err != nil {
+			return nil, err
+		}
 	}
 	restored := row.selectDraft().GetRecord().SelectRow(row.id.Generation) // without its strays
 	if deleted.Tombstone.HasIndistinctInserts() {

@@ -166,3 +166,11 @@ func (d *Draft) RecordUncertainMove(deleter causal.Dot, destination []byte) {
 	d.supersedeRegister(commit.PresenceColumn)
 	d.rewrite(deletion, deletion.Priority)
 }
+
+// ContestReturnedOriginal adds a step that keeps, as a pending one, the deletion that a move had made of the selected row. That row has returned.
+func (d *Draft) ContestReturnedOriginal() {
+	d.beginStep()
+	live := d.row.Versions[0].Value
+	pending := presenceValue{move: legacymove.ReadRecord(live), flags: flagDeleted, spelling: getSpelling(live)}
+	d.rewrite(Version{Value: pending.encode(), Annotation: commit.Annotation{Origin: d.stored.Versions[0].GetOrigin()}}, commit.Pending)
+}

@@ -183,6 +183,7 @@ func TestOpenSavedStoresStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[uint64]intent.LossKind{
 		30527: intent.LostKeyUpdate, 33589: intent.LostDecision, 34572: intent.LostKeyUpdate, 35760: intent.WrongParent, 35789: intent.InexactUndo,
+		39352: intent.LostWrite, 39471: intent.WrongParent, 39577: intent.UndoneDeletion, 40104: intent.LostWrite,
 	} {
 		require.Equal(t, []string{string(kind)}, continueSavedHistory(t, filepath.Join(sampleDirectory, "open"), seed, nil).FailureKinds, "seed %d", seed)
 	}
