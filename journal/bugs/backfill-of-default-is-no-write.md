@@ -24,7 +24,7 @@ then count once, so they conflict too. Two counts of rows that were written befo
 
 **Regressions of that fix.** A further tester, a model, found two. A range of keys counted as naming one row, so a batched backfill lost again; only an equality does now. Any stored function counted as a read, so a save through
 a formatting function erased an edit under `latest`; now the function must have read a table. The tester also showed that the guard of a resumable backfill, `AND flag = 0`, passed for an optimistic lock, which lost the backfill or doubled a `sum`.
-It does so only if the statement names one row. `SET x = IF(..., 1, x)` and an upsert are still no backfill: the first says to leave the cell, and the second is how applications save.
+The first fix exempted every statement that names several rows, and the last tester, a model, showed that a joined compare-and-set then lost a decrement. The exemption now also needs a value that is derived from stored data, and a row that had the default. `SET x = IF(..., 1, x)` and an upsert are still no backfill: the first says to leave the cell, and the second is how applications save.
 
 **Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
 

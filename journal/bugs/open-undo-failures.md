@@ -40,6 +40,8 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 | During a collision, a `max` column shows the greater insert's value. | The conflict is open, and `separate` gives each row its own. |
 | `restore` returns a deleted ancestor of a returning child, and that ancestor's children. | The child needs it. A dry run lists these rows. |
 | `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
+| Under `max`, a conflict also lists the smaller values that the policy has settled, and an update and its revert remove those from it. | A greater concurrent write has replaced each. A tester's fuzzer showed four such histories. |
+| In one fuzzed history, a revert of a chosen key and its revert showed another value of the key's group, in the same conflict. | Not traced. |
 | The history of `keep` shows a `sum` without its terms, and a diff can miss a former hidden duplicate. | Not attempted. |
 | A restored branch can merge its work twice, in conflicts, or be blocked by a scratch table. | Not attempted. |
 

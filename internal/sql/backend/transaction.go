@@ -129,6 +129,8 @@ type Statement struct {
 	computedColumns   columnSet
 	assignsVariables  bool
 	backfilledColumns columnSet // see traceBackfills
+	// guardedColumns count as computed in each row that had another value than the Fill; see mayBeGuardedBackfill.
+	guardedColumns columnSet
 	// functionBackfills count as backfilledColumns once hasFunctionRead says that a stored function has read a replicated table.
 	functionBackfills columnSet
 	hasFunctionRead   bool
