@@ -14,7 +14,8 @@
 
 **Test.** `mysql_results_test.go` in internal/sql/engine.
 
-**Cost.** A `CHECK` or generated column keeps the earlier rounding, because its results are replicated.
+**Cost.** A `CHECK` or generated column keeps the earlier rounding, because its results are replicated, and so does a default.
+An import at first rounded a default that `INSERT` truncated, as a tester, a model, found (`TestImportAndInsertComputeOneDefault`).
 
 **Undone.** `GREATEST` and `LEAST` of a number and a text compared as text, as in MySQL. `GREATEST(n, ?)` with 10 and the text `'3'` then gave 3, where MySQL, MariaDB and format 4 give 10, since MySQL types a
 parameter by its neighbours. Nine statements of the comparison with MariaDB differed too. The numeric result stays, and so does that of `FIND_IN_SET`, where MySQL's depends on the list's length in bytes.

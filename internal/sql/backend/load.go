@@ -17,6 +17,7 @@ import (
 
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 	"meshdb/internal/storage/autoincrement"
 	"meshdb/internal/storage/store"
@@ -243,7 +244,7 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 			return nil, err
 		}
 	}
-	evaluated, err := l.defaults[position].Eval(ctx, row)
+	evaluated, err := (&typing.StoredExpression{Expression: l.defaults[position]}).Eval(ctx, row)
 	if err != nil {
 		return nil, err
 	}

@@ -80,3 +80,9 @@ func TestEqualQuotientsAreEqual(t *testing.T) {
 		session.requireRows("SELECT COUNT(*) FROM t WHERE a / b = "+operand+" AND NOT a / b < "+operand, "1")
 	}
 }
+
+func TestImportAndInsertComputeOneDefault(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (at DATETIME(1), second DATETIME DEFAULT (CAST(at AS DATETIME))); INSERT INTO t (at) VALUES ('2024-01-01 23:59:59.7')")
+	require.NoError(t, session.load("t", "at", "2024-01-01 23:59:59.7"))
+	session.requireRows("SELECT second FROM t", "2024-01-01 23:59:59", "2024-01-01 23:59:59")
+}
