@@ -6,12 +6,13 @@
 
 **Cause.** The reads of a write took no lock, and a commit validates only written rows.
 
-**Fix.** An `INSERT`, its functions and its `BEFORE` triggers lock what they read of the inserted table. The lock is exclusive, so the second insert waits, where InnoDB's shared locks deadlock.
+**Fix.** An `INSERT`, its functions and its `BEFORE` triggers lock what they read of the inserted table. The lock is shared, as in InnoDB, and exclusive once the statement has restarted, so that a race ends.
+The first version was always exclusive, and a tester, a model, saw transactions that copy two template rows deadlock in 5 of 32 runs.
 
 **Rejected.** Locks in `AFTER` triggers: two inserts that then sum their table would each wait for the other's row.
 
 **Test.** `guarded_insert_test.go` in internal/sql/engine.
 
-**Cost.** Such inserts run in turn, and a copy within one table blocks the writers of its source until the commit.
+**Cost.** Racing inserts run in turn, or get error 1213 if their transactions hold earlier locks, and a copy within one table blocks the writers of its source until the commit.
 
 **Still open.** A guard on another table, as in `INSERT INTO a ... WHERE NOT EXISTS (... FROM b)`, or in an `UPDATE`'s subquery, locks nothing. Two such transactions both commit if they write different rows.

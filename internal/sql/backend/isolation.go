@@ -47,6 +47,8 @@ type statementAttempt struct {
 	// hasOlderSnapshot is true if the snapshot can be older than the statement, and hasNewLock if than one of its locks on existing rows.
 	hasOlderSnapshot, hasNewLock bool
 	writesOnlyTemporaryTables    bool
+	// isRepeated is true in each attempt but the first.
+	isRepeated bool
 	// hadNewLock is true if hasNewLock was in an earlier attempt.
 	hadNewLock bool
 	// hasOutdatedInput is true if a write is stale only in its unlocked reads, triggers, views or routines.
@@ -89,7 +91,7 @@ const maxPreferredLossCount = 8
 
 // StartAutocommitAttempt precedes each attempt of an autocommit statement, which has lost lossCount races and deadlocks.
 func (t *Transaction) StartAutocommitAttempt(lossCount int) {
-	t.isolation, t.attempt = Autocommit, statementAttempt{checksStaleness: lossCount > 0}
+	t.isolation, t.attempt = Autocommit, statementAttempt{checksStaleness: lossCount > 0, isRepeated: lossCount > 0}
 	t.rowLocks.IsPreferredVictim = lossCount < maxPreferredLossCount
 }
 
@@ -123,7 +125,7 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	if t.attempt.rowCount >= minLongAttemptRowCount {
 		cost = longRestartCost
 	}
-	t.attempt = statementAttempt{checksStaleness: true, hadNewLock: t.attempt.hadNewLock || t.attempt.hasNewLock, restartCost: t.attempt.restartCost + cost}
+	t.attempt = statementAttempt{checksStaleness: true, isRepeated: true, hadNewLock: t.attempt.hadNewLock || t.attempt.hasNewLock, restartCost: t.attempt.restartCost + cost}
 	for _, opened := range t.sources {
 		opened.statementReads, opened.statementWriteReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
 	}
@@ -167,7 +169,7 @@ func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
 	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
 	if err == nil && stored.isGuarded(ctx) {
 		locker := newRowLocker(ctx, opened) // IsStale checks the read after a new lock
-		err = locker.acquireLock(rowlock.NewRangeRequest(locker.getSpace(stored.definition, stored.definition.Primary), rowlock.Exclusive, nil, nil))
+		err = locker.acquireLock(rowlock.NewRangeRequest(locker.getSpace(stored.definition, stored.definition.Primary), locker.transaction.getGuardMode(), nil, nil))
 	}
 	if err == nil {
 		getTransaction(ctx).recordUnlockedRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})

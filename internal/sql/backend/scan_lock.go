@@ -57,6 +57,14 @@ func (t *table) isGuarded(ctx *sql.Context) bool {
 	return transaction.isolation != ReadCommitted && !t.IsTemporary() && t.past == nil && t.hasName(ctx, transaction.Statement.GuardedTable)
 }
 
+// getGuardMode is shared, as in InnoDB, so that copies of one row do not wait. A repeated statement has met another, with which it could deadlock again.
+func (t *Transaction) getGuardMode() rowlock.Mode {
+	if t.attempt.isRepeated {
+		return rowlock.Exclusive
+	}
+	return rowlock.Shared
+}
+
 // hasName takes a result of FormatSearchedTable.
 func (t *table) hasName(ctx *sql.Context, name string) bool {
 	databaseName, tableName, _ := strings.Cut(name, "\x00")
@@ -82,7 +90,7 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	t, isRead := s.transaction, s.isLockingRead()
 	if !isRead && !s.isSearch && s.table.isGuarded(ctx) {
 		t.attempt.checksStaleness = true
-		return &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, waitsForRanges: true, holdsRanges: true}
+		return &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: t.getGuardMode(), waitsForRanges: true, holdsRanges: true}
 	}
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.

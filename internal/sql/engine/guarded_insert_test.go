@@ -64,3 +64,14 @@ func TestInsertLocksNoOtherTable(t *testing.T) {
 	first.execute("COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; INSERT INTO invoices (number) SELECT number FROM invoices")
 	second.execute("UPDATE invoices SET number = 3 WHERE id = 1")
 }
+
+func TestCopiesOfOneRowDoNotWait(t *testing.T) {
+	first, second := newSessionPair(t, invoiceSchema+"; INSERT INTO invoices VALUES (1, 1), (2, 2)")
+	for _, condition := range []string{"id = 1", "id = 2", "number = 1"} {
+		for _, session := range []testSession{first, second} {
+			session.execute("SET innodb_lock_wait_timeout = 0, autocommit = 0; INSERT INTO invoices (number) SELECT 100 FROM invoices WHERE " + condition)
+		}
+	}
+	first.execute("COMMIT")
+	second.requireRows("COMMIT; SELECT COUNT(*) FROM invoices", "8")
+}
