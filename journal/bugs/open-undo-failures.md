@@ -10,6 +10,15 @@ the branch again before it has synced. The second copy is then shown, and the lo
 A write names only the greater values that it replaces, so nothing relates the last write to the branch's. Naming each replaced merge would make a raising write look like a lowering one, to which other copies yield in needless conflicts.
 Letting a first merge yield to any later lowering write would add such conflicts too, and miss a second merge that is later than that write. A mark of its own would do, on every write of a cell after a merge. Neither was built.
 
+## The undo of a revert keeps a dropped column
+
+The same test replays seed 21000508 of `-survey policies`. A revert has undone both a column's drop and an edit. Its own revert returns the edit, which counts as another commit's data, so the column stays. Nothing is lost.
+
+## A recount after a restart
+
+`open/backfills/recount_after_restart_loses_visit.py` is a silent loss, which format 4 does not have. Two nodes each insert a visit, restart, add a `sum` column and fill it with `COUNT(*)`. Both write 1, and equal backfills count once.
+Such totals conflict if the node has written the counted table, but it knows that only since its start. The test would have to use the stored rows' origins. The second reader found it too late for a tested fix.
+
 ## Histories of the reference model
 
 Of 500 histories of each test from seed 13,000,000, `TestWideIntentHistories` and `TestLinkIntentHistories` failed none. These failed, and all but 13000142 did so before the latest fixes too.

@@ -55,8 +55,9 @@ func TestPolicyIntentHistories(t *testing.T) {
 	}
 }
 
-// TestOpenIntentHistoriesStillFail replays the history of journal/bugs/open-undo-failures.md, which is expected to fail.
+// TestOpenIntentHistoriesStillFail replays the histories of journal/bugs/open-undo-failures.md, which are expected to fail.
 func TestOpenIntentHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 12074883, nil).FailureKinds)
+	require.Equal(t, []string{string(intent.InexactUndo)}, surveyHistory(t, "policies", 21000508, nil).FailureKinds)
 }
