@@ -4,8 +4,7 @@
 
 **Cause.** A write of the owner key of a collision can mean either insert, so it opens the row to no scope, and was refused for that reason. That included a new parent in the same clinic.
 
-**Fix.** It is allowed if both parents have the same root value. While the new parent is in a scope, each insert's own reference leads there through its former parent too, so the scope reads what it read before.
+**Failed attempt.** The move was allowed if both parents had the same root value, and each insert kept its own reference. A tester of the fix, a model, then transferred the former parent: the visit followed it to another clinic,
+with its later edits. The change was undone, so the merge is still refused until the collision is resolved. A fix must make the move replace the inserts' references.
 
-**Cost.** If the new parent is transferred before the collision is resolved, no scope has the row until then.
-
-**Test.** `TestPatientMergeMovesCollidedVisitWithinClinic`.
+**Test.** `moved_collision_follows_former_parent.py` shows that leak, and `collided_visit_blocks_patient_merge.py` the refusal.

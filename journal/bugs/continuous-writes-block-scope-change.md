@@ -18,4 +18,4 @@ A transaction that spanned the change got the new scope as its author, which cou
 
 **Test.** `TestLaptopThatKeepsWritingGetsItsNewScope`, `TestTailOfFormerScopeReachesNoLaptopOfNewScope`, `TestReassignmentKeepsTailOfFormerScope`, `TestCleanupOfOrphansSparesChildOfEvictedParent`, `TestTransactionAcrossReassignmentFails`, and `replicated_writes_block_scope_change.py`.
 
-**Cost.** A flag in ScopeBase, and a list in `scope/base`. Commits wait for the install, but not for the download. The next download is a whole copy, and a row that the tail has inserted into both scopes is hidden until then.
+**Cost.** A flag in ScopeBase, and a list in `scope/base`. Commits wait for the install, but not for the download. The next download is a whole copy, and a row that the tail has inserted into both scopes is hidden until then. A tester, a model, showed that a total for one patient then omitted it, so a write with any total is refused meanwhile.

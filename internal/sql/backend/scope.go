@@ -228,7 +228,7 @@ func hasRandomKey(table *schema.Table, values []value.Value) bool {
 	})
 }
 
-// checkTransfer refuses to give another root value to all the concurrent inserts that a row stands for. The write could mean any one of them, so no
+// checkTransfer refuses to give another owner to all the concurrent inserts that a row stands for. The write could mean any one of them, so no
 // scope would get the row.
 func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Value) error {
 	provider := getTransaction(w.ctx).provider
@@ -255,30 +255,8 @@ func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Valu
 	if !row.HasCollision(table) || slices.ContainsFunc(references, func(other scope.Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
 		return nil
 	}
-	if rule.Kind == scope.KindOwned {
-		former, formerErr := w.findRootValue(rule, before)
-		if present, err := w.findRootValue(rule, after); err != nil || formerErr != nil || former != nil && bytes.Equal(former, present) {
-			return cmp.Or(formerErr, err) // the row stays in its scopes
-		}
-	}
 	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "", "cannot change %s.%s, which assigns the row to scopes, while that row stands for several "+
 		"concurrent inserts; first resolve its conflicts, with separate if they are different entities", table.Name, table.Columns[rule.Positions[0]].Name)
-}
-
-// findRootValue returns the encoded scope column of the root ancestor of the row with values, or nil if an ancestor is absent.
-func (w rowWriter) findRootValue(rule *scope.Rule, values []value.Value) ([]byte, error) {
-	if values == nil || hasNull(values, rule.Positions) {
-		return nil, nil
-	}
-	reference := rule.Table.AppendKey(nil, &schema.Index{Positions: rule.Positions}, values)
-	if rule.Parent == nil {
-		return reference, nil
-	}
-	parent, err := w.source.Get(rule.Parent.Table, reference)
-	if err != nil {
-		return nil, err
-	}
-	return w.findRootValue(rule.Parent, parent)
 }
 
 // generatesUnusedKeys is false under auto_increment_increment, whose keys follow the highest one that the node holds.

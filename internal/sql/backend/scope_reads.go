@@ -245,6 +245,10 @@ func (s *Scan) recordScopeRead() error {
 	held, rule, err := s.transaction.provider.findScopeRule(s.source.GetView(), table)
 	if rule == nil {
 		return err
+	} else if s.source.GetView().HasTailOfFormerScope() { // the rows that it has inserted are hidden, under any owner
+		test.ignoresOwner = true
+		s.transaction.addIncompleteScan(table, test)
+		return nil
 	}
 	for _, keys := range s.remaining {
 		isComplete, rangeTest := false, test

@@ -170,14 +170,9 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 		access = scope.GetPinnedAccess(rule.Table, row, s.pins[row.GetID()])
 	}
 	references, earlierEdits := s.applyLateTransfers(rule, row, s.listEffectiveReferences(rule, row)), scope.ListEditsOfEarlierRow(rule.Table, row)
-	// A reference that can mean any insert opens none. If it leads to the scope, each insert stays there, even if its own parent is gone.
-	followsFormerParents := rule.Kind == scope.KindOwned && len(references) > 1 && row.IsVisible() && slices.ContainsFunc(references, func(reference scope.Reference) bool {
-		return rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference, false)
-	})
 	for _, reference := range references {
 		isOutdated := len(references) > 1 && row.IsVisible() && scope.IsOutdated(row, reference, references) && !s.isShownReference(rule, row, reference)
-		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !rule.IsAmbiguous(row, reference, references) &&
-			s.leadsToScope(rule, row, reference, followsFormerParents) {
+		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {
 			access.AddGrant(row, reference.Version)
 		}
 	}
@@ -187,8 +182,7 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 	return access
 }
 
-// leadsToScope follows a former parent if followsFormerParents is true, or if row is hidden or an orphan.
-func (s *Selector) leadsToScope(rule *scope.Rule, row *merge.Row, reference scope.Reference, followsFormerParents bool) bool {
+func (s *Selector) leadsToScope(rule *scope.Rule, row *merge.Row, reference scope.Reference) bool {
 	if rule.Kind != scope.KindOwned {
 		return rule.Kind == scope.KindRoot && s.values[string(reference.Key)]
 	}
@@ -197,7 +191,7 @@ func (s *Selector) leadsToScope(rule *scope.Rule, row *merge.Row, reference scop
 		return !parent.Access.IsAuthorOnly
 	}
 	// Without the constraint, a reference does not tell the rows of a reused key apart.
-	return rule.IsEnforced() && (followsFormerParents || !s.isShown(rule.Table, row) || s.isOrphan(rule, row) && s.isShownReference(rule, row, reference)) &&
+	return rule.IsEnforced() && (!s.isShown(rule.Table, row) || s.isOrphan(rule, row) && s.isShownReference(rule, row, reference)) &&
 		slices.ContainsFunc(s.listFormerParents(rule.Parent, reference.Key), isMeant)
 }
 

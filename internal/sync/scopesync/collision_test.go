@@ -301,28 +301,6 @@ func TestTransferConcurrentWithSeparationChangesScopes(t *testing.T) {
 	}
 }
 
-func TestPatientMergeMovesCollidedVisitWithinClinic(t *testing.T) {
-	server, laptop := newClinic(t)
-	south := scopetest.NewLaptop(server, "second", "south")
-	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'first')")
-	server.Run("INSERT INTO visits VALUES (11, 1, 1, 'second');\nINSERT INTO patients VALUES (3, 1, NULL, 'Ada again')")
-	laptop.Sync(server)
-	_, err := server.TryRun("UPDATE visits SET patient = 2 WHERE id = 11")
-	require.ErrorContains(t, err, "first resolve its conflicts")
-
-	laptop.Run("BEGIN;\nUPDATE visits SET patient = 3 WHERE patient = 1;\nDELETE FROM patients WHERE id = 1;\nCOMMIT")
-	laptop.Sync(server)
-	const readVisit = "SELECT patient, note FROM visits WHERE id = 11"
-	require.Equal(t, []string{"3"}, server.Run("SELECT patient FROM visits WHERE id = 11"))
-	assert.Equal(t, server.Run(readVisit), laptop.Run(readVisit))
-
-	server.Run("UPDATE patients SET clinic = 2 WHERE id = 3")
-	for _, node := range []*scopetest.Node{laptop, south} {
-		node.Sync(server)
-		assert.Empty(t, node.Run(readVisit), "the visit waits for its resolution")
-	}
-}
-
 func TestInsertOfDeletedKeyAdoptsChildThatWasWrittenWithoutParent(t *testing.T) {
 	server, laptop := newClinic(t)
 	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben');\nDELETE FROM patients WHERE id = 3")

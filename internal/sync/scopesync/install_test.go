@@ -87,6 +87,8 @@ func TestReassignmentKeepsTailOfFormerScope(t *testing.T) {
 	assert.True(t, hasTailOfFormerScope())
 	assert.Equal(t, []string{"2", "20", "9"}, laptop.Run("SELECT id FROM patients UNION ALL SELECT id FROM visits UNION ALL SELECT id FROM drugs WHERE id = 9"))
 	assert.Empty(t, laptop.Run("SELECT id FROM mesh_conflicts"))
+	_, err := laptop.TryRun("INSERT INTO visits SELECT MAX(id) + 1, 2, 1, '' FROM visits WHERE patient = 2")
+	assert.ErrorContains(t, err, "needs a full node")
 	require.NoError(t, laptop.Upload(server))
 	laptop.Run("UPDATE patients SET name = 'Sam' WHERE id = 2")
 	laptop.Download(server)
