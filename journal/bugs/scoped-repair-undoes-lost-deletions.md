@@ -13,7 +13,8 @@ A photo that the laptop lacks is pending. Under `max`, the write supersedes the 
 The insert of an outside row, of which the laptop has no value, is no longer repeated.
 
 A tester of the fix, a model, found two faults. Under `max`, the first version superseded only the values that a write names as lowered, and so missed the backup's value after a raise and a correction. And a stale laptop repeated
-a deletion after a current one had repeated its revert. Such a deletion is now pending.
+a deletion after a current one had repeated its revert. Such a deletion is now pending. A later tester's fuzzer found that the deletion of a replaced row superseded the repeated deletion of the
+earlier row, which returned: a copy was found by its commit alone, and now also by its generation.
 
 **Cost.** One conflict for each lost cell or deletion. A laptop's own commits are whole, and close those that another laptop's repair opened for them. One needless conflict remains if the author's commits keep their IDs and it
 has edited the cell again. A difference under `sum`, and a write under `latest` or `max`, opens none, so it can apply without the rest of its commit.

@@ -160,3 +160,21 @@ func TestScopedRepairOfStaleLaptopUndoesNoRevert(t *testing.T) {
 	require.Equal(t, "1|5; 2|5", east.runSQL("SELECT id, highest FROM patients WHERE clinic = 1 ORDER BY id"))
 	require.Equal(t, "delete patients [1]; delete visits [10]", east.runSQL(listRowConflicts))
 }
+
+func TestScopedRepairOfDeletionKeepsRepeatedReplacement(t *testing.T) {
+	c := newCluster(t)
+	east := c.initNode("east").startServer()
+	east.runSQL(scopeSchema)
+	author, reader := c.joinScoped("author", "east", east), c.joinScoped("reader", "east", east)
+	east.stop()
+	image := c.copyNode("image", east)
+	east.startServer().runSQL("REPLACE INTO visits VALUES (10, 1, 'replaced')")
+	author.syncWith(east)
+	author.runSQL("DELETE FROM visits WHERE id = 10")
+	author.syncWith(east)
+	reader.syncWith(east)
+
+	restoreAndRepair(east, image, reader, author)
+	require.Equal(t, "20|v; 30|v; 40|v", east.runSQL(listVisits))
+	require.Equal(t, "delete visits [10]", east.runSQL(listRowConflicts))
+}

@@ -191,7 +191,7 @@ func (r *rewriter) listSuperseded(row derive.RowID, salvaged *evidence.Operation
 func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Operation, stored *merge.Record) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
 	for reference := range r.listSuperseded(row, salvaged) {
-		reference = r.translateReference(row, reference, stored)
+		reference = r.translateReference(row, reference, salvaged, stored)
 		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
 		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
 		if !reference.ID.Dot.IsZero() && (r.branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
@@ -209,10 +209,10 @@ func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Opera
 }
 
 // translateReference names the target's version for reference. That of a merged commit is its copy in the merge.
-func (r *rewriter) translateReference(row derive.RowID, reference commit.Reference, stored *merge.Record) commit.Reference {
+func (r *rewriter) translateReference(row derive.RowID, reference commit.Reference, operation *evidence.Operation, stored *merge.Record) commit.Reference {
 	translated := reference
 	translated.ID.Dot = r.translateDot(reference.ID.Dot)
-	if salvaged := findSalvagedVersion(stored, reference); salvaged != nil && r.evidence.ScopeBase != nil && !r.evidence.IsHeld(reference.ID.Dot) && !r.evidence.IsOwnEpoch(reference.ID.Dot.Epoch) {
+	if salvaged := findSalvagedVersion(stored, reference, operation); salvaged != nil && r.evidence.ScopeBase != nil && !r.evidence.IsHeld(reference.ID.Dot) && !r.evidence.IsOwnEpoch(reference.ID.Dot.Epoch) {
 		return salvaged.GetReference()
 	}
 	if merged := r.merged[reference.ID.Dot]; merged != nil && merged.Operations[row] != nil {

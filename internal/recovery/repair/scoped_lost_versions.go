@@ -181,10 +181,13 @@ func isSalvagedWith(stored *merge.Version, write *commit.Write, header *commit.H
 			stored.Generation == write.Generation && stored.Clock >= header.Clock && bytes.Equal(stored.Value, write.Value)
 }
 
-// findSalvagedVersion returns the version of stored that a repair has written in place of the one with reference, or nil.
-func findSalvagedVersion(stored *merge.Record, reference commit.Reference) *merge.Version {
+// findSalvagedVersion returns the version of stored that a repair has written in place of the one with reference, or nil. operation supersedes that one.
+// A REPLACE writes the presence of two rows, so the version must be of a row that operation writes.
+func findSalvagedVersion(stored *merge.Record, reference commit.Reference, operation *evidence.Operation) *merge.Version {
+	writes := slices.Collect(maps.Values(operation.Writes))
 	for index, version := range stored.Versions {
-		if version.Column == reference.Column && version.Origin == reference.ID.Dot && version.Dot != version.Origin {
+		if version.Column == reference.Column && version.Origin == reference.ID.Dot && version.Dot != version.Origin &&
+			slices.ContainsFunc(writes, func(write commit.Write) bool { return write.Generation == version.Generation }) {
 			return &stored.Versions[index]
 		}
 	}
