@@ -28,7 +28,8 @@ type Selection struct {
 	isAbridged bool
 	// hasMovedRow is true if a row has moved to or from the record's key.
 	hasMovedRow bool
-	// hasRewrittenMarker is the function of that name, in a table with children.
+	// hasRewrittenMarker is the function of that name, in a table with children. It is also true for a separation marker, which turns
+	// a child of the collision into an orphan without changing its conflict.
 	hasRewrittenMarker bool
 	// parents has the shown members and the former parents, if their table has children.
 	parents []parentKey
@@ -61,7 +62,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 		return selection, s.err
 	}
 	selection.hasMovedRow = record.Forwarding != nil || record.HasKeyVersion()
-	selection.hasRewrittenMarker = len(rule.Children) > 0 && hasRewrittenMarker(record)
+	selection.hasRewrittenMarker = len(rule.Children) > 0 && (hasRewrittenMarker(record) || len(record.GetRegister(commit.SeparationColumn)) > 0)
 	var withheld []commit.Reference
 	var partialRows []*merge.Row
 	for row := range record.IterateRows() {

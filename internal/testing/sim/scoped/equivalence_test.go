@@ -2,7 +2,6 @@ package scoped
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -68,6 +67,7 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 		for _, n := range []*node{scoped, full} {
 			n.CloseSession()
 			n.Session = scopetest.OpenSession(n.fleet.t, n.Store, n.replica.Authority)
+			n.Run("SELECT id, chart FROM patients") // whether the childQueries read it depends on the outside rows
 		}
 	}
 	drawn := p.drawStatement(scoped, nil)
@@ -139,14 +139,13 @@ func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description strin
 	require.ErrorContains(p.full.t, err, "outside the scope", "only the scoped %s has conflict %s", scoped, description)
 }
 
-var conflictPattern = regexp.MustCompile(`^(\w+)/(\w+)/\[(\d+)(?:, *(\d+))?]`)
-
 // addResolvedRow sets the row and the childQueries of drawn, which resolves the conflict of n with description.
 func (p *fleetPair) addResolvedRow(drawn *statement, n *node, description string) {
-	match := conflictPattern.FindStringSubmatch(description)
-	resolved := shownRow{table: match[2], id: match[3]}
-	if match[4] != "" {
-		resolved.parent, resolved.id = match[3], match[4]
+	fields := strings.Split(description, "/")
+	numbers := numberPattern.FindAllString(fields[2], -1)
+	resolved := shownRow{table: fields[1], id: numbers[len(numbers)-1]}
+	if len(numbers) > 1 {
+		resolved.parent = numbers[0]
 	}
 	for _, row := range listJoinedRows(n) {
 		if row.listLineage()[0] == resolved.listLineage()[0] {
@@ -154,7 +153,7 @@ func (p *fleetPair) addResolvedRow(drawn *statement, n *node, description string
 		}
 	}
 	if strings.HasSuffix(drawn.text, "'delete')") {
-		if drawn.childQueries = p.listCrossReferenceQueries(resolved); match[1] == "foreign_key" {
+		if drawn.childQueries = p.listCrossReferenceQueries(resolved); fields[0] == "foreign_key" {
 			drawn.childQueries = append(drawn.childQueries, listChildQueries(resolved)...)
 		}
 	}

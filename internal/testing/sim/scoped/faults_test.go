@@ -74,7 +74,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 241, 1077}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 241, 1077, 100796}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
