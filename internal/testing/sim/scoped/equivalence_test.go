@@ -143,6 +143,9 @@ func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description strin
 func (p *fleetPair) addResolvedRow(drawn *statement, n *node, description string) {
 	fields := strings.Split(description, "/")
 	numbers := numberPattern.FindAllString(fields[2], -1)
+	if len(numbers) == 0 {
+		return // a conflict of the schema
+	}
 	resolved := shownRow{table: fields[1], id: numbers[len(numbers)-1]}
 	if len(numbers) > 1 {
 		resolved.parent = numbers[0]
