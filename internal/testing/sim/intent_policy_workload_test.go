@@ -60,4 +60,7 @@ func TestOpenIntentHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 12074883, nil).FailureKinds)
 	require.Equal(t, []string{string(intent.InexactUndo)}, surveyHistory(t, "policies", 21000508, nil).FailureKinds)
+	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 21014558, nil).FailureKinds)
+	require.Equal(t, []string{string(intent.MissingChild)}, surveyHistory(t, "policies", 21014768, nil).FailureKinds)
+	require.Equal(t, []string{string(intent.InexactUndo)}, surveyHistory(t, "policies", 21018851, nil).FailureKinds)
 }
