@@ -5,7 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 
+	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/record"
 )
 
@@ -35,11 +37,17 @@ func selectSharedTables(state *record.State) []any {
 }
 
 func (c *checker) checkScopedPatients(final *record.Operation) {
-	// A patient is a member if any surviving version of its clinic is the scope's.
-	isContested, mayBePinned := make(map[string]bool), make(map[string]bool)
+	// A patient is a member if any surviving version of its clinic is the scope's. A losing one that a revert or restore of a deletion has put back does not count
+	// beside another commit's. A conflict does not say which kind of commit has rewritten a version.
+	isContested, mayBeOutdated, mayBePinned := make(map[string]bool), make(map[string]bool), make(map[string]bool)
 	for _, conflict := range c.final.Conflicts {
-		if conflict.Table == "patients" && conflict.Column == "clinic" && slices.Contains(conflict.DetailValues, final.Scope) {
-			isContested[conflict.Key[0]] = true
+		if conflict.Table == "patients" && conflict.Column == "clinic" {
+			own := slices.DeleteFunc(slices.Clone(conflict.Versions), func(version client.Version) bool { return strings.Trim(string(version.Value), `"`) != final.Scope })
+			if len(own) > 0 {
+				isContested[conflict.Key[0]] = true
+				mayBeOutdated[conflict.Key[0]] = !slices.ContainsFunc(own, func(version client.Version) bool { return version.RewrittenBy == "" }) &&
+					slices.ContainsFunc(conflict.Versions, func(version client.Version) bool { return version.RewrittenBy != own[0].RewrittenBy })
+			}
 		}
 	}
 	for _, operation := range c.operations {
@@ -51,7 +59,8 @@ func (c *checker) checkScopedPatients(final *record.Operation) {
 	maps.Copy(patients, final.State.Patients)
 	for _, id := range slices.Sorted(maps.Keys(patients)) {
 		key, expected, actual := strconv.FormatInt(id, 10), c.final.Patients[id], final.State.Patients[id]
-		if expected != nil && expected.Clinic != final.Scope && !isContested[key] && (actual == nil || !mayBePinned[key]) {
+		isOptional := mayBeOutdated[key] || !isContested[key] && mayBePinned[key]
+		if expected != nil && expected.Clinic != final.Scope && (isOptional && actual == nil || !isOptional && !isContested[key]) {
 			expected = nil
 		}
 		c.assertThat(Convergence, reflect.DeepEqual(expected, actual), "%s shows patient %d as %+v, expected %+v", final.Node, id, actual, expected)

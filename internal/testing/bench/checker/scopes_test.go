@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/testing/bench/client"
 	"meshdb/internal/testing/bench/record"
 )
 
@@ -35,5 +36,36 @@ func TestScopedNodeMustEndWithExactlyItsScope(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected == "", report.ListBroken() == nil, "%v", report)
 		assert.Contains(t, report.String(), expected)
+	}
+}
+
+func TestContestedPatientCanBeAbsentOnlyIfItsClinicWasPutBack(t *testing.T) {
+	newVersion := func(clinic, rewriter string) client.Version {
+		return client.Version{Value: []byte(clinic), RewrittenBy: rewriter}
+	}
+	for name, tested := range map[string]struct {
+		shownClinic string
+		versions    []client.Version
+		canBeAbsent bool
+	}{
+		"concurrent transfers":       {"1", []client.Version{newVersion("1", ""), newVersion("0", "")}, false},
+		"put back beside a transfer": {"1", []client.Version{newVersion("1", ""), newVersion("0", "revert")}, true},
+		"put back and shown":         {"0", []client.Version{newVersion("0", "revert"), newVersion("1", "")}, false},
+		"put back together":          {"1", []client.Version{newVersion("1", "revert"), newVersion("0", "revert")}, false},
+	} {
+		full := &record.Operation{
+			ID: "full", Node: "server1", Kind: record.KindFinal, Outcome: record.Acknowledged,
+			Digest: &record.Digest{}, ScopeDigests: map[string]record.Digest{"0": {}},
+			State: &record.State{
+				Patients:  map[int64]*record.Patient{1: {ID: 1, Chart: "a", Clinic: tested.shownClinic}},
+				Conflicts: []client.Conflict{{Kind: "update", Table: "patients", Column: "clinic", Key: []string{"1"}, Versions: tested.versions}},
+			},
+		}
+		scoped := &record.Operation{
+			ID: "scoped", Node: "scoped2", Scope: "0", Kind: record.KindFinal, Outcome: record.Acknowledged, Digest: &record.Digest{}, State: &record.State{},
+		}
+		report, err := Check([]*record.Operation{full, scoped})
+		require.NoError(t, err)
+		assert.Equal(t, tested.canBeAbsent, report.ListBroken() == nil, "%s: %v", name, report)
 	}
 }

@@ -97,6 +97,15 @@ type Conflict struct {
 	Key                     []string
 	// DetailValues holds the text of every scalar in the detail column, sorted.
 	DetailValues []string
+	// Versions holds the competing values of an update conflict.
+	Versions []Version `json:",omitempty"`
+}
+
+// Version is one value of a conflict.
+type Version struct {
+	Value json.RawMessage `json:"value"`
+	// RewrittenBy is the revert, resolution, merge or repair that wrote the value again, or "".
+	RewrittenBy string `json:"rewritten_by,omitempty"`
 }
 
 // ListConflicts returns the open conflicts.
@@ -113,7 +122,11 @@ func SelectConflicts(ctx context.Context, session Session, isSelected func(table
 		}
 		detailValues, err := listScalars(row[5])
 		slices.Sort(detailValues)
-		conflicts = append(conflicts, Conflict{row[0], row[1], row[2], row[3], key, detailValues})
+		var detail struct{ Versions []Version }
+		if err == nil && row[1] == "update" {
+			err = json.Unmarshal([]byte(row[5]), &detail)
+		}
+		conflicts = append(conflicts, Conflict{row[0], row[1], row[2], row[3], key, detailValues, detail.Versions})
 		return err
 	})
 	return conflicts, err
