@@ -97,6 +97,7 @@ func Run(ctx context.Context, fixture *reconcile.Fixture, options reconcile.Opti
 		Options: options, ctx: ctx, fixture: fixture, report: report, directory: directory, edits: oracle.Edits{},
 		bulkRowCount: int(fullBulkRowCount * min(fixture.Specification.Clinic.Scale, 1)),
 	}
+	options.AdvertisesServers = true
 	return fixture.RunOnCopy(ctx, options, func(nodes *cluster.Cluster) error {
 		s.nodes = nodes
 		for index, target := range []*member{&s.server, &s.laptop} {

@@ -43,6 +43,8 @@ type Options struct {
 	// PhotoCount, unless it is 0, times a later sync of that many photos and a prescription. The laptop wrote them, unless ServerWritesPhotos.
 	PhotoCount         int
 	ServerWritesPhotos bool
+	// AdvertisesServers is implied by PhotoCount. Without a server, a laptop copies every lazy value.
+	AdvertisesServers bool
 	// IsCold evicts each node's files from the page cache once it has started.
 	IsCold bool
 	// IsEncrypted encrypts each node's copy of the fixture before it starts.

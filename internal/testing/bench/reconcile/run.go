@@ -154,11 +154,11 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		serveOptions := cluster.ServeOptions{CPUs: options.ListCores(slices.Index(nodes.ListNodes(), node))}
 		switch node.Name {
 		case serverName:
-			serveOptions.Wrapper, serveOptions.Flags = getFsyncDelayWrapper(options.FsyncDelay), f.listServerFlags(unusedPorts.GetAddress(0), options.PhotoCount > 0)
+			serveOptions.Wrapper, serveOptions.Flags = getFsyncDelayWrapper(options.FsyncDelay), f.listServerFlags(unusedPorts.GetAddress(0), options.AdvertisesServers || options.PhotoCount > 0)
 		case linkedServerName:
 			// Neither server advertises its sync address, because the laptops would then dial it past their proxies.
 			serveOptions.CPUs, serveOptions.Peers = options.listLinkedServerCores(len(f.LaptopNames)), []string{nodes.ListNodes()[0].SyncAddress}
-			serveOptions.Flags = f.listServerFlags(unusedPorts.GetAddress(1), options.PhotoCount > 0)
+			serveOptions.Flags = f.listServerFlags(unusedPorts.GetAddress(1), options.AdvertisesServers || options.PhotoCount > 0)
 		}
 		if options.ProfilePrefix != "" {
 			serveOptions.Flags = append(serveOptions.Flags, "--pprof")
