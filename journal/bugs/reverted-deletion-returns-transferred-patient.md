@@ -8,5 +8,5 @@
 
 **Test.** `TestUndoneDeletionDoesNotReturnTransferredRow`.
 
-**The fleet checker** still expected such a patient in the former clinic, and `TestFleetKeepsPromisesUnderFaults` failed 5 of 20 runs. In the four that were read, a revert or `restore` had put back the losing clinic beside another commit's transfer.
-The checker now accepts the patient's absence in that case. It cannot see whether the rewriting commit undid a deletion, so it would also accept it for a losing value that another revert, resolution or merge wrote.
+**The fleet checker** still expected such a patient in the former clinic, and `TestFleetKeepsPromisesUnderFaults` failed 5 of 20 runs. In each, a revert or `restore` had put back the losing clinic beside another commit's transfer.
+The checker now accepts the patient's absence in that case. Its first version accepted any rewritten value, which a second reader, a model, rejected. It now finds the rewriting commit among the recorded requests.

@@ -37,17 +37,19 @@ func selectSharedTables(state *record.State) []any {
 }
 
 func (c *checker) checkScopedPatients(final *record.Operation) {
-	// A patient is a member if any surviving version of its clinic is the scope's. A losing one that a revert or restore of a deletion has put back does not count
-	// beside another commit's. A conflict does not say which kind of commit has rewritten a version.
+	// A patient is a member if any surviving version of its clinic is the scope's. A losing one that a revert or restore of a deletion has put back
+	// does not count beside another commit's.
 	isContested, mayBeOutdated, mayBePinned := make(map[string]bool), make(map[string]bool), make(map[string]bool)
 	for _, conflict := range c.final.Conflicts {
-		if conflict.Table == "patients" && conflict.Column == "clinic" {
-			own := slices.DeleteFunc(slices.Clone(conflict.Versions), func(version client.Version) bool { return strings.Trim(string(version.Value), `"`) != final.Scope })
-			if len(own) > 0 {
-				isContested[conflict.Key[0]] = true
-				mayBeOutdated[conflict.Key[0]] = !slices.ContainsFunc(own, func(version client.Version) bool { return version.RewrittenBy == "" }) &&
-					slices.ContainsFunc(conflict.Versions, func(version client.Version) bool { return version.RewrittenBy != own[0].RewrittenBy })
-			}
+		if conflict.Table != "patients" || conflict.Column != "clinic" {
+			continue
+		}
+		key := conflict.Key[0]
+		own := slices.DeleteFunc(slices.Clone(conflict.Versions), func(version client.Version) bool { return strings.Trim(string(version.Value), `"`) != final.Scope })
+		if len(own) > 0 {
+			isContested[key] = true
+			mayBeOutdated[key] = !slices.ContainsFunc(own, func(version client.Version) bool { return !c.canUndoDeletion(version.RewrittenBy, key) }) &&
+				slices.ContainsFunc(conflict.Versions, func(version client.Version) bool { return version.RewrittenBy != own[0].RewrittenBy })
 		}
 	}
 	for _, operation := range c.operations {
@@ -65,4 +67,19 @@ func (c *checker) checkScopedPatients(final *record.Operation) {
 		}
 		c.assertThat(Convergence, reflect.DeepEqual(expected, actual), "%s shows patient %d as %+v, expected %+v", final.Node, id, actual, expected)
 	}
+}
+
+// canUndoDeletion reports whether commitID is that of a restore, or of the revert of a deletion, of the patient with the given key. The record
+// lacks the commit of an unanswered request, and the one with which a repair has repeated it.
+func (c *checker) canUndoDeletion(commitID, patientKey string) bool {
+	isRecorded := slices.ContainsFunc(c.operations, func(operation *record.Operation) bool { return operation.Commit == commitID })
+	return commitID != "" && slices.ContainsFunc(c.operations, func(undo *record.Operation) bool {
+		if undo.Outcome == record.Failed || isRecorded && undo.Commit != commitID || strconv.FormatInt(undo.PatientID, 10) != patientKey {
+			return false
+		}
+		return undo.Kind == record.KindResolve && undo.Target == "restore" || undo.Kind == record.KindRevert &&
+			slices.ContainsFunc(c.operations, func(reverted *record.Operation) bool {
+				return reverted.ID == undo.Target && reverted.Kind == record.KindDelete
+			})
+	})
 }

@@ -49,9 +49,10 @@ func TestContestedPatientCanBeAbsentOnlyIfItsClinicWasPutBack(t *testing.T) {
 		canBeAbsent bool
 	}{
 		"concurrent transfers":       {"1", []client.Version{newVersion("1", ""), newVersion("0", "")}, false},
-		"put back beside a transfer": {"1", []client.Version{newVersion("1", ""), newVersion("0", "revert")}, true},
-		"put back and shown":         {"0", []client.Version{newVersion("0", "revert"), newVersion("1", "")}, false},
-		"put back together":          {"1", []client.Version{newVersion("1", "revert"), newVersion("0", "revert")}, false},
+		"put back beside a transfer": {"1", []client.Version{newVersion("1", ""), newVersion("0", "restore")}, true},
+		"put back and shown":         {"0", []client.Version{newVersion("0", "restore"), newVersion("1", "")}, false},
+		"chosen beside a transfer":   {"1", []client.Version{newVersion("1", ""), newVersion("0", "choose")}, false},
+		"put back together":          {"1", []client.Version{newVersion("1", "restore"), newVersion("0", "restore")}, false},
 	} {
 		full := &record.Operation{
 			ID: "full", Node: "server1", Kind: record.KindFinal, Outcome: record.Acknowledged,
@@ -64,7 +65,11 @@ func TestContestedPatientCanBeAbsentOnlyIfItsClinicWasPutBack(t *testing.T) {
 		scoped := &record.Operation{
 			ID: "scoped", Node: "scoped2", Scope: "0", Kind: record.KindFinal, Outcome: record.Acknowledged, Digest: &record.Digest{}, State: &record.State{},
 		}
-		report, err := Check([]*record.Operation{full, scoped})
+		operations := []*record.Operation{full, scoped}
+		for _, action := range []string{"restore", "choose"} {
+			operations = append(operations, &record.Operation{ID: action, Kind: record.KindResolve, Outcome: record.Acknowledged, PatientID: 1, Target: action, Commit: action})
+		}
+		report, err := Check(operations)
 		require.NoError(t, err)
 		assert.Equal(t, tested.canBeAbsent, report.ListBroken() == nil, "%s: %v", name, report)
 	}
