@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,10 +68,11 @@ func TestContestedPatientCanBeAbsentOnlyIfItsClinicWasPutBack(t *testing.T) {
 		}
 		operations := []*record.Operation{full, scoped}
 		for _, action := range []string{"restore", "choose"} {
-			operations = append(operations, &record.Operation{ID: action, Kind: record.KindResolve, Outcome: record.Acknowledged, PatientID: 1, Target: action, Commit: action})
+			operations = append(operations, &record.Operation{ID: action, Node: "server1", Kind: record.KindResolve, Outcome: record.Acknowledged, PatientID: 1, Target: action, Commit: action})
 		}
 		report, err := Check(operations)
 		require.NoError(t, err)
 		assert.Equal(t, tested.canBeAbsent, report.ListBroken() == nil, "%s: %v", name, report)
+		assert.Equal(t, !tested.canBeAbsent, strings.Contains(report.String(), "shows patient 1 as <nil>"), name)
 	}
 }
