@@ -105,6 +105,11 @@ show that the row has belonged to another clinic. The first version lacked that 
 |---|---|
 | F 100806 | A `COMMIT` fails with error 1213 for a `UNIQUE` constraint, although no other commit overlaps it. Not traced; `TestOpenScopedHistoriesStillFail` replays it. |
 | C 200219 | A row with two concurrent deletions is listed under another of its last keys. The order of the deletions follows their epochs, which differ between the fleets, so this is probably the comparison's fault. |
+| F 300229 | A `COMMIT` fails, as in 100806. Not traced. |
+| C 400049 | The scoped fleet has one more `foreign_key` conflict. Not traced. |
+| C 400098 | Only the scoped laptop accepts an `INSERT`, although its key was never outside. Not traced. |
 
-Under faults, each failure of about 1,700 seeds is fixed. Successive surveys found 13 of 292, 7 of 500, 1 of about 500, and 2 of 300; the last two had no leak.
+The last three are the failures of the latest survey, on c6a63587: 700 new histories under faults, and 150 comparisons. None disclosed a value.
+
+Before it, under faults, each failure of about 1,700 seeds is fixed. Successive surveys found 13 of 292, 7 of 500, 1 of about 500, and 2 of 300; the last two had no leak.
 Each survey found a new kind, so more can remain.
