@@ -19,7 +19,8 @@ import (
 // releaseCommits has the releases of formats 1, 2 and so on.
 var releaseCommits = []string{"b727b5d", "be1e750", "ec7ec5d8", "2acaf1fc"}
 
-// prepareEnvironment returns the environment of the script at path. A script needs each release, program or mount that its text names.
+// prepareEnvironment returns the environment of the script at path. A script needs each release, program or mount that its text names, and
+// format 3 if it imports the module releases.
 func prepareEnvironment(t *testing.T, path string) []string {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -28,6 +29,9 @@ func prepareEnvironment(t *testing.T, path string) []string {
 		t.Skip("the script needs root")
 	} else if strings.Contains(script, "strace") {
 		harness.RequireProgram(t, "strace")
+	}
+	if strings.Contains(script, "from releases import") {
+		script += "MESHDB_FORMAT_3"
 	}
 	for index, commit := range releaseCommits {
 		if variable := fmt.Sprint("MESHDB_FORMAT_", index+1); strings.Contains(script, variable) && os.Getenv(variable) == "" {
