@@ -76,6 +76,7 @@ their entry; [Performance](../docs/reference/performance.md) has the current one
 - [The workload and oracle of `meshbench return`](benchmark-workload.md)
 - [The baseline of `meshbench target`](target-baseline.md)
 - [Timing and checking scoped laptops](scoped-return.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [The main job's speed](main-job-speed.md)
 - [Merging a backlog in one pass](one-pass-merge.md)
 - [The processor time of one large merge](bulk-merge-cost.md)
