@@ -39,6 +39,11 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 			clinicScript: moveBed, laptopScript: "INSERT INTO stays VALUES (1, 1)", expectedCard: "before that was changed to #9",
 			action: "Follow the new key", expectedDialog: "will refer to #9", query: "SELECT * FROM stays", expectedRows: "1|9",
 		},
+		"child of a losing unique value": {
+			setup:        "CREATE TABLE people (id INT PRIMARY KEY, chart INT UNIQUE); CREATE TABLE labs (id INT PRIMARY KEY, chart INT, FOREIGN KEY (chart) REFERENCES people (chart))",
+			clinicScript: "INSERT INTO people VALUES (77, 70); INSERT INTO labs VALUES (1, 70)", laptopScript: "INSERT INTO people VALUES (77, 71)",
+			expectedCard: "which is missing", action: "Restore", expectedDialog: "this row will get that value instead", query: "SELECT * FROM labs", expectedRows: "1|71",
+		},
 		"edit of a replaced row": {
 			clinicScript: replaceBed + ";" + deleteBed, laptopScript: editBed, expectedCard: "deleted while somebody else edited it",
 			action: "Restore the row", expectedDialog: "will return with the edit", expectedRows: "1|one|500; 2|two|2",
@@ -148,4 +153,22 @@ func TestConsolePreviewCountsOnlyChangedRows(t *testing.T) {
 	b.clickElement("button", "Revert")
 	b.confirmDialog("Updates 1 row of patients")
 	require.Equal(t, "333; 222; NULL", clinic.runSQL("SELECT phone FROM patients ORDER BY id"))
+}
+
+func TestScopedConsoleOffersNoSeparation(t *testing.T) {
+	c, east, west := newScopedCluster(t)
+	laptop := c.joinScoped("laptop", "east", east).start()
+	laptop.syncWith(east)
+	east.stop()
+	west.stop()
+	laptop.runSQL("INSERT INTO visits VALUES (77, 1, 'laptop')")
+	laptop.stop()
+	east.start().runSQL("INSERT INTO visits VALUES (77, 1, 'server')")
+	laptop.start().syncWith(east)
+	b := laptop.openConsoleAsRoot()
+	b.requireText(".conflict", "separate them on a server")
+	b.requireCount(".conflict .side button", 2)
+	b = east.openConsoleAsRoot()
+	b.requireText(".conflict", "Make it a separate row")
+	b.requireCount(".conflict .side button", 4)
 }

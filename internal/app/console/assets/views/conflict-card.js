@@ -6,6 +6,7 @@ import { renderBadge, renderButton, renderInBatches, renderNotice } from '../com
 import { createElement } from '../dom.js';
 import { conflictKindLabels } from '../format.js';
 import { getRowParameters, renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
+import { latestStatus } from '../status.js';
 import { getRowAttribute } from '../stored-content.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
 import { describeConflict, isHiddenDuplicate, isInDroppedTable } from './conflict-kinds.js';
@@ -28,7 +29,7 @@ export function canResolve(conflict) {
 
 /** @param {Conflict} conflict @param {Resolution} resolution */
 function renderResolutionButton(conflict, resolution, label = resolution.label) {
-  return canResolve(conflict) && conflict.actions.includes(resolution.action)
+  return canResolve(conflict) && conflict.actions.includes(resolution.action) && !(resolution.action === 'separate' && latestStatus?.scope)
     && renderButton(label, () => confirmResolution([conflict], resolution), resolution.action === 'delete' ? 'caution' : '');
 }
 

@@ -3,6 +3,7 @@
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
 import { renderRowLink, renderValue, renderValues } from '../records.js';
+import { latestStatus } from '../status.js';
 import { combination } from './resolution.js';
 
 /** @import { DescribedRow } from '../row-loader.js' */
@@ -118,7 +119,7 @@ function describeConcurrentInserts(conflict, versionSides) {
       content: [side.content, renderValues(entries.filter(([column]) => column !== conflict.column_name)), children && createElement('p', 'muted', `With ${children}`),
         side.isShown && differingCells.length > 0 && [createElement('p', 'muted', 'But the table shows:'), renderValues(differingCells)],
         sharedChildren && createElement('p', 'muted', `Shares ${sharedChildren} with the other, in a conflict of their own`)],
-      separation: insert.inseparable_column ? undefined : {
+      separation: insert.inseparable_column || latestStatus?.scope ? undefined : {
         action: 'separate', version: id, label: 'Make it a separate row', effect: [`It will hold these values${children && `, and get ${children}`}:`, renderValues(entries)],
       },
     };
@@ -144,7 +145,7 @@ function describeConcurrentInserts(conflict, versionSides) {
     };
   }
   return {
-    explanation: ['Rows with this key were added separately, and are shown as one. If they are different entities, separate them. ',
+    explanation: [`Rows with this key were added separately, and are shown as one. If they are different entities, separate them${latestStatus?.scope ? ' on a server' : ''}. `,
       'Choosing a value declares them the same, and joins the rows that refer to them.'],
     sides, resolutions: [],
   };
@@ -407,13 +408,14 @@ function describeForeignKey(conflict) {
     };
   }
   const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with any edit that its deletion hid, and the rows that were deleted along with it.`;
+  const alternative = !deletions && ' If that row still exists with another value, this row will get that value instead.';
   const removal = newKey ? `whose key was changed to ${formatKey(newKey)}` : 'which was deleted';
   return {
     explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, `, ${removal}.`] : `${parent}, which is missing.`,
       ' The row itself is still shown.', newKey && ' To make it refer to the new key, change it in your application.'],
     sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
     resolutions: [
-      { action: 'restore', label: `Restore ${parent}`, effect },
+      { action: 'restore', label: `Restore ${parent}`, effect: [effect, alternative] },
       describeRowDeletion(conflict),
     ],
   };
