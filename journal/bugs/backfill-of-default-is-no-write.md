@@ -20,12 +20,19 @@ A loop that runs on another connection than its `ALTER TABLE` is still a save: i
 
 The applications tester, a model, found that two recounts of a `sum` column through a connection pool passed for one backfill, and counted once. Such a value is now computed, so two conflict.
 Treating it as a difference, as format 4 did, would double a backfill that two busy servers run. The first version exempted the connection that had added the column. A reviewer, a model, showed that two migrations which each count their own new row
-then count once, so they conflict too. Two counts of rows that were written before both nodes last started are still one value.
+then count once, so they conflict too. Two counts of rows that were written before both nodes last started, or that a sync had brought, were still one value.
+No node can know which rows another has counted, so now every total conflicts with an equal one, and the record of written tables is gone. A row whose total equals the default is exempt.
 
 **Regressions of that fix.** A further tester, a model, found two. A range of keys counted as naming one row, so a batched backfill lost again; only an equality does now. Any stored function counted as a read, so a save through
 a formatting function erased an edit under `latest`; now the function must have read a table. The tester also showed that the guard of a resumable backfill, `AND flag = 0`, passed for an optimistic lock, which lost the backfill or doubled a `sum`.
-The first fix exempted every statement that names several rows, and the last tester, a model, showed that a joined compare-and-set then lost a decrement. The exemption now also needs a value that is derived from stored data, and a row that had the default. `SET x = IF(..., 1, x)` and an upsert are still no backfill: the first says to leave the cell, and the second is how applications save.
+The first fix exempted every statement that names several rows, and the last tester, a model, showed that a joined compare-and-set then lost a decrement. The exemption now also needs a value that is derived from stored data, and a row that had the default. `SET x = IF(..., 1, x)` is no backfill, since it says to leave the cell.
 
-**Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion.
+**Upserts.** `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` lost the default, and doubled a `sum`. It is now a backfill if it selects from a stored table and updates only added columns. An upsert of listed values is how applications save.
+
+**Open.** The loop on another connection (`open/backfills`). It sends `SELECT`, then `UPDATE ... SET a = 0, b = 1 WHERE id = 1`, exactly as an application that saves a change of `b`. For the application, a write of `a` would hide a colleague's edit,
+which testers reported twice. Three facts were considered in place of the connection: that the process added the column, that no peer has confirmed the `ALTER TABLE`, and that the statement changes nothing.
+The first makes every save on a server a write until it restarts, the second misses a connected server, and the third misses the example.
+
+**Cost.** A backfill writes the rows that keep the default too, and conflicts with their concurrent deletion. Two nodes that fill a `sum` column with totals of the same rows get a conflict in each row that has a total; a bulk `keep` closes them.
 
 **Test.** `testdata/backfills`.

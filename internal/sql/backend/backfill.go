@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/typing"
 	"meshdb/internal/model/value"
 )
 
@@ -22,10 +23,7 @@ import (
 // column counts only for the values that it derives from the row itself.
 func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 	statement := &getTransaction(t.ctx).Statement
-	setsOriginalColumn := false
-	t.visitAssignments(assignments, func(_ *expression.GetField, _ sql.Expression, target *table, column *schema.Column) {
-		setsOriginalColumn = setsOriginalColumn || !isAddedColumn(target, column)
-	})
+	setsOriginalColumn := t.setsOriginalColumn(assignments)
 	t.visitAssignments(assignments, func(field *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
 		definition := target.definition
 		if !isAddedColumn(target, column) || statement.computedColumns.contains(definition, column) {
@@ -45,6 +43,39 @@ func (t assignmentTracer) traceBackfills(assignments []sql.Expression) {
 			t.addColumn(definition, column)
 		}
 	})
+}
+
+// traceUpsertBackfills is traceBackfills for ON DUPLICATE KEY UPDATE. An application saves rows from a list, so only an upsert that selects from a stored table counts.
+func (t assignmentTracer) traceUpsertBackfills(assignments []sql.Expression, source sql.Node) {
+	if !slices.ContainsFunc(t.listTables(source), isReplicatedTable) || t.setsOriginalColumn(assignments) {
+		return
+	}
+	statement, sourceColumns := &getTransaction(t.ctx).Statement, t.listReadColumns(source)
+	t.visitAssignments(assignments, func(_ *expression.GetField, operand sql.Expression, target *table, column *schema.Column) {
+		readsCell := statement.computedColumns.contains(target.definition, column)
+		if isInsertedValue(operand) { // it always counts as computed
+			readsCell = sourceColumns.contains(target.definition, column)
+		}
+		if readsCell || !t.hasInput(operand) {
+			return
+		}
+		statement.backfilledColumns.add(target.definition, column)
+		if column.Policy == schema.PolicySum && (t.mayBeRecount(operand) || t.hasTotal(source) || t.queryContains(source, isStoredFunctionCall)) {
+			t.addColumn(target.definition, column)
+		}
+	})
+}
+
+// isInsertedValue reports whether operand is VALUES(column), which conversions can enclose.
+func isInsertedValue(operand sql.Expression) bool {
+	return typing.IsInsertedValue(operand) || len(operand.Children()) == 1 && isInsertedValue(operand.Children()[0])
+}
+
+func (t assignmentTracer) setsOriginalColumn(assignments []sql.Expression) (found bool) {
+	t.visitAssignments(assignments, func(_ *expression.GetField, _ sql.Expression, target *table, column *schema.Column) {
+		found = found || !isAddedColumn(target, column)
+	})
+	return found
 }
 
 // visitAssignments calls visit for each stored table that one of assignments writes. column is nil if the table lacks it.
@@ -109,22 +140,15 @@ func (t assignmentTracer) mayBeGuardedBackfill(assigned *expression.GetField, op
 	return inputs.readsOwnRow || inputs.readsOtherTable
 }
 
-// mayBeRecount reports whether operand can total rows that another session has written, as an application with a connection pool does after an insert.
-// Two such values must not count once, even in a migration: each node can have rows that the other lacks.
+// mayBeRecount reports whether operand can count or sum stored rows. Two such values must not count once, even in a migration: each node can have rows that the other lacks.
 func (t assignmentTracer) mayBeRecount(operand sql.Expression) bool {
-	transaction := getTransaction(t.ctx)
-	totalsEditedRows := func(query sql.Node) bool {
-		return query != nil && t.hasTotal(query) && slices.ContainsFunc(t.listTables(query), func(read *table) bool {
-			_, isEdited := transaction.provider.editedTables.Load(read.definition.ID)
-			return isEdited
-		})
-	}
 	return t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *plan.Subquery:
-			return totalsEditedRows(inspected.Query)
+			return t.hasTotal(inspected.Query)
 		case *expression.GetField:
-			return totalsEditedRows(t.findSource(inspected))
+			source := t.findSource(inspected)
+			return source != nil && t.hasTotal(source)
 		}
 		return isStoredFunctionCall(inspected)
 	})

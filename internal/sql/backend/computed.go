@@ -174,6 +174,9 @@ func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
 			}
 		}
 	}
+	if !insert.IsReplace {
+		t.traceUpsertBackfills(insert.OnDupExprs.ExplicitUpdateExprs(), insert.Source)
+	}
 }
 
 func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
@@ -429,7 +432,6 @@ func (t assignmentTracer) listReadColumns(root sql.Node) (read columnSet) {
 func (t *Transaction) recordEditedTable(table commit.TableID) {
 	if index, isFound := slices.BinarySearch(t.editedTables, table); !isFound {
 		t.editedTables = slices.Insert(t.editedTables, index, table)
-		t.provider.editedTables.Store(table, struct{}{})
 	}
 }
 

@@ -47,8 +47,6 @@ type Provider struct {
 	hiddenTables sync.Map
 
 	nodeReads sync.Map // commit.TableID to *nodeReads
-	// editedTables has the commit.TableID of each table in which a session has written a row since the process started.
-	editedTables sync.Map
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)
