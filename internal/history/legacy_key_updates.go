@@ -9,25 +9,18 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/migration"
 	"meshdb/internal/storage/store"
 )
-
-// format1KeyUpdatesKey is the local key that exists from the migration of a store of format 1 until its key updates are marked.
-const format1KeyUpdatesKey = "upgrade/key_updates"
 
 // maxMarkedCommitCount bounds the commits that are read at once. A node without peers has only unconfirmed ones.
 const maxMarkedCommitCount = 4096
 
 // RecordFormat1KeyUpdates must precede the first sync after the upgrade of a store of format 1. That format wrote a key update as an unrelated
 // deletion and insert, so a concurrent deletion would leave the row shown silently. A commit marks each deletion in an unconfirmed commit
-// that also inserted into its table, which makes that a delete conflict. Unless canCommit is true, that is left to a later call.
-func RecordFormat1KeyUpdates(ctx context.Context, target *store.Store, canCommit bool) error {
-	if target.GetMigratedFormatVersion() == 1 {
-		if err := target.SetLocal(format1KeyUpdatesKey, []byte{1}, true); err != nil {
-			return err
-		}
-	}
-	if pending, err := target.GetLocal(format1KeyUpdatesKey); pending == nil || err != nil || !canCommit {
+// that also inserted into its table, which makes that a delete conflict.
+func RecordFormat1KeyUpdates(ctx context.Context, target *store.Store) error {
+	if pending, err := target.GetLocal(migration.Format1KeyUpdatesKey); pending == nil || err != nil {
 		return err
 	}
 	for _, unconfirmed := range target.ListUnconfirmed() {
@@ -38,7 +31,7 @@ func RecordFormat1KeyUpdates(ctx context.Context, target *store.Store, canCommit
 			}
 		}
 	}
-	return target.SetLocal(format1KeyUpdatesKey, nil, true)
+	return target.SetLocal(migration.Format1KeyUpdatesKey, nil, true)
 }
 
 func commitUncertainMoves(ctx context.Context, target *store.Store, unconfirmed causal.Range) error {

@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/value"
+	"meshdb/internal/storage/migration"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -48,8 +49,8 @@ func TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion(t *testing.T) {
 				moveInFormat1(t, laptop, 1, 5, newName)
 				laptop.Write(func(w *storetest.Writer) { w.Remove("patients", 2) })
 				rows := laptop.ListRows("patients")
-				require.NoError(t, laptop.SetLocal(format1KeyUpdatesKey, []byte{1}, true))
-				require.NoError(t, RecordFormat1KeyUpdates(t.Context(), laptop.Store, true))
+				require.NoError(t, laptop.SetLocal(migration.Format1KeyUpdatesKey, []byte{1}, true))
+				require.NoError(t, RecordFormat1KeyUpdates(t.Context(), laptop.Store))
 				require.Equal(t, rows, laptop.ListRows("patients"))
 				require.Empty(t, laptop.ListConflicts())
 

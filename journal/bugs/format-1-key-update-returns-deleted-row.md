@@ -12,7 +12,10 @@ The record hides no row. Treating the pair as a real move was rejected: an appli
 **Cost.** A commit at the upgrade of such a directory. An unsent deletion and insert that was no key update also conflicts with a concurrent deletion. A commit that a peer has confirmed is not
 marked, because the repeated deletion would hide an insert that had seen the first. A deletion by a third node that is concurrent with that one stays silent.
 
-**Tests.** `TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion`; the script `format_1_key_update_returns_deleted_row`.
+**Further shapes.** The tester of upgrades, a model, found three upgrades that skipped the marking: one that was killed while it rebuilt the indexes, one by `repair`, and a served backup. Only the memory of the
+migrating process knew that the store was of format 1; now the batch that raises the version records it. A backup's first process postponed the commit, and synced; it now commits like any other.
+
+**Tests.** `TestUnsentKeyUpdateOfFormat1ConflictsWithDeletion`; the scripts `format_1_key_update_returns_deleted_row` and `*_skips_marking_of_format_1_key_update`.
 
 ## Three faults that remain
 

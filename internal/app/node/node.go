@@ -171,7 +171,7 @@ func (n *Node) startServices() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := history.RecordFormat1KeyUpdates(context.Background(), n.Store, !n.isUnusedBackup); err != nil { // a node with a full disk must start
+	if err := history.RecordFormat1KeyUpdates(context.Background(), n.Store); err != nil { // a node with a full disk must start
 		n.options.Logger.Warn("recording the key updates of format 1 failed, and is repeated at the next start", "error", err)
 	}
 	rosterChanged := make(chan struct{}, 1)

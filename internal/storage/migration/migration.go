@@ -16,6 +16,9 @@ import (
 	"meshdb/internal/storage/retentionclock"
 )
 
+// Format1KeyUpdatesKey is the local key that exists from the migration of a store of format 1 until history.RecordFormat1KeyUpdates has run.
+const Format1KeyUpdatesKey = "upgrade/key_updates"
+
 // Target is a store that is not loaded yet.
 type Target struct {
 	Database *kv.DB
@@ -75,8 +78,14 @@ func (f Format) WriteTo(batch *pebble.Batch) error {
 func (t *Target) RunSteps(format *Format) error {
 	// The version changes first, so that an older build refuses a store whose migration was interrupted.
 	if format.Version < kv.FormatVersion {
+		wasFormat1 := format.Version == 1
 		format.Version = kv.FormatVersion
-		if err := t.CommitDurably(format.WriteTo); err != nil {
+		if err := t.CommitDurably(format.WriteTo, func(batch *pebble.Batch) error {
+			if !wasFormat1 {
+				return nil
+			}
+			return batch.Set(kv.LocalSpace.GetKey([]byte(Format1KeyUpdatesKey)), []byte{1}, nil)
+		}); err != nil {
 			return err
 		}
 	}
