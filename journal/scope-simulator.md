@@ -99,17 +99,20 @@ The comparison used to omit these statements. `checkBlindWrite` now runs each on
 that its author lists, and no value disappears that the author did not hold. A statement counts as blind only if the two laptops' records show one of the differences above, and the statements
 show that the row has belonged to another clinic. The first version lacked that second condition. A second reader, a model, showed that it then passed although no scope got its own patients' markers.
 
-## Open
+## Later surveys
 
-| Seed, with cross references | Fault |
+The flag `-watch` adds each change of the matching records to a history's trace. X marks a history with cross references.
+
+| Seeds | Cause |
 |---|---|
-| F 100806 | A `COMMIT` fails with error 1213 for a `UNIQUE` constraint, although no other commit overlaps it. Not traced; `TestOpenScopedHistoriesStillFail` replays it. |
-| C 200219 | A row with two concurrent deletions is listed under another of its last keys. The order of the deletions follows their epochs, which differ between the fleets, so this is probably the comparison's fault. |
-| F 300229 | A `COMMIT` fails, as in 100806. Not traced. |
-| C 400049 | The scoped fleet has one more `foreign_key` conflict. Not traced. |
-| C 400098 | Only the scoped laptop accepts an `INSERT`, although its key was never outside. Not traced. |
+| FX 100806, 300229 | [A verdict reopened a conflict at `COMMIT`.](bugs/scoped-commit-fails-for-former-duplicate.md) |
+| CX 400098 | [The orphan of a patient with two inserts was in no scope.](bugs/orphan-of-twice-inserted-patient-in-no-scope.md) |
+| C 500052 | [A cascade hid another clinic's insert.](bugs/scoped-deletion-hides-outside-insert.md) |
+| C 500094, CX 500243 | [A confirmed deletion hid a later patient with its key.](bugs/confirmed-deletion-hides-later-insert.md) |
+| F 500104 | [A laptop showed a visit under another patient.](bugs/author-shows-collided-visit-under-other-patient.md) |
+| CX 200219 | The comparison's. A row with two concurrent deletions is listed under the key of the one with the higher epoch, and the fleets' nodes had drawn different epochs. An epoch's first bytes now follow from its node. |
+| CX 400049 | A blind write. A reference to a value in a `unique` conflict means each holder that its author has. When the laptop's holder was deleted, the scoped fleet listed an orphan, and the full one gave the row to the other clinic's patient. Refusing the reference would stop daily work for a result that is no worse, so it runs on a copy. |
 
-The last three are the failures of the latest survey, on c6a63587: 700 new histories under faults, and 150 comparisons. None disclosed a value.
+A history under faults is not always repeatable, probably because its members' keys are random: F 500104 failed in 2 of 36 runs.
 
-Before it, under faults, each failure of about 1,700 seeds is fixed. Successive surveys found 13 of 292, 7 of 500, 1 of about 500, and 2 of 300; the last two had no leak.
-Each survey found a new kind, so more can remain.
+Earlier surveys under faults found 13 failures in 292 histories, 7 in 500, 1 in about 500, and 2 in 300. Each found a new kind, so more can remain.

@@ -163,6 +163,14 @@ func (m *marker) extendOperation(table *schema.Table, birthKey []byte, edit func
 // addGuards adds the guard of each deletion of operation that needs one. A branch has written those of a merge.
 func (m *marker) addGuards(table *schema.Table, operation *commit.Operation) error {
 	for deletion := range listGuardedDeletions(m.kind, operation) {
+		// The row had freed its key already, so a concurrent insert of that can have seen the first deletion.
+		if m.kind == commit.KindResolution {
+			if stored, err := m.Snapshot.CopyRecord(table.ID, operation.Key); err != nil {
+				return err
+			} else if stored.SelectRow(deletion.Generation).IsDeleted() {
+				continue
+			}
+		}
 		if _, err := m.extendOperation(table, deletion.GetGuardedKey(operation.Key), func(_ *merge.Record, draft *merge.Draft) bool {
 			draft.AddGuard(&deletion)
 			return true

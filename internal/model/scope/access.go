@@ -140,6 +140,12 @@ func (a Access) includesSeen(row *merge.Row, seen merge.Tags) bool {
 	return !a.isLimited || a.tags.Intersects(seen) && !subtractTags(ListInserts(row), a.tags.Add(row.GetSeparatedTags()...)).Intersects(seen)
 }
 
+// IncludesAllInserts reports whether row is a member, and each of its inserts is of the scope. It is false once an insert has been separated.
+func (a Access) IncludesAllInserts(row *merge.Row) bool {
+	inserts := ListInserts(row)
+	return a.IsMember && (len(inserts) == 1 || len(inserts) > 1 && len(row.GetSeparatedTags()) == 0 && (!a.isLimited || a.tags.Includes(inserts)))
+}
+
 // IsFull reports whether the scope may read every version of the row.
 func (a Access) IsFull() bool {
 	return a.IsMember && !a.isLimited && !a.isPresenceOnly && a.foreign == nil

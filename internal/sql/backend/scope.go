@@ -243,13 +243,10 @@ func (w rowWriter) checkTransfer(table *schema.Table, before, after []value.Valu
 	if rule == nil || rule.Positions == nil || rule.IsInPrimaryKey() || hasSameKey(table, &schema.Index{Positions: rule.Positions}, before, after) {
 		return nil
 	}
-	readers := w.source.GetView().NewRowReaders()
-	defer readers.Close()
-	id, record, err := readers.GetShownRow(table.ID, table.AppendKey(nil, table.Primary, before))
-	if err != nil || record == nil {
+	row, err := w.loadSnapshotRow(table, before)
+	if row == nil {
 		return err
 	}
-	row := record.SelectRow(id.Generation)
 	references := rule.AppendReferences(nil, row)
 	// A reference to another owner outlasts the write, and keeps its insert in that owner's scopes.
 	if !row.HasCollision(table) || slices.ContainsFunc(references, func(other scope.Reference) bool { return !bytes.Equal(other.Key, references[0].Key) }) {
@@ -271,7 +268,7 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	if ids, position := &transaction.Statement.InsertIDs, findAutoIncrementPosition(table); position >= 0 {
 		write.hasGeneratedNumber = ids.next < ids.end && getPositiveKey(after[position]) == ids.next && generatesUnusedKeys(w.ctx)
 	}
-	if err := w.checkScopeReads(table, before); err != nil {
+	if err := cmp.Or(w.checkScopeReads(table, before), w.checkFormerDuplicate(table, before, after)); err != nil {
 		return err
 	}
 	write.actsOnDuplicates = transaction.Statement.ActsOnDuplicates

@@ -46,8 +46,11 @@ func (d *Delta) refersToRemovedParent(key *schema.ForeignKey, snapshot, before S
 }
 
 // CountRevealedOrphans counts the foreign_key conflicts that the change opens for children which had no parent in before either. A scoped store
-// takes an absent parent for present until it has a tombstone of that; see checkScopedChild.
+// takes an absent parent for present until it has a tombstone of that; see checkScopedChild. It also counts those that only a verdict opens,
+// because a child has the reference again that it had at the last download.
 func (d *Delta) CountRevealedOrphans(before State) (count int, err error) {
+	rows := parentSet{source: d.After}
+	defer rows.close(&err)
 	for _, table := range d.After.Catalog.Tables {
 		for _, key := range table.ForeignKeys {
 			if err != nil || key.Parent == nil || key.ChildIndex == nil || key.ParentIndex == nil {
@@ -55,10 +58,17 @@ func (d *Delta) CountRevealedOrphans(before State) (count int, err error) {
 			}
 			space := kv.GetConflictSpace(table.ID)
 			parents, children := NewIndexReader(before, key.Parent, key.ParentIndex, key.ColumnCount), NewIndexReader(before, table, key.ChildIndex, key.ColumnCount)
+			presentParents := NewIndexReader(d.After, key.Parent, key.ParentIndex, key.ColumnCount)
 			err = d.After.ScanPrefix(space, EncodeConflictKey(GetForeignKeyConflict(key), nil, nil), func(conflictKey, stored []byte) error {
 				open := DecodeConflict(table, conflictKey, stored)
 				previous, err := before.Get(space, conflictKey)
-				if previous != nil || open.HasUncertainParent || len(parents.AppendIdentities(nil, open.ConstraintValue)) > 0 {
+				if previous != nil || open.HasUncertainParent {
+					return err
+				} else if len(parents.AppendIdentities(nil, open.ConstraintValue)) > 0 {
+					if child := rows.loadShownRow(table, open.RowKey); child != nil && child.FindConflictVerdict(GetForeignKeyConflict(key), open.ConstraintValue) != nil &&
+						len(presentParents.AppendIdentities(nil, open.ConstraintValue)) > 0 {
+						count++
+					}
 					return err
 				}
 				for childKey := range children.FindRows(open.ConstraintValue) {
@@ -68,7 +78,7 @@ func (d *Delta) CountRevealedOrphans(before State) (count int, err error) {
 				}
 				return err
 			})
-			err = errors.Join(err, parents.Cursor.Close(), children.Cursor.Close())
+			err = errors.Join(err, parents.Cursor.Close(), presentParents.Cursor.Close(), children.Cursor.Close())
 		}
 	}
 	return count, err

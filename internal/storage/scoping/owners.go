@@ -142,12 +142,12 @@ func (s *Selector) listFormerParents(rule *scope.Rule, key []byte) []*scope.Pare
 	return parents
 }
 
-// findFormerParent returns nil if row is shown under its birth key, is not of the scope, or can stand for several entities.
+// findFormerParent returns nil if row is shown under its birth key, is not of the scope, or can stand for an entity outside it.
 func (s *Selector) findFormerParent(rule *scope.Rule, row *merge.Row) *scope.Parent {
 	if s.isShown(rule.Table, row) && bytes.Equal(row.GetKey(row.BirthKey), row.BirthKey) {
 		return nil
 	}
-	if len(scope.ListInserts(row)) != 1 || !s.findOwnerAccess(rule, row).IsMember {
+	if !s.findOwnerAccess(rule, row).IncludesAllInserts(row) {
 		return nil
 	}
 	return rule.NewFormerParent(row)

@@ -237,7 +237,13 @@ func (s *Selector) findAuthorAccess(rule *scope.Rule, row *merge.Row) (access sc
 		parent := s.findParent(rule.Parent, reference.Key)
 		return parent != nil && parent.Access.IsAuthorOnly && rule.IsChildOf(row, reference, parent)
 	}
-	if !access.IsMember || s.isShown(rule.Table, row) && !s.isOrphan(rule, row) && !slices.ContainsFunc(s.listEffectiveReferences(rule, row), hasHeldParent) ||
+	// The conflict of a collision is that of its shown reference, and says nothing of the parent of another insert.
+	isOwnOrphan := func() bool {
+		return s.isOrphan(rule, row) && slices.ContainsFunc(rule.AppendReferences(nil, row), func(reference scope.Reference) bool {
+			return s.isShownReference(rule, row, reference) && !slices.Contains(access.ListWithheld(row), reference.Version.GetReference())
+		})
+	}
+	if !access.IsMember || s.isShown(rule.Table, row) && !isOwnOrphan() && !slices.ContainsFunc(s.listEffectiveReferences(rule, row), hasHeldParent) ||
 		access.LimitToAuthor(row, s.isAuthor) && row.IsVisible() && rule.Kind != scope.KindDropped {
 		return scope.Access{}
 	}

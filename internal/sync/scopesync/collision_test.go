@@ -174,7 +174,7 @@ func TestDeletionOfCollisionDisclosesNothing(t *testing.T) {
 				server, laptop := newClinic(t)
 				south, other := scopetest.NewLaptop(server, "second", "south"), scopetest.NewServer(t, "other")
 				south.Run("INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')")
-				south.Sync(server)
+				require.NoError(t, south.Upload(server)) // a laptop that has downloaded the collision refuses the deletion
 				server.Run(cmp.Or(test.before, "SELECT 1"))
 				other.CatchUp(server.Node)
 				other.Run(cmp.Or(test.concurrent, "SELECT 1"))

@@ -42,7 +42,10 @@ func (w *workload) drawCrossReference(n *node) (_ statement, isFound bool) {
 	case draw < 10:
 		text = fmt.Sprintf("UPDATE %s %s SET donor = %s WHERE id = %s", modifier, table, other.patient, row.id)
 	case draw < 14:
-		text = fmt.Sprintf("UPDATE %s %s SET chart = %d WHERE id = %s", modifier, table, w.random.IntN(8), row.id)
+		chart := w.random.IntN(8)
+		text = fmt.Sprintf("UPDATE %s %s SET chart = %d WHERE id = %s", modifier, table, chart, row.id)
+		// A reference to a value in a unique conflict means each holder that its author has.
+		childQueries = []string{buildKeyQuery("patients", fmt.Sprint("chart = ", chart))}
 	case draw < 16:
 		text = fmt.Sprintf("INSERT INTO drafts VALUES (%d)", w.step)
 	default:

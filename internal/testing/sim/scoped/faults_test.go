@@ -74,18 +74,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 241, 1077, 100796}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
 	h := &faultHistory{workload: newWorkload(t, seed, seed%2 == 0), acknowledged: map[*node][]causal.Dot{}, seenSteps: map[string][]string{}, backups: map[*node]*vfs.MemFS{}}
-	h.fleet = newFleet(t, seed, true, h.workload.getTime)
+	h.fleet = newFleet(t, seed, true, false, h.workload.getTime)
 	if hasCrossReferences {
 		h.addCrossReferences(h.fleet)
 	}
 	for h.step = 1; h.step <= stepCount; h.step++ {
 		h.runStep()
 		h.Run(time.Duration(h.random.IntN(1<<h.random.IntN(13))) * time.Millisecond)
+		h.logWatchedRecords(h.fleet, "scoped")
 		h.checkLinks()
 		h.checkLaptops()
 	}
@@ -178,7 +179,7 @@ func (n *node) getLastCommit() causal.Dot {
 
 // beginStatement runs text, and reports whether it succeeded. Unless it is a procedure or DDL, finishStatement commits it.
 func (n *node) beginStatement(text string) bool {
-	if !strings.HasPrefix(text, "CALL") && !strings.HasPrefix(text, "ALTER") {
+	if n.lastStatement = text; !strings.HasPrefix(text, "CALL") && !strings.HasPrefix(text, "ALTER") {
 		n.Run("BEGIN")
 	}
 	for part := range strings.SplitSeq(text, ";\n") {
@@ -191,7 +192,8 @@ func (n *node) beginStatement(text string) bool {
 }
 
 func (n *node) finishStatement(isAccepted bool) bool {
-	n.Run(map[bool]string{true: "COMMIT", false: "ROLLBACK"}[isAccepted])
+	_, err := n.TryRun(map[bool]string{true: "COMMIT", false: "ROLLBACK"}[isAccepted])
+	require.NoError(n.fleet.t, err, "%s ends the transaction of %s", n, n.lastStatement)
 	n.driver.NotifyCommit()
 	return isAccepted
 }

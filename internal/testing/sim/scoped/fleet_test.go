@@ -3,8 +3,11 @@ package scoped
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"testing"
@@ -30,6 +33,22 @@ type fleet struct {
 	t                *testing.T
 	getTime          func() time.Time
 	servers, laptops []*node
+	// ordersEpochsByNode makes the epochs of two nodes compare equally in both fleets of a fleetPair, whose nodes read different counts of random bytes.
+	ordersEpochsByNode bool
+}
+
+// prefixedReader starts each epoch that it yields with the first bytes of prefix.
+type prefixedReader struct {
+	io.Reader
+	prefix [sha256.Size]byte
+}
+
+func (r prefixedReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if count == binary.Size(causal.Epoch(0)) {
+		copy(buffer, r.prefix[:3])
+	}
+	return count, err
 }
 
 // node implements scopelink.Servers with the links of its present process.
@@ -44,11 +63,15 @@ type node struct {
 	serverLinks []*replicationtest.End
 	// checkedCommitSet is that of the last check.
 	checkedCommitSet causal.Hash
+	// watchedRecords is the last result of logWatchedRecords.
+	watchedRecords []string
+	// lastStatement is the last argument of beginStatement.
+	lastStatement string
 }
 
 // newFleet returns a fleet that has synced. Unless isScoped is true, its laptops are full nodes.
-func newFleet(t *testing.T, seed uint64, isScoped bool, getTime func() time.Time) *fleet {
-	f := &fleet{Network: replicationtest.NewNetwork(seed), t: t, getTime: getTime}
+func newFleet(t *testing.T, seed uint64, isScoped, ordersEpochsByNode bool, getTime func() time.Time) *fleet {
+	f := &fleet{Network: replicationtest.NewNetwork(seed), t: t, getTime: getTime, ordersEpochsByNode: ordersEpochsByNode}
 	identity, err := membership.CreateCluster(vfs.NewMem(), "/", "server0")
 	require.NoError(t, err)
 	f.servers = []*node{f.addNode(identity, "")}
@@ -71,6 +94,9 @@ func (f *fleet) openNode(identity *membership.Identity, clinic string, disk *vfs
 	n := &node{fleet: f, identity: identity, clinic: clinic}
 	n.Node = storetest.OpenNode(f.t, identity.GetName(), disk, func(options *store.Options) {
 		options.IsScoped, options.Now, options.Logger = identity.IsScoped(), f.getTime, slog.New(slog.DiscardHandler)
+		if f.ordersEpochsByNode {
+			options.Random = prefixedReader{options.Random, sha256.Sum256([]byte(f.t.Name() + identity.GetName()))}
+		}
 	})
 	n.startProcess()
 	f.t.Cleanup(n.stopProcess)

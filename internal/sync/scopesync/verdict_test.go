@@ -1,0 +1,119 @@
+package scopesync_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/sync/scopesync/scopetest"
+)
+
+func TestReturnToUniqueValueOfOutsideRowIsRefusedByItsStatement(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("UPDATE patients SET chart = 'S2'")
+	laptop.Sync(server)
+	laptop.Run("UPDATE patients SET chart = 'N2';\nBEGIN;\nUPDATE patients SET name = 'Eve'")
+	_, err := laptop.TryRun("UPDATE patients SET chart = 'S2'")
+	require.ErrorContains(t, err, "patients.by_chart that a row outside the scope has taken needs a full node")
+	laptop.Run("COMMIT")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"N2|Eve"}, server.Run("SELECT chart, name FROM patients WHERE id = 1"))
+	assert.Empty(t, listConflicts(server))
+}
+
+// The laptop's patient shares its chart with an outside one, so the node cannot decide the conflicts of that chart's children.
+func TestReturnToReferenceOfVerdictCommits(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run(`ALTER TABLE visits ADD chart VARCHAR(40), ADD FOREIGN KEY (chart) REFERENCES patients (chart);
+INSERT INTO patients VALUES (3, 1, 'N3', 'Ben')`)
+	laptop.Sync(server)
+	other := scopetest.NewLaptop(server, "second", "north")
+	other.Run("UPDATE visits SET chart = 'N3'")
+	laptop.Run("DELETE FROM patients WHERE id = 3;\nUPDATE patients SET chart = 'N3'")
+	server.Run("UPDATE patients SET chart = 'N4' WHERE id = 3;\nUPDATE patients SET chart = 'N3' WHERE id = 2")
+	other.Sync(server)
+	laptop.Sync(server)
+	require.Contains(t, listConflicts(laptop), "foreign_key|visits|[10]|NULL")
+	laptop.Run("UPDATE visits SET chart = NULL;\nUPDATE visits SET chart = 'N3'")
+	laptop.Sync(server)
+	assert.NotContains(t, listConflicts(server), "foreign_key|visits|[10]|NULL")
+}
+
+func TestDeletionOfCollisionWithOutsideInsertIsRefused(t *testing.T) {
+	for name, test := range map[string]struct{ insert, deletion string }{
+		"root":    {"INSERT INTO patients VALUES (1, 2, NULL, 'secret twin')", "DELETE FROM patients"},
+		"replace": {"INSERT INTO visits VALUES (10, 2, 1, 'secret twin')", "REPLACE INTO visits VALUES (10, 1, 1, 'new')"},
+		"cascade": {"INSERT INTO visits VALUES (10, 2, 1, 'secret twin')", "DELETE FROM patients"},
+	} {
+		server, laptop := newClinic(t)
+		south := scopetest.NewLaptop(server, "second", "south")
+		south.Run(test.insert)
+		south.Sync(server)
+		laptop.Sync(server)
+		_, err := laptop.TryRun(test.deletion)
+		require.ErrorContains(t, err, "was also inserted outside the scope needs a full node", name)
+		laptop.Run("DELETE FROM allergies")
+		laptop.Sync(server)
+		south.Sync(server)
+		assert.Contains(t, south.Run(listNotes), "secret twin", name)
+	}
+}
+
+func TestDeletionOfCollisionWithinScopeWorks(t *testing.T) {
+	server, laptop := newClinic(t)
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'first')")
+	server.Run("INSERT INTO visits VALUES (11, 1, 1, 'second')")
+	laptop.Sync(server)
+	laptop.Run("DELETE FROM patients")
+	laptop.Sync(server)
+	assert.Empty(t, server.Run("SELECT id FROM visits WHERE patient = 1"))
+}
+
+func TestOrphanFollowsDeletedParentWithTwoInserts(t *testing.T) {
+	for clinic, expected := range map[string][]string{"1": {"note of patient 3"}, "2": nil} {
+		server, laptop := newClinic(t)
+		other := scopetest.NewServer(t, "other")
+		other.CatchUp(server.Node)
+		other.Run("INSERT INTO patients VALUES (3, " + clinic + ", NULL, 'Ben')")
+		server.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben')")
+		server.CatchUp(other.Node)
+		other.Run("INSERT INTO visits VALUES (30, 3, 1, 'note of patient 3')")
+		server.Run("DELETE FROM patients WHERE id = 3")
+		laptop.Sync(server)
+		server.CatchUp(other.Node)
+		laptop.Sync(server)
+		assert.ElementsMatch(t, expected, laptop.Run("SELECT note FROM visits WHERE id = 30"), "the other insert is of clinic %s", clinic)
+	}
+}
+
+func TestConfirmedDeletionOfMovedRowHidesNoLaterInsertOfItsKey(t *testing.T) {
+	server, laptop := newClinic(t)
+	other := scopetest.NewServer(t, "other")
+	server.Run("UPDATE patients SET id = 7 WHERE id = 2")
+	other.CatchUp(server.Node)
+	other.Run("DELETE FROM patients WHERE id = 7;\nINSERT INTO patients VALUES (7, 2, NULL, 'secret successor')")
+	server.Run("UPDATE patients SET clinic = 1, name = 'Eve' WHERE id = 7")
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	laptop.Run("CALL mesh_resolve('" + laptop.Run("SELECT id FROM mesh_conflicts WHERE kind = 'delete' AND table_name = 'patients'")[0] + "', 'delete')")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"secret successor"}, server.Run("SELECT name FROM patients WHERE id = 7"))
+	assert.Empty(t, listConflicts(server))
+}
+
+// The shown reference of visit 11 is an orphan. That of the laptop's insert is to a deleted patient, whose key another has now.
+func TestAuthorShowsNoInsertOfCollisionUnderAnotherPatient(t *testing.T) {
+	server, laptop := newClinic(t)
+	other := scopetest.NewServer(t, "other")
+	other.CatchUp(server.Node)
+	laptop.Run("INSERT INTO visits VALUES (11, 1, 1, 'of the first patient')")
+	server.Run("DELETE FROM patients;\nINSERT INTO patients VALUES (1, 1, NULL, 'Eve')")
+	other.Run("INSERT INTO visits VALUES (11, 2, 1, 'secret note')")
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	if len(laptop.Run("SELECT note FROM visits JOIN patients ON patient = patients.id")) > 0 {
+		assert.Contains(t, listConflicts(laptop), "foreign_key|visits|[11]|NULL")
+	}
+}
