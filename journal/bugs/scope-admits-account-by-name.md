@@ -1,6 +1,13 @@
-# A scope's list of accounts admits a new account with a dropped one's name
+# A scope's list of accounts admitted a new account with a dropped one's name
 
-**Found by** a developer, a model, by reading. It is unchanged, and the manual says that the list is of names.
+**Found by** a developer, a model, by reading.
 
-**Rejected.** Binding each name to its account's generation. A provisioning script that runs `DROP USER` and `CREATE USER` to reset its accounts would then remove every nurse's hash from each laptop at its next sync,
-and lock them out offline, while `scope list` still named them. Only an administrator can create the account, and the new one has none of the dropped one's privileges. This was argued, and not built.
+**Cause.** The list held only names.
+
+**Fix.** It also records the setting key, with its generation, of each account that has one of those names. A list of format 4 has no keys, and admits no account whose name was reused since the upgrade.
+If two lists overlap, a name in both admits the account that either knew.
+
+**Cost.** A script that resets its accounts by `DROP USER` and `CREATE USER` must set the list again, or those users cannot log in on the scope's nodes after their next sync. The fix was first rejected for that reason.
+The scopes' warnings now name such accounts.
+
+**Tests.** `TestScopeAdmitsOnlyTheAccountsThatItsListMeant`, `new_account_takes_listing_of_dropped_one.py`.

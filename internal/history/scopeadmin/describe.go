@@ -95,7 +95,7 @@ func describeScope(view *store.View, rules *scope.Rules, name string) (Scope, er
 		}
 		values = append(values, converted)
 	}
-	described := Scope{Name: name, Values: history.EncodeJSON(values), Members: []string{}, Accounts: definitions.Accounts[name], Pins: []Pin{}}
+	described := Scope{Name: name, Values: history.EncodeJSON(values), Members: []string{}, Accounts: definitions.Accounts[name].Names, Pins: []Pin{}}
 	for member, assigned := range definitions.Assignments {
 		if assigned == name {
 			described.Members = append(described.Members, member)

@@ -130,7 +130,7 @@ func (p *planner) planAccounts() error {
 	for _, user := range p.change.Accounts.Names {
 		if hasAccount, err := p.authority.HasAccount(user); err != nil {
 			return err
-		} else if !hasAccount && !slices.Contains(p.definitions.Accounts[name], user) {
+		} else if !hasAccount && !slices.Contains(p.definitions.Accounts[name].Names, user) {
 			return newArgumentError("scope %s: no account has the name %.80q; create it first", name, user)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // KeyPrefix, followed by the key of an account's setting, is the key of its State.
 const KeyPrefix = "password-key/"
 
+// ReusedNamePrefix starts the generation of an account if one with its user name, at any host, was dropped or has that prefix.
+const ReusedNamePrefix = "r"
+
 // The parameters of Argon2id are part of the stored format.
 const argonPassCount, argonMemoryKiB, argonThreadCount = 3, 32 << 10, 1
 

@@ -123,6 +123,8 @@ type Pin struct {
 type Accounts struct {
 	Scope string   `json:"scope"`
 	Names []string `json:"names"`
+	// Keys has the setting key, with its generation, of each account that had one of Names. It is nil in format 4.
+	Keys []string `json:"keys,omitzero"`
 }
 
 // GetKey identifies what the change decides.
@@ -162,7 +164,7 @@ type Definitions struct {
 	Scopes      map[string][]value.Value
 	Assignments map[string]string   // scope by member
 	Pins        []Pin               // not released
-	Accounts    map[string][]string // by scope; a scope without an entry allows all
+	Accounts    map[string]Accounts // by scope; a scope without an entry allows all
 	// Disputes has a sentence for each decision that overlapping changes have narrowed.
 	Disputes []string
 
@@ -174,7 +176,7 @@ type Definitions struct {
 func NewDefinitions(changes []Change) *Definitions {
 	d := &Definitions{
 		changes: slices.Clip(changes), changesByKey: map[string][]Change{}, headsByKey: map[string][]Change{},
-		Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string][]string{},
+		Scopes: map[string][]value.Value{}, Assignments: map[string]string{}, Accounts: map[string]Accounts{},
 	}
 	for _, change := range changes {
 		d.changesByKey[change.GetKey()] = append(d.changesByKey[change.GetKey()], change)
@@ -240,7 +242,7 @@ func (d *Definitions) addChange(change Change) {
 	case change.Pin != nil && !change.Pin.IsReleased:
 		d.Pins = append(d.Pins, *change.Pin)
 	case change.Accounts != nil && change.Accounts.Names != nil:
-		d.Accounts[change.Accounts.Scope] = change.Accounts.Names
+		d.Accounts[change.Accounts.Scope] = *change.Accounts
 	}
 }
 

@@ -44,6 +44,9 @@ func combineHeads(heads []Change) (combined Change, dispute string) {
 		return combined, ""
 	}
 	combined = heads[len(heads)-1]
+	if combined.Accounts != nil {
+		combined.Accounts = &Accounts{combined.Accounts.Scope, combined.Accounts.Names, uniteAccountKeys(heads)}
+	}
 	isValid := slices.ContainsFunc(heads, func(head Change) bool { return !head.IsVoid })
 	isAgreed := !slices.ContainsFunc(heads, func(head Change) bool { return !head.decidesAs(combined) })
 	if isValid && isAgreed {
@@ -62,7 +65,7 @@ func combineHeads(heads []Change) (combined Change, dispute string) {
 		return combined, fmt.Sprintf("the values of scope %s %s, so it has only those in every list until mesh_set_scope sets them", combined.Values.Scope, cause)
 	case combined.Accounts != nil:
 		names := intersect(heads, func(head Change) ([]string, bool) { return head.Accounts.Names, head.Accounts.Names != nil }, func(left, right string) bool { return left == right })
-		if combined.Accounts = (&Accounts{combined.Accounts.Scope, names}); names == nil {
+		if combined.Accounts.Names = names; names == nil {
 			return combined, ""
 		}
 		return combined, fmt.Sprintf("the accounts of scope %s %s, so it has only those in every list until mesh_set_scope_accounts sets them", combined.Accounts.Scope, cause)
@@ -72,6 +75,16 @@ func combineHeads(heads []Change) (combined Change, dispute string) {
 		return Change{}, "different root columns were set concurrently, so scopes hold only shared tables until mesh_set_scope_root sets one"
 	}
 	return Change{}, ""
+}
+
+// uniteAccountKeys returns the Accounts.Keys of the heads that are not void. If two have listed a name, each has admitted the account that it knew.
+func uniteAccountKeys(heads []Change) (keys []string) {
+	for _, head := range heads {
+		if !head.IsVoid && head.Accounts.Keys != nil {
+			keys = append(append([]string{}, keys...), head.Accounts.Keys...)
+		}
+	}
+	return keys
 }
 
 // decidesAs reports whether c and other, which have one key, have the same effect.

@@ -16,14 +16,14 @@ func TestVoidChangeOnlyRestricts(t *testing.T) {
 		{Clock: 2, Values: &Values{"north", []value.Value{one, two}}},
 		{Clock: 9, SeenClocks: []causal.Clock{1, 2}, IsVoid: true, Values: &Values{"north", []value.Value{two, value.FromInteger(3)}}},
 		{Clock: 9, IsVoid: true, Values: &Values{"south", []value.Value{one}}},
-		{Clock: 9, IsVoid: true, Accounts: &Accounts{"north", []string{"nurse"}}},
+		{Clock: 9, IsVoid: true, Accounts: &Accounts{Scope: "north", Names: []string{"nurse"}}},
 		{Clock: 9, IsVoid: true, Table: &TableRule{Kind: KindShared}},
 		{Clock: 9, IsVoid: true, Pin: &Pin{Scope: "north"}},
 		{Clock: 9, IsVoid: true, Root: &Root{}},
 	}
 	definitions := NewDefinitions(changes)
 	assert.Equal(t, map[string][]value.Value{"north": {two}}, definitions.Scopes)
-	assert.Equal(t, map[string][]string{"north": {"nurse"}}, definitions.Accounts)
+	assert.Equal(t, map[string]Accounts{"north": {Scope: "north", Names: []string{"nurse"}}}, definitions.Accounts)
 	assert.Equal(t, []any{0, 0, (*Root)(nil), 2}, []any{len(definitions.Tables), len(definitions.Pins), definitions.Root, len(definitions.Disputes)})
 
 	change := Change{Clock: 3, Values: &Values{"north", []value.Value{one}}}

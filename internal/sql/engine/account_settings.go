@@ -231,14 +231,11 @@ func (s accountSettings) loadCredentials(name accountName) (_ []*mysql_db.User, 
 	return s.applyChangedPasswords(listUsers(loaded)), err
 }
 
-// reusedNamePrefix starts the generation of an account if one with its user name, at any host, was dropped or has that prefix.
-const reusedNamePrefix = "r"
-
 func (e *accountEdit) newGeneration(name accountName) string {
 	userKey := fmt.Sprintf("%s%q@", accountKeyPrefix, name.user)
 	for key, value := range e.accountSettings {
-		if strings.HasPrefix(key, droppedKeyPrefix+userKey) && value != nil || strings.HasPrefix(key, generationKeyPrefix+userKey) && strings.HasPrefix(string(value), reusedNamePrefix) {
-			return reusedNamePrefix + rand.Text()
+		if strings.HasPrefix(key, droppedKeyPrefix+userKey) && value != nil || strings.HasPrefix(key, generationKeyPrefix+userKey) && strings.HasPrefix(string(value), password.ReusedNamePrefix) {
+			return password.ReusedNamePrefix + rand.Text()
 		}
 	}
 	return rand.Text()

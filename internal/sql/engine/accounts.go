@@ -145,7 +145,7 @@ func compareHostSpecificity(left, right *mysql_db.User) int {
 // formatAuthor records the generation only of an account whose name was used before.
 func (a *accounts) formatAuthor(client sql.Client, user string) string {
 	generation := a.loadedSettings.Load().getGeneration(getClientAccount(client))
-	if !strings.HasPrefix(generation, reusedNamePrefix) {
+	if !strings.HasPrefix(generation, password.ReusedNamePrefix) {
 		generation = ""
 	}
 	return commit.JoinAuthorWithGeneration(client.User, user, generation)

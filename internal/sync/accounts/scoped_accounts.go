@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/password"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 )
@@ -31,16 +32,74 @@ func (w accountWrite) getCredentialsUser() (user string, hasCredentials bool) {
 	return suffix, true
 }
 
-// HasUser reports whether an account, and no role, has that user name. root exists without a setting.
-func (r *Registry) HasUser(name string) (bool, error) {
-	settings, err := r.ListAccountSettings()
+// isAdmitted reports whether the nodes of a scope with list may hold the credentials of user under key, the key of an account or of its password.
+func isAdmitted(list scope.Accounts, user, key string) bool {
+	key = strings.TrimPrefix(key, password.KeyPrefix)
+	switch {
+	case list.Names == nil:
+		return true
+	case !slices.Contains(list.Names, user):
+		return false
+	case list.Keys == nil: // the list is of format 4, and so older than each generation with that prefix
+		return !strings.HasPrefix(key[len(trimGeneration(key)):], password.ReusedNamePrefix)
+	}
+	return slices.Contains(list.Keys, key)
+}
+
+func trimGeneration(key string) string { return key[:strings.LastIndex(key, `"`)+1] }
+
+// mapUsersByKey returns the user name of each account in settings, by the key of its present generation. It omits roles.
+func mapUsersByKey(settings map[string][]byte) map[string]string {
+	users := map[string]string{}
 	for key, setting := range settings {
-		if user, isAccount := (accountWrite{Key: key, Value: setting}).getCredentialsUser(); isAccount && user == name &&
-			!strings.HasPrefix(key, password.KeyPrefix) && !isRole(setting) {
-			return true, nil
+		nameKey := trimGeneration(key)
+		if user, isAccount := (accountWrite{Key: key, Value: setting}).getCredentialsUser(); isAccount && !strings.HasPrefix(key, password.KeyPrefix) &&
+			len(settings["dropped/"+nameKey]) == 0 && key == nameKey+string(settings["generation/"+nameKey]) && !isRole(setting) {
+			users[key] = user
 		}
 	}
-	return name == "root", err
+	return users
+}
+
+// ListAccountKeys returns the scope.Accounts.Keys for users. It is not nil.
+func (r *Registry) ListAccountKeys(users []string) ([]string, error) {
+	settings, err := r.ListAccountSettings()
+	keys := []string{}
+	for key, user := range mapUsersByKey(settings) {
+		if slices.Contains(users, user) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}
+
+// ListLaterNamesakes returns, for each of lists, the names that an account has which the list does not admit.
+func (r *Registry) ListLaterNamesakes(members *membership.Roster, lists map[string]scope.Accounts) map[string][]string {
+	if len(lists) == 0 {
+		return nil
+	}
+	changes, settings, namesByScope := r.listChanges(members), map[string][]byte{}, map[string][]string{}
+	for index, change := range changes {
+		changes[index] = change.addImpliedWrites()
+	}
+	for key, write := range foldAccountChanges(changes) {
+		settings[key] = write.Value
+	}
+	for key, user := range mapUsersByKey(settings) {
+		for name, list := range lists {
+			if slices.Contains(list.Names, user) && !isAdmitted(list, user, key) {
+				namesByScope[name] = append(namesByScope[name], user)
+			}
+		}
+	}
+	return namesByScope
+}
+
+// HasUser reports whether an account, and no role, has that user name. root exists without a setting.
+func (r *Registry) HasUser(name string) (bool, error) {
+	keys, err := r.ListAccountKeys([]string{name})
+	return len(keys) > 0 || name == "root", err
 }
 
 // splitByUser returns changes with the same effect, each of which has the credentials of one user or no credentials.
@@ -64,20 +123,20 @@ func (c *accountChange) splitByUser() (parts []*accountChange) {
 	return parts
 }
 
-// ListRecordKeys returns the setting keys of the records that a node with only the accounts of users may hold. nil allows all.
-func (r *Registry) ListRecordKeys(members *membership.Roster, users []string) (keys []string) {
+// ListRecordKeys returns the setting keys of the records that a node with only the accounts of list may hold.
+func (r *Registry) ListRecordKeys(members *membership.Roster, list scope.Accounts) (keys []string) {
 	for _, record := range members.ListRecords(membership.CategoryAccount) {
 		change := r.decodeChange(record)
-		if change != nil && (users == nil || !slices.ContainsFunc(change.Writes, func(write accountWrite) bool {
+		if change != nil && (list.Names == nil || !slices.ContainsFunc(change.Writes, func(write accountWrite) bool {
 			user, hasCredentials := write.getCredentialsUser()
-			return hasCredentials && !slices.Contains(users, user) && (strings.HasPrefix(write.Key, password.KeyPrefix) || !isRole(write.Value))
+			return hasCredentials && !isAdmitted(list, user, write.Key) && (strings.HasPrefix(write.Key, password.KeyPrefix) || !isRole(write.Value))
 		})) {
 			keys = append(keys, record.Key)
 		}
 	}
 	for _, change := range r.listPasswordRecords(members) {
 		user, _ := accountWrite{Key: change.CredentialsKey, Value: []byte(change.Next.Hash)}.getCredentialsUser()
-		if users == nil || slices.Contains(users, user) {
+		if isAdmitted(list, user, change.CredentialsKey) {
 			keys = append(keys, change.record.Key)
 		}
 	}

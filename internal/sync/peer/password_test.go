@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/password"
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/membership"
 )
@@ -201,7 +202,7 @@ func TestScopeGetsNoPasswordRecordOfAnotherUser(t *testing.T) {
 	members, err := founder.network.members.GetRoster()
 	require.NoError(t, err)
 	settings, selected := founder.readSettings(""), ""
-	for _, key := range founder.network.accounts.ListRecordKeys(members, []string{"ada"}) {
+	for _, key := range founder.network.accounts.ListRecordKeys(members, scope.Accounts{Names: []string{"ada"}}) {
 		selected += string(settings[key])
 	}
 	require.Contains(t, selected, "ada-changed")

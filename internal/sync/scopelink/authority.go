@@ -3,6 +3,7 @@ package scopelink
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -66,6 +67,11 @@ func (a *Authority) getDecisions(roster *membership.Roster) *decisions {
 		latest.byName = scope.NewDefinitions(latest.changes)
 	}
 	latest.scopes, latest.disputes = assignMembers(roster, latest.byName)
+	for name, users := range a.accounts.ListLaterNamesakes(roster, latest.byName.Accounts) {
+		latest.disputes[scope.Change{Accounts: &scope.Accounts{Scope: name}}.GetKey()] = fmt.Sprintf(
+			"scope %s lists %q, but not the accounts that were created later with those names; they cannot log in on its nodes until mesh_set_scope_accounts sets the list again",
+			name, slices.Compact(slices.Sorted(slices.Values(users))))
+	}
 	if previous != nil && previous.byName == latest.byName && maps.Equal(previous.scopes, latest.scopes) && maps.Equal(previous.disputes, latest.disputes) {
 		latest.definitions = previous.definitions
 	} else {
@@ -161,6 +167,10 @@ func (a *Authority) CommitScopeChange(ctx context.Context, change scope.Change, 
 	}
 	if change.Accounts != nil {
 		if err := a.accounts.SplitRecords(ctx); err != nil {
+			return causal.Dot{}, err
+		}
+		keys, err := a.accounts.ListAccountKeys(change.Accounts.Names)
+		if change.Accounts = (&scope.Accounts{Scope: change.Accounts.Scope, Names: change.Accounts.Names, Keys: keys}); err != nil {
 			return causal.Dot{}, err
 		}
 	}
