@@ -45,5 +45,5 @@ Collection removes markers after 7 days at most, once it has compacted the table
 ## Open
 
 - The simulator and the fleet checker have neither kind. `TestLocalTableMatchesReplicatedOneUnderRandomOperations` covers merges, state sync, collection and power loss.
-- `repair` holds one local table's rows in memory, and cannot tell whether a damaged block had a later change.
+- `repair` holds one local table's rows in memory. It [refuses](bugs/repair-of-destroyed-writes.md) if a damaged block can have had a later change.
 - The rows of a dropped local table stay on each node until it runs `mesh_erase_dropped`.

@@ -29,6 +29,7 @@ every commit that is lost.`,
 	}
 	command.Flags().StringVar(&options.PeerAddress, "peer", "", "the sync address `HOST:PORT` of a member to sync with")
 	command.Flags().BoolVar(&options.IsOffline, "offline", false, "continue even if unsent edits depend on commits that only other nodes hold")
+	command.Flags().BoolVar(&options.AllowsPartialResults, "allow-partial", false, "continue even if a destroyed write leaves a part of a transaction, or outdated rows")
 	return newDataCommand(command, func(i *invocation) error {
 		commandOptions := i.getNodeOptions() // its Credentials read the key once, which can come from a pipe
 		stopProgress := sync.OnceFunc(terminal.ShowProgress(func() string { return "Repairing" }))
@@ -101,6 +102,9 @@ func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Re
 	printRanges("Missing until a sync brings them back", report.HeldElsewhere)
 	if count := report.UnnamedReceivedCommitCount; count > 0 {
 		i.printLine("Missing until a sync brings them back: %s from other nodes, with unreadable IDs.", terminal.FormatCount(count, "commit"))
+	}
+	for _, result := range report.PartialResults {
+		i.printLine("Check: %s.", result)
 	}
 	for _, name := range report.LostLocalTables {
 		i.printLine("Lost: the rows of the node-local table %s, whose definition is missing.", name)

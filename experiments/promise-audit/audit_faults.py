@@ -118,6 +118,6 @@ class Faults:
         time.sleep(6)
         node.kill_process()
         node.disk_generation += 1
-        report = json.loads(node.run_command("repair", "--json", "--peer", f"{HOST}:{peer.sync_port}"))
+        report = json.loads(node.run_command("repair", "--json", "--allow-partial", "--peer", f"{HOST}:{peer.sync_port}"))
         node.recorder.append_entry("repair", node=node.name, generation=node.disk_generation, report=report)
         node.verify_files()

@@ -1,12 +1,29 @@
-# What `repair` shows of writes whose only copy is destroyed (open)
+# `repair` installed states that the node never had
 
-**Found by** a reviewer, a model, in the manual. The scripts are in `test/knownbugs/testdata/open/repair`. The report names the commit or table in each case.
+**Found by** a reviewer, a model, in the manual.
 
-**A `DELETE` after a lost copy.** The lost commit can have copied the rows, so repeating the deletion leaves them only in the history.
-An attempt kept the values of each row deleted after a lost commit, so that a `delete` conflict held them. Nothing tells what the lost commit did, so every later deletion became a conflict:
-up to 50,000 on a returning laptop, and four tests of ordinary repairs failed. It was undone. Omitting the deletions instead would return deleted rows. `meshdb revert` of the repeated deletion shows the rows.
+**How it showed.** After damage to the only copy of a write, `repair` exited with status 0, and had committed part of a transaction, repeated a `DELETE` whose preceding copy was lost,
+or returned a node-local row to an older state.
 
-**Part of a transaction.** If both the log entry and some rows are unreadable, no other copy exists. The choices are to commit the readable rows or to discard them too, and most commits without a log entry are in fact whole:
-the count of their operations was in that entry. Discarding would lose acknowledged edits that are intact.
+**Cause.** The destroyed bytes cannot be recovered, and `repair` chose for the operator. It also could not tell these cases from harmless ones: the count of a commit's operations was only in its log entry,
+and nothing recorded whether a destroyed record had written a node-local row.
 
-**An older node-local row.** A destroyed record of the write-ahead log can have written any row, and nothing else names its keys. To show no older state, `repair` would have to omit every row that was not written since, which is most of the table.
+**Fix.** `repair` lists each such result and changes nothing, unless `--allow-partial` is given. Three facts keep that refusal from repairs that are exact:
+
+- Each write stores the total of the node's operations. The totals on both sides of a destroyed record prove that a commit rebuilt from later rows is whole.
+- Each write to a node-local table stores the next number, and the watermark has the last. A missing number makes only the rows written before it uncertain.
+- The readable keys around a damaged block tell whether it held rows, and which.
+
+**Failed attempts.**
+
+| Attempt | Counterexample |
+|---|---|
+| A `delete` conflict for each row deleted after a lost commit | Up to 50,000 conflicts on a returning laptop. |
+| Refuse each commit that is rebuilt without its log entry | The insert of one row, which the next commit had updated, was refused although it was whole. |
+| Refuse each overwrite after a lost commit | Nearly every lossy repair needed the flag. An update to another value is the user's own choice of the row's state, so only deletions and NULL count. |
+
+**Cost.** One more key in each batch with a node-local write, up to 10 bytes in the summary, and three more scans of the files in a repair. A log of format 4 has no numbers, so its damage makes all node-local rows uncertain.
+A repair that only loses whole commits still exits with status 0, and lists them.
+
+**Tests.** `TestRepairRefusesPartialResultsOfADestroyedLogRecord`, `TestRepairShowsNoOutdatedLocalRowWithoutARefusal`, `TestDamageIsNeverSilent`, and the scripts
+`repair_commits_part_of_transaction.py`, `repair_repeats_deletion_after_lost_copy.py` and `repair_returns_older_local_row.py`.

@@ -29,8 +29,8 @@ const keptDirectoryName = "damaged"
 type RepairOptions struct {
 	// PeerAddress, if not empty, is the sync address of a member to take missing commits from.
 	PeerAddress string
-	// IsOffline is that of repair.Options.
-	IsOffline bool
+	// These are those of repair.Options.
+	IsOffline, AllowsPartialResults bool
 }
 
 // nodeRepair is one run of Repair.
@@ -72,7 +72,7 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	r.storeOptions.IsScoped = r.identity.IsScoped()
 	r.branches = branch.RepairOptions{
 		KeptDirectory: filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000")),
-		IsOffline:     repairOptions.IsOffline, RecordReport: r.recordBranchReport,
+		IsOffline:     repairOptions.IsOffline, AllowsPartialResults: repairOptions.AllowsPartialResults, RecordReport: r.recordBranchReport,
 	}
 	if err = r.repairStore(); err != nil {
 		return r.explainMissingCommits(err, "nothing was changed")
@@ -90,9 +90,11 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	return errors.Join(err, valueErr, removeLostPins(), removeRepairReport(options.Directory))
 }
 
-// explainMissingCommits adds the next step to repair.ErrNeedsPeer.
+// explainMissingCommits adds the next step to repair.ErrNeedsPeer and repair.ErrPartialResult.
 func (r *nodeRepair) explainMissingCommits(err error, consequence string) error {
-	if !errors.Is(err, repair.ErrNeedsPeer) {
+	if errors.Is(err, repair.ErrPartialResult) {
+		return fmt.Errorf("%w, so %s; name a --peer that has received it, or add --allow-partial to accept these results", err, consequence)
+	} else if !errors.Is(err, repair.ErrNeedsPeer) {
 		return err
 	}
 	remedy := "add --peer HOST:PORT, or"
@@ -108,7 +110,8 @@ func (r *nodeRepair) repairStore() error {
 		return err
 	}
 	options := repair.Options{
-		Store: r.storeOptions, KeptDirectory: filepath.Join(r.branches.KeptDirectory, storeDirectoryName), IsOffline: r.IsOffline, BranchStores: branchStores,
+		Store: r.storeOptions, KeptDirectory: filepath.Join(r.branches.KeptDirectory, storeDirectoryName), BranchStores: branchStores,
+		IsOffline: r.IsOffline, AllowsPartialResults: r.AllowsPartialResults,
 	}
 	if r.PeerAddress != "" {
 		options.Sync, options.QueryHeld, options.DeliverSealedCopies = r.syncWithPeer, r.queryHeld, r.deliverSealedCopies

@@ -20,8 +20,8 @@ import (
 type RepairOptions struct {
 	// KeptDirectory receives the damaged stores.
 	KeptDirectory string
-	// IsOffline is that of repair.Options, and IsNodeIncomplete that of repair.Branch.
-	IsOffline, IsNodeIncomplete bool
+	// IsOffline and AllowsPartialResults are those of repair.Options, and IsNodeIncomplete is that of repair.Branch.
+	IsOffline, AllowsPartialResults, IsNodeIncomplete bool
 	// RecordReport is called for each damaged branch, before its files change.
 	RecordReport func(name string, report repair.Report) error
 }
@@ -42,7 +42,7 @@ func ListStores(fileSystem vfs.FS, path string) (stores []damage.Directory, _ er
 	return stores, err
 }
 
-// CheckRepairable returns the repair.ErrNeedsPeer with which Repair would fail, and changes no branch.
+// CheckRepairable returns the error of a missing commit with which Repair would fail, and changes no branch.
 func (m *Manager) CheckRepairable(ctx context.Context, options RepairOptions) error {
 	for _, described := range m.listManifests() {
 		if options.IsOffline || !options.IsNodeIncomplete && !described.isUnreadable && described.hasBaseIn(m.node) {
@@ -135,7 +135,7 @@ func (m *Manager) prepareRepair(ctx context.Context, described manifest, options
 		}
 	}
 	return repair.Prepare(ctx, repair.Options{
-		Store: m.getStoreOptions(described), IsOffline: options.IsOffline,
+		Store: m.getStoreOptions(described), IsOffline: options.IsOffline, AllowsPartialResults: options.AllowsPartialResults,
 		Branch:        &repair.Branch{Node: m.node, IsNodeIncomplete: options.IsNodeIncomplete, Base: described.Base, Merges: merges},
 		KeptDirectory: m.directory.fileSystem.PathJoin(options.KeptDirectory, manifestPrefix+strings.ToLower(described.Name)),
 	})

@@ -17,8 +17,15 @@ import (
 type Commit struct {
 	Header commit.Header
 	// HasHeader is false if header has only what the rows and the schema records give.
-	HasHeader  bool
+	HasHeader bool
+	// HasBody is true if Operations come from the log.
+	HasBody    bool
 	Operations map[derive.RowID]*Operation
+}
+
+type largeValue struct {
+	row       derive.RowID
+	reference commit.Reference
 }
 
 // Operation is what is readable of a commit's change of one row.
@@ -61,6 +68,7 @@ func (e *Evidence) AddLoggedCommit(read *commit.Commit) {
 		return
 	}
 	salvaged.Header, salvaged.HasHeader = read.Header, true
+	salvaged.HasBody = salvaged.HasBody || len(read.Body) > 0 || read.OperationCount == 0
 	for _, dependency := range append([]causal.Dot{read.GetPredecessor()}, read.Parents...) {
 		e.addCommit(dependency)
 	}
@@ -91,9 +99,10 @@ func (e *Evidence) addVersions(row derive.RowID, versions []merge.Version) {
 	for index := range versions {
 		version := &versions[index]
 		if version.Value == nil {
-			continue
-		}
-		if operation := e.getOperation(version.Stamp, row); operation != nil {
+			if !e.IsHeld(version.Dot) {
+				e.largeValues[version.Dot] = append(e.largeValues[version.Dot], largeValue{row, version.GetReference()})
+			}
+		} else if operation := e.getOperation(version.Stamp, row); operation != nil {
 			operation.Writes[version.GetReference()] = commit.Write{
 				Column: version.Column, Priority: version.Priority, Value: bytes.Clone(version.Value), Annotation: version.Annotation,
 			}

@@ -36,11 +36,13 @@ type Evidence struct {
 	// lastCommits holds each commit that the watermark or a finding names as the last of this disk's node.
 	lastCommits []causal.Dot
 	held        causal.Records // the target's
+	// largeValues has, by commit, the versions whose values are stored apart from their rows.
+	largeValues map[causal.Dot][]largeValue
 }
 
 // New returns evidence of no commit.
 func New(options Options) *Evidence {
-	return &Evidence{Options: options, Epochs: map[causal.Epoch]*Epoch{}, Commits: map[causal.Dot]*Commit{}}
+	return &Evidence{Options: options, Epochs: map[causal.Epoch]*Epoch{}, Commits: map[causal.Dot]*Commit{}, largeValues: map[causal.Dot][]largeValue{}}
 }
 
 // SetHeld takes the target's epoch records. Their commits need no salvage.

@@ -44,10 +44,19 @@ type LocalRowState struct {
 	Clock causal.Clock
 }
 
+// LocalRowScan configures ScanLocalRows.
+type LocalRowScan struct {
+	Directory damage.Directory
+	// Rollback, if not nil, omits the rows of which it has discarded no change.
+	Rollback   *damage.Finding
+	Unreadable UnreadableWrites
+}
+
 // ScanLocalRows calls visit with the last readable state of each row of a node-local table, in no particular order.
-// If rollback is not nil, it omits the rows of which that has discarded no change.
-func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schema.Table, rollback *damage.Finding, visit func(LocalRowState) error) error {
+// It counts the rows, visited or not, that an unreadable write can have changed or deleted since.
+func ScanLocalRows(ctx context.Context, scan LocalRowScan, table *schema.Table, visit func(LocalRowState) error) (uncertainRowCount int, _ error) {
 	var record merge.Record
+	rollback := scan.Rollback
 	rows := map[string]*localRow{}
 	getRow := func(key []byte) *localRow {
 		if rows[string(key)] == nil {
@@ -55,7 +64,7 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		}
 		return rows[string(key)]
 	}
-	err := kv.ScanCorrected(ctx, directory, func(target kv.Space, key []byte, entry damage.Entry) {
+	err := kv.ScanCorrected(ctx, scan.Directory, func(target kv.Space, key []byte, entry damage.Entry) {
 		if entry.IsUnconfirmed || target.ID != uint64(table.ID) {
 			return
 		} else if target.Kind == kv.KindRow && rollback != nil && rollback.MayHaveDiscarded(entry.FileName) {
@@ -79,6 +88,9 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 		}
 	})
 	for key, row := range rows {
+		if row.stored != nil && !row.isDeleted() && scan.Unreadable.mayReplaceLocalRow(kv.GetRowSpace(table.ID).GetKey([]byte(key)), row.sequenceNumber) {
+			uncertainRowCount++
+		}
 		// A table can be the compaction of old rows, and only its marker orders an ingested deletion after them.
 		if err != nil || rollback != nil && !row.isInLaterLog && (!row.isInLaterTable || row.hasDeletion && row.deletionClock == 0) {
 			continue
@@ -96,7 +108,7 @@ func ScanLocalRows(ctx context.Context, directory damage.Directory, table *schem
 			err = visit(LocalRowState{[]byte(key), &record, row.clock})
 		}
 	}
-	return err
+	return uncertainRowCount, err
 }
 
 // ListLocalTables returns the IDs of the tables of which the files hold a node-local row, with the catalog of the readable schema records.

@@ -60,6 +60,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 
 func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
+	r.findings = append(r.findings, finding)
 	r.evidence.AddLastCommit(finding.LastCommit, finding.CommitCount)
 	if finding.Effect == damage.EffectRolledBack && r.rollback == nil {
 		r.rollback = &finding

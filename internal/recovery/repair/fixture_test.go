@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -101,6 +102,10 @@ func (f *fixture) getBackupDisk(t *testing.T) *vfs.MemFS {
 
 // repairDisk repairs the laptop's store on disk, with the help of server unless that is nil.
 func repairDisk(t *testing.T, disk *vfs.MemFS, server *storetest.Node) (repair.Report, error) {
+	return repairStore(t, getRepairOptions(t, disk, server))
+}
+
+func getRepairOptions(t *testing.T, disk *vfs.MemFS, server *storetest.Node) repair.Options {
 	options := repair.Options{Store: getStoreOptions(disk), KeptDirectory: "damaged/store"}
 	if server != nil {
 		options.Sync = func(target *store.Store) error {
@@ -108,13 +113,18 @@ func repairDisk(t *testing.T, disk *vfs.MemFS, server *storetest.Node) (repair.R
 			return nil
 		}
 	}
-	return repairStore(t, options)
+	return options
 }
 
+// repairStore allows partial results after a refusal, and requires that exactly such a repair reports them.
 func repairStore(t *testing.T, options repair.Options) (repair.Report, error) {
 	replacement, err := repair.Prepare(t.Context(), options)
+	if options.AllowsPartialResults = errors.Is(err, repair.ErrPartialResult); options.AllowsPartialResults {
+		replacement, err = repair.Prepare(t.Context(), options)
+	}
 	if replacement == nil {
 		return repair.Report{}, err
 	}
+	require.Equal(t, options.AllowsPartialResults, len(replacement.Report.PartialResults) > 0)
 	return replacement.Report, replacement.Install()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshdb/internal/base/terminal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/recovery/evidence"
@@ -78,7 +79,12 @@ func (r *storeRepair) restoreLocalTable(table *schema.Table, files damage.Direct
 	if r.Branch != nil {
 		restoreRows = r.target.ReplaceLocalRows
 	}
+	scan := evidence.LocalRowScan{Directory: files, Rollback: rollback, Unreadable: r.unreadable}
 	return restoreRows(r.ctx, table.ID, func(visit store.LocalRowVisitor) error {
-		return evidence.ScanLocalRows(r.ctx, files, table, rollback, func(row evidence.LocalRowState) error { return visit(row.Key, row.Record, row.Clock) })
+		uncertainRowCount, err := evidence.ScanLocalRows(r.ctx, scan, table, func(row evidence.LocalRowState) error { return visit(row.Key, row.Record, row.Clock) })
+		if uncertainRowCount > 0 && table.Drop == nil {
+			r.report.addPartialResult("%s of the node-local table %s.%s can be outdated or deleted", terminal.FormatCount(uncertainRowCount, "row"), table.DatabaseName, table.Name)
+		}
+		return err
 	})
 }

@@ -19,6 +19,9 @@ type planInput struct {
 	nodeHistory Report
 	// mayOmitLostCommits is Report.MayOmitLostCommits after the scan.
 	mayOmitLostCommits bool
+	// mayLackRows is true if a state of a row is unreadable, and isWhole has the commits that lack none even so.
+	mayLackRows bool
+	isWhole     map[causal.Dot]bool
 }
 
 // plan says what becomes of each commit that the damaged store held and the target lacks.

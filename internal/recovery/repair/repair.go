@@ -44,6 +44,8 @@ type Options struct {
 	DeliverSealedCopies func(localValues map[string][]byte) error
 	// IsOffline continues instead of failing with ErrNeedsPeer.
 	IsOffline bool
+	// AllowsPartialResults continues instead of failing with ErrPartialResult.
+	AllowsPartialResults bool
 	// BranchStores are those of the node's branches, whose logs have copies of its commits.
 	BranchStores []damage.Directory
 	// Branch is set for the store of a branch.
@@ -82,11 +84,13 @@ func (r *Replacement) Discard() error {
 // storeRepair is one run of Prepare.
 type storeRepair struct {
 	Options
-	ctx      context.Context
-	damaged  damage.Directory
-	evidence *evidence.Evidence
-	target   targetStore
-	report   Report
+	ctx        context.Context
+	damaged    damage.Directory
+	evidence   *evidence.Evidence
+	target     targetStore
+	report     Report
+	findings   []damage.Finding
+	unreadable evidence.UnreadableWrites
 	// rollback is the first finding of a rolled-back write-ahead log, or nil.
 	rollback *damage.Finding
 	// nodeHistory is that of a branch's node; see historyKey.
@@ -143,7 +147,10 @@ func runSteps(steps []func() error) error {
 	return nil
 }
 
-func (r *storeRepair) scanEpochs() error {
+func (r *storeRepair) scanEpochs() (err error) {
+	if r.unreadable, err = evidence.FindUnreadableWrites(r.ctx, r.damaged, r.findings); err != nil {
+		return err
+	}
 	isLastCommitKnown, err := r.evidence.ScanEpochs(r.ctx, r.damaged)
 	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.evidence.HasNewBase && !isLastCommitKnown
 	return err
@@ -185,7 +192,11 @@ func (r *storeRepair) salvageCommits() error {
 			return err
 		}
 	}
-	planned, err := makePlan(planInput{r.evidence, r.Branch, r.nodeHistory, r.report.MayOmitLostCommits})
+	isWhole, err := r.evidence.FindWholeCommits(r.ctx, r.damaged)
+	if err != nil {
+		return err
+	}
+	planned, err := makePlan(planInput{r.evidence, r.Branch, r.nodeHistory, r.report.MayOmitLostCommits, r.unreadable.MayIncludeRows(), isWhole})
 	if err != nil {
 		return err
 	} else if planned.needsPeer && !r.IsOffline && (!r.Store.IsScoped || r.mayOtherServerHoldMore) {
@@ -205,6 +216,9 @@ func (r *storeRepair) syncWithPeer() error {
 }
 
 func (r *storeRepair) finishTarget() error {
+	if err := r.checkPartialResults(); err != nil {
+		return err
+	}
 	problems, err := r.verifyTarget()
 	if len(problems) > 0 {
 		return fmt.Errorf("the repaired store does not verify, so nothing was replaced: %s", problems[0])

@@ -33,6 +33,8 @@ type Report struct {
 	SalvagedLocalTables []string `json:"salvaged_local_tables,omitempty"`
 	// LostLocalTables lists those whose readable rows were omitted, because their definition is missing.
 	LostLocalTables []string `json:"lost_local_tables,omitempty"`
+	// PartialResults describes each result that needed Options.AllowsPartialResults.
+	PartialResults []string `json:"partial_results,omitempty"`
 	// MigratedFromFormat is the store's format version before the repair, or zero if that was the current one or is unreadable.
 	MigratedFromFormat uint64 `json:"migrated_from_format,omitempty"`
 }
@@ -76,6 +78,7 @@ func (r *Report) AddEarlier(earlier Report) {
 	}
 	r.Problems, r.Lost, r.Rewritten = appendMissing(earlier.Problems, r.Problems), appendMissing(earlier.Lost, r.Lost), appendMissing(earlier.Rewritten, r.Rewritten)
 	r.SalvagedLocalTables, r.LostLocalTables = appendMissing(earlier.SalvagedLocalTables, r.SalvagedLocalTables), appendMissing(earlier.LostLocalTables, r.LostLocalTables)
+	r.PartialResults = appendMissing(earlier.PartialResults, r.PartialResults)
 	r.MayOmitLostCommits = r.MayOmitLostCommits || earlier.MayOmitLostCommits
 	r.MigratedFromFormat = max(r.MigratedFromFormat, earlier.MigratedFromFormat)
 }

@@ -26,6 +26,8 @@ type rewriter struct {
 	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
 	catalogAtLoss *schema.Catalog
 	protected     []droppedObject
+	// rewrittenSinceLoss has the commits that follow the last one with unreadable rows, and is nil before the first.
+	rewrittenSinceLoss map[causal.Dot]bool
 	// lastClock is the last result of assignClock.
 	lastClock causal.Clock
 	// isOffline is Options.IsOffline.
@@ -68,8 +70,10 @@ func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedComm
 	header, hasOmittedChanges := &salvaged.Header, false
 	transaction := r.target.Begin()
 	defer transaction.Rollback()
-	if r.isLostOrIncomplete(r.evidence.FindPredecessor(header.Dot)) {
-		r.catalogAtLoss = transaction.GetCatalog()
+	if predecessor := r.evidence.FindPredecessor(header.Dot); r.isLostOrIncomplete(predecessor) {
+		if r.catalogAtLoss = transaction.GetCatalog(); r.mayLackRows && !r.isWhole[predecessor] {
+			r.rewrittenSinceLoss = map[causal.Dot]bool{}
+		}
 	}
 	if len(header.Schema) > 0 {
 		changes, err := schema.DecodeChanges(header.Schema)
@@ -87,7 +91,7 @@ func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedComm
 			transaction.AddSchemaChanges(changes)
 		}
 	}
-	hasOmittedWrites, err := r.addOperations(transaction, salvaged, later[1:], hasOmittedChanges)
+	omissions, err := r.addOperations(transaction, salvaged, later[1:], hasOmittedChanges)
 	if err != nil {
 		return err
 	}
@@ -104,9 +108,10 @@ func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedComm
 		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
 		Clock: r.assignClock(header),
 	})
+	r.addPartialResults(salvaged, result.RowCount, omissions.lacksTarget)
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
-		isComplete := salvaged.HasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !hasOmittedChanges && !salvaged.lacksOmittedWork
+		isComplete := salvaged.HasHeader && result.RowCount == header.OperationCount && omissions == (omittedWrites{}) && !hasOmittedChanges && !salvaged.lacksOmittedWork
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err
@@ -122,9 +127,12 @@ func (r *rewriter) assignClock(header *commit.Header) causal.Clock {
 	return r.lastClock
 }
 
+// omittedWrites says why a replacement lacks writes of its commit, or may not show them.
+type omittedWrites struct{ lacksTarget, isProtected, mayLackScopedRow bool }
+
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks. A scoped node cannot tell such
 // a row from one outside its scope, so it omits no edit.
-func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
+func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (omissions omittedWrites, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
 	for _, row := range slices.SortedFunc(maps.Keys(salvaged.Operations), func(left, right derive.RowID) int {
@@ -132,34 +140,38 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 	}) {
 		table := transaction.GetCatalog().Tables[row.Table]
 		if err := r.checkScopedSchema(table, salvaged, row); err != nil {
-			return false, err
+			return omissions, err
 		} else if table == nil {
+			omissions.lacksTarget = true
 			continue
 		}
 		stored, err := readers.GetRow(row.Table, []byte(row.Key))
 		if err != nil {
-			return false, err
+			return omissions, err
 		}
 		operation := r.translateOperation(row, salvaged.Operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
-			isOmitted := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column.GetOwner()) == nil ||
-				hasOmittedChanges && r.isProtected(row.Table, write.Column.GetOwner()) // an erasure, or the resolution of a conflict of the drop
-			hasOmittedWrites = hasOmittedWrites || isOmitted
-			return isOmitted
+			lacksColumn := write.Column != commit.PresenceColumn && merge.FindRegister(table, write.Column.GetOwner()) == nil
+			isProtected := hasOmittedChanges && r.isProtected(row.Table, write.Column.GetOwner()) // an erasure, or the resolution of a conflict of the drop
+			omissions.lacksTarget, omissions.isProtected = omissions.lacksTarget || lacksColumn, omissions.isProtected || isProtected
+			return lacksColumn || isProtected
 		})
-		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) && r.evidence.ScopeBase == nil {
+		if len(operation.Writes) == 0 {
+			continue
+		} else if editsMissingRow(operation, stored) && r.evidence.ScopeBase == nil {
+			omissions.lacksTarget = true
 			continue
 		}
 		// Unless the edit supersedes a version that the server has, its row can be lost, and is then shown only if another repair returns it.
-		hasOmittedWrites = hasOmittedWrites || editsMissingRow(operation, stored) && !slices.ContainsFunc(operation.Supersedes, r.isInScopeBase)
+		omissions.mayLackScopedRow = omissions.mayLackScopedRow || editsMissingRow(operation, stored) && !slices.ContainsFunc(operation.Supersedes, r.isInScopeBase)
 		if r.branch == nil {
 			closeDeletions(operation, later)
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
-			return false, err
+			return omissions, err
 		}
 	}
-	return hasOmittedWrites, nil
+	return omissions, nil
 }
 
 // editsMissingRow reports whether operation updates a row that stored lacks, although an earlier row can hold its key.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -80,6 +81,7 @@ func (f *fixture) repairAndCheckRows(t *testing.T, disk *vfs.MemFS, expectedRows
 	require.NoError(t, err)
 	t.Logf("%v: restored %d, rewrote %d, lost %v", report.Problems, report.RestoredCommitCount, len(report.Rewritten), report.Lost)
 	require.NotEmpty(t, damagetest.ListFiles(t, disk, report.KeptDirectory))
+	require.False(t, isLossless && len(report.PartialResults) > 0, "partial_results=%v", report.PartialResults)
 
 	repaired := storetest.OpenNode(t, "laptop", disk)
 	require.NoError(t, repaired.CheckFiles(t.Context()))
@@ -88,6 +90,10 @@ func (f *fixture) repairAndCheckRows(t *testing.T, disk *vfs.MemFS, expectedRows
 	server.CatchUp(repaired)
 	storetest.RequireConverged(server, repaired)
 	expected, actual := indexRows(expectedRows), indexRows(server.ListRows("notes"))
+	if len(report.PartialResults) == 0 {
+		ingestedRowCount := len(slices.DeleteFunc(slices.Collect(maps.Values(actual)), func(body string) bool { return !strings.HasPrefix(body, "ingested") }))
+		require.Contains(t, []int{0, 400}, ingestedRowCount, "a part of a transaction was committed without a refusal")
+	}
 	for key, writers := range f.writers {
 		if !isLossless && slices.ContainsFunc(writers, func(dot causal.Dot) bool { return isReportedMissing(report, dot) }) {
 			delete(expected, key)

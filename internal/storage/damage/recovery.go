@@ -135,7 +135,10 @@ func (p *recoveryPlan) setLoss(file recordFile, result inspection, effect Effect
 	if !slices.Contains(p.names, file.id.getName()) {
 		problem = "the file is missing"
 	}
-	p.loss = &Finding{File: file.id.getName(), Problem: problem, Effect: effect, LastCommit: p.watermark.lastCommit, CommitCount: p.watermark.commitCount}
+	p.loss = &Finding{
+		File: file.id.getName(), Problem: problem, Effect: effect,
+		LastCommit: p.watermark.lastCommit, CommitCount: p.watermark.commitCount, LocalWriteCount: p.watermark.localWriteCount,
+	}
 }
 
 // findLastName returns the name with prefix that has the highest number, or "".

@@ -44,6 +44,8 @@ type Finding struct {
 	LastCommit causal.Dot `json:"last_commit,omitzero"`
 	// CommitCount is set with it, unless it is unknown: the number of commits of all nodes that the database had held.
 	CommitCount uint64 `json:"commit_count,omitzero"`
+	// LocalWriteCount is likewise the number of writes to node-local tables.
+	LocalWriteCount uint64 `json:"local_write_count,omitzero"`
 }
 
 func (f Finding) Error() string {

@@ -68,11 +68,11 @@ func (t *Tracker) SetLastReceivedCommit(dot causal.Dot) {
 	t.watermark.lastCommit = cmp.Or(t.writtenCommit, dot)
 }
 
-// SetCommitCount records how many commits, of all nodes, the database has written.
-func (t *Tracker) SetCommitCount(commitCount uint64) {
+// SetCounts records how many commits, of all nodes, the database has written, and how many writes to node-local tables.
+func (t *Tracker) SetCounts(commitCount, localWriteCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watermark.commitCount = commitCount
+	t.watermark.commitCount, t.watermark.localWriteCount = commitCount, localWriteCount
 }
 
 // parsePath returns the ID of a log file or manifest of the tracked database.

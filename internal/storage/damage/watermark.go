@@ -15,20 +15,22 @@ const (
 	// maxTailBytes is about what a hard disk writes in the time of an fsync.
 	maxTailBytes = 1 << 20
 	// maxHeaderSuffixBytes is the room that a header needs after its files.
-	maxHeaderSuffixBytes = 1 + 4*binary.MaxVarintLen64 + fingerprintBytes
+	maxHeaderSuffixBytes = 1 + 5*binary.MaxVarintLen64 + fingerprintBytes
 )
 
 // watermark says how much of the manifest and of each log file is durable, at least. Its header fills one sector,
 // so that a device writes it atomically. What an encrypted sector has no room for is always zero.
 //
-//	header = checksum (4 bytes), last commit, (file ID, fingerprint)..., 0, commit count, tail location, zeros
+//	header = checksum (4 bytes), last commit, (file ID, fingerprint)..., 0, commit count, tail location, local write count, zeros
 type watermark struct {
 	synced map[fileID]Fingerprint
 	// lastCommit is the last commit that this disk's node had written to the log. It says what a damaged log held.
 	lastCommit causal.Dot
 	// commitCount counts the commits of all nodes that the database had written. It is zero before format 3.
 	commitCount uint64
-	location    tailLocation
+	// localWriteCount is the number that the database had stored with its last write to a node-local table. It is zero before format 5.
+	localWriteCount uint64
+	location        tailLocation
 	// tail is what readWatermark has found at location. It is empty if the copy is torn or damaged.
 	tail []byte
 }
@@ -65,7 +67,7 @@ func (w watermark) encodeHeader(sector *[sectorBytes]byte) []byte {
 	for _, number := range [...]uint64{0, w.commitCount, uint64(w.location.copyOffset), uint64(w.location.logID), uint64(w.location.logOffset)} {
 		encoded = binary.AppendUvarint(encoded, number)
 	}
-	appendFingerprint(encoded, w.location.content)
+	binary.AppendUvarint(appendFingerprint(encoded, w.location.content), w.localWriteCount)
 	binary.LittleEndian.PutUint32(sector[:], computeStoredChecksum(sector[checksumBytes:]))
 	return sector[:]
 }
@@ -84,6 +86,7 @@ func (d Directory) readWatermark() (watermark, error) {
 	}
 	decoded.commitCount = reader.ReadUvarint()
 	decoded.location = tailLocation{int(reader.ReadUvarint()), fileID(reader.ReadUvarint()), int(reader.ReadUvarint()), readFingerprint(&reader)}
+	decoded.localWriteCount = reader.ReadUvarint()
 	if stored := content[min(len(content), decoded.location.copyOffset):]; decoded.location.content.matchesPrefix(stored) {
 		decoded.tail = stored[:decoded.location.content.length]
 	}

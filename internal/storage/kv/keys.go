@@ -68,6 +68,8 @@ var (
 	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))
 	SummaryKey   = metadataSpace.GetKey([]byte("summary"))
 	SealedKey    = metadataSpace.GetKey([]byte("sealed"))
+	// LocalWriteCountKey numbers the writes to node-local tables.
+	LocalWriteCountKey = metadataSpace.GetKey([]byte("localwrites"))
 	// UntrimmedKey exists while the log can hold expired commits.
 	UntrimmedKey = metadataSpace.GetKey([]byte("untrimmed"))
 	redoKey      = redoSpace.GetKey(nil)

@@ -40,6 +40,7 @@ type admission struct {
 	lastLocal            causal.Dot      // zero unless the commits were written here
 	abandoned            causal.Coverage // the pending commits that the write gives up
 	arrivalKind          arrivallog.Kind
+	writesLocalTables    bool
 	isCollection         bool // the write frees disk space, so it may use the reserve
 }
 
@@ -156,6 +157,9 @@ func (a *admission) write(batch *pebble.Batch, current *View, after derive.State
 	}
 	if !a.lastLocal.IsZero() {
 		next.lastLocal = a.lastLocal
+		for _, admitted := range a.Commits {
+			next.localChangeTotal += CountChanges(admitted.OperationCount, admitted.Schema)
+		}
 	}
 	if epoch := a.lastLocal.Epoch; epoch != 0 && a.graph.FindRecord(epoch) == nil {
 		if err := writeConfirmation(batch, epoch, 0); err != nil {
@@ -185,6 +189,12 @@ func (a *admission) write(batch *pebble.Batch, current *View, after derive.State
 	}
 	if err := writeDerivedMetadata(batch, current.state, after); err != nil {
 		return next, err
+	}
+	if a.writesLocalTables {
+		next.localWriteCount++
+		if err := batch.Set(kv.LocalWriteCountKey, kv.EncodeNumbers(next.localWriteCount), nil); err != nil {
+			return next, err
+		}
 	}
 	if err := a.writeArrival(batch, current, &next, after); err != nil {
 		return next, err

@@ -110,6 +110,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	}
 	pool := concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}
 	folded := appendUnreplicated(admitted.Commits, group...)
+	admitted.writesLocalTables = len(folded) > len(admitted.Commits)
 	applied, err := derive.ApplyCommits(pool, s.observeState(current.state), folded, maxGroupedRowBytes)
 	precedesDownload := func(local *localCommit) bool { return local.precedesDownload(current) }
 	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0 || slices.ContainsFunc(group, precedesDownload)) {

@@ -247,6 +247,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		return err
 	}
 	s.log.MoveBodies(&entry, job.Result.Writes)
+	job.admission.writesLocalTables = local.unreplicated != nil
 	job.validateReplay = func(group *localGroup) error {
 		if local.expected.hasKeyOf(group.delta.Writes) {
 			return ErrSerialization

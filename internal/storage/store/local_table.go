@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
@@ -20,6 +23,17 @@ import (
 func (v *View) isLocalTable(id commit.TableID) bool {
 	table := v.GetCatalog().Tables[id]
 	return table != nil && table.IsLocal
+}
+
+// loadLocalWriteCount returns zero for a store of an earlier format. A repair finds a destroyed write by its missing number.
+func loadLocalWriteCount(reader pebble.Reader) (uint64, error) {
+	encoded, err := kv.GetValue(reader, kv.LocalWriteCountKey)
+	if encoded == nil {
+		return 0, err
+	}
+	decoder := wire.NewReader(encoded)
+	count := decoder.ReadUint64()
+	return count, kv.MarkCorrupt(decoder.Finish())
 }
 
 // addLocalRow is addRow for a node-local table.

@@ -26,18 +26,44 @@ type summary struct {
 	heads        []causal.Dot
 	lastLocal    causal.Dot // the last commit written on this disk
 	nextPosition uint64     // of the next log entry
-	// lastArrival, scope, paths and gaps are stored under keys of their own.
-	lastArrival arrivallog.Record
-	scope       *ScopeState
-	paths       *causal.Paths
-	gaps        commitlog.Gaps
+	// localChangeTotal is the sum of CountChanges of the commits that format 5 has written on this disk.
+	localChangeTotal uint64
+	// These are stored under keys of their own.
+	localWriteCount uint64 // of the batches that wrote to node-local tables
+	lastArrival     arrivallog.Record
+	scope           *ScopeState
+	paths           *causal.Paths
+	gaps            commitlog.Gaps
 	// settingsGeneration and revertCount are not stored.
 	settingsGeneration, revertCount uint64
 }
 
 func (s *summary) encode() []byte {
 	encoded := append(kv.EncodeNumbers(s.commitCount, uint64(s.clock), s.nextPosition), s.commitSet[:]...)
-	return causal.AppendDots(causal.AppendDot(encoded, s.lastLocal), s.heads)
+	return binary.AppendUvarint(causal.AppendDots(causal.AppendDot(encoded, s.lastLocal), s.heads), s.localChangeTotal)
+}
+
+func (s *summary) decode(encoded []byte) (hasChangeTotal bool, _ error) {
+	decoder := wire.NewReader(encoded)
+	s.commitCount, s.clock, s.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
+	copy(s.commitSet[:], decoder.ReadFixed(len(s.commitSet)))
+	s.lastLocal, s.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
+	if hasChangeTotal = len(decoder.Remaining()) > 0; hasChangeTotal {
+		s.localChangeTotal = decoder.ReadUvarint()
+	}
+	return hasChangeTotal, kv.MarkCorrupt(decoder.Finish())
+}
+
+// CountChanges returns what a commit adds to the total of DecodeLocalChangeTotal.
+func CountChanges(operationCount int, encodedSchema []byte) uint64 {
+	return uint64(operationCount + min(1, len(encodedSchema)))
+}
+
+// DecodeLocalChangeTotal takes a value of kv.SummaryKey. It returns the last commit written on that disk, and the total of the changes through it.
+func DecodeLocalChangeTotal(encoded []byte) (last causal.Dot, total uint64, isKnown bool) {
+	var decoded summary
+	hasChangeTotal, err := decoded.decode(encoded)
+	return decoded.lastLocal, decoded.localChangeTotal, hasChangeTotal && err == nil
 }
 
 func loadSummary(reader pebble.Reader) (result summary, err error) {
@@ -47,17 +73,17 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 	if result.scope, err = loadScopeState(reader); err != nil {
 		return result, err
 	}
+	if result.localWriteCount, err = loadLocalWriteCount(reader); err != nil {
+		return result, err
+	}
 	encoded, err := kv.GetValue(reader, kv.SummaryKey)
 	if encoded == nil {
 		return result, err
 	}
-	decoder := wire.NewReader(encoded)
-	result.commitCount, result.clock, result.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
-	copy(result.commitSet[:], decoder.ReadFixed(len(result.commitSet)))
+	_, decodeErr := result.decode(encoded)
 	result.commitSet = digestCommitSet(result.commitSet, result.paths)
-	result.lastLocal, result.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
 	result.gaps, err = commitlog.LoadGaps(reader)
-	return result, cmp.Or(err, kv.MarkCorrupt(decoder.Finish()))
+	return result, cmp.Or(err, decodeErr)
 }
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {

@@ -106,7 +106,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 		s.confirmations.track(admitted.lastLocal)
 		s.database.Disk.Tracker.SetLastCommit(admitted.lastLocal)
 	}
-	s.database.Disk.Tracker.SetCommitCount(next.commitCount)
+	s.database.Disk.Tracker.SetCounts(next.commitCount, next.localWriteCount)
 	s.reportWriteLocked(after, &next)
 	s.conflictLog = s.conflictLog.appendWrite(s.written.state, after, ingested != nil)
 	s.setWrittenLocked(unpublishedWrite{s.newView(after, next), admitted, local})

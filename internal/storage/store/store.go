@@ -156,7 +156,7 @@ func (s *Store) load() error {
 	}
 	s.log = log
 	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
-	s.database.Disk.Tracker.SetCommitCount(loadedSummary.commitCount)
+	s.database.Disk.Tracker.SetCounts(loadedSummary.commitCount, loadedSummary.localWriteCount)
 	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
 	s.written = s.view.Retain()
 	if len(s.ListUnconfirmed()) > 0 {

@@ -101,7 +101,7 @@ func (i *injector) damageNode(ctx context.Context, node *cluster.Node) error {
 	}
 	// A peer can be failing too. A repair that fails in its last sync has still printed its report.
 	err = cluster.WaitUntil(ctx, func() error {
-		output, err := node.RunCommand(ctx, "repair", "--json", "--peer", i.nodes[i.random.IntN(len(i.links))].SyncAddress)
+		output, err := node.RunCommand(ctx, "repair", "--json", "--allow-partial", "--peer", i.nodes[i.random.IntN(len(i.links))].SyncAddress)
 		if err != nil {
 			slog.Info("repeating a repair", "node", node.Name, "error", err)
 		}

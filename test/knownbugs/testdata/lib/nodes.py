@@ -163,6 +163,17 @@ def repair_laptop(laptop: Node, server: Node, may_fail: bool = False) -> None:
         raise RuntimeError(f"repair of {laptop.name} exited with status {result.returncode}: {result.stderr}")
 
 
+def require_refused_repair(node: Node, expected_reason: str, *flags: str) -> None:
+    """Exit with status 1 unless `repair` refuses for expected_reason, and names it again under --allow-partial. Without damage, run a plain `repair`."""
+    result = run_logged(node, "repair", *flags)
+    if harness.IS_CONTROL:
+        return result.check_returncode()
+    if result.returncode != 1 or expected_reason not in result.stderr or os.path.exists(node.directory + "/damaged"):
+        harness.report_result(False, f"a refusal with {expected_reason!r} that changes nothing", f"exit_status={result.returncode}")
+    if expected_reason not in (output := run_checked(node, "repair", "--allow-partial", *flags)):
+        harness.report_result(False, f"a report with {expected_reason!r}", output)
+
+
 def write_file(name: str, text: str) -> str:
     """Write text to name in the temporary directory, and return its path."""
     path = os.path.join(harness.ROOT_DIRECTORY, name)
