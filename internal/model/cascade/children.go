@@ -159,12 +159,11 @@ func (r *Restoration) addKeyReuses(key *schema.ForeignKey, timeline *merge.Timel
 func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parent *removedParent, found *childIndex) error {
 	isUnknown := false
 	for _, cause := range parent.tombstone.Causes {
-		for _, birthKey := range found.birthKeys[cause] {
-			if !parent.tombstone.HasRetainedChildren || found.unknownCauses[cause] {
-				r.visitor.VisitCandidate(key.Child, []byte(birthKey))
+		if r.ReturnsAllChildren && (!parent.tombstone.HasRetainedChildren || found.unknownCauses[cause]) {
+			if err := r.visitCandidates(key, cause); err != nil {
+				return err
 			}
 		}
-		delete(found.birthKeys, cause)
 		// While the parent keeps its record, gc removes only the records of other parents' children.
 		hasRecord, isCollected := found.unknownCauses[cause]
 		isUnknown = isUnknown || hasRecord || isCollected && !parent.tombstone.HasRetainedChildren
@@ -184,6 +183,23 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parent *removed
 		return r.visitor.ReportUnknownChildren(key, parent.Row.GetID())
 	}
 	return nil
+}
+
+// visitCandidates visits each record of key.Child that cause has changed. A tombstone stays only with those of its own children, so it
+// does the same for the foreign keys to that table.
+func (r *Restoration) visitCandidates(key *schema.ForeignKey, cause causal.Dot) error {
+	found, err := r.indexChildren(key)
+	if err != nil || len(found.birthKeys[cause]) == 0 {
+		return err
+	}
+	for _, birthKey := range found.birthKeys[cause] {
+		r.visitor.VisitCandidate(key.Child, []byte(birthKey))
+	}
+	delete(found.birthKeys, cause)
+	for _, next := range r.listReferences(r.getChildTable(key)) {
+		err = cmp.Or(err, r.visitCandidates(next, cause))
+	}
+	return err
 }
 
 // isBeforeDeletion reports whether reuse is known not to follow deletion, of parent. Otherwise it can have superseded the only trace of a child.

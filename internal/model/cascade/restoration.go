@@ -41,7 +41,8 @@ type Visitor interface {
 	// ReportUnknownChildren is called if the deletion of parent also removed rows or references of key.Child whose values are
 	// collected, and which can have been that parent's.
 	ReportUnknownChildren(key *schema.ForeignKey, parent merge.RowID) error
-	// VisitCandidate is called for a record whose history decides which children return, although none of its rows need return.
+	// VisitCandidate is called, if ReturnsAllChildren is true, for a record whose history decides which children return, although none of its
+	// rows need return.
 	VisitCandidate(table *schema.Table, birthKey []byte)
 	// HasSeenDrop reports whether the author of deletion had seen drop, the drop of a foreign key. isKnown is false if the log cannot tell.
 	HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool, err error)

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"meshdb/internal/storage/kv"
 )
@@ -23,7 +25,7 @@ type compactionPlan struct {
 	lower, upper []byte // of the pending range, or nil
 }
 
-// addRange takes a range of Pebble keys above the previous one.
+// addRange takes a range of Pebble keys that overlaps no earlier one.
 func (p *compactionPlan) addRange(ctx context.Context, lower, upper []byte, obsoleteBytes int) (err error) {
 	exceedsBytes := func(lower, upper []byte, limit uint64) bool {
 		var byteCount uint64
@@ -36,12 +38,16 @@ func (p *compactionPlan) addRange(ctx context.Context, lower, upper []byte, obso
 		exceedsBytes(lower, upper, maxCompactionRatio*uint64(obsoleteBytes)) {
 		return err
 	}
-	if p.lower != nil && (exceedsBytes(p.upper, lower, smallCompactionBytes) || exceedsBytes(p.lower, upper, p.database.Disk.GetCompactionBytes())) {
+	if p.lower != nil {
+		bounds := [][]byte{p.lower, p.upper, lower, upper}
+		slices.SortFunc(bounds, bytes.Compare)
+		if !exceedsBytes(bounds[1], bounds[2], smallCompactionBytes) && !exceedsBytes(bounds[0], bounds[3], p.database.Disk.GetCompactionBytes()) {
+			p.lower, p.upper = bounds[0], bounds[3]
+			return err
+		}
 		err = p.compactPending(ctx)
 	}
-	if p.upper = upper; p.lower == nil {
-		p.lower = lower
-	}
+	p.lower, p.upper = lower, upper
 	return err
 }
 

@@ -18,11 +18,15 @@ import (
 // the row of a delete or schema conflict and the missing parent of a foreign_key conflict, their deleted
 // ancestors, and the rows to which the deletion of any of these cascaded. It also lists the shown rows whose
 // reference such a deletion set to NULL, since only their history holds the parent's key.
+//
+// A tombstone that stays for any reason pins the rows to which its deletion cascaded; see merge.Tombstone.HasRetainedChildren.
 type tombstonePins struct {
 	// catalog and conflictLog are those of the view that the pins were computed for.
 	catalog     *schema.Catalog
 	conflictLog *conflictLogEntry
 	rows        pinnedRows
+	// keptTombstones holds, by table, the deleted rows whose expired deletion stays with an unexpired record.
+	keptTombstones map[commit.TableID][]merge.RowID
 }
 
 // pinRule selects a row of table or, if foreignKey is set, the parent to which that row refers by reference.
@@ -47,6 +51,9 @@ func (p *tombstonePins) update(view *View) (err error) {
 	if !isIncremental {
 		for _, table := range view.GetCatalog().Tables {
 			err = cmp.Or(err, view.ScanConflicts(table, rules.addConflict), rules.addUnlistedOrphans(view, table))
+			for _, id := range p.keptTombstones[table.ID] {
+				rules = append(rules, pinRule{table: table, row: id})
+			}
 		}
 	}
 	if p.catalog, p.conflictLog = view.GetCatalog(), view.conflictLog; err != nil || isIncremental && len(rules) == 0 {

@@ -37,10 +37,14 @@ type rowCollector struct {
 
 func (c *rowCollector) collectTables(ctx context.Context) error {
 	view, checkReads := c.store.AcquireView(), c.store.graph.WatchReads()
-	tables := slices.DeleteFunc(derive.ListTables(view.GetCatalog()), func(table *schema.Table) bool {
+	tables := slices.DeleteFunc(listParentsFirst(view.GetCatalog()), func(table *schema.Table) bool {
 		return view.GetTableCounts(table.ID).Histories == 0
 	})
+	c.pins.keptTombstones = map[commit.TableID][]merge.RowID{}
 	err := c.loadSelection(ctx, view)
+	for index := 0; index < len(tables) && err == nil; index++ {
+		err = c.findKeptTombstones(ctx, view, tables[index].ID)
+	}
 	if view.Release(); err != nil {
 		return err
 	}
@@ -134,6 +138,42 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 
 // selectRows adds to selected the keys of one step's rows that have history to collect.
 func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
+	return c.scanExpiredRows(base, tableID, firstKey, func(key, stored []byte, row *merge.Record, collector *merge.Collector) {
+		switch {
+		case collector.CanCollect(row) && !c.pins.contains(tableID, key):
+			selected.Add(key, kv.EmptyValue)
+			c.obsoleteBytes[kv.KindRow] += len(key) + len(stored)
+			if c.obsoleteBytes[kv.KindLargeValue] += collector.ExpiredLargeBytes; row.History.HasArchive {
+				c.obsoleteBytes[kv.KindArchive] += collector.ExpiredBytes
+			}
+		case c.keptRows.count < maxListedRowCount:
+			c.keptRows.addRow(tableID, key)
+		default:
+			c.isIncomplete = true
+		}
+	})
+}
+
+// findKeptTombstones adds the rows of a table that can have had children to tombstonePins.keptTombstones.
+func (c *rowCollector) findKeptTombstones(ctx context.Context, view *View, tableID commit.TableID) (err error) {
+	if view.GetTableCounts(tableID).Tombstones == 0 || !view.GetCatalog().WasReferenced(tableID) || c.selection != nil && c.selection[kv.GetRowSpace(tableID)] == nil {
+		return nil
+	}
+	for firstKey := []byte{}; firstKey != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+		firstKey, err = c.scanExpiredRows(view.state, tableID, firstKey, func(key, _ []byte, row *merge.Record, collector *merge.Collector) {
+			id := merge.RowID{Key: string(key), Generation: row.GetLastGeneration()}
+			if !collector.CanCollect(row) && slices.ContainsFunc(row.ListDeletionsOf(id.Generation), func(deletion merge.Version) bool { return c.expired.Covers(deletion.Dot) }) {
+				c.pins.keptTombstones[tableID] = append(c.pins.keptTombstones[tableID], id)
+			}
+		})
+	}
+	return err
+}
+
+// scanExpiredRows calls visit with those of one step's rows that have an expired record, each with its collector after the first pass.
+func (c *rowCollector) scanExpiredRows(base derive.State, tableID commit.TableID, firstKey []byte,
+	visit func(key, stored []byte, row *merge.Record, collector *merge.Collector),
+) (nextKey []byte, err error) {
 	rows := base.NewSelectedCursor(kv.GetRowSpace(tableID), c.selection)
 	defer kv.CloseCursor(rows, &err)
 	var row merge.Record
@@ -156,21 +196,33 @@ func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID c
 			}
 			return nil
 		})
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case collector.ExpiredBytes == 0:
-		case collector.CanCollect(&row) && !c.pins.contains(tableID, key):
-			selected.Add(key, kv.EmptyValue)
-			c.obsoleteBytes[kv.KindRow] += len(key) + len(stored)
-			if c.obsoleteBytes[kv.KindLargeValue] += collector.ExpiredLargeBytes; row.History.HasArchive {
-				c.obsoleteBytes[kv.KindArchive] += collector.ExpiredBytes
-			}
-		case c.keptRows.count < maxListedRowCount:
-			c.keptRows.addRow(tableID, key)
-		default:
-			c.isIncomplete = true
+		} else if collector.ExpiredBytes > 0 {
+			visit(key, stored, &row, &collector)
 		}
 	}
 	return nil, nil
+}
+
+// listParentsFirst returns every table of catalog, each after the tables that it refers or referred to, except in a cycle. A conflict that
+// arrives during a collection, or after an interrupted one, then finds no tombstone whose children are collected.
+func listParentsFirst(catalog *schema.Catalog) (tables []*schema.Table) {
+	isVisited := map[commit.TableID]bool{}
+	var addTable func(table *schema.Table)
+	addTable = func(table *schema.Table) {
+		if isVisited[table.ID] {
+			return
+		}
+		isVisited[table.ID] = true
+		for _, key := range slices.Concat(table.ReferencedBy, catalog.ListFormerReferences(table)) {
+			addTable(catalog.Tables[key.Child.ID])
+		}
+		tables = append(tables, table)
+	}
+	for _, table := range derive.ListTables(catalog) {
+		addTable(table)
+	}
+	slices.Reverse(tables)
+	return tables
 }
