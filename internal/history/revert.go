@@ -184,7 +184,7 @@ func (s targetSet) contains(dot causal.Dot) bool {
 // planRevert adds the inverse schema changes to transaction, and returns the plan for the rows.
 func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (_ *changeset.Plan, err error) {
 	view := transaction.GetView()
-	check := dropCheck{view, targetSet{}, chunks}
+	check := dropCheck{view, targetSet{}, chunks, map[keptObject]bool{}}
 	for index := range targets {
 		if check.targets[targets[index].Dot], err = readOwnOrigins(&targets[index].Header); err != nil {
 			return nil, err
@@ -205,7 +205,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 			return !isConcurrent, err
 		},
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], check.targets)
+			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], check)
 			editor.target.IsConcurrent, editor.target.DeletesCopies = ancestry.isConcurrent, copySources[id] != nil
 			editor.target.HasRecord = func(birthKey string) (bool, error) { return hasRecord(view, id, birthKey) }
 			return editor
@@ -235,11 +235,13 @@ type revertEditor struct {
 	target    merge.RevertTarget
 }
 
-func newRevertEditor(before, after *schema.Table, targets targetSet) *revertEditor {
+func newRevertEditor(before, after *schema.Table, check dropCheck) *revertEditor {
 	editor := &revertEditor{table: after}
-	editor.target.IsOwnOrigin = func(origin causal.Dot) bool { return targets[editor.target.Dot].contains(origin) }
+	editor.target.IsOwnOrigin = func(origin causal.Dot) bool { return check.targets[editor.target.Dot].contains(origin) }
 	for _, column := range listDroppedColumns(before, after) {
-		editor.dropped = append(editor.dropped, column.ID)
+		if !check.contested[keptObject{after.ID, column.ID}] {
+			editor.dropped = append(editor.dropped, column.ID)
+		}
 	}
 	return editor
 }

@@ -83,7 +83,7 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, check 
 			}
 			err := cmp.Or(check.checkDrops(before, transaction.GetCatalog(), &target.Header), kept.checkConstraints(before, transaction.GetCatalog()))
 			if err == nil {
-				err = acceptOwnDrops(transaction, transaction.GetLastChange(), check.chunks)
+				err = check.acceptOwnDrops(transaction, transaction.GetLastChange())
 			}
 			if errors.Is(err, ErrRefused) && target.OperationCount > 0 {
 				kept.addDropped(before, transaction.GetCatalog())
@@ -96,10 +96,10 @@ func addInverses(transaction *store.Transaction, targets []commit.Commit, check 
 	return nil
 }
 
-// acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to the rows in chunks.
-func acceptOwnDrops(transaction *store.Transaction, applied schema.Change, chunks []changeset.Chunk) error {
+// acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to its rows, unless it is contested.
+func (c dropCheck) acceptOwnDrops(transaction *store.Transaction, applied schema.Change) error {
 	for _, table := range slices.Sorted(maps.Keys(applied.Seen)) {
-		if slices.ContainsFunc(chunks, func(chunk changeset.Chunk) bool { return chunk.Table == table }) {
+		if !c.contested[keptObject{table, applied.Column}] && slices.ContainsFunc(c.chunks, func(chunk changeset.Chunk) bool { return chunk.Table == table }) {
 			if err := transaction.ChangeSchema(schema.AcceptDrop(table, applied.Column)); err != nil {
 				return err
 			}
@@ -124,6 +124,9 @@ type dropCheck struct {
 	view    *store.View
 	targets targetSet
 	chunks  []changeset.Chunk
+	// contested holds the objects that the revert drops again while it puts back a write which their first drop had not seen. A schema
+	// conflict holds that write, as it did before the target.
+	contested map[keptObject]bool
 }
 
 // scanRevertedRows calls visit with each row of table as the revert of its changes leaves it.
@@ -134,7 +137,7 @@ func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(key []byte, 
 			changed = append(changed, chunk.Rows...)
 		}
 	}
-	rows, editor := c.view.NewRowReader(table.ID), newRevertEditor(table, table, c.targets)
+	rows, editor := c.view.NewRowReader(table.ID), newRevertEditor(table, table, c)
 	defer rows.Close()
 	var planner merge.Planner
 	visitRows := func(key []byte, record *merge.Record) (err error) {
@@ -159,6 +162,7 @@ func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(key []byte, 
 // checkDrops returns ErrRefused if after drops a table or column that would show data written since target
 // created or restored it. What the targets wrote does not count, and a value that a revert put back counts by its origin.
 func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Header) error {
+	contested := map[keptObject]bool{}
 	for _, table := range derive.ListTables(before) {
 		isDropped, columns := after.Tables[table.ID].Drop != nil, listDroppedColumns(table, after.Tables[table.ID])
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
@@ -188,7 +192,12 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 				column := merge.FindColumn(table, version.Column)
 				return version.Priority != commit.Pending && (column == nil || !bytes.Equal(version.Value, column.Fill))
 			}
-			return !c.targets.contains(version.Origin) && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
+			isUnseen := !c.targets.contains(version.Origin) && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
+			if isUnseen && undoneDrop != nil && version.Dot.Epoch == 0 && len(c.targets) == 1 {
+				contested[keptObject{table.ID, droppedColumn}] = true
+				return false
+			}
+			return isUnseen
 		}
 		err := c.scanRevertedRows(table, func(_ []byte, row *merge.Row) error {
 			if !row.IsShown() {
@@ -213,5 +222,6 @@ func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Head
 			return err
 		}
 	}
+	maps.Copy(c.contested, contested)
 	return nil
 }
