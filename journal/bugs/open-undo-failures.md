@@ -1,26 +1,6 @@
 # Open failures of reverts and `restore`
 
-None of these is fixed. The simulator found the seed, and testers, all models, wrote the scripts.
-
-## A repeated merge hides a lowered `max` value
-
-`TestOpenIntentHistoriesStillFail` replays seed 12074883 of `-survey policies`. A branch's merge sets a `max` cell, a write raises it, and another lowers it below the merged value. The node is restored from a backup, and merges
-the branch again before it has synced. The second copy is then shown, and the lowered value is in no conflict.
-
-A write names only the greater values that it replaces, so nothing relates the last write to the branch's. Naming each replaced merge would make a raising write look like a lowering one, to which other copies yield in needless conflicts.
-Letting a first merge yield to any later lowering write would add such conflicts too, and miss a second merge that is later than that write. A mark of its own would do, on every write of a cell after a merge. Neither was built.
-
-## The survey of fresh seeds
-
-4 of 19,500 histories from seed 21,000,000 failed: 4 of 7,500 of `policies`, and none of 6,000 each of `keys` and `mixed`. The goal of 50,000 without a loss is not met. The same test replays the four.
-The causes of the last three were read from their shrunk histories, and not confirmed in the code.
-
-| Seed | Failure | Cause |
-|---|---|---|
-| 21000508 | Inexact undo | A revert has undone a column's drop and an edit. Its own revert returns the edit, which counts as another commit's data, so the column stays. |
-| 21014558 | Lost write | A `DELETE` does not replace a revert's version of a `latest` cell that it has seen. A `delete` conflict then holds only that old value. |
-| 21018851 | Inexact undo | The same. The revert of the deletion then shows that version instead of the one shown before. |
-| 21014768 | Missing child, silent | After `gc` has collected the children's markers, a branch's merge renumbers their deleted parent. `restore` returns it without them, instead of refusing. |
+None of these is fixed. The simulator found the seeds, and testers, all models, wrote the scripts.
 
 ## A recount after a restart
 

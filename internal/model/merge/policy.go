@@ -33,6 +33,13 @@ func (v *Version) hasClockMarks() bool {
 	return isMarked
 }
 
+// getMergedClock returns the clock of the latest write of a branch that v, of a column with the policy max, repeats or descends from, or zero.
+// A node that was restored from a backup can merge that write, or an earlier one, again.
+func (v *Version) getMergedClock() causal.Clock {
+	clock, _ := v.getMarks().readClock(mergedSubject)
+	return clock
+}
+
 // isOutcome reports whether a resolution chose v.
 func (v *Version) isOutcome() bool {
 	return v.Kind == commit.KindResolution && v.Priority == commit.Direct
@@ -68,7 +75,7 @@ func (v *Version) hasReplaced(other *Version) bool {
 }
 
 func isPolicyMark(mark commit.Mark) bool {
-	return mark.Subject == rankSubject || mark.Subject == replacedSubject || mark.Subject == undoneSubject
+	return mark.Subject == rankSubject || mark.Subject == replacedSubject || mark.Subject == undoneSubject || mark.Subject == mergedSubject
 }
 
 // withLatestMarks returns m with added, which have subject, before its other marks of that subject.
@@ -98,7 +105,8 @@ func findGreatest(column *schema.Column, register []Version) (greatest *Version)
 }
 
 // mayBeReplaced reports whether v, of a column that merges by maximum, is a copy that yields to a later write in register. A value that the revert of an
-// update or a retype wrote below an edit yields to any. Every other copy yields only to a write that has lowered the cell.
+// update or a retype wrote below an edit yields to any. Every other copy yields only to a write that can have lowered the cell.
+// The first merge of a write yields only if that write also descends from a merged one which is no older.
 func (v *Version) mayBeReplaced(register []Version) bool {
 	isBelowEdit := v.Priority < register[0].Priority || v.IsPriorValue && register[0].Kind == commit.KindMerge
 	yieldsToAny := v.Kind == commit.KindRevert && isBelowEdit && !v.isRestoredGreatest() || v.Kind == commit.KindSchema
@@ -112,7 +120,11 @@ func (v *Version) mayBeReplaced(register []Version) bool {
 	isFirstMerge := v.Kind == commit.KindMerge && !v.hasClockMarks()
 	return slices.ContainsFunc(register, func(other Version) bool {
 		isLosingMerge := other.Kind == commit.KindMerge && other.Priority == commit.Pending // the edit to which it lost decides
-		return other.hasReplaced(v) || !isFirstMerge && other.isLaterThan(v) && !v.namesOrigin(greatestSubject, &other) &&
+		isLater := other.isLaterThan(v)
+		if isFirstMerge {
+			isLater = v.getMergedClock() != 0 && other.getMergedClock() >= v.getMergedClock() && v.GetOrigin() != other.GetOrigin()
+		}
+		return other.hasReplaced(v) || isLater && !v.namesOrigin(greatestSubject, &other) &&
 			(yieldsToAny && !isLosingMerge || other.hasSubject(replacedSubject))
 	})
 }
@@ -140,14 +152,16 @@ func (v *Version) ignoresPolicy() bool {
 }
 
 // markCopy gives version, which the step writes to column with priority, the clock of its original. Under max, the first merge of a branch's write
-// needs none, because nothing on a node can have replaced that write.
+// has it only as getMergedClock, because a write on a node can have replaced it only after another merge.
 func (d *Draft) markCopy(column *schema.Column, version *Version, priority commit.Priority) {
-	if column == nil || column.HasUpdateConflicts() || version.hasClockMarks() || version.Dot.IsZero() && priority == commit.Direct ||
-		column.Policy == schema.PolicyMax && d.stamp.Kind == commit.KindMerge && (version.isOwnWrite() || version.Kind == commit.KindMerge) &&
-			d.stored.findVersion(version.GetReference()) < 0 {
+	if column == nil || column.HasUpdateConflicts() || version.Clock >= draftClock || version.Dot.IsZero() && priority == commit.Direct {
 		return
 	}
-	if version.Clock < draftClock {
+	isMerged := column.Policy == schema.PolicyMax && d.stamp.Kind == commit.KindMerge && d.stored.findVersion(version.GetReference()) < 0
+	if isMerged && !column.OnUpdate.IsSet() && version.Kind != commit.KindMerge { // or else a refresh has marked it
+		version.Marks = version.getMarks().replaceClock(mergedSubject, version.Clock)
+	}
+	if !version.hasClockMarks() && (!isMerged || !version.isOwnWrite() && version.Kind != commit.KindMerge) {
 		version.Marks = version.getMarks().withClock(version.Clock)
 	}
 }
@@ -165,22 +179,28 @@ func keepSettledOrder(column *schema.Column, versions []Version) []Version {
 }
 
 // markReplacedValues applies to write, an update of column. Under max, it names the greater values that the update replaces, and those that
-// the replaced versions had named.
+// the replaced versions had named. It also names a value that a revert or resolution wrote, which can have discarded a greater one.
 func (b *writeBuilder) markReplacedValues(column *schema.Column, write *commit.Write) {
 	if column.Policy != schema.PolicyMax {
 		return
 	}
 	var replaced, inherited ReferenceMarks
+	var mergedClock causal.Clock
 	for _, version := range b.row.getCurrentRegister(column) {
 		if !slices.Contains(b.operation.Supersedes, version.GetReference()) {
 			continue
 		}
-		if inherited = append(inherited, version.getMarks().SelectSubject(replacedSubject)...); compareValues(column, &version, &Version{Value: write.Value}) > 0 {
+		inherited, mergedClock = append(inherited, version.getMarks().SelectSubject(replacedSubject)...), max(mergedClock, version.getMergedClock())
+		isCopy := (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) && !column.OnUpdate.IsSet()
+		if isCopy || compareValues(column, &version, &Version{Value: write.Value}) > 0 {
 			replaced = append(replaced, version.markOrigin(replacedSubject))
 		}
 	}
 	if len(replaced)+len(inherited) > 0 {
 		write.Marks = ReferenceMarks(write.Marks.GetList()).withLatestMarks(replacedSubject, append(replaced, inherited...))
+	}
+	if mergedClock != 0 {
+		write.Marks = ReferenceMarks(write.Marks.GetList()).replaceClock(mergedSubject, mergedClock)
 	}
 }
 

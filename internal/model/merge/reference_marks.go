@@ -40,7 +40,7 @@ func GetDefaultIdentity(key []byte, generation uint32) uint32 {
 const (
 	minReservedSubject = math.MaxUint32 - 31
 	cascadeSubject     = math.MaxUint32 - 31 // see CascadeMark
-	// undoneSubject names the origin of a write that a revert has undone by the version, and replacedSubject that of a greater value which
+	// undoneSubject names the origin of a write that a revert has undone by the version, and replacedSubject that of a greater value or a copy which
 	// the version has replaced; see policy.go.
 	undoneSubject   = math.MaxUint32 - 30
 	replacedSubject = math.MaxUint32 - 29
@@ -51,6 +51,7 @@ const (
 	contestedSubject = math.MaxUint32 - 26
 	seenStateSubject = math.MaxUint32 - 25 // see term.markSeen
 	reserveSubject   = math.MaxUint32 - 24 // see isReserveCopy
+	mergedSubject    = math.MaxUint32 - 23 // see getMergedClock
 
 	ownParentSubject         = math.MaxUint32 - 15 // see MarkOwnParent
 	originalTagSubject       = math.MaxUint32 - 14 // see MarkOriginalTags

@@ -124,7 +124,7 @@ func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 		if id == commit.KeyColumn {
 			builder.supersedeKey(nil)
 		} else if column := FindColumn(d.table, id); column != nil && column.Drop == nil {
-			builder.supersedeSeen(column)
+			builder.supersedeRemoved(column)
 		}
 	}
 	d.supersede(func(version *Version) bool {

@@ -86,9 +86,13 @@ func (v *Version) getRankClock() causal.Clock {
 
 // readClockMarks returns the clock that the marks of rankSubject hold, if v has them.
 func (v *Version) readClockMarks() (clock causal.Clock, isMarked bool) {
+	return v.getMarks().readClock(rankSubject)
+}
+
+func (m ReferenceMarks) readClock(subject uint32) (clock causal.Clock, isMarked bool) {
 	halfCount := 0
-	for _, mark := range v.getMarks() {
-		if mark.Subject == rankSubject {
+	for _, mark := range m {
+		if mark.Subject == subject {
 			clock, halfCount = clock<<32|causal.Clock(mark.Identity), halfCount+1
 		}
 	}
@@ -96,7 +100,11 @@ func (v *Version) readClockMarks() (clock causal.Clock, isMarked bool) {
 }
 
 func (m ReferenceMarks) withClock(clock causal.Clock) commit.Marks {
-	return commit.NewMarks(m.ReplaceSubject(rankSubject, commit.Mark{Subject: rankSubject, Identity: uint32(clock >> 32)}, commit.Mark{Subject: rankSubject, Identity: uint32(clock)}))
+	return m.replaceClock(rankSubject, clock)
+}
+
+func (m ReferenceMarks) replaceClock(subject uint32, clock causal.Clock) commit.Marks {
+	return commit.NewMarks(m.ReplaceSubject(subject, commit.Mark{Subject: subject, Identity: uint32(clock >> 32)}, commit.Mark{Subject: subject, Identity: uint32(clock)}))
 }
 
 // isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.

@@ -239,7 +239,7 @@ func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causa
 	case p.isGreatestToRestore(column, prior):
 		greatest := *findGreatest(column, prior)
 		p.demoteVersions(column, func(version Version) bool {
-			return version.Priority != commit.Pending && compareVersions(&version, &greatest) > 0 && version.competesWith(column, &greatest) && p.isShownAbove(column, &greatest, &version)
+			return version.Priority != commit.Pending && p.wasInConflictWith(column, &version, &greatest)
 		})
 		greatest.Marks = commit.NewMarks(greatest.getMarks().addMarks(commit.Mark{Subject: greatestSubject}))
 		p.rewrite(greatest, p.getRestorePriority(column.ID))
@@ -278,7 +278,8 @@ func (p *Planner) restoreDroppedCell(column *schema.Column, removed *Row, delete
 // revert or merge that replaced prior can rank below it too, but is a surviving edit.
 func (p *Planner) hadLostTo(column *schema.Column, version, prior *Version) bool {
 	if column.Policy == schema.PolicyLatest {
-		return p.isOlderWrite(version, prior) && (version.Priority != commit.Direct || !version.isCopyOf(prior)) // a restore repeats the edit that it shows
+		isRestoredEdit := version.Priority == commit.Direct && version.isCopyOf(prior) // a restore repeats the edit that it shows
+		return p.isOlderWrite(version, prior) && !isRestoredEdit || !version.ReplacesDeleted && p.wasInConflictWith(column, version, prior)
 	} else if version.Priority == commit.Pending {
 		return !version.ReplacesDeleted
 	} else if column.Policy == schema.PolicyMax || compareVersions(version, prior) < 0 {

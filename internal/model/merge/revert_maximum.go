@@ -37,6 +37,11 @@ func (p *Planner) isShownAbove(column *schema.Column, prior, version *Version) b
 	return p.countSupersessions(prior) <= 1 && isPreferred(column, prior, version)
 }
 
+// wasInConflictWith reports whether prior, which only the reverted deletion has superseded, would hide version in a conflict.
+func (p *Planner) wasInConflictWith(column *schema.Column, version, prior *Version) bool {
+	return compareVersions(version, prior) > 0 && version.competesWith(column, prior) && p.isShownAbove(column, prior, version)
+}
+
 // isPreferred reports whether column shows higher beside lower, which ranks below it.
 func isPreferred(column *schema.Column, higher, lower *Version) bool {
 	return column.Policy != schema.PolicyMax || findGreatest(column, []Version{*higher, *lower}).GetID() == higher.GetID()

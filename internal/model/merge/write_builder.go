@@ -211,7 +211,7 @@ func isChanged(table *schema.Table, position int, before, after []value.Value) b
 // supersedeRow adds references to the versions, other than presence, that the deletion of a shown row removes.
 func (b *writeBuilder) supersedeRow() {
 	for _, column := range b.table.Columns {
-		b.supersedeSeen(column)
+		b.supersedeRemoved(column)
 		b.supersedeTerms(column)
 	}
 	b.supersedeKey(nil)
@@ -223,6 +223,19 @@ func (b *writeBuilder) supersedeRow() {
 			}
 		}
 	}
+}
+
+// supersedeRemoved is supersedeSeen for the removal of the row. If column has a conflict despite its policy, the values that the policy has
+// settled stay too: it can prefer one of them to the competing value.
+func (b *writeBuilder) supersedeRemoved(column *schema.Column) {
+	if column.HasUpdateConflicts() || !hasCompetingValues(column, b.row.getCurrentRegister(column)) {
+		b.supersedeSeen(column)
+		return
+	}
+	shown := b.row.FindShown(b.table, column)
+	b.supersedeShownIf(column, func(version *Version) bool {
+		return HaveSameValue(column, version.Value, shown.Value) && !b.row.isUnfitBase(column, version)
+	})
 }
 
 // supersedeAll adds references to versions.

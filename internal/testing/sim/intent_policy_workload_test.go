@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"meshdb/internal/testing/sim/intent"
 )
 
@@ -50,17 +48,8 @@ func TestPolicyIntentHistories(t *testing.T) {
 		0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 438, 510, 548, 5000074, 5000820,
 		5000300, 5000486, 5000619, 11000082, 11000455, 11001724, 12001467, 12002628, 12002757, 12009478, 12019215, 12020341,
 		12027007, 12027168, 12028830, 12029031, 12029244, 12045200, 12047542, 12056002, 12056014, 12065691,
+		12074883, 21000508, 21014558, 21014768, 21018851, 31004968,
 	} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { requireNoFailure(t, surveyHistory(t, "policies", seed, nil)) })
 	}
-}
-
-// TestOpenIntentHistoriesStillFail replays the histories of journal/bugs/open-undo-failures.md, which are expected to fail.
-func TestOpenIntentHistoriesStillFail(t *testing.T) {
-	t.Parallel()
-	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 12074883, nil).FailureKinds)
-	require.Equal(t, []string{string(intent.InexactUndo)}, surveyHistory(t, "policies", 21000508, nil).FailureKinds)
-	require.Equal(t, []string{string(intent.LostWrite)}, surveyHistory(t, "policies", 21014558, nil).FailureKinds)
-	require.Equal(t, []string{string(intent.MissingChild)}, surveyHistory(t, "policies", 21014768, nil).FailureKinds)
-	require.Equal(t, []string{string(intent.InexactUndo)}, surveyHistory(t, "policies", 21018851, nil).FailureKinds)
 }

@@ -14,6 +14,8 @@ import (
 
 const cascadeSubject, undoneSubject, replacedSubject = 1<<32 - 32, 1<<32 - 31, 1<<32 - 30
 
+const mergedSubject = 1<<32 - 24
+
 func (v Version) getOrigin() causal.Dot { return cmp.Or(v.Origin, v.ID.Dot) }
 
 func (v Version) hashOrigin() uint32 { return hashMark(causal.AppendDot(nil, v.getOrigin()), "") }
@@ -64,8 +66,11 @@ func findGreatest(column *schema.Column, register []Version) *Version {
 			if other.isOutcome() {
 				otherClock = other.Writer.Clock
 			}
-			isLater := otherClock > clock && other.getOrigin() != version.getOrigin() && (isRecorded || kind != commit.KindMerge) &&
-				!slices.Contains(listIdentities(version, greatestSubject), other.hashOrigin())
+			isLater := otherClock > clock
+			if merged := listIdentities(version, mergedSubject); !isRecorded && kind == commit.KindMerge {
+				isLater = len(merged) > 0 && slices.Compare(listIdentities(other, mergedSubject), merged) >= 0
+			}
+			isLater = isLater && other.getOrigin() != version.getOrigin() && !slices.Contains(listIdentities(version, greatestSubject), other.hashOrigin())
 			return hasReplaced(other, version) || isLater && (isPrior && (other.Writer.Kind != commit.KindMerge || !isPending(other)) || len(listIdentities(other, replacedSubject)) > 0)
 		})
 	})
