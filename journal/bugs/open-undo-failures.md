@@ -7,17 +7,6 @@ None of these is fixed. The simulator found the seeds, and testers, all models, 
 `open/backfills/recount_after_restart_loses_visit.py` is a silent loss, which format 4 does not have. Two nodes each insert a visit, restart, add a `sum` column and fill it with `COUNT(*)`. Both write 1, and equal backfills count once.
 Such totals conflict if the node has written the counted table, but it knows that only since its start. The test would have to use the stored rows' origins. The second reader found it too late for a tested fix.
 
-## Histories of the reference model
-
-Of 500 histories of each test from seed 13,000,000, `TestWideIntentHistories` and `TestLinkIntentHistories` failed none. These failed, and all but 13000142 did so before the latest fixes too.
-
-| Test | Seeds | Symptom |
-|---|---|---|
-| `TestHistories` | 13000065, 13000463 | A repeated key has another spelling than the reference expects. Not traced. |
-| `TestHistories` | 13000142, 13000337 | A transaction opens a constraint's conflict that the reference does not expect. Not traced. |
-| `TestPolicyHistories` | 13000026, 13000181, 13000199, 13000395 | After `separate`, the conflict of a `sum` column stays open under its ID, for a term whose author saw both inserts. The check expects it to close. |
-| `TestPolicyHistories` | 13000439 | A former `sum` column of a returned collision shows a total, and the reference NULL. Not traced. |
-
 ## Scripts
 
 Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.

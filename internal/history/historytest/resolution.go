@@ -20,6 +20,7 @@ type ConflictState struct {
 	Row           merge.RowID
 	Reason, Cause string
 	ParentMovedTo json.RawMessage `json:"parent_moved_to"`
+	SeparatedTo   json.RawMessage `json:"separated_to"`
 	Versions      []struct{ ID string }
 }
 
@@ -47,7 +48,11 @@ func (s ConflictState) IsUnresolved(resolved ConflictState, request conflict.Req
 	case s.Kind == "foreign_key" && request.Action == conflict.ActionSeparate: // an equal reference can mean another insert
 		return slices.Equal(s.ParentMovedTo, resolved.ParentMovedTo)
 	case request.Action == conflict.ActionSeparate: // the other inserts, or a deletion, can still conflict
-		return len(s.Versions) >= len(resolved.Versions) || s.Kind == "update" && slices.Contains(s.Versions, struct{ ID string }{request.Version})
+		remaining := s.Versions
+		if s.Kind == "update" && s.SeparatedTo != nil && resolved.SeparatedTo == nil { // it now also lists each difference whose author saw both inserts
+			remaining = slices.DeleteFunc(slices.Clone(remaining), func(version struct{ ID string }) bool { return !slices.Contains(resolved.Versions, version) })
+		}
+		return len(remaining) >= len(resolved.Versions) || s.Kind == "update" && slices.Contains(s.Versions, struct{ ID string }{request.Version})
 	case request.Action == conflict.ActionRestore && s.Kind == "foreign_key": // the parent can return with a collision
 		return s.Cause != "concurrent_inserts" || resolved.Cause == s.Cause
 	case request.Action == conflict.ActionRestore && s.Kind == "schema": // a column can return with a value that does not fit its type

@@ -192,7 +192,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[string(content)] = true
 		}
-		if column.Policy == schema.PolicyMax && (version.isRestoredGreatest() || version.hasSubject(greatestSubject)) {
+		if column.Policy == schema.PolicyMax && (version.IsComputed || version.hasSubject(greatestSubject)) {
 			version.IsComputed, version.Marks = false, commit.NewMarks(version.getMarks().ReplaceSubject(greatestSubject))
 		}
 		if version.Column = column.ID; isAgreed || index == 0 && !keepsParents {

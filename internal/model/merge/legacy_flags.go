@@ -20,6 +20,7 @@ func (v *Version) isMergedAffirmation() bool {
 }
 
 // isRestoredGreatest reports whether v, of a column that merges by maximum, has a mark of greatestSubject or the flag that stood for it.
+// A revert gives clock marks to a value that is computed indeed, since its column can get that policy later.
 func (v *Version) isRestoredGreatest() bool {
-	return v.IsComputed || slices.Contains(v.getMarks(), commit.Mark{Subject: greatestSubject})
+	return v.IsComputed && !v.hasClockMarks() || slices.Contains(v.getMarks(), commit.Mark{Subject: greatestSubject})
 }

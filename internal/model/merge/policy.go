@@ -154,7 +154,9 @@ func (v *Version) ignoresPolicy() bool {
 // markCopy gives version, which the step writes to column with priority, the clock of its original. Under max, the first merge of a branch's write
 // has it only as getMergedClock, because a write on a node can have replaced it only after another merge.
 func (d *Draft) markCopy(column *schema.Column, version *Version, priority commit.Priority) {
-	if column == nil || column.HasUpdateConflicts() || version.Clock >= draftClock || version.Dot.IsZero() && priority == commit.Direct {
+	if column == nil || version.Clock >= draftClock || version.Dot.IsZero() && priority == commit.Direct {
+		return
+	} else if column.HasUpdateConflicts() && (d.stamp.Kind != commit.KindRevert || !version.IsComputed) { // see isRestoredGreatest
 		return
 	}
 	isMerged := column.Policy == schema.PolicyMax && d.stamp.Kind == commit.KindMerge && d.stored.findVersion(version.GetReference()) < 0

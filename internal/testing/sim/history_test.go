@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,15 +43,13 @@ func TestUpdateKeepsOneOfEqualCopies(t *testing.T) {
 	RunHistory(t, 7000069)
 }
 
-// TestOpenReferenceHistoriesStillFail replays two histories of journal/bugs/open-undo-failures.md, each of which is expected to fail.
-func TestOpenReferenceHistoriesStillFail(t *testing.T) {
+// TestReferenceRegressions replays the histories of journal/bugs/differences-from-reference-model.md.
+func TestReferenceRegressions(t *testing.T) {
 	t.Parallel()
-	for seed, run := range map[uint64]func(testing.TB, uint64){
-		13000065: func(t testing.TB, seed uint64) { RunHistory(t, seed) },
-		13000439: func(t testing.TB, seed uint64) { runWorkload(t, seed, workload.Policies) },
-	} {
-		recorder := &failureRecorder{TB: t}
-		recorder.runWithCleanups(func() { run(recorder, seed) })
-		require.True(t, recorder.Failed(), "seed %d passes; if its bug is fixed, make it a regression seed", seed)
+	for _, seed := range []uint64{13000065, 13000142, 13000337, 13000463} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { RunHistory(t, seed) })
+	}
+	for _, seed := range []uint64{13000026, 13000181, 13000199, 13000395, 13000439} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorkload(t, seed, workload.Policies) })
 	}
 }

@@ -219,9 +219,23 @@ func (r *replica) changeSchema() {
 				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
 					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
 			}
-			require.True(r.t, isDropped && (wasInConflict || isUnseen), "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
+			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened),
+				"commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
+}
+
+// isChildOfReusedKey reports whether opened is the conflict of a foreign key that after has moved from a primary key, under which the child's
+// parent is not the first row. The new parent table can have the copy of an earlier one.
+func isChildOfReusedKey(before, after *reference.State, opened reference.Conflict) bool {
+	return opened.Kind == reference.KindForeignKey && slices.ContainsFunc(after.Catalog.Tables[opened.Row.Table].ForeignKeys, func(key *schema.ForeignKey) bool {
+		if uint64(key.ID) != opened.Subject || !key.HasMoved() {
+			return false
+		}
+		former := key.FormerTargets[len(key.FormerTargets)-1]
+		first := reference.RowID{Table: former.Table, Key: opened.Value}
+		return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
+	})
 }
 
 // writeSetting commits a replicated setting. A large one makes its segment span several messages, and

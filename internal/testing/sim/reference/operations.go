@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
@@ -36,7 +37,7 @@ func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation)
 			build(id, func(b *operationBuilder) { b.addUpdate(before, after); b.markRemainingInserts() })
 		case before != nil:
 			for index, holder := range s.Holders[key] {
-				build(holder, func(b *operationBuilder) { b.addDelete(before, index > 0) })
+				build(holder, func(b *operationBuilder) { b.addDelete(index > 0) })
 			}
 		}
 	}
@@ -217,15 +218,19 @@ func (b *operationBuilder) repeat(version Version, priority commit.Priority, ori
 	})
 }
 
-func (b *operationBuilder) addDelete(values []value.Value, isDuplicate bool) {
+func (b *operationBuilder) addDelete(isDuplicate bool) {
 	b.supersede(commit.PresenceColumn, func(Version) bool { return true })
 	b.supersede(commit.KeyColumn, func(key Version) bool { return slices.Equal(key.Value, b.row[commit.KeyColumn][0].Value) })
-	if b.write(commit.PresenceColumn, encodePresence(flagDeleted|1<<12, b.encodeSpelling(values))); isDuplicate {
+	key := wire.NewReader(b.row.listKeys(b.table, string(b.Key))[0].Value.GetPayload())
+	key.ReadBytes() // its spelling remains, which a hidden duplicate need not share with the shown row
+	if b.write(commit.PresenceColumn, encodePresence(flagDeleted|1<<12, key.Remaining())); isDuplicate {
 		return
 	}
 	for _, column := range b.table.Columns {
+		hasConflict := !column.HasUpdateConflicts() && slices.ContainsFunc(b.row[column.ID], func(version Version) bool { return b.row.isLosing(b.table, column, version) })
 		b.supersede(column.ID, func(version Version) bool {
-			return b.isShown(column, version) && !b.row.hasUnfitTotal(column, &version)
+			return b.isShown(column, version) && !b.row.hasUnfitTotal(column, &version) &&
+				(!hasConflict || haveSameValue(column, version.Value, b.row.FindShown(b.table, column).Value))
 		})
 		b.supersede(column.ID.GetTermRegister(), func(Version) bool { return true })
 	}
