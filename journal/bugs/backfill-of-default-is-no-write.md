@@ -25,7 +25,8 @@ No node can know which rows another has counted, so now every total conflicts wi
 
 **Regressions of that fix.** A further tester, a model, found two. A range of keys counted as naming one row, so a batched backfill lost again; only an equality does now. Any stored function counted as a read, so a save through
 a formatting function erased an edit under `latest`; now the function must have read a table. The tester also showed that the guard of a resumable backfill, `AND flag = 0`, passed for an optimistic lock, which lost the backfill or doubled a `sum`.
-The first fix exempted every statement that names several rows, and the last tester, a model, showed that a joined compare-and-set then lost a decrement. The exemption now also needs a value that is derived from stored data, and a row that had the default. `SET x = IF(..., 1, x)` is no backfill, since it says to leave the cell.
+The first fix exempted every statement that names several rows, and the last tester, a model, showed that a joined compare-and-set then lost a decrement. The second also required a value that is derived from stored data, and a row that had the default. The tester of clients, a model,
+lost a decrement through that: `SET free_beds = capacity - 1 WHERE id IN (1, 2) AND free_beds = 10` has the very shape of a guarded backfill. So the exemption is gone. Such a statement is both, and two equal results conflict, as in format 4. `SET x = IF(..., 1, x)` is no backfill, since it says to leave the cell.
 
 **Upserts.** `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` lost the default, and doubled a `sum`. It is now a backfill if it selects from a stored table and updates only added columns. An upsert of listed values is how applications save.
 

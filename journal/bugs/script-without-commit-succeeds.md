@@ -9,3 +9,5 @@
 **Fix.** Each summary does, and a script fails if its last one has them.
 
 **Test.** `TestSQLCommand`.
+
+**Regression.** The tester of clients, a model, found that a transaction which had only locked a row failed the script too. The check now asks for written tables (`locking_read_counts_as_uncommitted_change`).

@@ -218,6 +218,7 @@ func TestSQLCommand(t *testing.T) {
 			"BEGIN;\nDELETE FROM patients WHERE id = 3;\nINSERT INTO patients VALUES (1, 'Again', NULL);\nCOMMIT")
 		require.Equal(t, "3", laptop.runSQL("SELECT COUNT(*) FROM patients"), "the failed script rolled back")
 		laptop.requireFailure("has no COMMIT", "sql", "BEGIN; DELETE FROM patients WHERE id = 3")
+		require.Equal(t, "3", laptop.runSQL("BEGIN; SELECT id FROM patients WHERE id = 3 FOR UPDATE"), "a lock is no change")
 		require.Equal(t, "3", laptop.runSQL("BEGIN; DELETE FROM patients WHERE id = 3; ROLLBACK; BEGIN; SELECT COUNT(*) FROM patients"))
 
 		require.Equal(t, "0xff00fe", laptop.runSQL("CREATE TABLE scans (id INT PRIMARY KEY, image BLOB);"+

@@ -130,16 +130,6 @@ func (t assignmentTracer) isChosenByRow(assigned *expression.GetField, definitio
 	return (readsKey || readsData) && (isSoleAssignment || hasReadTable) || readsData && (hasAddedColumn || !t.selectsOneRow(assigned, definition))
 }
 
-// mayBeGuardedBackfill reports whether the statement can compare column only to skip the rows that it has filled, and not as an optimistic lock. It then
-// derives operand from stored data, for several rows.
-func (t assignmentTracer) mayBeGuardedBackfill(assigned *expression.GetField, operand sql.Expression, definition *schema.Table, column *schema.Column) bool {
-	if !getTransaction(t.ctx).Statement.backfilledColumns.contains(definition, column) || t.selectsOneRow(assigned, definition) {
-		return false
-	}
-	inputs := t.classifyInputs(operand, assigned, definition)
-	return inputs.readsOwnRow || inputs.readsOtherTable
-}
-
 // mayBeRecount reports whether operand can count or sum stored rows. Two such values must not count once, even in a migration: each node can have rows that the other lacks.
 func (t assignmentTracer) mayBeRecount(operand sql.Expression) bool {
 	return t.containsExpression(operand, func(inspected sql.Expression) bool {

@@ -68,7 +68,7 @@ func (s *Scan) recordRead() {
 // markComputed marks the computed cells of a row that the running statement has changed from before, which can be nil, to after.
 func (t *Transaction) markComputed(target *source, table *schema.Table, before, after []value.Value) {
 	t.markBackfilled(target, table, after)
-	if t.Statement.computedColumns == nil && t.Statement.pooledColumns == nil && t.Statement.guardedColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
+	if t.Statement.computedColumns == nil && t.Statement.pooledColumns == nil && t.Statement.functionColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
 		return
 	}
 	key := table.AppendKey(nil, table.Primary, after)
@@ -82,7 +82,6 @@ func (t *Transaction) markComputed(target *source, table *schema.Table, before, 
 		isChanged := before == nil || !bytes.Equal(before[position], after[position])
 		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) ||
 			isChanged && (slices.Contains(readColumns, column.ID) || t.Statement.pooledColumns.contains(table, column) && t.provider.findNodeReads(table.ID).hasRow(readKey)) ||
-			t.Statement.guardedColumns.contains(table, column) && (before == nil || !bytes.Equal(before[position], column.Fill)) ||
 			t.Statement.functionColumns.contains(table, column) && (t.Statement.hasFunctionTotal || t.variableColumns.contains(table, column)) {
 			positions = append(positions, position)
 		}
@@ -221,8 +220,6 @@ func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
 			mayBeReadResult := transaction.provider.findNodeReads(definition.ID).hasColumn(column.ID) && !t.hasInput(assignment.Children()[1])
 			switch {
 			case !isCompared && !mayBeReadResult || !identifiesRow(definition.Primary) && !slices.ContainsFunc(definition.Indexes, identifiesRow):
-			case isCompared && t.mayBeGuardedBackfill(field, assignment.Children()[1], definition, column):
-				transaction.Statement.guardedColumns.add(definition, column)
 			case isCompared:
 				t.addColumn(definition, column)
 			default:

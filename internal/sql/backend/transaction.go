@@ -129,8 +129,6 @@ type Statement struct {
 	computedColumns   columnSet
 	assignsVariables  bool
 	backfilledColumns columnSet // see traceBackfills
-	// guardedColumns count as computed in each row that had another value than the Fill; see mayBeGuardedBackfill.
-	guardedColumns columnSet
 	// functionBackfills count as backfilledColumns once hasFunctionRead says that a stored function has read a replicated table.
 	functionBackfills columnSet
 	hasFunctionRead   bool
@@ -359,6 +357,12 @@ func (t *Transaction) findWritten() *source {
 
 // HasChanges reports whether the transaction has written or locked anything.
 func (t *Transaction) HasChanges() bool { return t.findWritten() != nil }
+
+// HasWrites is HasChanges without the locks.
+func (t *Transaction) HasWrites() bool {
+	written := t.findWritten()
+	return written != nil && len(written.ListWrittenTables()) > 0
+}
 
 // HasRowChanges is HasChanges without the changes of the schema.
 func (t *Transaction) HasRowChanges() bool {

@@ -88,7 +88,7 @@ func (s *Session) isInTransaction(ctx *sql.Context) bool {
 func (s *Session) HasUncommittedChanges() bool {
 	s.commandMutex.Lock()
 	defer s.commandMutex.Unlock()
-	return s.transaction.HasChanges()
+	return s.transaction.HasWrites()
 }
 
 // releaseUnusedSnapshots runs after each statement. As in MySQL, a transaction's snapshot dates from its
