@@ -41,7 +41,6 @@ Two more testers, both models, found that the first rule for clearings had trade
 **Cost.** A repeated copy adds a setting of about 100 bytes to its commit. So does each clearing. The drop of a staging table lists the rows that a filtered copy left out. A query updates one map entry for each scan. More
 drops list rows: after a recurring `INSERT ... SELECT` of the dropped column that scans its table, or after a connection has queried it and filled something newer. A branch that clears and drops lists all cleared rows if one write was missed.
 
-**Open.** Nothing shows from which query a client's value comes. So a converted copy is not recognized if one connection reads and another writes, if its target had rows, or if it fills at most half of the rows and
-another connection makes the drop (`drop_loses_edit_after_copy_by_two_connections.py`); writes that are concurrent with such a column's backfill are still listed. Nothing tells a user's deletion on the migrating node from a migration that deletes row by row, or one of several rows from a batch; so a batch of one row is listed needlessly (`missed_deletion_lists_all_batched_rows.py`, by a fourth tester, a model, in which the later batches were listed too).
+[Copies by several connections](drop-misses-copies-by-several-connections.md) and [deletions beside the migration's](drop-takes-users-deletion-for-migrations.md) followed.
 
 **Tests.** `TestDropListsTheEditThatAnyCopyMissed`, `TestDropListsTheEditThatFollowsTheCopyInItsTransaction`, `TestClearingHidesNoMissedInsertOrDeletion`, `TestApplicationsClearingIsAMissedWrite`, `TestDropAfterOrdinaryWorkOpensNoConflict`, and six more migrations in `TestRandomMigrations`.

@@ -21,7 +21,7 @@ import (
 type Origin struct {
 	// DroppedTables lists the tables that the statement drops.
 	DroppedTables []commit.TableID
-	// Copies lists those that the connection can have made through its client.
+	// Copies lists those that the connections of the node can have made through their clients, and that no setting records.
 	Copies []Copy
 }
 

@@ -71,7 +71,7 @@ func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clea
 			return nil, err
 		}
 	}
-	var ownDeletions []causal.Dot
+	var ownDeletions []ownDeletion
 	var last causal.Dot
 	for dot, removed := range removals {
 		if removed.clock > removals[last].clock {
@@ -89,7 +89,11 @@ func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clea
 		case inserted.rowCount == removed.rowCount && inserted.keySum == removed.keySum && (comparison.hasKey() || hasRun(header, copied)):
 			found[dot] = &clearing{dot: dot, isStep: true, isMove: true}
 		case record == nil && node == copied.node && d.column == nil:
-			ownDeletions, ownDeletionCount = append(ownDeletions, dot), ownDeletionCount+removed.rowCount
+			deletion, err := d.findDeletion(header)
+			if err != nil {
+				return nil, err
+			}
+			ownDeletions, ownDeletionCount = append(ownDeletions, ownDeletion{deletion, removed, dot}), ownDeletionCount+removed.rowCount
 		case record != nil:
 			found[dot] = &clearing{dot: dot, isLast: isLast, runs: append(record.Runs, dot)}
 			// An application's is that of another node, one that new values follow, or one that precedes the copy.
@@ -105,13 +109,12 @@ func (d *drop) findClearings(copied objectCopy, comparison *rowComparison) (clea
 			insertCount += inserted.rowCount
 		}
 	}
-	// The node of the copy has moved rows if it has emptied the table, or deleted as many as were copied. Beside batches, the deletion of one row is an
-	// application's, unless it is the last.
-	if len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && slices.Contains(ownDeletions, last) || insertCount > 0 && ownDeletionCount >= insertCount {
-		slices.SortFunc(ownDeletions, func(left, right causal.Dot) int { return cmp.Compare(removals[right].clock, removals[left].clock) })
-		for index, dot := range ownDeletions {
-			isStep := index == 0 || removals[dot].rowCount > 1 || ownDeletionCount == len(ownDeletions)
-			found[dot] = &clearing{dot: dot, isStep: isStep, runs: []causal.Dot{copied.lastRun.Dot}}
+	// The node of the copy has moved rows if it has emptied the table, or deleted as many as were copied.
+	isLastOwn := slices.ContainsFunc(ownDeletions, func(deletion ownDeletion) bool { return deletion.dot == last })
+	if len(d.clearingRecords) == 0 && d.view.GetTableCounts(d.table.ID).Rows == 0 && isLastOwn || insertCount > 0 && ownDeletionCount >= insertCount {
+		steps := selectSteps(ownDeletions)
+		for _, deletion := range ownDeletions {
+			found[deletion.dot] = &clearing{dot: deletion.dot, isStep: steps[deletion.dot], runs: []causal.Dot{copied.lastRun.Dot}}
 		}
 	}
 	return found, nil

@@ -32,6 +32,10 @@ type Copy struct {
 	IsUnfiltered bool `json:",omitzero"`
 	// IsByClient is true if a connection has read Source by queries, and has then filled Target with values from its client or from variables.
 	IsByClient bool `json:",omitzero"`
+	// HasOtherReader is true if those queries were another connection's.
+	HasOtherReader bool `json:",omitzero"`
+	// FollowsTableScan is true if a connection has read each row of Source and has then written to Target, which can be older. It is not stored.
+	FollowsTableScan bool `json:"-"`
 	// PrecedesOwnWrite is true if the transaction has changed Source afterwards.
 	PrecedesOwnWrite bool `json:",omitzero"`
 	// Snapshot is the version vector that was read.
@@ -73,6 +77,9 @@ func formatCopyKey(view *store.View, statement Copy) string {
 	columns := fmt.Append(nil, statement.SourceColumns)
 	if statement.IsByClient {
 		columns = append(columns, "client"...)
+	}
+	if statement.HasOtherReader {
+		columns = append(columns, "other"...)
 	}
 	return fmt.Sprintf("%s%x/%s", formatTargetPrefix(statement), xxhash.Sum64(columns), view.Store.GetOptions().Node)
 }

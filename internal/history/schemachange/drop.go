@@ -108,7 +108,7 @@ func (d *drop) listCopies() (copies []objectCopy, _ error) {
 		} else if !slices.ContainsFunc(statements, func(statement copyRecord) bool { return statement.hasSameTarget(record.Copy) }) {
 			if isOlder, err := d.hasRowsOlderThanTarget(record.Copy); err != nil {
 				return nil, err
-			} else if isOlder {
+			} else if isOlder || record.FollowsTableScan {
 				copies = append(copies, copied)
 			}
 		}
@@ -139,10 +139,11 @@ func (d *drop) hasRowsOlderThanTarget(copied Copy) (isOlder bool, _ error) {
 }
 
 // isCurrent reports whether record is of the dropped object, and its result outlasts the drop. A copy of whole rows under their column names replaces no single
-// column. A client that has read whole rows can have used any column, so its record counts only while the log retains it.
+// column. A client that has read whole rows can have used any column, and another connection's query need not be the writer's source, so such a record counts only while the log retains it.
 func (d *drop) isCurrent(record *copyRecord) (bool, error) {
-	if d.column == nil && record.Target == d.table.ID || d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) ||
-		record.HasAllColumns && (record.IsByClient && !record.writer.IsZero() && d.view.IsPruned(record.writer) || record.TargetColumn == 0 && d.hasColumnNames(record.Target))) {
+	isPruned := !record.writer.IsZero() && d.view.IsPruned(record.writer)
+	if record.HasOtherReader && isPruned || d.column == nil && record.Target == d.table.ID || d.column != nil && (!slices.Contains(record.SourceColumns, d.column.ID) ||
+		record.HasAllColumns && (record.IsByClient && isPruned || record.TargetColumn == 0 && d.hasColumnNames(record.Target))) {
 		return false, nil
 	}
 	return d.hasResult(record, map[string]bool{})

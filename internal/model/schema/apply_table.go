@@ -101,6 +101,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		table.addDrop(e.dot, change.getSeenWrites(table.id, e.dot), table.collectSeenTypes(change), change.Dependents)
 		table.drop.Successors = slices.Concat(table.drop.Successors, change.Successors)
 		table.hasLegacyDrop = table.hasLegacyDrop || change.isLegacyDrop()
+		e.releaseTriggers(table.name.database, change.SeenObjects)
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
 		if table.drop != nil {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/model/commit"
 )
 
 // buildObjects follows the tables of database. A stored object's names are part of its text, so one that cannot keep them
@@ -26,7 +28,7 @@ func (c *Catalog) buildObjects(database *Database) {
 		case definition.Kind == ObjectView && database.GetTable(definition.Name) != nil:
 			report(targetID, newError(ErrTableExists, "%s; the view is inactive", definition.Name))
 			database.inactiveObjects = append(database.inactiveObjects, &definition)
-		case object.target.tableName != "" && table == nil:
+		case object.target.tableName != "" && (table == nil || !object.target.acceptsTable(table.ID)):
 			report(targetID, newError(ErrUnknownTable, "%s was renamed or dropped; the trigger is inactive", object.target.tableName))
 			database.inactiveObjects = append(database.inactiveObjects, &definition)
 		default:
@@ -87,6 +89,49 @@ func (e *editor) isFoundedSinceFormat4() (hasMain bool) {
 type triggerTarget struct {
 	tableName   string
 	columnNames []string // of NEW and OLD, in lowercase
+	// tables has the Change.TriggerTable of each creation. isReleased is true once a drop has left the trigger to any table with its name.
+	tables     []commit.TableID
+	isReleased bool
+}
+
+func (t *triggerTarget) acceptsTable(id commit.TableID) bool {
+	return len(t.tables) == 0 || t.isReleased || slices.Contains(t.tables, id)
+}
+
+// editTriggers calls edit for the target of each of the triggers ids in database.
+func (e *editor) editTriggers(database ID, ids []ID, edit func(*triggerTarget)) {
+	state, exists := e.databases[database]
+	if !exists || len(ids) == 0 {
+		return
+	}
+	state.objects = slices.Clone(state.objects)
+	for _, id := range ids {
+		if trigger := findMember(state.objects, id); trigger != nil {
+			edit(&trigger.target)
+		}
+	}
+	e.databases[database] = state
+}
+
+// bindTrigger follows each creation of a trigger, also a repeated one.
+func (e *editor) bindTrigger(creation *Change) {
+	e.editTriggers(creation.Database, []ID{creation.getCreatedObject()}, func(target *triggerTarget) {
+		target.tables = append(slices.Clip(target.tables), creation.TriggerTable)
+	})
+}
+
+func (e *editor) releaseTriggers(database ID, ids []ID) {
+	e.editTriggers(database, ids, func(target *triggerTarget) { target.isReleased = true })
+}
+
+// listTriggerIDs returns the active triggers of table.
+func (c *Catalog) listTriggerIDs(table *Table) (ids []ID) {
+	for _, object := range c.state.databases[table.DatabaseID].objects {
+		if !object.isDropped && strings.EqualFold(object.target.tableName, table.Name) && object.target.acceptsTable(table.ID) {
+			ids = append(ids, object.id)
+		}
+	}
+	return ids
 }
 
 // GetTriggerTableName returns the name of a trigger's table.

@@ -84,8 +84,11 @@ type Change struct {
 	Reverted Reverted `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
-	// SeenObjects lists, in the drop of a database, the stored objects that the author had seen. It is nil in formats 1 to 4.
+	// SeenObjects lists, in the drop of a database, the stored objects that the author had seen. In the drop of a table, it lists the triggers
+	// that the author left to the next table with its name. It is nil in formats 1 to 4.
 	SeenObjects []ID `json:",omitzero"`
+	// TriggerTable is, in the creation of a trigger, the table that the author meant. Formats 1 to 4 lack it.
+	TriggerTable commit.TableID `json:",omitzero"`
 	// Replaces is, in the creation of an index, constraint or stored object, the last dropped one with its name. SeenReplacements lists, in
 	// the drop of one, that of each creation which the author had seen. Formats 1 to 4 lack both.
 	Replaces         ID   `json:",omitzero"`

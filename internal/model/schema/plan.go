@@ -64,7 +64,7 @@ func (c *Change) getIdentity() Change {
 	identity.SeenForeignKeys, identity.Predecessor, identity.Missed, identity.CopyMasks = nil, 0, nil, nil
 	identity.SeenObjects, identity.Replaces, identity.SeenReplacements, identity.Successors = nil, 0, nil, nil
 	if c.NewObject != nil {
-		identity.Object, identity.NewObject = c.NewObject.ID, nil
+		identity.Object, identity.NewObject, identity.TriggerTable = c.NewObject.ID, nil, 0
 	}
 	return identity
 }
@@ -150,7 +150,10 @@ func (p *planner) completeDatabaseChange() error {
 	case KindCreateObject:
 		object := *change.NewObject
 		object.ID = findUnusedMemberID(database.objects, change.Database, object.Kind, strings.ToLower(object.Name), object.Statement)
-		change.NewObject = &object
+		change.NewObject, change.TriggerTable = &object, 0
+		if table := p.findLiveTable(tableName{change.Database, object.GetTriggerTableName()}); table != nil {
+			change.TriggerTable = table.id
+		}
 	case KindDropObject:
 		dropped, err := findLiveMember(database.objects, change.Object)
 		if err != nil {
@@ -211,6 +214,7 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 	case KindAlterTable:
 		change.Expected.Options = table.options
 	case KindDropTable:
+		change.SeenObjects = p.catalog.listTriggerIDs(shown)
 		return p.completeTableDrop(table.id)
 	case KindAddColumn:
 		return p.completeAddColumn(table)

@@ -110,6 +110,9 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	if change.Kind == KindAddForeignKey && e.applied[change.ID] && e.tables[change.Table] != nil {
 		e.editTable(change.Table).extendForeignKey(change)
 	}
+	if change.TriggerTable != 0 {
+		defer e.bindTrigger(change)
+	}
 	if change.Kind == KindCreateTable && e.tables[change.Table] != nil {
 		e.editTable(change.Table).isCreatedTwice = true
 	}

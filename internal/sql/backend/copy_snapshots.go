@@ -105,16 +105,22 @@ func (t assignmentTracer) looksUpRows(query sql.Node) bool {
 			return false
 		}
 		lookup, _, err := access.GetLookup(t.ctx, nil)
-		ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
-		return err == nil && len(ranges) > 0 && !slices.ContainsFunc(ranges, func(keys sql.MySQLRange) bool {
-			return keys[0].Type() != sql.RangeType_ClosedClosed || !reflect.DeepEqual(sql.GetMySQLRangeCutKey(keys[0].LowerBound), sql.GetMySQLRangeCutKey(keys[0].UpperBound))
-		})
+		return err == nil && selectsByEquality(lookup)
+	})
+}
+
+// selectsByEquality reports whether lookup has ranges, and each has one value of the index's first column.
+func selectsByEquality(lookup sql.IndexLookup) bool {
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	return len(ranges) > 0 && !slices.ContainsFunc(ranges, func(keys sql.MySQLRange) bool {
+		return keys[0].Type() != sql.RangeType_ClosedClosed || !reflect.DeepEqual(sql.GetMySQLRangeCutKey(keys[0].LowerBound), sql.GetMySQLRangeCutKey(keys[0].UpperBound))
 	})
 }
 
 func (t assignmentTracer) recordStatement(opened *source, statement schemachange.Copy) error {
 	running := &getTransaction(t.ctx).Statement
 	running.copiedTables = append(running.copiedTables, statement.Target)
+	getTransaction(t.ctx).clientCopies.voidTableScan(statement.Source)
 	opened.copies = slices.DeleteFunc(opened.copies, func(other schemachange.Copy) bool {
 		return other.Source == statement.Source && other.Target == statement.Target && other.TargetColumn == statement.TargetColumn && slices.Equal(other.SourceColumns, statement.SourceColumns)
 	})
@@ -143,6 +149,7 @@ func (t assignmentTracer) recordClearing(target *table, column commit.ColumnID) 
 	} else if hasRows, err := opened.hasRows(target.definition); err != nil || !hasRows {
 		return err
 	}
+	getTransaction(t.ctx).Statement.isClearing = true
 	return schemachange.RecordClearing(opened.Transaction, target.definition.ID, column)
 }
 

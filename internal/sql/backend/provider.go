@@ -35,6 +35,7 @@ type Provider struct {
 	keys     *autoincrement.Generator
 	rowIDs   rowIDGenerator
 	tables   tableCache
+	copies   nodeCopies
 
 	rowLocks       rowlock.Manager
 	isScoped       bool

@@ -143,6 +143,11 @@ type Statement struct {
 	copiedTables []commit.TableID
 	// droppedTables lists those of DROP TABLE.
 	droppedTables []commit.TableID
+	// deletedTables lists those in which the statement has deleted a row. searchesKeyRange is true once it has scanned a range of primary keys.
+	deletedTables    []commit.TableID
+	searchesKeyRange bool
+	// isClearing is true if the statement deletes all rows of a table, or sets a column to NULL in all.
+	isClearing bool
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.
@@ -197,6 +202,8 @@ type Transaction struct {
 	editedTables []commit.TableID
 	readNumbers  readNumbers
 	clientCopies clientCopies
+	// connectionID is zero until traceDeletion needs it.
+	connectionID uint64
 
 	rowLocks    *rowlock.Owner
 	isolation   Isolation
@@ -502,6 +509,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 	if err := t.provider.keys.PrepareCommit(written.branchName != ""); err != nil {
 		return CommitResult{BranchName: written.branchName}, err
 	}
+	t.publishCopies(written)
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
 		err = convertConflict(broken.Conflict)

@@ -1,6 +1,6 @@
 """A client reads a table on one connection, and writes converted rows to a table with other columns on another. The drop loses a later edit without a conflict.
 
-Nothing relates the two tables. The control uses one connection.
+The control uses one connection.
 """
 
 from harness import IS_CONTROL, assert_rows_or_conflict, create_cluster

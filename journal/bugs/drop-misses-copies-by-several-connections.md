@@ -1,0 +1,31 @@
+# A drop lost the edits that a client's converted copy had missed (partly fixed)
+
+A tester, a model, found it on running nodes. A client read a table and wrote converted rows. If it used two connections, a target with rows, or filled at most half of the rows, a later edit was in no table and no conflict.
+
+**Cause.** Only [one connection's](drop-misses-indirect-copies.md) queries and first writes to an empty target were related, and other connections learned of that only above half of the rows.
+
+**Fix.** The connections of a process share these facts.
+
+| Fact | Use |
+|---|---|
+| The first query of each table after each schema change, and its last scan. Lookups by equality do not count. | They are the sources of a new table or column whose writer has scanned nothing itself, once it has half as many rows. Several writers count together until the source is scanned again. |
+| A connection has scanned a table, and has then written rows of another. | Its own drop covers only that scan. So does any drop on the node, if it wrote over half as many rows. |
+| A connection has written most rows of a new table or column after a query. | Any drop on the node covers only that query. |
+
+**Rejected.**
+
+| Rule | Counterexample |
+|---|---|
+| A drop covers only the earliest read of the node that any write has followed. | An application lists doses, inserts a visit and edits a dose. Each `RemoveField` then lists every row that was written since the process started. |
+| The same with the latest read | The application reads the row again after its edit, which hides it. |
+| Each scan of the node is a source of each new table. | A dump reads all tables. Its reload fills one and drops the next, which listed the edits since the dump. A table with the name or the column names of an older one now takes only that as its source. |
+| A scan stays a source after its connection has written the table. | A script that checks a table, inserts elsewhere, and then edits and drops the table, listed its own edit. |
+
+**Cost.** Each query that is no lookup takes a mutex of the node, and each written row updates a counter for each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table
+makes each scanned table of under twice its size a source until `gc` prunes that commit.
+
+**Open.** If one connection reads and another writes to a target with rows, the node sees what it sees of a report beside an application: a scan, inserts into a table in use, an edit and a drop. The written values can be any function
+of the read ones, so no rule lists the edit in one history and not in the other (`drop_loses_edit_after_two_connections_extend_table.py`). So it is for one connection that reads such a copy in pages. The second and third facts are only
+in memory, because storing them would add a setting to an application's ordinary commits; a restart or a drop on another node loses them.
+
+**Tests.** `TestDropListsTheEditThatACopyBySeveralConnectionsMissed`, `TestDropAfterOrdinaryWorkOfSeveralConnectionsOpensNoConflict`.
