@@ -22,7 +22,9 @@ because a join's projection passed on a reference to an outside patient; only an
 That rule first compared only column names, and accepted the first column of a unique key. A tester of the fix, a model, stored a scope's count in a shared table with `drugs.id = 5`. It now follows each column to its table,
 also through views, and needs the whole key.
 
-**Open.** `LAST_INSERT_ID(COUNT(*))` is not traced. A `LIMIT` in the ascending order of a bounded index range looks like one without `ORDER BY`, and passes.
+**Third fix.** `LAST_INSERT_ID(COUNT(*))` and `FOUND_ROWS()` passed a total on like a variable, and are now traced like one. A `LIMIT` in the ascending order of a bounded index range looked like one without `ORDER BY`, because the
+index had replaced the sort. The binder now marks each table below an `ORDER BY`, before any rule can remove that. Counting the tables of a subquery in the select list too refused an unordered `LIMIT`, and was undone.
+
 An `UPDATE` that changes no row because of a total is not refused; it commits nothing.
 
 **Test.** `TestWriteThatDependsOnOutsideRowsIsRefused`, `TestWriteThatDependsOnlyOnTheScopeGivesFullNodesResult`.

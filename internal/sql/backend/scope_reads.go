@@ -44,8 +44,10 @@ func (u *unknownResults) add(other unknownResults) {
 
 // statementScopeReads is what one statement has read of the tables of which the node has only a part.
 type statementScopeReads struct {
-	root  sql.Node
-	tests map[commit.TableID]absenceTest
+	root sql.Node
+	// assignsInsertID is true if root has a call of LAST_INSERT_ID with an argument.
+	assignsInsertID bool
+	tests           map[commit.TableID]absenceTest
 	// incompleteTables lists those of tests that had a scan which a full node can answer with more rows.
 	incompleteTables []commit.TableID
 	// unknown applies to the statement's own writes, and lasting to what it stores in variables.
@@ -65,6 +67,7 @@ type sessionScopeReads struct {
 	replacedNames []string
 	// inPrivateTables is unknownResults.forSharedTables for all temporary and node-local tables.
 	inPrivateTables *schema.Table
+	queryInfoReads
 }
 
 // SaveRoutineReads precedes a routine's statement. The caller runs discardLater if that has only returned its result to the client.
@@ -124,7 +127,7 @@ func (t *Transaction) canAssignResult() bool {
 	case *plan.Call, *plan.Set, *plan.Into:
 		return true
 	}
-	return (t.ProcedureDepth > 0 || t.scopeReads.isCall) && t.Statement.IsQuery
+	return t.Statement.scopeReads.assignsInsertID || (t.ProcedureDepth > 0 || t.scopeReads.isCall) && t.Statement.IsQuery
 }
 
 // TraceScopeReads precedes the execution of node.
@@ -135,7 +138,9 @@ func TraceScopeReads(ctx *sql.Context, node sql.Node) error {
 	}
 	tracer, reads := assignmentTracer{ctx: ctx}, &t.Statement.scopeReads
 	if reads.root == nil {
-		reads.root = node
+		if reads.root, reads.assignsInsertID = node, assignsInsertID(ctx, node); t.Statement.IsQuery {
+			t.scopeReads.inPreviousQuery, t.scopeReads.inLastQuery = t.scopeReads.inLastQuery, nil
+		}
 	}
 	if t.Statement.IsQuery && !t.canAssignResult() {
 		return nil

@@ -169,6 +169,17 @@ func isOutsideLiteral(held *heldScope, operand sql.Expression) bool {
 	return false
 }
 
+// MarkSorted returns the table for a reference that an ORDER BY covers, or nil if original can stay.
+func MarkSorted(ctx *sql.Context, original sql.Table) sql.Table {
+	stored, isStored := original.(*table)
+	if !isStored || stored.isSorted || !getTransaction(ctx).provider.isScoped {
+		return nil
+	}
+	marked := *stored
+	marked.isSorted = true
+	return &marked
+}
+
 // findOrderedLimit returns the first LIMIT below the root of query whose rows are sorted or come from an index for its order, or else nil.
 func findOrderedLimit(ctx *sql.Context, query sql.Node) sql.Node {
 	switch query.(type) {
@@ -176,7 +187,11 @@ func findOrderedLimit(ctx *sql.Context, query sql.Node) sql.Node {
 		return query
 	case *plan.Limit:
 		isOrdered := false
-		transform.Inspect(query, func(node sql.Node) bool {
+		transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
+			if scanned, isTable := node.(sql.TableNode); isTable {
+				stored, isStored := scanned.UnderlyingTable().(*table)
+				isOrdered = isOrdered || isStored && stored.isSorted
+			}
 			switch node := node.(type) {
 			case *plan.Sort, *plan.TopN:
 				isOrdered = true

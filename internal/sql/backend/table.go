@@ -43,6 +43,8 @@ type table struct {
 	distinctPrefix indexPrefix
 	// readLock is nil unless a locking clause covers this reference to the table.
 	readLock *ReadLock
+	// isSorted is true on a scoped node if an ORDER BY covers this reference to the table, even if an index has replaced its sort.
+	isSorted bool
 }
 
 var (
