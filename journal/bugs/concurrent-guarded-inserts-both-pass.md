@@ -15,4 +15,4 @@ The first version was always exclusive, and a tester, a model, saw transactions 
 
 **Cost.** Racing inserts run in turn, or get error 1213 if their transactions hold earlier locks, and a copy within one table blocks the writers of its source until the commit.
 
-**Still open.** A guard on another table, as in `INSERT INTO a ... WHERE NOT EXISTS (... FROM b)`, or in an `UPDATE`'s subquery, locks nothing. Two such transactions both commit if they write different rows.
+**Later.** [Locks on all inputs of a write](guards-on-another-table-both-pass.md) replaced this rule, also in `AFTER` triggers.

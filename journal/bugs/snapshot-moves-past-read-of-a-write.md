@@ -23,3 +23,5 @@ In a transaction that has locked no existing row, queries still read the snapsho
 
 **Cost.** A transaction whose writes look up several busy rows gets error 1213 once an earlier one has changed and a new one is outdated. Beside one steady writer of 20 rows, 50 inserts with a trigger that looks
 those up failed in 66 of 80 runs; format 4, which used old values, in none. `READ COMMITTED` avoids that.
+
+**Later.** The shared locks were [built after all](guards-on-another-table-both-pass.md), and replaced the exemption.

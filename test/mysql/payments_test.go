@@ -13,8 +13,10 @@ import (
 const (
 	paymentSchema = `CREATE TABLE orders (id INT PRIMARY KEY); CREATE TABLE paid (id INT PRIMARY KEY); CREATE TABLE counter (id INT PRIMARY KEY, n INT);
 		CREATE TABLE pending (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE); CREATE TABLE log (id INT AUTO_INCREMENT PRIMARY KEY, n INT);
-		CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); INSERT INTO counter VALUES (1, 0)`
-	paymentRows = "DELETE FROM ledger; DELETE FROM log; DELETE FROM paid; DELETE FROM orders; INSERT INTO orders VALUES (1), (2), (3); INSERT INTO pending SELECT id FROM orders"
+		CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); INSERT INTO counter VALUES (1, 0);
+		CREATE TABLE marker (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); CREATE TABLE request (item INT);
+		CREATE TRIGGER pay AFTER INSERT ON request FOR EACH ROW INSERT INTO ledger (item) SELECT NEW.item FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM marker WHERE item = NEW.item)`
+	paymentRows = "DELETE FROM marker; DELETE FROM request; DELETE FROM ledger; DELETE FROM log; DELETE FROM paid; DELETE FROM orders; INSERT INTO orders VALUES (1), (2), (3); INSERT INTO pending SELECT id FROM orders"
 	unpaidItem  = " FROM pending WHERE id = $a AND NOT EXISTS (SELECT 1 FROM paid WHERE paid.id = pending.id)"
 )
 
@@ -26,6 +28,12 @@ var (
 		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "INSERT IGNORE INTO paid VALUES ($a)"},
 		{"INSERT INTO ledger (item) SELECT id" + unpaidItem, "INSERT INTO paid SELECT id" + unpaidItem},
 		{"INSERT INTO ledger (item) SELECT $a FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE item = $a)", "UPDATE counter SET n = n + 1"},
+	}
+	// The markers of markedForms have generated keys, so only the locks of the guard keep two transactions apart.
+	markedForms = [][]string{
+		{"INSERT INTO ledger (item) SELECT $a FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM marker WHERE item = $a)", "INSERT INTO marker (item) VALUES ($a)"},
+		{"INSERT INTO ledger (item) SELECT orders.id FROM orders LEFT JOIN marker ON item = orders.id WHERE orders.id = $a AND item IS NULL", "INSERT INTO marker (item) VALUES ($a)"},
+		{"INSERT INTO request VALUES ($a)", "INSERT INTO marker (item) VALUES ($a)"},
 	}
 	paymentFillers = []string{
 		"SELECT COUNT(*) FROM log", "SELECT COUNT(*) FROM paid", "UPDATE counter SET n = n + 1", "INSERT INTO log (n) SELECT n FROM counter",
@@ -44,8 +52,13 @@ func generatePayment(random *rand.Rand, form []string) []string {
 	return strings.Split(strings.ReplaceAll(strings.Join(statements, ";"), "$a", item), ";")
 }
 
-// Each server runs the schedule alone, since meshdb lets a writer go on where InnoDB makes it wait. MariaDB confirms the invariant.
+// Each server runs the schedule alone, since InnoDB also locks neighbouring keys. MariaDB confirms the invariant.
 func TestInterleavedPaymentsPayOnce(t *testing.T) {
+	t.Run("written rows", func(t *testing.T) { runPayments(t, paymentForms) })
+	t.Run("markers", func(t *testing.T) { runPayments(t, markedForms) })
+}
+
+func runPayments(t *testing.T, forms [][]string) {
 	f := newFixture(t)
 	reference := f.startMariaDB()
 	for name, connections := range map[string][]*session{
@@ -59,7 +72,7 @@ func TestInterleavedPaymentsPayOnce(t *testing.T) {
 		paidCount := 0
 		for seed := *firstInterleavingSeed; seed < *firstInterleavingSeed+*interleavingSeedCount*2; seed++ {
 			random, trace := rand.New(rand.NewPCG(seed, 0)), []string{fmt.Sprint(name, ", seed ", seed)}
-			form, remaining := paymentForms[seed%uint64(len(paymentForms))], make([][]string, len(connections))
+			form, remaining := forms[seed%uint64(len(forms))], make([][]string, len(connections))
 			connections[0].runScript(paymentRows)
 			for range 60 {
 				index := min(2, random.IntN(6)) // the last connection commits while the others stay open

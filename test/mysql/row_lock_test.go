@@ -17,13 +17,18 @@ const (
 	lockSchema = `CREATE TABLE t (id INT PRIMARY KEY, n INT, u INT UNIQUE, k INT, KEY (k)); CREATE TABLE unrelated (id INT PRIMARY KEY);
 		CREATE TABLE child (id INT PRIMARY KEY, t_id INT, FOREIGN KEY (t_id) REFERENCES t (id));
 		CREATE TABLE part (id INT PRIMARY KEY, t_id INT, n INT, FOREIGN KEY (t_id) REFERENCES t (id) ON DELETE CASCADE ON UPDATE CASCADE);
-		CREATE TABLE event (id INT PRIMARY KEY); CREATE TRIGGER count_event AFTER INSERT ON event FOR EACH ROW UPDATE t SET n = n + 1 WHERE id = 10`
-	lockRows = `DELETE FROM child; DELETE FROM event; DELETE FROM t;
+		CREATE TABLE event (id INT PRIMARY KEY); CREATE TRIGGER count_event AFTER INSERT ON event FOR EACH ROW UPDATE t SET n = n + 1 WHERE id = 10;
+		CREATE TABLE copy (id INT PRIMARY KEY, n INT); CREATE TABLE lookup (id INT PRIMARY KEY, n INT);
+		CREATE TRIGGER look_up BEFORE INSERT ON lookup FOR EACH ROW SET NEW.n = (SELECT n FROM t WHERE id = 10)`
+	lockRows = `DELETE FROM child; DELETE FROM event; DELETE FROM copy; DELETE FROM lookup; DELETE FROM t;
 		INSERT INTO t VALUES (10, 0, 10, 1), (20, 0, 20, 2), (30, 0, 30, 3), (40, 0, 40, 4); INSERT INTO child VALUES (1, 30); INSERT INTO part VALUES (1, 20, 0)`
 	lockState = `SELECT CONCAT_WS(' ', id, n, u, k) FROM t ORDER BY id; SELECT CONCAT_WS(' ', id, t_id) FROM child ORDER BY id;
-		SELECT CONCAT_WS(' ', id, t_id, n) FROM part ORDER BY id; SELECT id FROM event ORDER BY id`
-	increment = "UPDATE t SET n = n + 1 WHERE id = 10"
-	upsert    = "INSERT INTO t VALUES (15, 1, 15, 9) ON DUPLICATE KEY UPDATE n = n + 1"
+		SELECT CONCAT_WS(' ', id, t_id, n) FROM part ORDER BY id; SELECT id FROM event ORDER BY id;
+		SELECT CONCAT_WS(' ', id, n) FROM copy ORDER BY id; SELECT CONCAT_WS(' ', id, n) FROM lookup ORDER BY id`
+	increment   = "UPDATE t SET n = n + 1 WHERE id = 10"
+	copyRow     = "INSERT INTO copy SELECT 1, n FROM t WHERE id = 10"
+	guardedCopy = "INSERT INTO copy SELECT 1, 1 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM t WHERE k = 9)"
+	upsert      = "INSERT INTO t VALUES (15, 1, 15, 9) ON DUPLICATE KEY UPDATE n = n + 1"
 )
 
 // lockPairs lists the statements of an open transaction, and those that another runs meanwhile.
@@ -84,6 +89,31 @@ var lockPairs = [][2]string{
 	{"SELECT n FROM t WHERE k > 5 FOR UPDATE", upsert},
 	{"SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE", "UPDATE t SET n = 1 WHERE id = 30"},
 	{"SELECT MAX(id) FROM t FOR UPDATE; INSERT INTO t (id) VALUES (41)", "SELECT COUNT(*) FROM t WHERE id >= 40 FOR UPDATE"},
+}
+
+// inputPairs are lockPairs in which a write reads another table. Under READ COMMITTED, InnoDB's locks depend on the kind of statement, and meshdb takes none.
+var inputPairs = [][2]string{
+	{copyRow, increment},
+	{copyRow, "DELETE FROM t WHERE id = 10"},
+	{copyRow, "UPDATE t SET n = 5 WHERE id = 20"},
+	{copyRow, "INSERT INTO copy SELECT 2, n FROM t WHERE id = 10"},
+	{copyRow, "SELECT n FROM t WHERE id = 10 FOR UPDATE"},
+	{increment, copyRow},
+	{increment, "INSERT INTO copy SELECT id, n FROM t"},
+	{increment, "INSERT INTO copy SELECT id, n FROM t WHERE k = 1"},
+	{increment, "INSERT INTO lookup (id) VALUES (1)"},
+	{increment, "UPDATE part SET n = (SELECT n FROM t WHERE id = 10) WHERE id = 1"},
+	{"INSERT INTO lookup (id) VALUES (1)", increment},
+	{"INSERT INTO lookup (id) VALUES (1)", "INSERT INTO lookup (id) VALUES (2)"},
+	{"INSERT INTO copy SELECT id, n FROM t WHERE k = 1", increment},
+	{"INSERT INTO copy SELECT 1, COUNT(*) FROM t", upsert},
+	{guardedCopy, upsert},
+	{upsert, guardedCopy},
+	{"UPDATE part SET n = (SELECT n FROM t WHERE id = 10) WHERE id = 1", increment},
+	{"UPDATE part JOIN t ON t.id = part.t_id SET part.n = t.n + 1 WHERE part.id = 1", "UPDATE t SET n = 5 WHERE id = 20"},
+	{"UPDATE part JOIN t ON t.id = part.t_id SET part.n = t.n + 1 WHERE part.id = 1", "SELECT n FROM t WHERE id = 20 LOCK IN SHARE MODE"},
+	{"DELETE FROM part WHERE id = 1 AND NOT EXISTS (SELECT 1 FROM t WHERE k = 9)", upsert},
+	{upsert, "DELETE FROM part WHERE id = 1 AND NOT EXISTS (SELECT 1 FROM t WHERE k = 9)"},
 }
 
 // unrelatedStatements lists those that can wait in MariaDB for a neighbouring row, or for one that they do not change.
@@ -148,7 +178,11 @@ func TestRowLocksMatchMariaDB(t *testing.T) {
 		for _, connected := range append(sessions[0][:], sessions[1][:]...) {
 			connected.execute("SET SESSION TRANSACTION ISOLATION LEVEL " + level)
 		}
-		for _, pair := range lockPairs {
+		pairs := slices.Concat(lockPairs, inputPairs)
+		if level == "READ COMMITTED" {
+			pairs = slices.Concat(lockPairs, [][2]string{{copyRow, increment}, {guardedCopy, upsert}})
+		}
+		for _, pair := range pairs {
 			for _, end := range []string{"COMMIT", "ROLLBACK"} {
 				expected := runLockPair(sessions[0][0], sessions[0][1], pair, end)
 				actual := runLockPair(sessions[1][0], sessions[1][1], pair, end)

@@ -41,13 +41,16 @@ func (t *Transaction) checkUnlockedReads(ctx context.Context) error {
 	for _, opened := range t.sources {
 		for index := range opened.unlockedReads {
 			read := &opened.unlockedReads[index]
-			if isCurrent, err := opened.IsReadCurrent(read); err != nil || ctx.Err() != nil || !isCurrent && (t.attempt.hasNewLock || !t.repeatsChangedRead(opened, read)) {
+			if isCurrent, err := opened.IsReadCurrent(read); err != nil || ctx.Err() != nil || !isCurrent && (t.attempt.hasNewLock || !t.Statement.readsInputs() || !opened.repeatsInput(read)) {
 				return cmp.Or(err, ctx.Err(), store.ErrSerialization)
 			}
 		}
 	}
 	return nil
 }
+
+// NoteNamedLock follows a GET_LOCK of a lock that the session did not hold. Like a row lock, it orders the transaction after the lock's previous holder.
+func (t *Transaction) NoteNamedLock() { t.attempt.hasNewLock = true }
 
 // RecordUsedObject makes the running write depend on the definition of a view or routine.
 func (t *Transaction) RecordUsedObject(used *schema.StoredObject) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -47,11 +46,14 @@ type statementAttempt struct {
 	// hasOlderSnapshot is true if the snapshot can be older than the statement, and hasNewLock if than one of its locks on existing rows.
 	hasOlderSnapshot, hasNewLock bool
 	writesOnlyTemporaryTables    bool
-	// isRepeated is true in each attempt but the first.
-	isRepeated bool
+	// hasNewInputLock replaces hasNewLock for a shared lock on an input that needed no wait.
+	hasNewInputLock bool
+	// followsDeadlock is true once an earlier attempt has lost a deadlock. targets lists the tables that the attempts were about to write.
+	hasLostDeadlock, followsDeadlock bool
+	targets                          []TableIdentity
 	// hadNewLock is true if hasNewLock was in an earlier attempt.
 	hadNewLock bool
-	// hasOutdatedInput is true if a write is stale only in its unlocked reads, triggers, views or routines.
+	// hasOutdatedInput is true if a write is stale only in its inputs, triggers, views or routines.
 	hasOutdatedInput bool
 	// leftSnapshotErr is set by recordLeftComparison.
 	leftSnapshotErr error
@@ -69,13 +71,14 @@ type statementAttempt struct {
 func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) error {
 	previous := t.attempt
 	t.isolation, t.attempt = isolation, statementAttempt{checksStaleness: isolation != Autocommit}
-	t.attempt.hasOlderSnapshot = t.IsImporting && (previous.hasNewLock || previous.hasOlderSnapshot) // its batches are one statement
-	t.rowLocks.IsPreferredVictim = !t.rowLocks.HasLocks()
+	t.attempt.hasOlderSnapshot = t.IsImporting && (previous.hasNewLock || previous.hasNewInputLock || previous.hasOlderSnapshot) // its batches are one statement
+	t.rowLocks.StartStatement()
 	for _, opened := range t.sources {
 		for _, read := range opened.statementReads {
 			opened.reads = opened.reads.AddRead(read)
 		}
-		opened.keepWriteReads(previous.hasNewLock || previous.hadNewLock)
+		opened.keepInputs(!previous.isStale)
+		opened.hasLockedExistingRows = opened.hasLockedExistingRows || previous.hasNewLock || previous.hadNewLock
 		opened.statementReads, opened.unlockedReads = opened.statementReads[:0], nil
 		t.attempt.hasOlderSnapshot = t.attempt.hasOlderSnapshot || isolation == RepeatableRead && !t.IsImporting && !opened.HasLatestSnapshot()
 		opened.isPinned, opened.isPinnedByStatement = opened.isPinned || opened.isPinnedByStatement, false
@@ -86,13 +89,9 @@ func (t *Transaction) StartStatement(ctx context.Context, isolation Isolation) e
 	return nil
 }
 
-// maxPreferredLossCount is the number of lost attempts after which an autocommit statement stops giving way in each deadlock.
-const maxPreferredLossCount = 8
-
-// StartAutocommitAttempt precedes each attempt of an autocommit statement, which has lost lossCount races and deadlocks.
+// StartAutocommitAttempt precedes each attempt of an autocommit statement, which has lost lossCount races.
 func (t *Transaction) StartAutocommitAttempt(lossCount int) {
-	t.isolation, t.attempt = Autocommit, statementAttempt{checksStaleness: lossCount > 0, isRepeated: lossCount > 0}
-	t.rowLocks.IsPreferredVictim = lossCount < maxPreferredLossCount
+	t.isolation, t.attempt = Autocommit, statementAttempt{checksStaleness: lossCount > 0}
 }
 
 // IsStale reports whether the caller must discard the result of the statement's attempt, which has ended with err, and
@@ -107,7 +106,6 @@ func (t *Transaction) IsStale(ctx context.Context, err error) bool {
 		attempt.isStale = t.Statement.IsWrite && t.hasOutdatedObjects() || t.checkUnlockedReads(ctx) != nil // the restart or the next attempt returns any other error
 		attempt.hasOutdatedInput = attempt.isStale && t.Statement.IsWrite
 	}
-	_ = t.recordLeftComparison(!slices.ContainsFunc(t.sources, (*source).writesOutdatedTable), nil) // RestartStatement reports it
 	return (attempt.isStale || attempt.leftSnapshotErr != nil) && (err == nil || !attempt.hasFailedWait)
 }
 
@@ -122,12 +120,17 @@ func (t *Transaction) RestartStatement(ctx context.Context, savepoint Savepoint)
 	if t.attempt.hasOutdatedInput && t.isolation == RepeatableRead {
 		moveSnapshots = t.leaveSnapshots
 	}
-	if t.attempt.rowCount >= minLongAttemptRowCount {
+	if t.attempt.hasLostDeadlock { // another statement has made progress
+		cost = 0
+	} else if t.attempt.rowCount >= minLongAttemptRowCount {
 		cost = longRestartCost
 	}
-	t.attempt = statementAttempt{checksStaleness: true, isRepeated: true, hadNewLock: t.attempt.hadNewLock || t.attempt.hasNewLock, restartCost: t.attempt.restartCost + cost}
+	t.attempt = statementAttempt{
+		checksStaleness: true, hadNewLock: t.attempt.hadNewLock || t.attempt.hasNewLock, restartCost: t.attempt.restartCost + cost,
+		followsDeadlock: t.attempt.followsDeadlock || t.attempt.hasLostDeadlock, targets: t.attempt.targets,
+	}
 	for _, opened := range t.sources {
-		opened.statementReads, opened.statementWriteReads, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
+		opened.statementReads, opened.statementInputs, opened.unlockedReads, opened.isPinnedByStatement = opened.statementReads[:0], nil, nil, false
 	}
 	return cmp.Or(moveSnapshots(ctx), ctx.Err())
 }
@@ -166,13 +169,17 @@ func RecordRowCount(ctx *sql.Context, counted sql.Table) error {
 	if !isStored {
 		return nil
 	}
-	opened, err := getTransaction(ctx).open(ctx, stored.branchName)
-	if err == nil && stored.isGuarded(ctx) {
-		locker := newRowLocker(ctx, opened) // IsStale checks the read after a new lock
-		err = locker.acquireLock(rowlock.NewRangeRequest(locker.getSpace(stored.definition, stored.definition.Primary), locker.transaction.getGuardMode(), nil, nil))
+	t, read := getTransaction(ctx), store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}}
+	opened, err := t.open(ctx, stored.branchName)
+	if err != nil {
+		return err
+	} else if !t.locksInput(stored) {
+		t.recordUnlockedRead(opened, read)
+		return nil
 	}
-	if err == nil {
-		getTransaction(ctx).recordUnlockedRead(opened, store.Read{Table: stored.definition, Index: stored.definition.Primary, Positions: []int{}})
+	locks := newInputLocks(ctx, opened, stored)
+	if err = locks.acquireLock(rowlock.NewRangeRequest(locks.getSpace(read.Table, read.Index), locks.mode, nil, nil)); err == nil {
+		t.recordLockedInput(opened, read)
 	}
 	return err
 }

@@ -64,6 +64,8 @@ type rowLocker struct {
 	clause ReadLock
 	// isForNewEntry is true for the keys and references that a write adds. They protect no read.
 	isForNewEntry bool
+	// isForSharedInput is true for the shared locks on the inputs of a write.
+	isForSharedInput bool
 }
 
 func newRowLocker(ctx *sql.Context, locked *source) rowLocker {
@@ -97,15 +99,20 @@ func (l rowLocker) acquireLock(request rowlock.Request) error {
 // tryLock takes the lock unless that needs a wait.
 func (l rowLocker) tryLock(request rowlock.Request) (isGranted bool) {
 	t, extensionCount := l.transaction, l.transaction.rowLocks.CountExtensions()
-	isGranted = t.rowLocks.TryAcquire(request)
-	t.attempt.hasNewLock = t.attempt.hasNewLock || !l.isForNewEntry && t.rowLocks.CountExtensions() != extensionCount
+	switch isGranted = t.rowLocks.TryAcquire(request); {
+	case t.rowLocks.CountExtensions() == extensionCount || l.isForNewEntry:
+	case l.isForSharedInput:
+		t.attempt.hasNewInputLock = true
+	default:
+		t.attempt.hasNewLock = true
+	}
 	return isGranted
 }
 
 func (l rowLocker) waitForLock(request rowlock.Request) error {
 	t := l.transaction
 	switch {
-	case t.attempt.isStale && t.attempt.rowCount < minLongAttemptRowCount: // the next attempt can need other locks
+	case t.attempt.hasLostDeadlock || t.attempt.isStale && t.attempt.rowCount < minLongAttemptRowCount: // the next attempt can need other locks
 		return errStaleSnapshot
 	case l.clause.IsNoWait:
 		return errNoWait
@@ -120,15 +127,21 @@ func (l rowLocker) waitForLock(request rowlock.Request) error {
 	limited, cancel := context.WithTimeout(l.ctx, time.Duration(seconds.(int64))*time.Second)
 	defer cancel()
 	t.attempt.checksStaleness = true
-	switch err := t.rowLocks.Acquire(limited, request); {
-	case errors.Is(err, rowlock.ErrDeadlock) && t.isolation != Autocommit && t.rowLocks.IsPreferredVictim && t.attempt.restartCost < maxRestartCost:
-		t.rowLocks.ReleaseAll() // they are all this statement's
-		t.attempt.isStale = true
+	err := t.rowLocks.Acquire(limited, request)
+	for errors.Is(err, rowlock.ErrStatementDeadlock) {
+		t.rowLocks.ReleaseStatement()
+		t.attempt.isStale, t.attempt.hasLostDeadlock, err = true, true, nil
+		if !l.isForNewEntry { // the next attempt starts with this lock, since the same order of locks would deadlock again
+			err = t.rowLocks.Acquire(limited, request)
+		}
+	}
+	switch {
+	case err == nil && t.attempt.hasLostDeadlock:
 		return errStaleSnapshot
 	case errors.Is(err, rowlock.ErrDeadlock):
 		return ErrDeadlock
 	case err == nil || l.ctx.Err() != nil:
-		t.attempt.hasNewLock, t.isSnapshotFixed = true, false
+		t.attempt.hasNewLock, t.isSnapshotFixed = true, t.isSnapshotFixed && l.isForSharedInput
 		return l.ctx.Err()
 	default:
 		return mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "Lock wait timeout exceeded; another transaction held a row lock for %s = %d seconds",

@@ -45,7 +45,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 		if scan.index == t.definition.Primary && !scan.transaction.Statement.IsQuery && !selectsByEquality(lookup) {
 			scan.transaction.Statement.searchesKeyRange = true
 		}
-		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows && !t.isGuarded(ctx) &&
+		if statement := &scan.transaction.Statement; t.allowsTableScan && !statement.LocksRows && (scan.isOnlySearch() || !scan.transaction.locksInput(t)) &&
 			(statement.SearchedTable == "" || scan.transaction.isolation != RepeatableRead) { // it would lock the whole table
 			err = scan.avoidWideRanges()
 		}
@@ -146,13 +146,16 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil {
 			return nil, err
 		}
-		if values == nil || !s.matchesWholeValues(values) {
+		if values == nil {
 			continue
 		}
 		if s.locks != nil && s.locks.holdsRanges {
 			if _, err := s.lockScannedRow(key); err != nil {
-				return nil, err
+				return nil, s.cursor.tracked.discardIfFailed(err)
 			}
+		}
+		if !s.matchesWholeValues(values) { // after the lock, since a change of the value can keep its entry
+			continue
 		}
 		row, err := s.convertRow(ctx, values)
 		isReturned := row != nil

@@ -48,26 +48,7 @@ func FormatSearchedTable(databaseName, tableName string) string {
 
 // isSearched reports whether t is the Statement.SearchedTable.
 func (t *table) isSearched(ctx *sql.Context) bool {
-	return t.hasName(ctx, getTransaction(ctx).Statement.SearchedTable)
-}
-
-// isGuarded reports whether t is the Statement.GuardedTable. Without a lock, two inserts would both pass NOT EXISTS, or take one MAX + 1.
-func (t *table) isGuarded(ctx *sql.Context) bool {
-	transaction := getTransaction(ctx)
-	return transaction.isolation != ReadCommitted && !t.IsTemporary() && t.past == nil && t.hasName(ctx, transaction.Statement.GuardedTable)
-}
-
-// getGuardMode is shared, as in InnoDB, so that copies of one row do not wait. A repeated statement has met another, with which it could deadlock again.
-func (t *Transaction) getGuardMode() rowlock.Mode {
-	if t.attempt.isRepeated {
-		return rowlock.Exclusive
-	}
-	return rowlock.Shared
-}
-
-// hasName takes a result of FormatSearchedTable.
-func (t *table) hasName(ctx *sql.Context, name string) bool {
-	databaseName, tableName, _ := strings.Cut(name, "\x00")
+	databaseName, tableName, _ := strings.Cut(getTransaction(ctx).Statement.SearchedTable, "\x00")
 	return strings.EqualFold(tableName, t.Name()) && strings.EqualFold(cmp.Or(databaseName, ctx.GetCurrentDatabase()), t.getDatabaseName())
 }
 
@@ -75,8 +56,8 @@ func (t *table) hasName(ctx *sql.Context, name string) bool {
 type scanLocks struct {
 	rowLocker
 	mode rowlock.Mode
-	// isRead is true for a locking read, and false for the search of an UPDATE or DELETE.
-	isRead bool
+	// isRead is true for a locking read, and isInput for the input of a write. Both are false for the search of an UPDATE or DELETE.
+	isRead, isInput bool
 	// waitsForRanges is true if the scan waits for every lock in its ranges. If it also holdsRanges, it locks them and all of their
 	// rows. Otherwise it locks only the rows that it returns.
 	waitsForRanges, holdsRanges bool
@@ -88,13 +69,12 @@ const maxUnheldRestartCost = 8
 // chooseLocks returns nil if s, whose ranges are set, locks nothing.
 func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	t, isRead := s.transaction, s.isLockingRead()
-	if !isRead && !s.isSearch && s.table.isGuarded(ctx) {
-		t.attempt.checksStaleness = true
-		return &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: t.getGuardMode(), waitsForRanges: true, holdsRanges: true}
-	}
 	isWholeTable := len(s.remaining) == 1 && len(s.remaining[0].Lower) == 0 && s.remaining[0].Upper == nil
 	// A search of the whole table would stop all other writers. It is locked only if later statements depend on its result.
 	if s.table.IsTemporary() || s.table.past != nil || !isRead && (!s.isSearch || isWholeTable && (t.isolation != RepeatableRead || t.Statement.HasSubquery)) {
+		if !s.isOnlySearch() && t.locksInput(s.table) {
+			return newInputLocks(ctx, s.source, s.table)
+		}
 		return nil
 	}
 	locks := &scanLocks{rowLocker: newRowLocker(ctx, s.source), mode: rowlock.Exclusive, isRead: isRead}
@@ -109,14 +89,17 @@ func (s *Scan) chooseLocks(ctx *sql.Context) *scanLocks {
 	return locks
 }
 
-// isCheckedAtEnd reports whether no lock keeps the ranges of s current, so that the statement must check them when it ends. That excludes
-// the only scan of a client's UPDATE or DELETE: its snapshot is the statement's own, and it checks each row that it writes.
+// isCheckedAtEnd reports whether no lock keeps the ranges of s current, so that the statement must check them when it ends.
 func (s *Scan) isCheckedAtEnd() bool {
 	if s.locks != nil {
 		return !s.locks.waitsForRanges
 	}
-	statement := &s.transaction.Statement
-	return s.table.past == nil && s.transaction.checksUnlockedReads() && (!s.isSearch || statement.HasSubquery || statement.IsNested)
+	return s.table.past == nil && s.transaction.checksUnlockedReads() && !s.isOnlySearch()
+}
+
+// isOnlySearch reports whether s is the only scan of a client's UPDATE or DELETE. Without locks, its snapshot is the statement's own, and it checks each row that it writes.
+func (s *Scan) isOnlySearch() bool {
+	return s.isSearch && !s.transaction.Statement.HasSubquery && !s.transaction.Statement.IsNested
 }
 
 // trackedRange is the part of a cursor's range that its scan has read.
@@ -163,7 +146,15 @@ func (r *trackedRange) extendRange(entryKey []byte, isOneRow bool) error {
 		request = rowlock.NewRangeRequest(space, locks.mode, keys.Lower, keys.Upper)
 	}
 	request.IsInstant = !locks.holdsRanges && !isOneRow
-	return locks.acquireLock(request)
+	return r.discardIfFailed(locks.acquireLock(request))
+}
+
+// discardIfFailed returns err, the result of a lock request. After a timeout the lock's holder changes the range, which the transaction has then not read.
+func (r *trackedRange) discardIfFailed(err error) error {
+	if err != nil && r != nil && r.scan.transaction.attempt.hasFailedWait {
+		r.lastEntryKey, r.isComplete = nil, false
+	}
+	return err
 }
 
 func (r *trackedRange) getKeys() store.KeyRange {
@@ -184,6 +175,8 @@ func (r *trackedRange) finishRange() {
 	r.read.Keys = r.getKeys()
 	s, locks := r.scan, r.scan.locks
 	switch {
+	case locks != nil && locks.isInput:
+		s.transaction.recordLockedInput(s.source, r.read)
 	case s.isCheckedAtEnd() && locks == nil:
 		s.transaction.recordUnlockedRead(s.source, r.read)
 	case s.isCheckedAtEnd(): // the rows that SKIP LOCKED omits are about to change
@@ -200,6 +193,11 @@ func (r *trackedRange) finishRange() {
 func (s *Scan) lockScannedRow(key []byte) (isLocked bool, err error) {
 	locks, table := s.locks, s.table.definition
 	switch {
+	case locks.isInput: // finishRange checks the columns that were read
+		if s.transaction.attempt.rowCount++; s.index != table.Primary {
+			err = locks.acquireLock(rowlock.NewKeyRequest(locks.getSpace(table, table.Primary), locks.mode, key))
+		}
+		return err == nil, err
 	case locks.holdsRanges && s.index == table.Primary:
 		err = locks.checkRow(table, key)
 	case locks.waitsForRanges || !locks.isEnabled():

@@ -60,7 +60,7 @@ type skipScan struct {
 func (s *Scan) startSkipScan(isUnordered bool) {
 	index, statement := s.table.distinctPrefix.index, &s.transaction.Statement
 	// A write would see its own rows after a change to the table scan.
-	if index != nil && (isUnordered || s.index == index) && statement.IsQuery && !statement.LocksRows {
+	if index != nil && (isUnordered || s.index == index) && statement.IsQuery && !statement.LocksRows && !s.transaction.locksInput(s.table) {
 		rowCount := int(s.source.GetView().GetTableCounts(s.table.definition.ID).Rows)
 		s.index, s.skip = index, skipScan{max(minSkipCount, rowCount/rowsPerSkip), isUnordered}
 	}

@@ -67,9 +67,11 @@ type Statement struct {
 	WaitPolicy WaitPolicy
 	// SearchedTable is from FormatSearchedTable, in an UPDATE or DELETE without a join. HasSubquery is true if such a statement has a query.
 	SearchedTable string
-	// GuardedTable, in the same form, is the target of the running INSERT, also in its functions and BEFORE triggers. Its reads take locks.
-	GuardedTable string
-	HasSubquery  bool
+	HasSubquery   bool
+	// LocksInputs is true for a write of stored tables, and for its triggers and functions, except under READ COMMITTED.
+	LocksInputs bool
+	// searchTargets is set by PrepareLocks.
+	searchTargets []TableIdentity
 	// AuthorizedTargets, unless it is nil, lists the stored tables that the statement itself may write.
 	AuthorizedTargets []TableIdentity
 	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.
@@ -250,13 +252,11 @@ type source struct {
 	isPinned, isPinnedByStatement bool
 	// unlockedReads has the reads of the running attempt that no lock keeps current.
 	unlockedReads store.ReadSet
-	// writeReads and statementWriteReads are like reads and statementReads; see recordUnlockedRead.
-	writeReads, statementWriteReads store.ReadSet
-	// repeatableReads has the writeReads since the last lock on existing rows, if hasLockedExistingRows.
-	repeatableReads       store.ReadSet
+	// inputs and statementInputs are like reads and statementReads, for the inputs of writes. repeatableInputs holds the first of inputs.
+	inputs, statementInputs store.ReadSet
+	repeatableInputs        map[store.ReadIdentity]bool
+	// hasLockedExistingRows is true once an earlier statement has had hasNewLock.
 	hasLockedExistingRows bool
-	// outdatedTables lists the tables in which a write has repeated a changed read.
-	outdatedTables []commit.TableID
 }
 
 // NewTransaction returns a transaction that holds nothing yet.

@@ -57,7 +57,7 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 			}
 			properties.LockedBranch = &lockRequired.BranchName
 			continue
-		} else if cause := sql.UnwrapError(err); errors.Is(cause, backend.ErrRowLocked) || errors.Is(cause, backend.ErrDeadlock) {
+		} else if errors.Is(sql.UnwrapError(err), backend.ErrRowLocked) {
 			properties, contendedTables = initial, nil
 			continue
 		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {

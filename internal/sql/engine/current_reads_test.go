@@ -150,7 +150,9 @@ func TestSearchLocksNoOtherTableOfItsName(t *testing.T) {
 	for _, searched := range []string{"archive", "`main@b`"} {
 		for _, statement := range []string{"USE main; BEGIN; DELETE FROM " + searched + ".ward", "USE " + searched + "; BEGIN; UPDATE ward SET n = 1"} {
 			holder.execute(statement + " WHERE id > 0 AND id IN (SELECT id FROM main.ward WHERE id > 0)")
-			other.execute("UPDATE ward SET n = n + 1 WHERE id = 1; REPLACE INTO ward VALUES (3, 0)")
+			if other.execute("SELECT n FROM ward FOR SHARE"); searched != "archive" { // within one store, the subquery has shared locks
+				other.execute("UPDATE ward SET n = n + 1 WHERE id = 1; REPLACE INTO ward VALUES (3, 0)")
+			}
 			other.requireError("UPDATE "+searched+".ward SET n = 5 WHERE id = 1", 1205)
 			holder.execute("ROLLBACK")
 		}
@@ -222,9 +224,13 @@ func TestChangedReadOfEarlierWriteKeepsTheSnapshot(t *testing.T) {
 		"INSERT INTO setting VALUES (2); SELECT n FROM log WHERE id = 2": "0", "SELECT SUM(n) FROM ward": "1", "UPDATE ward SET n = 5 WHERE id = 2; SELECT SUM(n) FROM ward": "errno 1213",
 		"SELECT 1 FROM log; UPDATE ward SET n = (SELECT n + 1 FROM log) WHERE id = 1": "errno 1213", "INSERT INTO setting VALUES (2); DELETE FROM ward": "errno 1213",
 	} {
-		first, second := newSessionPair(t, wardSchema+"; CREATE TRIGGER look_up AFTER INSERT ON setting FOR EACH ROW INSERT INTO log SELECT NEW.id, n FROM ward WHERE id = 1")
+		node := newTestNode(t)
+		first := node.root
+		first.execute(wardSchema + "; CREATE TRIGGER look_up AFTER INSERT ON setting FOR EACH ROW INSERT INTO log SELECT NEW.id, n FROM ward WHERE id = 1")
+		peer := node.newPeer()
 		first.execute("BEGIN; INSERT INTO setting VALUES (1)")
-		second.execute("UPDATE ward SET n = 1 WHERE id = 1")
+		peer.root.execute("UPDATE ward SET n = 1 WHERE id = 1")
+		node.syncWith(peer)
 		if rows, err := first.run(statement + "; COMMIT"); strings.HasPrefix(expected, "errno") {
 			require.ErrorContains(t, err, expected, statement)
 		} else {
@@ -243,6 +249,7 @@ func TestUnusedObjectsDoNotMoveSnapshot(t *testing.T) {
 
 func TestImportWithLookupTriggerKeepsItsSnapshot(t *testing.T) {
 	importer, other := newSessionPair(t, wardSchema+"; CREATE TRIGGER look_up BEFORE INSERT ON log FOR EACH ROW SET NEW.n = (SELECT n FROM ward WHERE id = 1)")
+	other.ignoreRowLocks()
 	_, err := importer.LoadRows(t.Context(), "log", []string{"id"}, func(yield func(Record, error) bool) {
 		for _, id := range []string{"1", "2", "3"} {
 			if !yield(Record{Fields: []Field{{Text: id}}}, nil) {

@@ -202,6 +202,6 @@ func (f *storedFunction) authorizeBody(ctx *sql.Context) error {
 // runWritingQuery runs a query or SET as a write, because it calls a function that writes.
 func (s *Session) runWritingQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	s.transaction.CancelPlainRead()
-	properties := withRowLocks(backend.Statement{IsQuery: true, IsWrite: true, FailsWithAnyRow: true}, tree)
+	properties := withRowLocks(backend.Statement{IsQuery: true, IsWrite: true, FailsWithAnyRow: true, LocksInputs: s.locksInputs(ctx)}, tree)
 	return s.runWrite(ctx, properties, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 }

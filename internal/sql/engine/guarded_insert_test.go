@@ -56,15 +56,6 @@ func TestConcurrentGuardedInsertsRepeatNoNumber(t *testing.T) {
 	}
 }
 
-func TestInsertLocksNoOtherTable(t *testing.T) {
-	first, second := newSessionPair(t, invoiceSchema+`; CREATE DATABASE archive; CREATE TABLE archive.invoices LIKE invoices; INSERT INTO invoices VALUES (1, 1);
-		CREATE TRIGGER total AFTER INSERT ON unindexed FOR EACH ROW SET @total = (SELECT SUM(number) FROM unindexed)`)
-	first.execute("BEGIN; INSERT INTO archive.invoices SELECT * FROM invoices; INSERT INTO unindexed (number) SELECT number FROM invoices")
-	second.execute("SET innodb_lock_wait_timeout = 0; UPDATE invoices SET number = 2; INSERT INTO unindexed (number) VALUES (2)")
-	first.execute("COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN; INSERT INTO invoices (number) SELECT number FROM invoices")
-	second.execute("UPDATE invoices SET number = 3 WHERE id = 1")
-}
-
 func TestCopiesOfOneRowDoNotWait(t *testing.T) {
 	first, second := newSessionPair(t, invoiceSchema+"; INSERT INTO invoices VALUES (1, 1), (2, 2)")
 	for _, condition := range []string{"id = 1", "id = 2", "number = 1"} {

@@ -38,6 +38,7 @@ func (s *Session) runLoadData(ctx *sql.Context, statement parsedStatement, tree 
 	}
 	properties := withRowLocks(getInsertProperties(ctx, &load.Insert), tree.SetExprs)
 	properties.IsWrite, properties.FailsWithAnyRow = true, !hasIgnoreKeyword(&load.Insert)
+	properties.LocksInputs = !writesOnlyTemporaryTables(ctx, &load.Insert) && s.locksInputs(ctx)
 	return s.runWrite(ctx, properties, func() (resultSet, error) {
 		ctx.ClearWarnings()
 		defer s.lockWarnings(ctx)()

@@ -21,8 +21,6 @@ func withRowLocks(properties backend.Statement, tree sqlparser.SQLNode) backend.
 	properties.WaitPolicy = cmp.Or(properties.WaitPolicy, backend.WaitForRowLocks)
 	var searched sqlparser.TableExprs
 	switch tree := tree.(type) {
-	case *sqlparser.Insert:
-		properties.GuardedTable = backend.FormatSearchedTable(tree.Table.DbQualifier.String(), tree.Table.Name.String())
 	case *sqlparser.Update:
 		searched = tree.TableExprs
 	case *sqlparser.Delete:

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// In these tests the second session ignores the locks on the inputs of the first, as sync does.
+
 func TestWriteThatFindsNoRowFailsInAnOutdatedRead(t *testing.T) {
 	const setup = `CREATE TABLE pending (id INT PRIMARY KEY, state INT, KEY (state)); CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, source INT);
 		CREATE TABLE one (id INT PRIMARY KEY); INSERT INTO one VALUES (1); INSERT INTO pending VALUES (1, 0), (2, 1), (3, 1), (4, 1)`
@@ -16,6 +18,7 @@ func TestWriteThatFindsNoRowFailsInAnOutdatedRead(t *testing.T) {
 				"DELETE FROM pending WHERE id + 0 IN (SELECT id FROM one)", "DELETE pending FROM pending JOIN one USING (id)", "REPLACE INTO pending VALUES (1, 1)",
 			} {
 				first, second := newSessionPair(t, setup)
+				second.ignoreRowLocks()
 				first.execute("BEGIN; INSERT INTO ledger (source) SELECT id FROM pending WHERE " + condition)
 				second.execute(change)
 				_, err := first.run(statement + "; COMMIT")
@@ -34,6 +37,7 @@ func TestInsertsRepeatAnOutdatedLookup(t *testing.T) {
 	} {
 		first, second := newSessionPair(t, wardSchema+"; CREATE FUNCTION look_up() RETURNS INT RETURN "+lookup)
 		first.execute("DELIMITER //\nCREATE TRIGGER fill BEFORE INSERT ON log FOR EACH ROW " + body + "//")
+		second.ignoreRowLocks()
 		first.execute("BEGIN")
 		for _, id := range []string{"1", "2", "3"} {
 			_, err := first.run("INSERT INTO log VALUES (" + id + ", 0)")
@@ -51,6 +55,7 @@ func TestConcurrentTransactionsPayOnce(t *testing.T) {
 		CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item)); INSERT INTO counter VALUES (1, 0)`
 	const unpaid = " FROM pending WHERE NOT EXISTS (SELECT 1 FROM paid WHERE paid.id = pending.id)"
 	first, second := newSessionPair(t, setup)
+	second.ignoreRowLocks()
 	for _, session := range []testSession{first, second} {
 		session.execute("CREATE TEMPORARY TABLE items (id INT)")
 	}
@@ -64,13 +69,14 @@ func TestConcurrentTransactionsPayOnce(t *testing.T) {
 				"INSERT INTO paid SELECT * FROM (SELECT id AS item" + unpaid + ") d ON DUPLICATE KEY UPDATE id = item",
 			} {
 				first.execute("DELETE FROM ledger; DELETE FROM paid; DELETE FROM orders; INSERT INTO orders VALUES (1); INSERT INTO pending VALUES (1); BEGIN;" + payment)
-				second.execute("BEGIN;" + payment + ";" + between + record + "; COMMIT")
+				second.execute("SET autocommit = 0;" + payment + ";" + between + record + "; SET autocommit = 1")
 				_, err := first.run(between + record + "; COMMIT")
 				require.ErrorContains(t, err, "errno 1213", payment+";"+between+record)
 				second.requireRows("SELECT COUNT(*) FROM ledger", "1")
 			}
 		}
 	}
+	second.execute("UNLOCK TABLES")
 	const guardedPayment = "INSERT INTO ledger (item) SELECT 7 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE item = 7);"
 	for _, later := range []string{"UPDATE counter SET n = n + 1", "UPDATE counter SET n = (SELECT COUNT(*) FROM ledger)"} {
 		first.execute("DELETE FROM ledger; BEGIN;" + guardedPayment)
@@ -84,7 +90,7 @@ func TestLockEndsTheRepetitionOfAnOutdatedRead(t *testing.T) {
 	for _, statement := range []string{countBeds, "INSERT INTO log VALUES (2, (" + countBeds + "))", "UPDATE ward SET n = count_beds() WHERE id = 2"} {
 		first, second := newSessionPair(t, wardSchema)
 		first.execute("BEGIN; INSERT INTO log SELECT 1, COUNT(*) FROM bed")
-		second.execute("BEGIN;" + lockWard + addBed + "COMMIT")
+		second.ignoreRowLocks().execute("SET autocommit = 0;" + lockWard + addBed + "COMMIT")
 		first.requireError(lockWard+statement, 1213)
 	}
 }
@@ -98,15 +104,18 @@ func TestGuardNeverMissesAnEarlierCommit(t *testing.T) {
 	} {
 		first, second := newSessionPair(t, setup)
 		first.execute("BEGIN; INSERT INTO audit SELECT COUNT(*) FROM paid WHERE " + test.audited)
-		second.execute(payment + "INSERT INTO paid (item) VALUES (1), (2)")
+		second.ignoreRowLocks().execute(payment + "INSERT INTO paid (item) VALUES (1), (2)")
 		first.requireError(test.statements, 1213)
 		first.requireRows("COMMIT; SELECT COUNT(*) FROM ledger", "1")
 	}
 }
 
 func TestFirstQueryAfterJoinedUpdateMissesNoCommit(t *testing.T) {
-	first, second := newSessionPair(t, wardSchema)
-	first.execute("BEGIN; UPDATE ward JOIN bed ON bed.ward_id + 0 = ward.id + 100 SET ward.n = 1")
-	second.execute(addBed)
-	first.requireError(countBeds, 1213)
+	node := newTestNode(t)
+	node.root.execute(wardSchema)
+	peer := node.newPeer()
+	node.root.execute("BEGIN; UPDATE ward JOIN bed ON bed.ward_id + 0 = ward.id + 100 SET ward.n = 1")
+	peer.root.execute(addBed)
+	node.syncWith(peer)
+	node.root.requireError(countBeds, 1213)
 }

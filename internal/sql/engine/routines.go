@@ -148,7 +148,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	nested := backend.Statement{
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
 		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), WaitPolicy: enclosing.WaitPolicy,
-		GuardedTable: enclosing.GuardedTable,
+		LocksInputs: enclosing.LocksInputs,
 	}
 	nested = withRowLocks(nested, tree)
 	nested.IsNested, nested.HasHandlers = true, enclosing.HasHandlers || r.program.HasHandlers

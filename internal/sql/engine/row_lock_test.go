@@ -45,11 +45,11 @@ func TestWaiterFailsOnlyIfAnEarlierReadHasChanged(t *testing.T) {
 		"SELECT n FROM t WHERE id = 4": true, "SELECT n FROM t WHERE u = 1": true, "SELECT n FROM t WHERE u BETWEEN 2 AND 3": false,
 		"SELECT COUNT(*) FROM t": true, "SELECT MAX(id) FROM t": true, "SELECT MIN(id) FROM t": false,
 		"SELECT n FROM t WHERE id < 4 AND u + 0 = 2": false, "SELECT u FROM t WHERE id < 4 AND n = 11": true,
-		"SELECT COUNT(*) FROM mesh_commits": true, "INSERT INTO copies SELECT n FROM t WHERE id = 1": true, "DELETE FROM t WHERE id = 3": false,
+		"SELECT COUNT(*) FROM mesh_commits": true, "SET @n = (SELECT n FROM t WHERE id = 1)": true, "DELETE FROM t WHERE id = 3": false,
 	} {
 		t.Run(read, func(t *testing.T) {
 			holder, waiter := newSessionPair(t, accountsTable)
-			holder.execute("CREATE TABLE copies (n INT); BEGIN;" + incrementFirst + "INSERT INTO t VALUES (4, 0, 4)")
+			holder.execute("BEGIN;" + incrementFirst + "INSERT INTO t VALUES (4, 0, 4)")
 			waiter.execute("BEGIN;" + read + "; INSERT INTO t VALUES (8, 0, 8)")
 			finish := waiter.startWaiting("SELECT n FROM t WHERE id = 1 FOR UPDATE")
 			if holder.execute("COMMIT"); hasChanged {

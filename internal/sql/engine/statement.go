@@ -84,7 +84,9 @@ func (s *Session) dispatchStatement(ctx *sql.Context, statement parsedStatement)
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-		if properties = withRowLocks(properties, tree); !properties.LocksRows && writesOnlyTemporaryTables(ctx, tree) {
+		isTemporary := writesOnlyTemporaryTables(ctx, tree)
+		properties.LocksInputs = !isTemporary && s.locksInputs(ctx)
+		if properties = withRowLocks(properties, tree); !properties.LocksRows && isTemporary {
 			if err := s.transaction.StartTemporaryWrite(ctx); err != nil {
 				return resultSet{}, err
 			}

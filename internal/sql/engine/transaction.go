@@ -52,9 +52,20 @@ func (s *Session) isReadOnly(ctx *sql.Context) bool {
 
 // getIsolation returns the isolation of the next statement.
 func (s *Session) getIsolation(ctx *sql.Context) backend.Isolation {
-	switch {
-	case !s.isInTransaction(ctx):
+	if !s.isInTransaction(ctx) {
 		return backend.Autocommit
+	}
+	return s.getIsolationLevel(ctx)
+}
+
+// locksInputs returns backend.Statement.LocksInputs for the next write of a stored table. As in InnoDB, the level also applies with autocommit.
+func (s *Session) locksInputs(ctx *sql.Context) bool {
+	return s.getIsolationLevel(ctx) == backend.RepeatableRead
+}
+
+// getIsolationLevel returns the level that the client has set for the open transaction, or else the next one.
+func (s *Session) getIsolationLevel(ctx *sql.Context) backend.Isolation {
+	switch {
 	case s.explicit.isReadLock:
 		return backend.RepeatableRead
 	case s.explicit.isolation != backend.Autocommit:

@@ -17,13 +17,14 @@ import (
 // must precede go-mysql-server's checks of the row and so wraps its input, and an UPDATE's BEFORE triggers (update.go).
 
 // enableTriggers returns false if the table of written has no triggers. assignments, which can be nil, are those of the
-// UPDATE or ON DUPLICATE KEY UPDATE.
-func (s *Session) enableTriggers(ctx *sql.Context, written sql.Node, assignments *plan.UpdateExprs) (backend.TriggerTable, bool, error) {
+// UPDATE or ON DUPLICATE KEY UPDATE. isSearched is true for an UPDATE or DELETE.
+func (s *Session) enableTriggers(ctx *sql.Context, written sql.Node, assignments *plan.UpdateExprs, isSearched bool) (backend.TriggerTable, bool, error) {
 	table, _ := plan.GetUpdatable(written) // go-mysql-server reports a table that cannot be written
 	target, isStored := backend.GetTriggerTable(table)
 	if !isStored {
 		return target, false, nil
 	}
+	target.PrepareLocks(ctx, isSearched)
 	triggers, err := s.triggers.listTriggers(ctx, target)
 	if len(triggers) == 0 {
 		return target, false, cmp.Or(err, s.triggers.checkInactive(target))
@@ -76,7 +77,7 @@ func listPositions(target backend.TriggerTable, columnNames []string) (positions
 func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFrom) error {
 	s.transaction.Statement.Write = backend.WritePlan{Plan: deletion}
 	for _, written := range deletion.GetDeleteTargets() {
-		if _, _, err := s.enableTriggers(ctx, written, nil); err != nil {
+		if _, _, err := s.enableTriggers(ctx, written, nil, true); err != nil {
 			return err
 		}
 	}
@@ -85,7 +86,7 @@ func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFr
 
 func (s *Session) enableInsertTriggers(ctx *sql.Context, insert *plan.InsertInto) error {
 	s.transaction.Statement.Write = backend.WritePlan{Plan: insert}
-	target, hasTriggers, err := s.enableTriggers(ctx, insert.Destination, insert.OnDupExprs)
+	target, hasTriggers, err := s.enableTriggers(ctx, insert.Destination, insert.OnDupExprs, false)
 	if hasTriggers && err == nil {
 		s.visitRowsOf(insert.Source, target.HideAutoIncrement(func(ctx *sql.Context, row sql.Row) error {
 			return s.fireTriggers(ctx, target, sqlparser.BeforeStr, sqlparser.InsertStr, nil, row)

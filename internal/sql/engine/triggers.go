@@ -129,13 +129,6 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 func (s *Session) fireTrigger(ctx *sql.Context, trigger compiledTrigger, target backend.TriggerTable, oldRow, newRow sql.Row) error {
 	defer s.enterProgram(ctx, trigger.definer, target.GetDatabaseName())()
 	s.triggers.activeTables = append(s.triggers.activeTables, target)
-	if statement := &s.transaction.Statement; statement.GuardedTable != "" {
-		defer func(enclosing string) { statement.GuardedTable = enclosing }(statement.GuardedTable)
-		// The current database becomes the trigger's. After its row, two inserts would deadlock on a range.
-		if statement.GuardedTable = ""; trigger.Definition.TriggerSpec.Time == sqlparser.BeforeStr && oldRow == nil {
-			statement.GuardedTable = backend.FormatSearchedTable(target.GetDatabaseName(), target.GetName())
-		}
-	}
 	return trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{session: s, program: trigger.Program, plans: s.triggers.plans, isTrigger: true})
 }
 

@@ -99,7 +99,7 @@ func (e *updateExecution) findTargets(ctx *sql.Context, source *plan.UpdateSourc
 			if name := e.session.transaction.Statement.RightTableName; name != "" {
 				target.showsAssignments = strings.EqualFold(node.Name(), name)
 			}
-			if target.TriggerTable, target.hasTriggers, err = e.session.enableTriggers(ctx, node, source.UpdateExprs); err != nil {
+			if target.TriggerTable, target.hasTriggers, err = e.session.enableTriggers(ctx, node, source.UpdateExprs, true); err != nil {
 				return err
 			} else if !target.IsStored() {
 				return cmp.Or(refuseGrantTables(node), error(plan.ErrUpdateForTableNotSupported.New(node.Name())))

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrDeadlock asks an owner to release its locks, because it waits for an owner that waits for it.
@@ -20,25 +21,35 @@ var ErrDeadlock = errors.New("deadlock found when trying to get a row lock")
 
 // Manager holds the locks of all owners. Its zero value is ready, and it is safe for concurrent use.
 type Manager struct {
-	mutex    sync.Mutex
-	holdings map[Space][]*holding
-	waiters  []*Owner // in order of arrival
+	statementCount atomic.Uint64
+	mutex          sync.Mutex
+	holdings       map[Space][]*holding
+	waiters        []*Owner // in order of arrival
 }
 
 // holding is the locks of one owner in one space.
 type holding struct {
 	owner  *Owner
-	byMode [Exclusive + 1]keySet
+	byMode modeSets
+	// earlier is byMode before the owner's statement with the number savedStatementNumber.
+	earlier              modeSets
+	savedStatementNumber uint64
+}
+
+type modeSets [Exclusive + 1]keySet
+
+func (s *modeSets) blocks(request *Request) bool {
+	return s[Exclusive].overlaps(request) || request.mode == Exclusive && s[Shared].overlaps(request)
 }
 
 // Owner holds the locks of one transaction at a time. One goroutine uses it.
 type Owner struct {
-	// IsPreferredVictim is true if ErrDeadlock costs the owner's client no error.
-	IsPreferredVictim bool
-
 	manager    *Manager
 	spaces     []Space
 	grantCount int
+	// statementNumber orders the calls of StartStatement of all owners. At the last one, spaces and grantCount had the earlier counts.
+	statementNumber                      uint64
+	earlierSpaceCount, earlierGrantCount int
 	// extensionCount never decreases.
 	extensionCount uint64
 	// result is not nil while the owner waits for awaited.
@@ -63,7 +74,7 @@ func (o *Owner) TryAcquire(request Request) (isGranted bool) {
 	return o.tryGrantLocked(&request, o.manager.waiters)
 }
 
-// Acquire waits until request is granted. It fails with ErrDeadlock, or with the cause of ctx.
+// Acquire waits until request is granted. It fails with ErrDeadlock, ErrStatementDeadlock, or with the cause of ctx.
 func (o *Owner) Acquire(ctx context.Context, request Request) error {
 	m, result := o.manager, make(chan error, 1)
 	m.mutex.Lock()
@@ -73,6 +84,9 @@ func (o *Owner) Acquire(ctx context.Context, request Request) error {
 	}
 	o.awaited, o.result, m.waiters = request, result, append(m.waiters, o)
 	o.breakCyclesLocked()
+	if len(o.spaces) > 0 && slices.ContainsFunc(m.waiters, func(waiter *Owner) bool { return waiter.awaited.mode == Shared }) {
+		m.grantWaitersLocked() // this wait can end the queueing of another
+	}
 	m.mutex.Unlock()
 	select {
 	case err := <-result:
@@ -98,17 +112,23 @@ func (o *Owner) ReleaseAll() {
 	if len(o.spaces) == 0 {
 		return
 	}
+	o.manager.mutex.Lock()
+	defer o.manager.mutex.Unlock()
+	o.grantCount, o.earlierSpaceCount, o.earlierGrantCount = 0, 0, 0
+	o.releaseSpacesLocked(0)
+}
+
+// releaseSpacesLocked keeps only the locks in the first keptCount spaces.
+func (o *Owner) releaseSpacesLocked(keptCount int) {
 	m := o.manager
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, space := range o.spaces {
+	for _, space := range o.spaces[keptCount:] {
 		if remaining := slices.DeleteFunc(m.holdings[space], func(held *holding) bool { return held.owner == o }); len(remaining) > 0 {
 			m.holdings[space] = remaining
 		} else {
 			delete(m.holdings, space)
 		}
 	}
-	o.spaces, o.grantCount = o.spaces[:0], 0
+	o.spaces = o.spaces[:keptCount]
 	m.grantWaitersLocked()
 }
 
@@ -116,8 +136,7 @@ func (o *Owner) ReleaseAll() {
 func (o *Owner) iterateBlockersLocked(request *Request) iter.Seq[*Owner] {
 	return func(yield func(*Owner) bool) {
 		for _, held := range o.manager.holdings[request.space] {
-			if held.owner != o && (held.byMode[Exclusive].overlaps(request) || request.mode == Exclusive && held.byMode[Shared].overlaps(request)) &&
-				!yield(held.owner) {
+			if held.owner != o && held.byMode.blocks(request) && !yield(held.owner) {
 				return
 			}
 		}
@@ -131,14 +150,16 @@ func (o *Owner) tryGrantLocked(request *Request, earlierWaiters []*Owner) (isGra
 	for range o.iterateBlockersLocked(request) {
 		return false
 	}
-	// Shared requests must not starve an exclusive one. Only an owner without locks queues for that, since it is in no cycle.
-	if len(o.spaces) == 0 && request.mode == Shared && !request.IsInstant && slices.ContainsFunc(earlierWaiters, func(waiter *Owner) bool {
-		return waiter.awaited.space == request.space && waiter.awaited.mode == Exclusive && intervalSet{waiter.awaited.keys}.overlaps(request.keys)
+	// Shared requests must not starve an exclusive one. They do not queue behind an owner that waits for theirs, so a queue is in no cycle.
+	if slices.ContainsFunc(earlierWaiters, func(waiter *Owner) bool {
+		return request.canQueueBehind(&waiter.awaited) && !waiter.canWaitForLocked(o, map[*Owner]bool{})
 	}) {
 		return false
 	}
 	if !request.IsInstant {
-		held := &o.getHoldingLocked(request.space).byMode[request.mode]
+		changed := o.getHoldingLocked(request.space)
+		changed.saveEarlierSets()
+		held := &changed.byMode[request.mode]
 		if !held.covers(request) {
 			o.extensionCount++
 		}
@@ -162,17 +183,14 @@ func (o *Owner) getHoldingLocked(space Space) *holding {
 }
 
 func (m *Manager) grantWaitersLocked() {
-	remaining := m.waiters[:0]
-	for _, waiter := range m.waiters {
-		if waiter.tryGrantLocked(&waiter.awaited, remaining) {
+	for index := 0; index < len(m.waiters); {
+		if waiter := m.waiters[index]; waiter.tryGrantLocked(&waiter.awaited, m.waiters[:index]) {
 			waiter.result <- nil
-			waiter.result = nil
+			waiter.result, m.waiters = nil, slices.Delete(m.waiters, index, index+1)
 		} else {
-			remaining = append(remaining, waiter)
+			index++
 		}
 	}
-	clear(m.waiters[len(remaining):])
-	m.waiters = remaining
 }
 
 func (o *Owner) failWaitLocked(cause error) {
@@ -182,24 +200,52 @@ func (o *Owner) failWaitLocked(cause error) {
 	m.grantWaitersLocked()
 }
 
-// breakCyclesLocked fails one wait of each cycle through o: that of a preferred victim, or else of the owner with the fewest locks.
+// breakCyclesLocked fails one wait of each cycle through o: that of the latest statement that can restart, or else of the owner with the fewest locks.
 func (o *Owner) breakCyclesLocked() {
-	getCost := func(owner *Owner) int {
-		if owner.IsPreferredVictim {
-			return 0
-		}
-		return owner.grantCount
-	}
 	for {
 		cycle := o.findWaitPathLocked(o, map[*Owner]bool{})
 		if cycle == nil {
 			return
 		}
+		canYield := map[*Owner]bool{}
+		for index, owner := range cycle {
+			canYield[owner] = owner.canYieldLocked(cycle[(index+1)%len(cycle)])
+		}
 		slices.Reverse(cycle) // of equal owners, o fails
-		slices.MinFunc(cycle, func(left, right *Owner) int {
-			return cmp.Or(getCost(left)-getCost(right), left.grantCount-right.grantCount)
-		}).failWaitLocked(ErrDeadlock)
+		victim := slices.MinFunc(cycle, func(left, right *Owner) int {
+			switch {
+			case canYield[left] && canYield[right]: // the earliest statement never restarts, so none starves
+				return cmp.Compare(right.statementNumber, left.statementNumber)
+			case canYield[left]:
+				return -1
+			case canYield[right]:
+				return 1
+			}
+			return left.grantCount - right.grantCount
+		})
+		if canYield[victim] {
+			victim.failWaitLocked(ErrStatementDeadlock)
+		} else {
+			victim.failWaitLocked(ErrDeadlock)
+		}
 	}
+}
+
+// canWaitForLocked reports whether o waits for a lock of target, also through other owners and the requests behind which they can queue.
+func (o *Owner) canWaitForLocked(target *Owner, isVisited map[*Owner]bool) bool {
+	if o.result == nil || isVisited[o] || !target.HasLocks() {
+		return false
+	}
+	isVisited[o] = true
+	for blocker := range o.iterateBlockersLocked(&o.awaited) {
+		if blocker == target || blocker.canWaitForLocked(target, isVisited) {
+			return true
+		}
+	}
+	earlierWaiters := o.manager.waiters[:slices.Index(o.manager.waiters, o)]
+	return slices.ContainsFunc(earlierWaiters, func(waiter *Owner) bool {
+		return o.awaited.canQueueBehind(&waiter.awaited) && waiter.canWaitForLocked(target, isVisited)
+	})
 }
 
 // findWaitPathLocked returns the owners through which o waits for target, with o last, or nil.

@@ -2,7 +2,9 @@ package rowlock
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,4 +54,72 @@ func TestSharedRequestQueuesBehindExclusiveOne(t *testing.T) {
 	require.True(t, holder.TryAcquire(requestKey(Exclusive, 1)))
 	holder.ReleaseAll()
 	require.NoError(t, <-granted)
+}
+
+func startWaiting(t *testing.T, owner *Owner, request Request) <-chan error {
+	waiterCount, result := owner.manager.CountWaiters(), make(chan error, 1)
+	go func() { result <- owner.Acquire(t.Context(), request) }()
+	require.Eventually(t, func() bool { return owner.manager.CountWaiters() > waiterCount }, time.Minute, time.Millisecond)
+	return result
+}
+
+func TestOwnerWithLocksQueuesUntilThatClosesACycle(t *testing.T) {
+	var manager Manager
+	holder, writer, reader := manager.NewOwner(), manager.NewOwner(), manager.NewOwner()
+	require.True(t, holder.TryAcquire(requestKey(Shared, 1)))
+	require.True(t, reader.TryAcquire(requestKey(Exclusive, 2)))
+	written := startWaiting(t, writer, requestKey(Exclusive, 1))
+	read := startWaiting(t, reader, requestKey(Shared, 1))
+	require.True(t, holder.TryAcquire(requestKey(Shared, 1)))
+	held := make(chan error, 1)
+	go func() { held <- holder.Acquire(t.Context(), requestKey(Exclusive, 2)) }()
+	require.NoError(t, <-read)
+	reader.ReleaseAll()
+	require.NoError(t, <-held)
+	holder.ReleaseAll()
+	require.NoError(t, <-written)
+}
+
+func TestReleaseStatementKeepsEarlierLocks(t *testing.T) {
+	for _, earlierCount := range []int{0, 1, maxIntervalCount - 1, 3 * maxIntervalCount} {
+		var manager Manager
+		owner, other := manager.NewOwner(), manager.NewOwner()
+		for number := range earlierCount {
+			owner.TryAcquire(requestKey(Exclusive, number))
+		}
+		owner.StartStatement()
+		for range 2 {
+			for number := range 5 {
+				owner.TryAcquire(requestKey(Mode(number%2), earlierCount+number))
+			}
+			owner.ReleaseStatement()
+		}
+		for number := range earlierCount + 5 {
+			require.Equal(t, number >= earlierCount, other.TryAcquire(requestKey(Exclusive, number)), number)
+		}
+		require.Equal(t, earlierCount > 0, owner.HasLocks())
+	}
+}
+
+// Each wait ends with a grant or a deadlock's error. An undetected cycle would block the test.
+func TestRandomOwnersNeverBlockForEver(t *testing.T) {
+	var manager Manager
+	var owners sync.WaitGroup
+	for seed := range uint64(8) {
+		owners.Go(func() {
+			owner, random := manager.NewOwner(), rand.New(rand.NewPCG(seed, 0))
+			for range 5000 {
+				if err := owner.Acquire(t.Context(), requestKey(Mode(random.IntN(3)/2), random.IntN(6))); errors.Is(err, ErrStatementDeadlock) {
+					owner.ReleaseStatement()
+				} else if err != nil || random.IntN(4) == 0 {
+					owner.ReleaseAll()
+				} else if random.IntN(2) == 0 {
+					owner.StartStatement()
+				}
+			}
+			owner.ReleaseAll()
+		})
+	}
+	owners.Wait()
+	require.Empty(t, manager.holdings)
 }

@@ -59,3 +59,8 @@ func NewEntryRequest(space Space, entryKey []byte) Request {
 	request.kind = kindEntry
 	return request
 }
+
+// canQueueBehind reports whether r is a shared lock that would delay the exclusive request earlier.
+func (r *Request) canQueueBehind(earlier *Request) bool {
+	return r.mode == Shared && !r.IsInstant && earlier.mode == Exclusive && earlier.space == r.space && intervalSet{earlier.keys}.overlaps(r.keys)
+}

@@ -3,11 +3,13 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"meshdb/internal/base/wire"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -51,6 +53,27 @@ func (r *Read) listReadPositions(key []byte) []int {
 		return r.Positions
 	}
 	return r.TestedPositions
+}
+
+// ReadIdentity is equal for two reads of the same keys, rows and columns.
+type ReadIdentity struct {
+	index    *schema.Index
+	encoding string
+}
+
+// GetIdentity returns the identity of r.
+func (r *Read) GetIdentity() ReadIdentity {
+	encoding := wire.AppendBytes(wire.AppendBytes(nil, r.Keys.Lower), r.Keys.Upper)
+	for _, positions := range [][]int{r.Positions, r.TestedPositions} {
+		for _, position := range positions {
+			encoding = binary.AppendUvarint(encoding, uint64(position)+1)
+		}
+		encoding = append(encoding, 0)
+	}
+	for _, hash := range r.matchedKeyHashes {
+		encoding = binary.BigEndian.AppendUint64(encoding, hash)
+	}
+	return ReadIdentity{r.Index, string(encoding)}
 }
 
 // ReadSet is a superset of what a transaction has read. It is exact up to maxReadCount reads.

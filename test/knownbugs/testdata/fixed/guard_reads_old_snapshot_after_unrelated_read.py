@@ -1,15 +1,15 @@
 """A write's guard misses a payment that was committed before the write started, so one item is paid twice, also under GET_LOCK.
 
 The first transaction has copied the count of item 2's markers into an audit row. Others then mark item 2, and pay item 1.
-Its payment of item 1 reads the old snapshot, because repeatsChangedRead compares only tables, not ranges. Its later insert into that table is not checked.
+Its payment of item 1 must not read the old snapshot. The marker comes by sync, since a session of the node waits for the lock, as in InnoDB.
 CASE_CONTROL=1 omits the marker of item 2.
 """
 
-from harness import IS_CONTROL, create_cluster, report_result
-from queries import try_statements
+from harness import IS_CONTROL, create_cluster, report_result, sync_nodes
+from queries import get_error_code, try_statements
 
-(node,) = create_cluster(
-    1,
+node, peer = create_cluster(
+    2,
     "CREATE TABLE ledger (id INT AUTO_INCREMENT PRIMARY KEY, item INT, amount INT)",
     "CREATE TABLE paid (id INT AUTO_INCREMENT PRIMARY KEY, item INT, KEY (item))",
     "CREATE TABLE audit (id INT AUTO_INCREMENT PRIMARY KEY, marker_count INT)",
@@ -26,8 +26,11 @@ first.run_query("BEGIN")
 first.run_query("INSERT INTO audit (marker_count) SELECT COUNT(*) FROM paid WHERE item = 2")
 for statement in ["BEGIN", *PAYMENT]:
     second.run_query(statement)
+second.run_query("SET innodb_lock_wait_timeout = 0")
+error_code = get_error_code(second, "INSERT INTO paid (item) VALUES (2)")
 if not IS_CONTROL:
-    second.run_query("INSERT INTO paid (item) VALUES (2)")
+    peer.run_query("INSERT INTO paid (item) VALUES (2)")
+    sync_nodes(node, peer)
 try_statements(first, *PAYMENT)
 rows = node.run_query("SELECT item, amount FROM ledger")
-report_result(rows == [["1", "100"]], "ledger [['1', '100']]", rows)
+report_result(error_code == 1205 and rows == [["1", "100"]], "1205, and ledger [['1', '100']]", [error_code, rows])

@@ -18,6 +18,12 @@ def try_statement(node: Node | Connection, statement: str) -> Any:
         return error
 
 
+def get_error_code(node: Node | Connection, statement: str) -> int | None:
+    """Run statement, and return None if it succeeds."""
+    result = try_statement(node, statement)
+    return result.args[0] if isinstance(result, SqlError) else None
+
+
 def try_statements(node: Node, *statements: str) -> None:
     """Run statements up to the first that is refused."""
     for statement in statements:
