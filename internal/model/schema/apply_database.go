@@ -56,7 +56,8 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
 		if findMember(database.objects, change.NewObject.ID) == nil {
-			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, change.NewObject.withCollation(database.collation, e.isFoundedSinceFormat4()))
+			created := e.withSources(database, change.NewObject.withCollation(database.collation, e.isFoundedSinceFormat4()))
+			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, created)
 			database.objects[len(database.objects)-1].target = findTriggerTarget(change.NewObject)
 		}
 		if database.isDropped {

@@ -164,6 +164,9 @@ type StoredObject struct {
 	IsCollationAssumed bool `json:",omitzero"`
 	// FollowsCaller is true if that change is known to have format 4, in which an object had the collation of each caller.
 	FollowsCaller bool `json:",omitzero"`
+	// HasResolvedNames is true for a view whose text gives each column its table. One of formats 1 to 4 has Sources instead.
+	HasResolvedNames bool         `json:",omitzero"`
+	Sources          *ViewSources `json:"-"`
 	// CreatedUnixMicros, Definer and Collation do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`
 }

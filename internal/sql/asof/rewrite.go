@@ -179,6 +179,8 @@ const maxViewCount = 256
 func (s scope) expandView(qualifier string, view *schema.StoredObject) (*sqlparser.Subquery, error) {
 	if s.viewCount++; s.viewCount > maxViewCount {
 		return nil, mysql.NewSQLError(mysql.ERTooManyTables, "", "view %s refers to itself, or the statement exceeds the limit of %d views with AS OF", view.Name, maxViewCount)
+	} else if err := backend.CheckViewNames(qualifier, view); err != nil {
+		return nil, err
 	}
 	databaseName, _ := backend.SplitDatabaseName(qualifier)
 	if _, present := findObjects(s.state.presentCatalog, databaseName, view.Name); present == nil || present.Statement != view.Statement {

@@ -180,9 +180,10 @@ func getParserOptions(object *schema.StoredObject) sqlparser.ParserOptions {
 	return sql.NewSqlModeFromString(object.SQLMode).ParserOptions()
 }
 
-// GetStatement returns the CREATE statement of an object of the catalog, with MySQL's comment syntax.
+// GetStatement returns the CREATE statement of an object of the catalog, with MySQL's comment syntax. That of a view has resolved names.
 func GetStatement(object *schema.StoredObject) string {
-	return syntax.ConvertSlashComments(object.Statement, getParserOptions(object))
+	text, _ := resolveStatement(object) // CheckViewNames reports the error
+	return text
 }
 
 // readDefinition returns the statement of object in the form that go-mysql-server's offsets into it assume.
@@ -219,7 +220,7 @@ func (d *database) CreateView(ctx *sql.Context, name, _, statement string) error
 	if err := validateTableName(name); err != nil {
 		return err
 	}
-	view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: statement, SQLMode: sql.LoadSqlMode(ctx).String()}
+	view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: statement, SQLMode: sql.LoadSqlMode(ctx).String(), HasResolvedNames: true}
 	return d.createObject(ctx, view, sql.ErrExistingView.New(d.Name(), name))
 }
 
@@ -228,8 +229,10 @@ func (d *database) DropView(ctx *sql.Context, name string) error {
 }
 
 func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
+	var namesErr error
 	view, found, err := findObject(ctx, d, schema.ObjectView, name, func(object *schema.StoredObject) sql.ViewDefinition {
 		statement := &getTransaction(ctx).Statement
+		namesErr = CheckViewNames(d.Name(), object)
 		statement.readsViewWithoutDefiner = statement.readsViewWithoutDefiner || object.Definer == ""
 		view := convertView(object)
 		view.CreateViewStatement = GetViewStatement(ctx, d.Name(), object)
@@ -239,7 +242,7 @@ func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDef
 		return view
 	})
 	if found {
-		err = checkViewNesting(ctx, name)
+		err = cmp.Or(namesErr, checkViewNesting(ctx, name))
 	}
 	return view, found, err
 }

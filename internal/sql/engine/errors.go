@@ -103,6 +103,7 @@ var kindCodes = map[*errorkinds.Kind]errorCode{
 	sql.ErrColumnNotFound:                         {1054, "42S22"},
 	sql.ErrTableColumnNotFound:                    {1054, "42S22"},
 	sql.ErrUnknownColumn:                          {1054, "42S22"},
+	sql.ErrInvalidRefInView:                       {1356, "HY000"},
 	sql.ErrAmbiguousColumnName:                    {1052, "23000"},
 	sql.ErrAmbiguousColumnOrAliasName:             {1052, "23000"},
 	sql.ErrColumnExists:                           {1060, "42S21"},

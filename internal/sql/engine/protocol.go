@@ -227,7 +227,7 @@ func (protocolHandler) ComPrepare(
 		columns, err := client.session.describeResult(ctx, statement)
 		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase(), listArithmeticParameters(statement.tree), findNonTemporalComparisons(ctx, client.session.boundRoot)}
 		fields = client.session.describePlannedColumns(ctx, columns)
-		return err
+		return client.session.reportInvalidView(ctx, statement.tree, err)
 	})
 	if err != nil {
 		delete(connection.PrepareData, prepare.StatementID)

@@ -29,11 +29,11 @@ func (r *replicaTimeout) deferError(err *mysql.SQLError) error {
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	if s.replicaTimeout.isDeferred {
-		return s.dispatchStatement(ctx, statement)
+		return s.dispatchCheckingViews(ctx, statement)
 	}
 	s.replicaTimeout.isDeferred = true
 	defer func() { s.replicaTimeout = replicaTimeout{} }()
-	result, err := s.dispatchStatement(ctx, statement)
+	result, err := s.dispatchCheckingViews(ctx, statement)
 	timeoutErr := s.replicaTimeout.err
 	if timeoutErr == nil {
 		return result, err

@@ -42,7 +42,9 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 	}
 	result, err := s.startExecution(ctx, statement)
 	if err != nil {
-		return result, err
+		if result, err = showInvalidView(ctx, show, s.reportInvalidView(ctx, show, err)); err != nil {
+			return result, err
+		}
 	}
 	if result, err = s.correctDefinition(ctx, show, result); err != nil {
 		return result, err

@@ -8,21 +8,17 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	gmsexpression "github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"meshdb/internal/model/expression"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/typing"
 	"meshdb/internal/sql/backend"
-	"meshdb/internal/sql/binder"
 	"meshdb/internal/sql/syntax"
 )
 
-// This file creates a view. The catalog stores its text, which is bound again at each use, in the view's database.
+// This file creates a view. The catalog stores its text with resolved names, which is bound again at each use, in the view's database.
 
 // createView also refuses a view that refers to itself, which shows only once it has replaced its old definition.
 func (s *Session) createView(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
@@ -51,8 +47,11 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, defini
 	}
 	ctx.SetCurrentDatabase(database)
 	defer ctx.SetCurrentDatabase(current)
-	statement, _, err := s.parseText(ctx, s.expandStars(ctx, statement.text, options), false)
+	resolved, err := s.resolveViewNames(ctx, statement.text, options)
 	if err != nil {
+		return resultSet{}, err
+	}
+	if statement, _, err = s.parseText(ctx, resolved, false); err != nil {
 		return resultSet{}, err
 	}
 	result, err := s.collectResult(ctx, statement)
@@ -128,81 +127,27 @@ func listDefinedTables(root any) (names []string) {
 	return names
 }
 
-// expandStars returns the text of a view with each * replaced by the present columns, as in MySQL. Otherwise a change of
-// a table would move values between the columns of the view. It keeps a * whose tables cannot be bound alone.
-func (s *Session) expandStars(ctx *sql.Context, text string, options sqlparser.ParserOptions) string {
-	// The tree has no offset for a star, so each becomes a column with a name that no table can have.
-	var markers []string
-	marked := syntax.ReadDefinition(text, options).ReplaceStars(func(qualifier string) string {
-		markers = append(markers, fmt.Sprintf("*%d ", len(markers)))
-		return qualifier + expression.QuoteIdentifier(markers[len(markers)-1])
-	}).String()
-	tree, _, _, err := syntax.Parse(ctx, marked, ';', false, options)
-	if err != nil || len(markers) == 0 {
-		return text
-	}
-	probes, defined := make([]*sqlparser.Select, len(markers)), listDefinedTables(tree)
-	typing.RewriteSyntax(tree, func(node any) any {
-		query, isSelect := node.(*sqlparser.Select)
-		for position := 0; isSelect && position < len(query.SelectExprs); position++ {
-			aliased, _ := query.SelectExprs[position].(*sqlparser.AliasedExpr)
-			column, isColumn := cmp.Or(aliased, new(sqlparser.AliasedExpr)).Expr.(*sqlparser.ColName)
-			if isColumn && slices.Contains(markers, column.Name.String()) {
-				star := &sqlparser.StarExpr{TableName: column.Qualifier}
-				query.SelectExprs[position] = star
-				probes[slices.Index(markers, column.Name.String())] = &sqlparser.Select{
-					With: cmp.Or(query.With, getWith(tree.(*sqlparser.DDL).ViewSpec.ViewExpr)), SelectExprs: sqlparser.SelectExprs{star}, From: query.From,
-				}
-			}
+// resolveViewNames returns the result of syntax.ResolveView for the present tables.
+func (s *Session) resolveViewNames(ctx *sql.Context, text string, options sqlparser.ParserOptions) (string, error) {
+	resolved, _, err := syntax.ResolveView(ctx, text, options, func(name sqlparser.TableName) (columns syntax.ColumnNames, _ error) {
+		query := newStarQuery(name) // the view's own binding checks the privileges
+		syntax.QualifyWithBranch(query, ctx.GetCurrentDatabase())
+		bound, err := s.bindStatement(ctx, query, "")
+		if err != nil {
+			return columns, err
 		}
-		return node
+		columns.DatabaseName, _ = backend.SplitDatabaseName(cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()))
+		for _, column := range bound.Schema(ctx) {
+			columns.Names = append(columns.Names, column.Name)
+		}
+		return columns, nil
 	})
-	binder.RewriteStatement(tree) // which shares its tables with the probes
-	return syntax.ReadDefinition(text, options).ReplaceStars(func(qualifier string) string {
-		probe := probes[0]
-		if probes = probes[1:]; probe == nil || slices.ContainsFunc(listUnqualifiedTables(probe), func(name string) bool { return slices.Contains(defined, name) }) {
-			return qualifier + "*"
-		}
-		return cmp.Or(s.formatColumns(ctx, probe), qualifier+"*")
-	}).String()
-}
-
-func getWith(query sqlparser.SelectStatement) *sqlparser.With {
-	switch query := query.(type) {
-	case *sqlparser.Select:
-		return query.With
-	case *sqlparser.SetOp:
-		return query.With
-	default:
-		return nil
+	if err == nil {
+		return resolved, nil
 	}
-}
-
-// formatColumns returns a select list of the columns of query, which selects a star, or nothing if one has no unique name.
-func (s *Session) formatColumns(ctx *sql.Context, query *sqlparser.Select) string {
-	bound, _ := s.bindStatement(ctx, query, "") // the view's own binding reports any error
-	projection, isProjection := bound.(*plan.Project)
-	if !isProjection {
-		return ""
+	written, _, bindErr := s.parseText(ctx, text, false) // the plan builder has MySQL's errors
+	if bindErr == nil {
+		_, bindErr = s.bindStatement(ctx, written.tree, written.text)
 	}
-	spellings := map[string]string{} // the plan has each table's name in lowercase, which MySQL would not find
-	typing.RewriteSyntax(query.From, func(node any) any {
-		if table, isTable := node.(*sqlparser.AliasedTableExpr); isTable {
-			name, _ := table.Expr.(sqlparser.TableName)
-			spelling := cmp.Or(table.As.String(), name.Name.String())
-			spellings[strings.ToLower(spelling)] = spelling
-		}
-		return node
-	})
-	var names []string
-	isListed := map[string]bool{}
-	for _, selected := range projection.Projections {
-		field, isField := selected.(*gmsexpression.GetField)
-		if !isField || field.Table() == "" || isListed[strings.ToLower(field.String())] {
-			return ""
-		}
-		isListed[strings.ToLower(field.String())] = true
-		names = append(names, expression.QuoteIdentifier(cmp.Or(spellings[field.Table()], field.Table()))+"."+expression.QuoteIdentifier(field.Name()))
-	}
-	return strings.Join(names, ", ")
+	return "", cmp.Or(bindErr, backend.NewUnsupportedError(fmt.Sprintf("a view whose names cannot be resolved (%v)", err), "list and qualify its columns"))
 }

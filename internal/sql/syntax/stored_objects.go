@@ -156,25 +156,6 @@ func (d *Definition) HasPipes() bool {
 	})
 }
 
-// ReplaceStars replaces each * or table.* of a select list, in order, by the result of getReplacement for its qualifier.
-func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) *Definition {
-	predecessors := append(slices.Clip(selectModifiers), ",")
-	for index, current := range d.tokens {
-		start := index
-		for current.Text == "*" && d.hasToken(start-1, ".") && start >= 2 {
-			start -= 2
-		}
-		if current.Text == "*" && start > 0 && slices.Contains(predecessors, strings.ToLower(d.tokens[start-1].Text)) {
-			replacement := getReplacement(d.text[d.tokens[start].Offset:current.Offset])
-			for ; start < index; start++ {
-				d.replacements[start] = ""
-			}
-			d.replacements[index] = replacement
-		}
-	}
-	return d
-}
-
 // ConvertBlockComments makes them line comments. A dump puts the statement inside a version comment, which the mariadb client
 // would end with the first block comment.
 func (d *Definition) ConvertBlockComments() *Definition {

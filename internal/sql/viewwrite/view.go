@@ -79,7 +79,7 @@ type mergedView struct {
 }
 
 // errNotMergeable reports a view whose rows are not those of its tables.
-var errNotMergeable = errors.New("the view has an aggregate, DISTINCT, LIMIT, UNION, WITH, a window, an outer or natural join, or ALGORITHM=TEMPTABLE")
+var errNotMergeable = errors.New("the view has an aggregate, DISTINCT, LIMIT, UNION, WITH, a window, an outer join, or ALGORITHM=TEMPTABLE")
 
 // findView returns nil unless name is that of a view.
 func findView(ctx *sql.Context, name sqlparser.TableName) *schema.StoredObject {
