@@ -110,6 +110,10 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 | C 500052 | [A cascade hid another clinic's insert.](bugs/scoped-deletion-hides-outside-insert.md) |
 | C 500094, CX 500243 | [A confirmed deletion hid a later patient with its key.](bugs/confirmed-deletion-hides-later-insert.md) |
 | F 500104 | [A laptop showed a visit under another patient.](bugs/author-shows-collided-visit-under-other-patient.md) |
+| C 510024 | [An author lacked its own hidden insert.](bugs/author-lacks-own-hidden-insert.md) |
+| CX 510325 | [A kept orphan stayed listed.](bugs/kept-orphan-stays-listed-on-laptop.md) |
+| FX 510188 | The oracle's. A resolution decides for the inserts of a row's former key, but the oracle followed only one of two key updates. |
+| C 510249, 510404 | Blind writes to a collision with an outside insert, which the comparison recognized only in the statement's row and its ancestors. These reached it by a cascade, and as the new parent. |
 | CX 200219 | The comparison's. A row with two concurrent deletions is listed under the key of the one with the higher epoch, and the fleets' nodes had drawn different epochs. An epoch's first bytes now follow from its node. |
 | CX 400049 | A blind write. A reference to a value in a `unique` conflict means each holder that its author has. When the laptop's holder was deleted, the scoped fleet listed an orphan, and the full one gave the row to the other clinic's patient. Refusing the reference would stop daily work for a result that is no worse, so it runs on a copy. |
 

@@ -17,6 +17,11 @@ import (
 func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 	key := getForeignKey(open)
 	b.Constraint, b.ParentTable = key.Name, key.ParentTable
+	if isKnown, err := b.rows.IsKnownOrphan(key, b.row, open.ConstraintValue); err != nil {
+		return err
+	} else if !isKnown {
+		b.Reason = "this node lacks the parent, which can have left its scope; the next sync with a server closes or confirms the conflict"
+	}
 	if b.addColumns(key.ChildIndex.Positions[:key.ColumnCount]); !cascade.RefersToPrimaryKey(key) && !key.RefersToUniqueIndex() {
 		return b.err
 	}

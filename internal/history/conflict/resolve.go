@@ -238,6 +238,9 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	if err == nil && open.Kind == merge.ConflictForeignKey && action == ActionDelete {
 		err = r.skipUndecidedChild(open)
 	}
+	if err == nil && open.Kind == merge.ConflictForeignKey {
+		err = r.checkKnownOrphan(open, row.stored)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -274,6 +277,14 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		r.restoration.AddRow(row.table, row.id)
 	}
 	return nil
+}
+
+// checkKnownOrphan fails if the parent of child, the row of open, can merely have left the scope.
+func (r *resolution) checkKnownOrphan(open *openConflict, child *merge.Row) error {
+	if isKnown, err := r.rows.IsKnownOrphan(getForeignKey(&open.Conflict), child, open.ConstraintValue); isKnown || err != nil {
+		return err
+	}
+	return r.view.CheckFullNode("resolving a reference whose parent can have left the scope, before a server has checked it,")
 }
 
 // checkParentInScope fails if a scoped node has only the presence of a row that was inserted under the reference of open, a foreign_key conflict.

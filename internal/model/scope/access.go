@@ -25,6 +25,8 @@ type Access struct {
 	IsAuthorOnly bool
 	// foreign has those values, and the arguments of Withhold.
 	foreign []commit.Reference
+	// own has the versions of AddOwnVersions.
+	own []commit.Reference
 }
 
 // FullAccess opens every version.
@@ -66,6 +68,15 @@ func hasOneEntity(row *merge.Row) bool {
 func (a *Access) addInserts(row *merge.Row, granted merge.Tags) {
 	if granted = subtractTags(granted, row.GetSeparatedTags()); !row.IsShown() || granted.Intersects(row.GetTags()) {
 		a.IsMember, a.isLimited, a.tags = true, true, a.tags.Add(granted...)
+	}
+}
+
+// AddOwnVersions opens the versions of row, a hidden member, that the scope wrote for another insert than those that it may read.
+func (a *Access) AddOwnVersions(row *merge.Row, isAuthor func(*merge.Version) bool) {
+	for index := range row.Versions {
+		if a.isLimited && isAuthor(&row.Versions[index]) {
+			a.own = append(a.own, row.Versions[index].GetReference())
+		}
 	}
 }
 
@@ -167,6 +178,8 @@ func (a Access) ListWithheld(row *merge.Row) (withheld []commit.Reference) {
 func (a Access) canRead(row *merge.Row, version *merge.Version) bool {
 	if slices.Contains(a.foreign, version.GetReference()) {
 		return false
+	} else if slices.Contains(a.own, version.GetReference()) {
+		return true
 	} else if !a.isLimited {
 		return version.Column == commit.PresenceColumn || a.IsMember && !a.isPresenceOnly
 	} else if version.Column == commit.SeparationColumn || version.Column == commit.KeyColumn || version.Column == commit.PresenceColumn && version.IsDeletion() ||

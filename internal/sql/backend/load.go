@@ -181,7 +181,7 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 // addRecord returns the column that an error is about, if there is one.
 func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName string, err error) {
 	definition, values := l.table.definition, record.values
-	write := scopedWrite{table: definition, after: values, hasGeneratedNumber: generatesUnusedKeys(ctx)}
+	write := scopedWrite{table: definition, after: values, hasGeneratedNumber: generatesUnusedKeys(ctx), allowsOrphans: !checksForeignKeys(ctx)}
 	for position, column := range definition.Columns {
 		if values[position] == nil {
 			if values[position], err = l.generateValue(ctx, column); err != nil {

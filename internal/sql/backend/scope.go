@@ -119,6 +119,8 @@ type scopedWrite struct {
 	hasGeneratedNumber bool
 	// actsOnDuplicates is Statement.ActsOnDuplicates.
 	actsOnDuplicates bool
+	// allowsOrphans is true without foreign_key_checks.
+	allowsOrphans bool
 }
 
 // checkScopedWrite refuses write, or returns a warning if the row leaves the scope.
@@ -147,7 +149,7 @@ func (p *Provider) checkScopedWrite(target *source, write scopedWrite) (warning 
 	}
 	if write.before == nil && write.after != nil {
 		if err = checkOutsideDuplicate(view, table, write.after); err == nil && (number < 0 || !write.hasGeneratedNumber) {
-			err = checkReferencedKey(view, held, table, write.after)
+			err = checkReferencedKey(view, write)
 		}
 		if err != nil {
 			return "", err
@@ -183,16 +185,17 @@ func checkOutsideDuplicate(view *store.View, table *schema.Table, values []value
 	return nil
 }
 
-// checkReferencedKey refuses the insert of values if the node lacks that primary key, and a downloaded row refers to it without a conflict. An outside
-// row has the key then, and deleting the inserted one would cascade to that row's children.
-func checkReferencedKey(view *store.View, held *heldScope, table *schema.Table, values []value.Value) error {
+// checkReferencedKey refuses the insert write if the node lacks that primary key, and a row refers to it that is not known to be an orphan. An outside
+// row has the key then, and deleting the inserted one would cascade to that row's children. A load can write the children first.
+func checkReferencedKey(view *store.View, write scopedWrite) error {
+	table, values := write.table, write.after
 	if hasNull(values, table.Primary.Positions) {
 		return nil
 	}
 	primaryKey, readers := table.AppendKey(nil, table.Primary, values), view.NewRowReaders()
 	defer readers.Close()
 	for _, key := range table.ReferencedBy {
-		if !cascade.RefersToPrimaryKey(key) || key == held.ByTable[key.Child.ID].OwnerKey || key.Child.IsLocal {
+		if !cascade.RefersToPrimaryKey(key) || key.Child.IsLocal {
 			continue
 		}
 		err := readers.FindRowIDs(key.Child, key.ChildIndex, primaryKey, func(id merge.RowID) error {
@@ -205,7 +208,7 @@ func checkReferencedKey(view *store.View, held *heldScope, table *schema.Table, 
 			}
 			child, column := record.SelectRow(id.Generation), key.Child.Columns[key.ChildIndex.Positions[0]]
 			if child.FindConflictVerdict(derive.GetForeignKeyConflict(key), primaryKey) != nil ||
-				slices.ContainsFunc(slices.Concat(child.GetPresence(), child.GetRegister(column.ID)), func(version merge.Version) bool { return view.IsInTail(version.Dot) }) {
+				write.allowsOrphans && slices.ContainsFunc(slices.Concat(child.GetPresence(), child.GetRegister(column.ID)), func(version merge.Version) bool { return view.IsInTail(version.Dot) }) {
 				return nil
 			}
 			return newOutsideKeyError(view, table)
@@ -271,7 +274,7 @@ func (w rowWriter) checkScope(table *schema.Table, before, after []value.Value) 
 	if err := cmp.Or(w.checkScopeReads(table, before), w.checkFormerDuplicate(table, before, after)); err != nil {
 		return err
 	}
-	write.actsOnDuplicates = transaction.Statement.ActsOnDuplicates
+	write.actsOnDuplicates, write.allowsOrphans = transaction.Statement.ActsOnDuplicates, !checksForeignKeys(w.ctx)
 	warning, err := transaction.provider.checkScopedWrite(w.source, write)
 	if warning != "" {
 		w.ctx.Warn(mysql.ERUnknownError, "%s", warning)

@@ -18,7 +18,6 @@ import (
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/scope"
 	"meshdb/internal/model/value"
-	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
@@ -384,12 +383,9 @@ func (w rowWriter) findAbsentParent(rule *scope.Rule, values []value.Value) (*sc
 func (w rowWriter) isKnownOrphan(key *schema.ForeignKey, values []value.Value, reference []byte) (bool, error) {
 	readers := w.source.GetView().NewRowReaders()
 	defer readers.Close()
-	if parent, err := readers.GetRow(key.Parent.ID, reference); err != nil || len(parent.GetPresence()) > 0 && parent.ListVerdictGenerations(merge.VerdictOutside) == nil {
-		return err == nil, err
-	}
 	id, record, err := readers.GetShownRow(key.Child.ID, key.Child.AppendKey(nil, key.Child.Primary, values))
 	if record == nil { // the transaction has inserted the row
 		return err == nil, err
 	}
-	return record.SelectRow(id.Generation).FindConflictVerdict(derive.GetForeignKeyConflict(key), reference) != nil, nil
+	return readers.IsKnownOrphan(key, record.SelectRow(id.Generation), reference)
 }

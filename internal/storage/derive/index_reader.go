@@ -70,7 +70,7 @@ type parentSet struct {
 	// isFirstRow is true if the parent is the only row that its primary key has had. Every child without marks then
 	// belongs to it, and identities is not loaded. A branch can have marked a child for a row that never got the key.
 	isFirstRow bool
-	// hasVerdicts is true if one of the rows can have a merge.Verdict.
+	// hasVerdicts is true if, by a merge.Verdict, one of the rows lacks versions, or an outside row can hold the value too.
 	hasVerdicts bool
 	// collidingKeys has the present keys of the rows for which merge.Row.MayHaveCollision is true, until they are loaded. uncertainRows then
 	// has those for which merge.Row.HasUncertainChildren is.
@@ -94,7 +94,7 @@ func (p *parentSet) loadParents(reference []byte) {
 			return
 		}
 		marks := merge.DecodeReferenceMarks(p.reader.Table, rowKey, entry)
-		p.hasVerdicts, p.isCopy = p.hasVerdicts || marks.HasVerdicts(), p.reader.isWholeKey && marks.HasOriginalTags()
+		p.hasVerdicts, p.isCopy = p.hasVerdicts || marks.HasVerdicts() && (!p.reader.isWholeKey || p.isPartial(rowKey)), p.reader.isWholeKey && marks.HasOriginalTags()
 		if p.identities = append(p.identities, marks.GetIdentity(rowKey)); marks.MayHaveCollision() && p.reader.isUniqueKey {
 			p.collidingKeys = append(p.collidingKeys, bytes.Clone(rowKey))
 		}
@@ -128,11 +128,17 @@ func (p *parentSet) loadShownRow(table *schema.Table, presentKey []byte) *merge.
 func (p *parentSet) checkChild(key *schema.ForeignKey, entryKey, entry []byte, report func(*schema.Table) *conflictChanges) {
 	if p.isFirstRow && !merge.HasMarksEncoding(entry) && !key.HasMoved() {
 		return
-	} else if p.isFirstRow {
-		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
 	}
 	childKey := GetRowKey(key.Child, key.ChildIndex, entryKey)
-	if marks := merge.DecodeReferenceMarks(key.Child, childKey, entry); p.source.IsScoped && !key.Child.IsLocal && p.checkScopedChild(key, childKey, marks, report) {
+	p.checkMarkedChild(key, childKey, merge.DecodeReferenceMarks(key.Child, childKey, entry), report)
+}
+
+// checkMarkedChild is checkChild for the row that is shown under childKey, whose entry has marks.
+func (p *parentSet) checkMarkedChild(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks, report func(*schema.Table) *conflictChanges) {
+	if p.isFirstRow {
+		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
+	}
+	if p.source.IsScoped && !key.Child.IsLocal && p.checkScopedChild(key, childKey, marks, report) {
 		return
 	} else if !marks.AcceptsParent(key, p.reference, p.identities) {
 		report(key.Child).require(GetForeignKeyConflict(key), p.reference, childKey)

@@ -121,7 +121,7 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
 			if updater.base.IsScoped && !updater.Table.IsLocal {
-				applyInScope(row, &updater.operation, pending[0].stamp)
+				ApplyInScope(row, &updater.operation, pending[0].stamp)
 			} else if !updater.Table.IsLocal {
 				row.Apply(&updater.operation, pending[0].stamp)
 			} else if err := updater.replaceLocalRow(row, pending[0], &localClock); err != nil {

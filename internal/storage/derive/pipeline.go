@@ -94,7 +94,7 @@ func ApplyCommits(pool concurrent.Pool, base State, commits []*commit.Commit, ma
 	if maxRowBytes > 0 {
 		limitRowBytes(tasks, maxRowBytes)
 	}
-	return ApplyTasks(pool, base, tasks)
+	return ApplyTasks(pool, base.extendTailBy(commits), tasks)
 }
 
 func limitRowBytes(tasks []FoldTask, maxRowBytes int) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
@@ -23,6 +24,8 @@ type State struct {
 	Counts  map[commit.TableID]TableCounts
 	// IsScoped is true if the database has only the rows of a scope.
 	IsScoped bool
+	// IsInTail is nil unless IsScoped is true. It reports whether the base lacks a commit.
+	IsInTail func(causal.Dot) bool
 	// Observer, if not nil, learns of each change that is computed on the state.
 	Observer Observer
 	// SideEffects, if not nil, collects those of each such change.

@@ -53,14 +53,20 @@ func (p *parentSet) findVerdict(
 	return nil, false
 }
 
+// isPartial reports whether the parent that is shown under rowKey has merge.VerdictPartial.
+func (p *parentSet) isPartial(rowKey []byte) bool {
+	row := p.loadShownRow(p.reader.Table, rowKey)
+	return row == nil || row.HasVerdict(merge.VerdictPartial)
+}
+
 // checkScopedChild reports the conflict of a verdict. It returns false if the node's own rows decide instead. An absent parent counts as present,
-// unless the node holds its deletion, which only the tail can have made.
+// unless the node holds its deletion, which only the tail can have made, or the tail has written the reference.
 func (p *parentSet) checkScopedChild(key *schema.ForeignKey, childKey []byte, marks merge.ReferenceMarks, report func(*schema.Table) *conflictChanges) bool {
 	conflict, isAccepted := GetForeignKeyConflict(key), marks.AcceptsParent(key, p.reference, p.identities)
 	verdict, isPartial := p.findVerdict(key.Child, childKey, marks, conflict, p.reference)
 	switch {
 	case verdict == nil || isAccepted && !isPartial && !p.hasVerdicts:
-		isParentKnown := isAccepted || p.reader == nil || p.reader.isWholeKey && p.hasDeletedParent(key, marks)
+		isParentKnown := isAccepted || p.reader == nil || p.reader.isWholeKey && p.hasDeletedParent(key, marks) || p.isUnchecked(key, childKey)
 		return isPartial || !isParentKnown
 	case verdict.Kind == merge.VerdictUncertainParent:
 		report(key.Child).require(conflict, p.reference, childKey, suffixUncertainParent)

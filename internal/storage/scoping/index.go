@@ -113,7 +113,7 @@ func (i *index) newStateWrite(encoded []byte) kv.Layer {
 	return kv.Layer{indexStateSpace: {&state}}
 }
 
-// refreshInBackground also stores the latest commits if the scope has not changed, so that the next start reads little of the log.
+// refreshInBackground stores the latest commits, so that the next start reads little of the log.
 func (i *index) refreshInBackground() error {
 	membership, err := i.refresh(i.indexer.lifetime, notRequested)
 	if err == nil {
@@ -228,12 +228,12 @@ func (i *index) addToFilter(keys []derive.RowID) {
 	}
 }
 
-// writeChanges stores the result of done as the next sequence. A cursor is given out only afterwards.
+// writeChanges stores the result of done as the next sequence. A cursor is given out only afterwards, so the stored one of its run includes it after a crash too.
 func (i *index) writeChanges(done *pass, usedAge time.Duration) error {
 	state, isNew := &i.state, len(i.state.runs) == 0
 	isNewRun, signature := isNew || state.runs[len(state.runs)-1].Run != i.run, hashRules(done.Membership)
 	if len(done.changes)+len(done.entries.Entries) == 0 && !isNewRun && done.signature == state.definitionSignature &&
-		usedAge-state.lastUsedAge < 24*time.Hour && (usedAge != notRequested || done.View.GetCommitCount() == i.storedCommitCount) {
+		usedAge-state.lastUsedAge < 24*time.Hour && done.View.GetCommitCount() == i.storedCommitCount {
 		return nil
 	} else if isNewRun {
 		state.runs = append(state.runs[max(0, len(state.runs)+1-maxRunCount):], scope.Cursor{Run: i.run})

@@ -161,6 +161,9 @@ func (s *Selector) findAccess(rule *scope.Rule, row *merge.Row) (access scope.Ac
 	} else if rule.Kind == scope.KindOwned && row.MayHaveUncertainChildren() && row.HasKeyVersion() && rule.IsInPrimaryKey() {
 		s.addMovedInsertGrants(&access, rule, row)
 	}
+	if row.IsDeleted() {
+		access.AddOwnVersions(row, s.isAuthor)
+	}
 	return access
 }
 

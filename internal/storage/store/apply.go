@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/base/concurrent"
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/derive"
@@ -130,6 +131,10 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	}
 	// A peer can have received a local commit, and overwritten it in one of the later batches.
 	m.advanceBase()
+	m.Result.After = m.Result.After.ExtendTail(func(dot causal.Dot) bool {
+		_, isAdmitted := m.admission.Records[dot.Epoch]
+		return isAdmitted && !m.Base.SelectBase().Covers(dot)
+	})
 	if err := m.ApplySchema(m.admission.SchemaRecords); err != nil {
 		return err
 	}

@@ -213,6 +213,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	header := &local.commit.Header
 	header.Dot = causal.Dot{Epoch: epoch, Sequence: 1}
 	s.setTime(local)
+	job.Result.After = job.Result.After.ExtendTail(func(dot causal.Dot) bool { return dot.Epoch == epoch })
 
 	spilled := job.NewSpill()
 	defer spilled.RemoveFiles()

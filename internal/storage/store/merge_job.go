@@ -172,6 +172,11 @@ func (j *mergeJob) Install() error {
 	if err := j.Result.UpdateSuppression(j.Pool, j.findRedefinedTables()); err != nil {
 		return err
 	}
+	if j.admission.base != nil && len(j.Base.ListTail()) > 0 {
+		if err := j.Result.RecheckOrphans(j.Pool); err != nil {
+			return err
+		}
+	}
 	s := j.Store
 	batch := s.database.NewBatch()
 	defer batch.Close()

@@ -194,6 +194,7 @@ func (i *Ingestion) ReplaceBase(state ScopeState, clock causal.Clock, tail []com
 			}
 		}
 	}
+	i.job.Result.After.IsInTail = func(dot causal.Dot) bool { return isInTail[dot] }
 	admitted.base, admitted.Clock = change, clock
 	return BaseReplacement{change, view, causal.Coverage{}}, nil
 }

@@ -6,10 +6,12 @@ import (
 	"slices"
 
 	"meshdb/internal/base/wire"
+	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
 )
 
 // ErrNeedsFullNode reports a request that a scoped node refuses, because it lacks rows or history that the request can need.
@@ -88,4 +90,16 @@ func (v *View) explainUnknownRow(before, after *merge.Row) string {
 		return "returns a row of table %s that was deleted before the last sync"
 	}
 	return ""
+}
+
+// IsKnownOrphan takes a child that is in a conflict for reference, its value of key. It is false on a scoped node that has only missed the parent,
+// and has no record or verdict that says why.
+func (r *RowReaders) IsKnownOrphan(key *schema.ForeignKey, child *merge.Row, reference []byte) (bool, error) {
+	if !r.state.IsScoped || key == nil || key.Parent == nil || key.Child.IsLocal || child.FindConflictVerdict(derive.GetForeignKeyConflict(key), reference) != nil {
+		return true, nil
+	} else if !cascade.RefersToPrimaryKey(key) {
+		return false, nil
+	}
+	parent, err := r.GetRow(key.Parent.ID, reference)
+	return err == nil && len(parent.GetPresence()) > 0 && parent.ListVerdictGenerations(merge.VerdictOutside) == nil, err
 }

@@ -82,7 +82,9 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 		conflictLog: s.conflictLog,
 		writeCount:  s.recentWrites.count,
 	}
-	view.state.IsScoped = s.options.IsScoped || newSummary.scope != nil
+	if view.state.IsScoped = s.options.IsScoped || newSummary.scope != nil; view.state.IsScoped {
+		view.state.IsInTail = view.IsInTail
+	}
 	view.state.ReportLazyValue = s.reportLazyValue
 	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	s.openViewMutex.Lock()

@@ -3,6 +3,7 @@ package scopesync_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,9 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/model/scope"
 	"meshdb/internal/storage/kv"
 	"meshdb/internal/storage/store"
 	"meshdb/internal/sync/scopesync/scopetest"
+	"meshdb/internal/sync/snapshot"
 )
 
 // Commits and merges test their rows against the filter while exports add keys to it.
@@ -108,4 +111,15 @@ func TestStartDeletesIdleIndex(t *testing.T) {
 		return state == nil && err == nil
 	}, time.Minute, 10*time.Millisecond)
 	assert.True(t, laptop.Sync(server).IsWhole)
+}
+
+func TestCursorsAreComparableAfterCrash(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("UPDATE patients SET name = 'secret edit' WHERE id = 2")
+	cursor := laptop.Sync(server).Base.Cursor
+	server.CutPower()
+	download, err := server.Exporter.Export(t.Context(), "north", laptop.NewRequest(), func(*store.View) ([]snapshot.Setting, error) { return nil, nil })
+	require.NoError(t, err)
+	defer download.Close()
+	assert.True(t, slices.ContainsFunc(download.ListEarlierCursors(), func(earlier scope.Cursor) bool { return earlier.Includes(cursor) }))
 }

@@ -226,7 +226,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			i.addArrivals(record, received)
 			i.replacement.RecordPartialRecord(id, record, received)
 		}
-		wasShown := record.SelectLastRow().IsVisible()
+		movedGenerations, err := i.listMovedRows(record, len(operations) > 0)
+		if err != nil {
+			return err
+		}
 		if record.History.HasArchive {
 			if err := updater.DeleteArchive(key); err != nil {
 				return err
@@ -245,7 +248,10 @@ func (i *interval) replaceRecord(updater *derive.RowUpdater, key []byte, receive
 			if err := operation.Read(new(wire.NewReader(replayed.encoded))); err != nil {
 				return kv.MarkCorrupt(err)
 			}
-			if record.Apply(&operation, replayed.stamp); received == nil && wasShown && !i.changesScope && i.writesOwnerKey(&operation) {
+			derive.ApplyInScope(record, &operation, replayed.stamp)
+		}
+		for _, generation := range movedGenerations {
+			if row := record.SelectRow(generation); row.HasVerdict(merge.VerdictOutside) || !row.IsShown() && !row.IsDeleted() {
 				return fmt.Errorf("%w, and it evicts a row of table %s that they have moved", ErrUploadFirst, i.table.Name)
 			}
 		}
@@ -273,15 +279,29 @@ func (i *interval) hideInsertedRows(record *merge.Record) {
 	record.Verdicts = slices.Concat(record.Verdicts, verdicts)
 }
 
-// writesOwnerKey reports whether operation updates the reference that decides whether its row is in the scope.
-func (i *interval) writesOwnerKey(operation *commit.Operation) bool {
-	if i.rules == nil || i.rules.ByTable[i.table.ID] == nil || len(operation.Writes) == 0 || operation.Writes[0].Column == commit.PresenceColumn {
-		return false
+// listMovedRows returns the visible rows of held, a stored record, to which the tail has given another parent by their owner key.
+func (i *interval) listMovedRows(held *merge.Record, isInTail bool) (generations []uint32, _ error) {
+	if !isInTail || i.changesScope || i.rules == nil || i.rules.ByTable[i.table.ID] == nil || i.rules.ByTable[i.table.ID].Kind != scope.KindOwned {
+		return nil, nil
 	}
-	rule := i.rules.ByTable[i.table.ID]
-	return rule.Kind == scope.KindOwned && slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
-		return slices.Contains(rule.Positions, rule.Table.GetPosition(write.Column))
-	})
+	rule, state := i.rules.ByTable[i.table.ID], i.view.GetState()
+	stored, err := state.Get(kv.GetRowSpace(i.table.ID), held.BirthKey)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := undoTail(state, i.tail, i.table.ID, held.BirthKey, stored)
+	if earlier == nil {
+		return nil, err
+	}
+	for row := range held.IterateRows() {
+		previous := rule.AppendReferences(nil, earlier.SelectRow(row.GetGeneration()))
+		if row.IsVisible() && slices.ContainsFunc(rule.AppendReferences(nil, row), func(present scope.Reference) bool {
+			return !slices.ContainsFunc(previous, func(other scope.Reference) bool { return bytes.Equal(other.Key, present.Key) })
+		}) {
+			generations = append(generations, row.GetGeneration())
+		}
+	}
+	return generations, nil
 }
 
 // addArrivals adds to arrived the versions of received that held lacks.

@@ -67,6 +67,16 @@ func (p *fleetPair) hasBeenOutside(key [2]string, clinic string) bool {
 	})
 }
 
+// listDeletedDescendants returns the table and key of each row on n to which drawn cascades, if it is a DELETE.
+func listDeletedDescendants(drawn statement, n *node) (keys [][2]string) {
+	for _, row := range listJoinedRows(n) {
+		if drawn.freesKey && slices.Contains(row.listLineage()[1:], drawn.row.listLineage()[0]) {
+			keys = append(keys, row.listLineage()[0])
+		}
+	}
+	return keys
+}
+
 // isBlind reports whether full has a marker, an insert, a hidden duplicate or a child that drawn depends on, that scoped lacks, and that hasBeenOutside.
 func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 	isOutside := func(key [2]string) bool { return p.hasBeenOutside(key, scoped.clinic) }
@@ -77,6 +87,7 @@ func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 			return !slices.Contains(actual, line) && isOutside([2]string(strings.Split(line, "|")))
 		})
 	}
+	lacksOutsideInsert := func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) && isOutside(key) }
 	if isOutside(drawn.insertedKey) && !slices.Equal(describePresence(scoped, drawn.insertedKey), describePresence(full, drawn.insertedKey)) {
 		return true
 	}
@@ -84,7 +95,7 @@ func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 	duplicateQuery := fmt.Sprintf("SELECT COUNT(*) FROM mesh_conflicts WHERE kind = 'unique' AND detail->>'$.constraint' = 'PRIMARY' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'",
 		drawn.row.table, drawn.row.getKey())
 	return drawn.freesKey && scoped.Run(duplicateQuery)[0] < full.Run(duplicateQuery)[0] && isOutside(drawn.row.listLineage()[0]) ||
-		slices.ContainsFunc(drawn.row.listLineage(), func(key [2]string) bool { return countInserts(scoped, key) < countInserts(full, key) && isOutside(key) }) ||
+		slices.ContainsFunc(slices.Concat(drawn.row.listLineage(), drawn.newParent.listLineage(), listDeletedDescendants(drawn, full)), lacksOutsideInsert) ||
 		slices.ContainsFunc(drawn.childQueries, lacksOutsideRow)
 }
 

@@ -113,9 +113,9 @@ func (o *disclosureOracle) listLinkedKeys(key [2]string) [][2]string {
 	return keys[1:]
 }
 
-// listEntitiesOfKey is entitiesByKey with the concurrent inserts that a key update has moved to key.
+// listEntitiesOfKey is entitiesByKey with the concurrent inserts that key updates have moved to key.
 func (o *disclosureOracle) listEntitiesOfKey(key [2]string) (entities []string) {
-	for _, other := range append(slices.Clip(o.movedKeys[key]), key) {
+	for _, other := range append(o.listLinkedKeys(key), key) {
 		entities = append(entities, o.entitiesByKey[other]...)
 	}
 	return entities

@@ -220,6 +220,7 @@ func (h *faultHistory) checkLaptops() {
 			isShown[step] = true
 			require.False(h.t, slices.ContainsFunc(h.seenSteps[step], func(seen string) bool { return !isShown[seen] }), "%s shows step %s without its past", laptop, step)
 		}
+		h.requireListedOrphans(laptop)
 		for _, record := range scopetest.DescribeStoredRecords(h.t, laptop.Store) {
 			for _, text := range valuePattern.FindAllString(record, -1) {
 				require.True(h.t, h.mayHold(laptop.clinic, text), "%s holds %s, written for %v, in %s", laptop, text, h.values[text].row, record)
@@ -228,6 +229,18 @@ func (h *faultHistory) checkLaptops() {
 		for _, server := range h.servers {
 			if server.getCommitSet() == commitSet && len(laptop.replica.ListTail()) == 0 {
 				scopetest.RequireScope(h.t, laptop.Node, server.Node, server.replica.Authority)
+			}
+		}
+	}
+}
+
+// requireListedOrphans requires a conflict of each row whose owner n lacks. An update conflict excuses one, since any of its values can make the row a member.
+func (h *faultHistory) requireListedOrphans(n *node) {
+	listed := slices.Concat(listConflictKeys(n, "foreign_key"), listConflictKeys(n, "update"))
+	for parent, tables := range childTables {
+		for _, table := range tables {
+			for _, line := range n.Run(buildKeyQuery(table, "parent NOT IN (SELECT id FROM "+parent+")")) {
+				require.Contains(h.t, listed, [2]string(strings.Split(line, "|")), "%s shows a row without its parent", n)
 			}
 		}
 	}

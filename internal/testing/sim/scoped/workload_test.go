@@ -87,6 +87,8 @@ type statement struct {
 	childQueries []string
 	// freesKey is true for a DELETE of row.
 	freesKey bool
+	// newParent is the patient to which the statement moves the children of row.
+	newParent shownRow
 }
 
 func newWorkload(t *testing.T, seed uint64, hasCollisions bool) *workload {
@@ -203,7 +205,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 		return statement{fmt.Sprintf("INSERT INTO patients (id, clinic, entity) VALUES (%s, %s, '%s')", row.id, row.clinic, text), func() {
 			w.addKey(row.table, row.getKey(), text)
 			w.addGrant(text, row.clinic, step, false)
-		}, row, row.listLineage()[0], nil, false}
+		}, row, row.listLineage()[0], nil, false, shownRow{}}
 	}
 	row, other := chooseItem(w, rows...), chooseItem(w, rows...)
 	seenEntities := listConflictValues(n, row.patient, "entity")
@@ -249,6 +251,7 @@ func (w *workload) drawStatement(n *node, seenSteps []string) statement {
 			"DELETE FROM patients WHERE id = %[2]s", other.patient, row.patient)
 		merged := shownRow{table: "patients", id: row.patient}
 		children := listChildren(n, merged)
+		drawn.newParent = shownRow{table: "patients", id: other.patient, patient: other.patient}
 		drawn.childQueries = append(listChildQueries(merged), w.listCrossReferenceQueries(merged)...)
 		drawn.recordEffect = func() {
 			w.mergeEntities(row.entity, other.entity)
