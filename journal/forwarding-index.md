@@ -51,4 +51,3 @@ a value (`TestSavedStores`). [Insert tags](insert-tags.md) has the cost of a lar
 - A scan looks up moved rows one at a time. Sorting a batch of birth keys would help a table whose rows have all moved.
 - Only live rows are forwarded. Finding the history of a deleted row by a key that it had moved to scans the table's removals.
   Listing one key's conflicts scans those of the table, if any of its rows has marks.
-- A diff can miss that a row was a hidden duplicate, if the row that hid it has since left the key.

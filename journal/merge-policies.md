@@ -56,5 +56,4 @@ cancels all updates of an epoch together.
 
 ## Open
 
-- The history of `keep`, or of the revert of a replacing write, shows the value without the terms.
 - An update reads all terms of its cell. That is not measured for many writers.

@@ -30,14 +30,23 @@ type ancestryCache struct {
 }
 
 // isConcurrent reports whether later is known not to depend on earlier.
-func (c *ancestryCache) isConcurrent(earlier, later causal.Dot) (_ bool, err error) {
-	if c.view.IsOnPath(earlier, later) || c.view.IsPruned(earlier) {
+func (c *ancestryCache) isConcurrent(earlier, later causal.Dot) (bool, error) {
+	if c.view.IsPruned(earlier) {
 		return false, nil
+	}
+	isAncestor, err := c.isKnownAncestor(earlier, later)
+	return !isAncestor, err
+}
+
+// isKnownAncestor is IsKnownAncestor with the cache.
+func (c *ancestryCache) isKnownAncestor(earlier, later causal.Dot) (_ bool, err error) {
+	if c.view.IsOnPath(earlier, later) {
+		return true, nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ancestors[later] == nil {
 		c.ancestors[later], err = c.view.FindAncestors(c.ctx, later, causal.Dot{Epoch: later.Epoch, Sequence: math.MaxUint64})
 	}
-	return !c.ancestors[later].Covers(earlier), err
+	return c.ancestors[later].Covers(earlier), err
 }

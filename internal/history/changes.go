@@ -196,7 +196,7 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	}
 	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !isAfterEnd(dot) })
 	competitors := competingCommits{dots: map[causal.Dot]bool{}}
-	span := Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd, competitors: &competitors, suppression: newPastSuppression()}
+	span := Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd, competitors: &competitors, suppression: newPastSuppression(to != "")}
 	changes, err := span.Diff(ctx, view, filter)
 	if err == nil {
 		err = checkPrunedOrder(view, &afterFrom, slices.Collect(maps.Keys(competitors.dots)), from)

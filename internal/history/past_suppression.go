@@ -30,13 +30,16 @@ type pastSuppression struct {
 	copyKeys map[commit.TableID][]string
 	// claimedKeys holds, by table, the present keys of the written rows on either side, if the table can have hidden duplicates.
 	claimedKeys map[commit.TableID]map[string][]string
+	// hasLaterCommits is false if the span ends with the log.
+	hasLaterCommits bool
 	// rows holds the generations of the live rows of each record that are not shown. That includes hidden duplicates.
 	rows map[derive.RowID][2][]uint32
 }
 
-func newPastSuppression() *pastSuppression {
+func newPastSuppression(hasLaterCommits bool) *pastSuppression {
 	return &pastSuppression{
-		sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, copyKeys: map[commit.TableID][]string{},
+		hasLaterCommits: hasLaterCommits,
+		sources:         map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, copyKeys: map[commit.TableID][]string{},
 		claimedKeys: map[commit.TableID]map[string][]string{}, rows: map[derive.RowID][2][]uint32{},
 	}
 }
@@ -68,6 +71,9 @@ func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *
 			continue
 		}
 		sourceKeys, err := p.listSourceKeys(view, table.ID)
+		if err == nil && p.hasLaterCommits && len(p.claimedKeys[table.ID]) > 0 {
+			err = pastRows{ctx, readers, span.IsAfterEnd}.addFormerClaims(view, table.ID, p.claimedKeys[table.ID])
+		}
 		for side, isUndone := range []func(causal.Dot) bool{span.IsAfterStart, span.IsAfterEnd} {
 			past := pastRows{ctx, readers, isUndone}
 			var keys []merge.RowID
@@ -220,8 +226,23 @@ func (p *pastSuppression) addClaims(table commit.TableID, sides *[2]merge.Record
 	}
 }
 
-// appendHiddenDuplicates appends to suppressed the hidden duplicates of each key in claimants, which maps it to birth keys. It misses a row
-// from a third record that has left the key since.
+// addFormerClaims adds to claimants each record with a row that had moved to one of its keys, and that an undone commit has moved on or deleted.
+func (p pastRows) addFormerClaims(view *store.View, table commit.TableID, claimants map[string][]string) error {
+	return view.ScanKeysWithRemovals(table, func(birthKey []byte, record *merge.Record) error {
+		if !slices.ContainsFunc(slices.Concat(record.GetPresence(), record.GetRegister(commit.KeyColumn)), func(version merge.Version) bool { return p.isUndone(version.Dot) }) {
+			return nil
+		}
+		past, err := p.readPresence(table, birthKey)
+		for row := range past.IterateRows() {
+			if key := string(row.GetKey(birthKey)); row.IsShown() && claimants[key] != nil {
+				claimants[key] = append(claimants[key], string(birthKey))
+			}
+		}
+		return err
+	})
+}
+
+// appendHiddenDuplicates appends to suppressed the hidden duplicates of each key in claimants, which maps it to birth keys.
 func (p pastRows) appendHiddenDuplicates(suppressed []merge.RowID, table commit.TableID, claimants map[string][]string) ([]merge.RowID, error) {
 	hidden := slices.Clip(suppressed)
 	for key, birthKeys := range claimants {

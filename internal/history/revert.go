@@ -207,6 +207,7 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], check)
 			editor.target.IsConcurrent, editor.target.DeletesCopies = ancestry.isConcurrent, copySources[id] != nil
+			editor.target.IsKnownAncestor = ancestry.isKnownAncestor
 			editor.target.HasRecord = func(birthKey string) (bool, error) { return hasRecord(view, id, birthKey) }
 			return editor
 		},

@@ -2,11 +2,6 @@
 
 None of these is fixed. The simulator found the seeds, and testers, all models, wrote the scripts.
 
-## A recount after a restart
-
-`open/backfills/recount_after_restart_loses_visit.py` is a silent loss, which format 4 does not have. Two nodes each insert a visit, restart, add a `sum` column and fill it with `COUNT(*)`. Both write 1, and equal backfills count once.
-Such totals conflict if the node has written the counted table, but it knows that only since its start. The test would have to use the stored rows' origins. The second reader found it too late for a tested fix.
-
 ## Scripts
 
 Each ends in a visible conflict or a refusal, and loses nothing. For each, another history gives the deciding node the same data and needs the other result.
@@ -28,7 +23,6 @@ Each ends in a visible conflict or a refusal, and loses nothing. For each, anoth
 | `restore` is refused for a child whose reference, once under `sum`, still has terms. | Reproduced, and not traced. The refusal changes nothing. |
 | Under `max`, a conflict also lists the smaller values that the policy has settled, and an update and its revert remove those from it. | A greater concurrent write has replaced each. A tester's fuzzer showed four such histories. |
 | In one fuzzed history, a revert of a chosen key and its revert showed another value of the key's group, in the same conflict. | Not traced. |
-| The history of `keep` shows a `sum` without its terms, and a diff can miss a former hidden duplicate. | Not attempted. |
 | A restored branch can merge its work twice, in conflicts, or be blocked by a scratch table. | Not attempted. |
 
 ## Conflicts that the stricter rules add

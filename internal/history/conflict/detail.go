@@ -174,7 +174,9 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		b.describeSeparatedInserts()
 		if b.row.HasDeletedCopy() {
 			b.Cause, b.Reason = "copied_and_deleted", "a node deleted this row while another reverted a commit that can have copied it; the original is shown again"
-			b.addReturnedTables()
+			if b.addReturnedTables(); b.table.Drop == nil && value.IsNullKey(b.row.BirthKey) {
+				b.Cause, b.Reason = "separation_reverted", "a node deleted this row, and its separation was reverted; its values are back in the row that it had left"
+			}
 		}
 		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:
@@ -375,18 +377,21 @@ func (b *detailBuilder) hidePrivateOrigin(version merge.Version) *merge.Version 
 	return &version
 }
 
-// addGroupValues completes Versions, which holds the register of column.
+// addGroupValues completes Versions, which holds the register and then the strays of column.
 func (b *detailBuilder) addGroupValues(column *schema.Column) {
 	if column.Group == "" || b.omitsValues {
 		return
 	}
 	writes := map[commit.VersionID]map[string]any{}
-	for index, version := range b.row.ListCompetingVersions(b.table, column) {
+	listVersions := func(member *schema.Column) []merge.Version {
+		return slices.Concat(b.row.ListCompetingVersions(b.table, member), b.row.ListStraysOf(b.table, member))
+	}
+	for index, version := range listVersions(column) {
 		b.Versions[index].GroupValues = map[string]any{}
 		writes[version.GetID()] = b.Versions[index].GroupValues
 	}
 	for _, member := range b.table.Columns {
-		for _, version := range b.row.ListCompetingVersions(b.table, member) {
+		for _, version := range listVersions(member) {
 			if write := writes[version.GetID()]; write != nil && member.Group == column.Group {
 				write[member.Name] = history.ConvertValue(member, version.Value)
 			}

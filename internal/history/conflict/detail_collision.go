@@ -26,14 +26,14 @@ func (b *detailBuilder) describeUpdate(column *schema.Column) error {
 		b.Cause, b.Reason = cause, doubtReasons[cause]
 	}
 	b.addVersions(column, competing)
-	b.addGroupValues(column)
 	for index := range competing {
 		for _, tag := range b.row.ListLateSharedTags(&competing[index]) {
 			b.Cause, b.Reason = causeConcurrentInserts, "an edit arrived whose author also saw an insert that has become a row of its own; that row lacks the edit"
 			b.addSeparatedRow(tag)
 		}
 	}
-	if b.addStrays(column); len(b.row.GetTags()) < 2 || !b.row.HasCollisionIn(column) {
+	b.addStrays(column)
+	if b.addGroupValues(column); len(b.row.GetTags()) < 2 || !b.row.HasCollisionIn(column) {
 		return b.err
 	}
 	b.refusesSeparation = !b.isSeparable && !slices.ContainsFunc(b.row.GetTags(), func(tag merge.Tag) bool { return b.row.FindInseparableColumn(b.table, tag) == nil })

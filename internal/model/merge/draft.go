@@ -274,7 +274,9 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 		}
 		stored = stored[1:]
 	}
-	supersedeAll(operation, stored)
+	if supersedeAll(operation, stored); d.stamp.Kind != commit.KindWrite && len(d.table.TermPositions) > 0 {
+		markShownTerms(d.table, record, operation.Writes)
+	}
 	if len(d.lastValues) > 0 {
 		operation.Writes = append(operation.Writes, d.lastValues...)
 		slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })

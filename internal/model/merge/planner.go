@@ -24,6 +24,8 @@ type Planner struct {
 	revertedInserts []commit.Reference
 	// hasEqualLosers is true if a version that had lost can equal the reverted write, as after a resolution or in a collision.
 	hasEqualLosers bool
+	// seenCommits is the result of findSeenCommits.
+	seenCommits []causal.Dot
 	// buffer holds the writes of a branch.
 	buffer []Version
 }
@@ -84,7 +86,7 @@ type RowOutcome struct {
 func (p *Planner) Reset(table *schema.Table, birthKey []byte, stored *Record, kind commit.Kind, constraints []RowConstraint) {
 	p.Draft.Reset(table, stored, kind)
 	p.birthKey, p.constraints, p.outcomes, p.revertedInserts = birthKey, constraints, p.outcomes[:0], nil
-	p.hasEqualLosers = false
+	p.hasEqualLosers, p.seenCommits = false, nil
 }
 
 // Finish applies the constraints on keys, and returns the outcome of each row that the steps have selected. It is valid until Reset.

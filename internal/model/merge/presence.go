@@ -43,7 +43,7 @@ const (
 	FlagFolded
 	// FlagRepeated is on a further copy of a deletion that was in effect already.
 	FlagRepeated
-	// FlagDeletesCopy is on a deletion by the revert of a migration that can have copied the row.
+	// FlagDeletesCopy is on a deletion by the revert of a migration that can have copied the row, or of the row's separation.
 	FlagDeletesCopy
 	// FlagAffirmation is on a pending live version that is no insert; see Draft.Affirm.
 	FlagAffirmation

@@ -48,10 +48,11 @@ const (
 	// computedKeySubject names each column that a computed key version computed from its previous value.
 	computedKeySubject = math.MaxUint32 - 27
 	// contestedSubject marks an earlier value that competes with each other one, whatever the policy; see contestEditsUnderNewParent.
-	contestedSubject = math.MaxUint32 - 26
-	seenStateSubject = math.MaxUint32 - 25 // see term.markSeen
-	reserveSubject   = math.MaxUint32 - 24 // see isReserveCopy
-	mergedSubject    = math.MaxUint32 - 23 // see getMergedClock
+	contestedSubject  = math.MaxUint32 - 26
+	seenStateSubject  = math.MaxUint32 - 25 // see term.markSeen
+	reserveSubject    = math.MaxUint32 - 24 // see isReserveCopy
+	mergedSubject     = math.MaxUint32 - 23 // see getMergedClock
+	shownTermsSubject = math.MaxUint32 - 22 // see markShownTerms
 
 	ownParentSubject         = math.MaxUint32 - 15 // see MarkOwnParent
 	originalTagSubject       = math.MaxUint32 - 14 // see MarkOriginalTags

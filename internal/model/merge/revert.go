@@ -19,6 +19,8 @@ type RevertTarget struct {
 	DeletesCopies bool
 	// IsConcurrent, unless it is nil, reports whether later does not depend on earlier.
 	IsConcurrent func(earlier, later causal.Dot) (bool, error)
+	// IsKnownAncestor, unless it is nil, reports whether later is known to depend on earlier, which can be pruned.
+	IsKnownAncestor func(earlier, later causal.Dot) (bool, error)
 	// HasRecord reports whether the table has a record at birthKey.
 	HasRecord func(birthKey string) (bool, error)
 }
@@ -62,7 +64,9 @@ func (p *Planner) Revert(target *RevertTarget) error {
 		p.getRelation = func(version *Version) relation { return p.relateToTarget(version, row) }
 		p.getOutcome()
 		p.hasEqualLosers = target.Kind == commit.KindResolution || p.before.HasCollision(p.table)
-		if err := p.revertRow(row); err != nil {
+		if err := p.findSeenCommits(row); err != nil {
+			return err
+		} else if err := p.revertRow(row); err != nil {
 			return err
 		}
 		if err := p.revertTerms(row); err != nil {

@@ -63,7 +63,8 @@ func (p *Planner) deleteRow(target *rowEffect, undone []Version) {
 	}
 	if len(undone) == 0 {
 		// A key update of formats 1 to 3 made a copy too.
-		undone = []Version{target.omitOwnMove(p.NewDeletion(p.birthKey)).WithFlag(FlagDeletesCopy, target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey())}
+		isCopy := target.DeletesCopies && p.row.IsShown() || target.Written.HasPreviousKey() || p.isSeparatedBy(target)
+		undone = []Version{target.omitOwnMove(p.NewDeletion(p.birthKey)).WithFlag(FlagDeletesCopy, isCopy)}
 	}
 	if p.hasMovedAway() {
 		p.contestMove(undone)

@@ -138,7 +138,7 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 		marks = append(marks, commit.Mark{Subject: greatestSubject})
 	}
 	for _, other := range p.getCell(column) {
-		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(&values[0]) && !p.mayDescendFrom(&other, &values[0]) {
+		if p.stamp.Kind == commit.KindRevert && len(marks) <= maxReplacedMarkCount && other.isLaterThan(&values[0]) && p.competesByValue(&values[0], &other) {
 			marks = marks.addMarks(other.markOrigin(greatestSubject))
 		}
 	}
@@ -149,6 +149,31 @@ func (p *Planner) writeAmongConcurrentValues(column *schema.Column, values []Ver
 			p.getCell(column)[index].Marks = commit.NewMarks(version.getMarks().addMarks(marks...))
 		}
 	}
+}
+
+// findSeenCommits records the writers of the row's other versions that target had seen, in the columns with the policy max where it superseded one.
+func (p *Planner) findSeenCommits(target *rowEffect) error {
+	p.seenCommits = p.seenCommits[:0]
+	for _, version := range p.before.Versions {
+		if version.Clock >= target.Clock || target.IsKnownAncestor == nil || !isColumn(version.Column) || len(target.Superseded.GetRegister(version.Column)) == 0 {
+			continue
+		} else if column := FindColumn(p.table, version.Column); column == nil || column.Policy != schema.PolicyMax {
+			continue
+		}
+		if isSeen, err := target.IsKnownAncestor(version.Dot, target.Dot); err != nil {
+			return err
+		} else if isSeen {
+			p.seenCommits = append(p.seenCommits, version.Dot)
+		}
+	}
+	return nil
+}
+
+// competesByValue reports whether prior would be shown beside other, a later write, without the reverted commit, provided that it is greater.
+func (p *Planner) competesByValue(prior, other *Version) bool {
+	register := []Version{*prior, *other}
+	sortVersions(register)
+	return !prior.mayBeReplaced(register) && (slices.Contains(p.seenCommits, other.Dot) || !p.mayDescendFrom(other, prior))
 }
 
 // mayDescendFrom reports whether version can have replaced the original of prior, directly or not. It has not if the row's history leads from it only

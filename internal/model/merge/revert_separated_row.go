@@ -5,6 +5,7 @@ import (
 
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/model/value"
 )
 
 // A separation takes the versions of one insert to another record. The revert of the commit that wrote them follows them there.
@@ -19,6 +20,7 @@ type SeparatedEffect struct {
 
 // splitSeparatedEffects moves from target to the row's outcome what it did to each insert that has been separated since.
 func (p *Planner) splitSeparatedEffects(target *rowEffect) error {
+	listTags := p.row.newTagLister(p.row.listDeletedTags()...)
 	for _, marker := range p.row.GetRegister(commit.SeparationColumn) {
 		if marker.Clock <= target.Clock || marker.isDrafted() {
 			continue
@@ -33,13 +35,13 @@ func (p *Planner) splitSeparatedEffects(target *rowEffect) error {
 		}
 		written := Row{Versions: target.Written.Versions}
 		isMoved := func(version *Version) bool {
-			return version.isSeparable() && slices.Equal(p.row.ListTagsOf(version), Tags{tag}) && !slices.ContainsFunc(p.stored.Strays, func(stray Version) bool {
+			return version.isSeparable() && slices.Equal(listTags(version), Tags{tag}) && !slices.ContainsFunc(p.stored.Strays, func(stray Version) bool {
 				return stray.Column == version.Column && stray.Dot == target.Dot
 			})
 		}
 		// An update of all inserts only repeats the value of this one.
 		separated.Written.Versions = slices.DeleteFunc(target.Written.removeVersions(isMoved), func(version Version) bool {
-			return len(p.row.ListTagsOf(&written.GetRegister(version.Column)[0])) > 1
+			return len(listTags(&written.GetRegister(version.Column)[0])) > 1
 		})
 		if len(target.Written.Versions) == len(written.Versions) {
 			continue
@@ -69,6 +71,11 @@ func (p *Planner) addSeparatedEffect(target *rowEffect, id RowID, effect Effect)
 	}
 	outcome := p.getOutcome()
 	outcome.Separated = append(outcome.Separated, SeparatedEffect{id, effect})
+}
+
+// isSeparatedBy reports whether target, which inserted the selected row, is its separation. The revert of that returns the insert to its old row.
+func (p *Planner) isSeparatedBy(target *rowEffect) bool {
+	return value.IsNullKey(p.birthKey) && target.Kind == commit.KindResolution
 }
 
 // revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had.

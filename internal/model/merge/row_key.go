@@ -109,7 +109,7 @@ func (r *Row) getSpelledKey(birthKey []byte) (key, spelling []byte) {
 	presence = selectGeneration(presence, r.GetGeneration())
 	index := slices.IndexFunc(presence, func(version Version) bool { return version.isEffectiveDeletion() && version.HasFlag(flagHasKey) })
 	if index < 0 {
-		index = max(0, slices.IndexFunc(presence, func(version Version) bool { return version.isKeyWrite() }))
+		index = max(0, slices.IndexFunc(presence, func(version Version) bool { return version.isKeyWrite() && !r.isSeparatedInsert(&version) }))
 	}
 	decoded := decodePresence(presence[index].Value)
 	if decoded.key == nil {
@@ -142,7 +142,7 @@ func (r *Row) listKeyVersions(table *schema.Table, birthKey []byte) []Version {
 	versions := slices.Clip(register)
 	for _, insert := range r.GetPresence() {
 		hasSeen := func(version Version) bool { return slices.Contains(r.ListTagsOf(&version), insert.GetInsertTag()) }
-		if r.holdsSpelling(&insert) && !r.isSeparatedInsert(&insert) && (len(register) == 0 ||
+		if r.holdsSpelling(&insert) && (len(register) == 0 ||
 			!slices.ContainsFunc(register, hasSeen) && !slices.Contains(r.GetSeparatedTags(), insert.GetInsertTag())) {
 			versions = append(versions, NewBirthKeyVersion(birthKey, &insert))
 		}

@@ -14,7 +14,7 @@ import (
 // holdsSpelling reports whether presence is a write of the shown row's key: an effective live version, or a losing one
 // that a later write has kept.
 func (r *Row) holdsSpelling(presence *Version) bool {
-	return presence.isKeyWrite() && presence.Generation == r.GetGeneration() &&
+	return presence.isKeyWrite() && presence.Generation == r.GetGeneration() && !r.isSeparatedInsert(presence) &&
 		bytes.Equal(legacymove.ReadRecord(presence.Value), legacymove.ReadRecord(r.Versions[0].Value))
 }
 

@@ -121,15 +121,41 @@ func (r *Row) GetTerms(column *schema.Column) []Version {
 const seenBytesPerMark = 3
 
 // getSeenAmount returns the sum of the terms that the author of v, a base, had seen.
-func (v *Version) getSeenAmount() value.Amount {
+func (v *Version) getSeenAmount() value.Amount { return v.readAmountMarks(seenTermsSubject) }
+
+func (v *Version) readAmountMarks(subject uint32) value.Amount {
 	if v.Marks.IsEmpty() {
 		return value.Amount{}
 	}
 	var encoded []byte
-	for _, part := range v.getMarks().toTags(seenTermsSubject) {
+	for _, part := range v.getMarks().toTags(subject) {
 		encoded = append(encoded, byte(part>>16), byte(part>>8), byte(part))
 	}
 	return readAmount(new(wire.NewReader(encoded)))
+}
+
+// markAmount returns the marks with subject that hold amount.
+func markAmount(subject uint32, amount value.Amount) (marks ReferenceMarks) {
+	for index, part := range slices.Collect(slices.Chunk(amount.Encode(), seenBytesPerMark)) {
+		word := [4]byte{byte(index)}
+		copy(word[1:], part)
+		marks = append(marks, commit.Mark{Subject: subject, Identity: binary.BigEndian.Uint32(word[:])})
+	}
+	return marks
+}
+
+// markShownTerms completes the writes of a revert, merge or resolution, whose result is record. Each base of a shown cell with terms gets their
+// sum, which only DescribeTotals reads.
+func markShownTerms(table *schema.Table, record *Record, writes []commit.Write) {
+	for index, write := range writes {
+		if column := FindColumn(table, write.Column); column != nil && column.MayHaveTerms {
+			var marks ReferenceMarks
+			if row := record.SelectRow(write.Generation); row.IsShown() && len(row.GetTerms(column)) > 0 {
+				marks = markAmount(shownTermsSubject, decodeTerms(row.GetTerms(column)).computeSum().amount)
+			}
+			writes[index].Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(shownTermsSubject, marks...))
+		}
+	}
 }
 
 // markSeenTerms makes the base with annotation, which is being written to column, include the row's terms. It then competes even with an equal one.
@@ -140,11 +166,7 @@ func (r *Row) markSeenTerms(column *schema.Column, annotation *commit.Annotation
 	terms := decodeTerms(r.GetTerms(column))
 	marks := ReferenceMarks(annotation.Marks.GetList()).ReplaceSubject(seenTermsSubject).ReplaceSubject(seenStateSubject, terms.selectTerms((*term).isDatedRevert).markSeen()...)
 	if seen := terms.computeSum().amount; seen.GetSign() != 0 {
-		for index, part := range slices.Collect(slices.Chunk(seen.Encode(), seenBytesPerMark)) {
-			word := [4]byte{byte(index)}
-			copy(word[1:], part)
-			marks = append(marks, commit.Mark{Subject: seenTermsSubject, Identity: binary.BigEndian.Uint32(word[:])})
-		}
+		marks = append(marks, markAmount(seenTermsSubject, seen)...)
 	}
 	annotation.Marks = commit.NewMarks(marks)
 }
@@ -316,6 +338,16 @@ func DescribeTotals(table *schema.Table, column *schema.Column, effect *Effect) 
 	}
 	if written.findLiveVersion() != nil && len(written.GetTerms(column)) > 0 {
 		return before, written.GetTotal(column, new(written.findBase(table, column)))
+	}
+	if bases := written.GetRegister(column.ID); len(bases) > 0 && (bases[0].isOwnWrite() || bases[0].hasSubject(shownTermsSubject)) {
+		sum := bases[0].readAmountMarks(shownTermsSubject)
+		if bases[0].isOwnWrite() {
+			sum = bases[0].getSeenAmount()
+		}
+		if replaced := superseded.GetRegister(column.ID); before == nil && len(replaced) > 0 {
+			before, _ = addTerms(column, &replaced[0], sum)
+		}
+		after, _ = addTerms(column, &bases[0], sum)
 	}
 	var difference value.Amount
 	for _, t := range decodeTerms(written.GetTerms(column)) {

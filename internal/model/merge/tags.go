@@ -133,15 +133,25 @@ func (r *Row) ListTagsOf(version *Version) Tags {
 	return r.getDefaultTags(version.GetOrigin().Epoch)
 }
 
-// newTagLister returns ListTagsOf for many versions of the row, which must not change meanwhile.
-func (r *Row) newTagLister() func(*Version) Tags {
-	tags, separated := r.GetTags(), r.GetSeparatedTags()
+// newTagLister returns ListTagsOf for many versions of the row, which must not change meanwhile. It counts former among the row's inserts.
+func (r *Row) newTagLister(former ...Tag) func(*Version) Tags {
+	tags, separated := r.GetTags().Add(former...), r.GetSeparatedTags()
 	return func(version *Version) Tags {
 		if stored := version.ListStoredTags(); stored != nil {
 			return stored
 		}
 		return selectDefaultTags(version.GetOrigin().Epoch, tags, separated)
 	}
+}
+
+// listDeletedTags returns the inserts that the row's deletions have removed.
+func (r *Row) listDeletedTags() (tags Tags) {
+	for _, version := range r.GetPresence() {
+		if version.isEffectiveDeletion() && !version.HasFlag(FlagRowless) {
+			tags = tags.Add(version.ListStoredTags()...)
+		}
+	}
+	return slices.DeleteFunc(tags, func(tag Tag) bool { return tag == noInsertTag })
 }
 
 // ListStoredTags is Row.ListTagsOf, but nil if the tags are the default.
@@ -257,7 +267,9 @@ func (v *Version) ListParentTags(key *schema.ForeignKey, parent *Row) Tags {
 func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
 	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
 		if shown := r.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
-			return listEqualReferences(r.GetRegister(shown.Column), shown)
+			return slices.DeleteFunc(listEqualReferences(r.GetRegister(shown.Column), shown), func(version Version) bool {
+				return version.GetID() != shown.GetID() && r.hasOtherReference(key, version.GetID())
+			})
 		}
 	}
 	if register := r.GetRegister(commit.KeyColumn); len(register) > 0 && IsInPrimaryKey(key) {
@@ -265,6 +277,16 @@ func (r *Row) ListReferenceVersions(key *schema.ForeignKey) []Version {
 	}
 	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
 		return !version.isKeyWrite() || r.isSeparatedInsert(&version)
+	})
+}
+
+// hasOtherReference reports whether the write id has, in a column of key, another value than the row shows.
+func (r *Row) hasOtherReference(key *schema.ForeignKey, id commit.VersionID) bool {
+	return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		column := key.Child.Columns[position]
+		register, shown := r.GetRegister(column.ID), r.FindShown(key.Child, column)
+		index := findWrite(register, id)
+		return index >= 0 && shown != nil && !slices.Equal(register[index].Value, shown.Value)
 	})
 }
 

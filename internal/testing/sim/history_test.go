@@ -46,7 +46,7 @@ func TestUpdateKeepsOneOfEqualCopies(t *testing.T) {
 // TestReferenceRegressions replays the histories of journal/bugs/differences-from-reference-model.md.
 func TestReferenceRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{13000065, 13000142, 13000337, 13000463} {
+	for _, seed := range []uint64{13000065, 13000142, 13000337, 13000463, 32000203, 32000255, 32000320, 32000407} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { RunHistory(t, seed) })
 	}
 	for _, seed := range []uint64{13000026, 13000181, 13000199, 13000395, 13000439} {

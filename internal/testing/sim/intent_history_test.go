@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history"
+	"meshdb/internal/model/merge"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/testing/sim/intent"
 )
@@ -92,6 +97,24 @@ func (h *intentHistory) requireConvergence() {
 		storetest.RequireConverged(first.node.Node, other.node.Node)
 		require.Equal(h.t, first.shown.Tables, other.shown.Tables, "the tables of n0 and %s differ", other.node.label)
 		require.Equal(h.t, first.shown.describeConflicts(), other.shown.describeConflicts(), "the conflicts of n0 and %s differ", other.node.label)
+	}
+	h.requireEqualPreviews()
+}
+
+// requireEqualPreviews requires that the nodes, which hold the same commits, preview the revert of each of the last ones equally, unless they
+// lack its history.
+func (h *intentHistory) requireEqualPreviews() {
+	const previewedCount = 3
+	known := h.users[0].listKnownRequests()
+	for _, request := range known[max(0, len(known)-previewedCount):] {
+		id, outcomes := h.users[0].findCommit(request).String(), map[string]string{}
+		for _, u := range h.users {
+			result, err := history.Revert(context.Background(), u.node.Store, []string{id}, history.CommitOptions{DryRun: true})
+			if !u.node.isRefusal(err) || !errors.Is(err, merge.ErrContentCollected) && !errors.Is(err, commitlog.ErrPruned) {
+				outcomes[fmt.Sprintf("%s %v", history.EncodeJSON(result.Preview), err)] = u.node.label
+			}
+		}
+		require.LessOrEqual(h.t, len(outcomes), 1, "the previews of the revert of request %d differ: %v", request, outcomes)
 	}
 }
 

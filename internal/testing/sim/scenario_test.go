@@ -18,6 +18,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/history/conflict"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/sql/engine"
 	"meshdb/internal/storage/store/storetest"
 )
@@ -127,6 +128,8 @@ func (s *scenario) dispatch(n *node, nodes []*node) (err error) {
 		return s.resolveConflict(n)
 	case "diff":
 		return s.showDiff(n)
+	case "history":
+		return s.showRowHistory(n)
 	case "branch":
 		_, err = n.getBranches().Create(ctx, branchName)
 	case "merge":
@@ -241,6 +244,20 @@ func (s *scenario) showDiff(n *node) error {
 	changes, err := history.DiffCommits(context.Background(), view, s.commitIDs[s.getArgument("from")], s.commitIDs[s.getArgument("to")], filter)
 	for _, row := range changes.Rows {
 		fmt.Fprintf(&s.output, "%s %s %s\n", row.Action, row.Table, row.Key)
+	}
+	return err
+}
+
+func (s *scenario) showRowHistory(n *node) error {
+	view := n.AcquireView()
+	defer view.Release()
+	row, err := historytest.GetRowHistory(view, s.getArgument("table"), s.getArgument("key"))
+	for _, event := range row.Events {
+		fmt.Fprint(&s.output, event.Action)
+		for _, cell := range event.Columns {
+			fmt.Fprintf(&s.output, " %s=%s>%s", cell.Column, cell.Before, cell.After)
+		}
+		fmt.Fprintln(&s.output)
 	}
 	return err
 }

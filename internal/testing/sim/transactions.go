@@ -126,12 +126,10 @@ func (r *replica) commitTransaction(begun *transaction) {
 // isChildOfDeletedDuplicate reports whether opened is the foreign_key conflict of an unchanged reference to a UNIQUE value that several rows
 // shared in before, of which after has deleted one, keeps one, and has given none another value.
 func isChildOfDeletedDuplicate(before, after *reference.State, opened reference.Conflict) bool {
-	keys := before.Catalog.Tables[opened.Row.Table].ForeignKeys
-	index := slices.IndexFunc(keys, func(key *schema.ForeignKey) bool { return uint64(key.ID) == opened.Subject })
-	if opened.Kind != reference.KindForeignKey || index < 0 || !keys[index].RefersToUniqueIndex() || cascade.EncodeReference(keys[index], before.Rows[opened.Row]) != opened.Value {
+	key, isDeleted, isKept := findForeignKey(before, opened), false, false
+	if key == nil || !key.RefersToUniqueIndex() || cascade.EncodeReference(key, before.Rows[opened.Row]) != opened.Value {
 		return false
 	}
-	key, isDeleted, isKept := keys[index], false, false
 	for id, values := range before.Rows {
 		if id.Table != key.Parent.ID || cascade.EncodeReferenced(key, values) != opened.Value {
 			continue
@@ -219,7 +217,7 @@ func (r *replica) changeSchema() {
 				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
 					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
 			}
-			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened),
+			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || isFormerOrphan(after, opened),
 				"commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
@@ -228,14 +226,32 @@ func (r *replica) changeSchema() {
 // isChildOfReusedKey reports whether opened is the conflict of a foreign key that after has moved from a primary key, under which the child's
 // parent is not the first row. The new parent table can have the copy of an earlier one.
 func isChildOfReusedKey(before, after *reference.State, opened reference.Conflict) bool {
-	return opened.Kind == reference.KindForeignKey && slices.ContainsFunc(after.Catalog.Tables[opened.Row.Table].ForeignKeys, func(key *schema.ForeignKey) bool {
-		if uint64(key.ID) != opened.Subject || !key.HasMoved() {
-			return false
-		}
-		former := key.FormerTargets[len(key.FormerTargets)-1]
-		first := reference.RowID{Table: former.Table, Key: opened.Value}
-		return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
+	key := findForeignKey(after, opened)
+	if key == nil || !key.HasMoved() {
+		return false
+	}
+	former := key.FormerTargets[len(key.FormerTargets)-1]
+	first := reference.RowID{Table: former.Table, Key: opened.Value}
+	return former.IsPrimaryKey && len(before.Holders[first]) > 0 && before.Holders[first][0] != first
+}
+
+// isFormerOrphan reports whether opened is the conflict of a foreign key that after has added again, and the child's reference is older than its drop.
+func isFormerOrphan(after *reference.State, opened reference.Conflict) bool {
+	key := findForeignKey(after, opened)
+	return key != nil && key.PreviousDropClock != 0 && !slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool {
+		register := after.Versions[opened.Row][column.ID]
+		return len(register) > 0 && register[0].Writer.Clock > key.PreviousDropClock
 	})
+}
+
+// findForeignKey returns the subject of open, or nil if that is no foreign_key conflict.
+func findForeignKey(state *reference.State, open reference.Conflict) *schema.ForeignKey {
+	for _, key := range state.Catalog.Tables[open.Row.Table].ForeignKeys {
+		if open.Kind == reference.KindForeignKey && uint64(key.ID) == open.Subject {
+			return key
+		}
+	}
+	return nil
 }
 
 // writeSetting commits a replicated setting. A large one makes its segment span several messages, and

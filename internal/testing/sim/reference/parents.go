@@ -256,7 +256,13 @@ func hasUncertainParent(key *schema.ForeignKey, child, parent Row, parentKey, re
 	}
 	for _, position := range slices.Backward(key.ChildIndex.Positions[:key.ColumnCount]) {
 		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
-			authors = child.listEqualReferences(key.Child.Columns[position], shown)
+			authors = slices.DeleteFunc(child.listEqualReferences(key.Child.Columns[position], shown), func(author Version) bool {
+				return author.ID != shown.ID && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(other int) bool {
+					register, otherShown := child[key.Child.Columns[other].ID], child.FindShown(key.Child, key.Child.Columns[other])
+					index := findVersion(register, author.ID)
+					return index >= 0 && otherShown != nil && !slices.Equal(register[index].Value, otherShown.Value)
+				})
+			})
 		}
 	}
 	return meansOtherOriginal(key, child, authors, parent, referenced) || slices.ContainsFunc(authors, func(author Version) bool {

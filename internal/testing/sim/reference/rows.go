@@ -2,6 +2,7 @@ package reference
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -107,8 +108,8 @@ func (r Row) setStraysAside() Row {
 	if len(separated) == 0 {
 		return r
 	}
-	for column, register := range r {
-		for _, version := range register {
+	for _, column := range slices.Sorted(maps.Keys(r)) {
+		for _, version := range r[column] {
 			seen := r.listSeenTags(version, tagSubject)
 			if column != commit.PresenceColumn && column != commit.SeparationColumn && len(seen) > 0 &&
 				!slices.ContainsFunc(seen, func(tag uint32) bool { return !slices.Contains(separated, tag) }) {
