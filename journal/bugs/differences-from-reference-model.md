@@ -12,6 +12,7 @@ The simulator found them among 1,000 histories from seed 13,000,000, and as many
 | 32000255 | The same, for a missing parent. | The foreign key had been dropped with that conflict open, which returns with it. | The check allows a reference that is older than the drop. |
 | 32000203 | A resolution closed a `copied_and_deleted` conflict. | The reference lacked that rule. | The reference. |
 | 32000320 | In some runs, the isolation check failed. | The reference listed a row's strays in the order of a map. | It sorts them. |
+| 32000025, of sums | One revert undid a revert and its concurrent opposite, and gave another total. | The result depends on their order. The test's ledger took that of its own list. | It takes that of the clocks, as the product does. |
 | 13000142 | A transaction opened a constraint's conflict. | It passed again before these fixes, and was not traced. | None. |
 
 **Cost.** Two marks on each computed value that a revert puts back.

@@ -103,7 +103,7 @@ func (c *cellHistory) hasComputedChange(left, right ancestry) bool {
 	return slices.ContainsFunc(c.versions, func(version Version) bool {
 		_, isInLeft := left[version.GetID()]
 		_, isInRight := right[version.GetID()]
-		return version.IsComputed && isInLeft != isInRight && (version.Origin.IsZero() || version.Kind == commit.KindMerge)
+		return version.IsComputed && isInLeft != isInRight && (version.isFirstWrite() || version.Kind == commit.KindMerge)
 	})
 }
 

@@ -119,7 +119,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 func (d *Draft) stampVersion(version Version, priority commit.Priority, existing ...[]Version) Version {
 	version.IsComputed = version.IsComputed && !version.isRespelling()
 	if !version.isDrafted() {
-		version.Origin = version.GetOrigin()
+		version.Origin, version.Marks = version.GetOrigin(), version.getCopyMarks()
 	}
 	if version.hidesEarlierRows() {
 		version = version.WithFlag(flagExact, true)

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"meshdb/internal/model/commit"
@@ -221,7 +222,10 @@ func (t *Timeline) readRemoval(generation uint32, isSelected func(*Supersession)
 	var latest *Supersession
 	for index := range t.records {
 		record := &t.records[index]
-		if isSelected(record) && (latest == nil || record.By.Clock > latest.By.Clock) && slices.ContainsFunc(record.Versions, func(version Version) bool {
+		if isSelected(record) && (latest == nil || cmp.Or(cmp.Compare(record.By.Clock, latest.By.Clock), record.By.Dot.Compare(latest.By.Dot)) > 0) && slices.ContainsFunc(record.Versions, func(version Version) bool {
+			if version.Value == nil { // which of two concurrent removals has the value depends on their order of arrival
+				version = *cmp.Or(t.getSuperseded()[version.GetReference()], &version)
+			}
 			return version.Value != nil && version.Generation == generation && (version.IsLastValue() || version.isKeyWrite())
 		}) {
 			latest = record

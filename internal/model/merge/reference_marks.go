@@ -53,6 +53,7 @@ const (
 	reserveSubject    = math.MaxUint32 - 24 // see isReserveCopy
 	mergedSubject     = math.MaxUint32 - 23 // see getMergedClock
 	shownTermsSubject = math.MaxUint32 - 22 // see markShownTerms
+	salvagedSubject   = math.MaxUint32 - 19 // see MarkSalvaged
 
 	ownParentSubject         = math.MaxUint32 - 15 // see MarkOwnParent
 	originalTagSubject       = math.MaxUint32 - 14 // see MarkOriginalTags

@@ -339,9 +339,9 @@ func DescribeTotals(table *schema.Table, column *schema.Column, effect *Effect) 
 	if written.findLiveVersion() != nil && len(written.GetTerms(column)) > 0 {
 		return before, written.GetTotal(column, new(written.findBase(table, column)))
 	}
-	if bases := written.GetRegister(column.ID); len(bases) > 0 && (bases[0].isOwnWrite() || bases[0].hasSubject(shownTermsSubject)) {
+	if bases := written.GetRegister(column.ID); len(bases) > 0 && (effect.Kind == commit.KindWrite && bases[0].isFirstWrite() || bases[0].hasSubject(shownTermsSubject)) {
 		sum := bases[0].readAmountMarks(shownTermsSubject)
-		if bases[0].isOwnWrite() {
+		if effect.Kind == commit.KindWrite && bases[0].isFirstWrite() {
 			sum = bases[0].getSeenAmount()
 		}
 		if replaced := superseded.GetRegister(column.ID); before == nil && len(replaced) > 0 {

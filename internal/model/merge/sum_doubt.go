@@ -82,7 +82,7 @@ func listRevertDoubts(register []Version, terms termList, base *Version) (doubts
 
 // replacesUpdatesOf reports whether a transaction wrote v, a base, over differences, which can include one with the given clock.
 func (v *Version) replacesUpdatesOf(clock causal.Clock) bool {
-	return (v.isOwnWrite() || v.Kind == commit.KindMerge) && v.Clock > clock && v.hasSubject(seenTermsSubject)
+	return (v.Kind == commit.KindWrite && v.isFirstWrite() || v.Kind == commit.KindMerge) && v.Clock > clock && v.hasSubject(seenTermsSubject)
 }
 
 // listContradictions returns a doubt if a revert that the author of latest had not seen left its updates in the other state.
@@ -90,7 +90,7 @@ func listContradictions(register []Version, latest *term) []doubt {
 	var contradicting termList
 	for index := range register {
 		if other := new(term); other.decode(&register[index]) && compareTermIdentities(other, latest) == 0 && other.revision%2 != latest.revision%2 &&
-			(other.version.Origin.IsZero() || other.version.Kind == commit.KindMerge) {
+			(other.version.isFirstWrite() || other.version.Kind == commit.KindMerge) {
 			contradicting = append(contradicting, other)
 		}
 	}

@@ -39,10 +39,10 @@ func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value) *co
 // repeatVersion is addWrite for the value and origin of version.
 func (b *writeBuilder) repeatVersion(version *Version) *commit.Write {
 	write := b.addWrite(version.Column, version.Value)
-	if write.IsComputed, write.Marks, write.Origin = version.IsComputed, version.Marks, version.GetOrigin(); version.isDrafted() {
+	if write.IsComputed, write.Marks, write.Origin = version.IsComputed, version.getCopyMarks(), version.GetOrigin(); version.isDrafted() {
 		write.Origin = version.Origin
 	} else if column := FindColumn(b.table, version.Column); column != nil && !column.HasUpdateConflicts() {
-		write.Marks = version.getMarks().withClock(version.getWriteClock())
+		write.Marks = ReferenceMarks(write.Marks.GetList()).withClock(version.getWriteClock())
 	}
 	return write
 }

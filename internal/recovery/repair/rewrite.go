@@ -214,7 +214,11 @@ func (r *rewriter) translateOperation(row derive.RowID, salvaged *evidence.Opera
 	operation.Supersedes = slices.Compact(operation.Supersedes)
 	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.Writes), compareReferences) {
 		write := salvaged.Writes[reference]
-		write.Origin = r.translateOrigin(&write, reference.ID.Dot)
+		origin := r.translateOrigin(&write, reference.ID.Dot)
+		if write.Origin.IsZero() && !origin.IsZero() {
+			merge.MarkSalvaged(&write)
+		}
+		write.Origin = origin
 		operation.Writes = append(operation.Writes, write)
 	}
 	return operation

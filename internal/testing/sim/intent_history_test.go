@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/history"
-	"meshdb/internal/model/merge"
-	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store/storetest"
 	"meshdb/internal/testing/sim/intent"
 )
@@ -101,18 +98,15 @@ func (h *intentHistory) requireConvergence() {
 	h.requireEqualPreviews()
 }
 
-// requireEqualPreviews requires that the nodes, which hold the same commits, preview the revert of each of the last ones equally, unless they
-// lack its history.
+// requireEqualPreviews requires that the nodes with all history, which arrived in different orders, preview the revert of the last commits equally.
 func (h *intentHistory) requireEqualPreviews() {
 	const previewedCount = 3
-	known := h.users[0].listKnownRequests()
+	known, users := h.users[0].listKnownRequests(), slices.DeleteFunc(slices.Clone(h.users), (*user).hasPrunedCommits)
 	for _, request := range known[max(0, len(known)-previewedCount):] {
 		id, outcomes := h.users[0].findCommit(request).String(), map[string]string{}
-		for _, u := range h.users {
+		for _, u := range users {
 			result, err := history.Revert(context.Background(), u.node.Store, []string{id}, history.CommitOptions{DryRun: true})
-			if !u.node.isRefusal(err) || !errors.Is(err, merge.ErrContentCollected) && !errors.Is(err, commitlog.ErrPruned) {
-				outcomes[fmt.Sprintf("%s %v", history.EncodeJSON(result.Preview), err)] = u.node.label
-			}
+			outcomes[fmt.Sprintf("%s, refused: %t", history.EncodeJSON(result.Preview), u.node.isRefusal(err))] = u.node.label
 		}
 		require.LessOrEqual(h.t, len(outcomes), 1, "the previews of the revert of request %d differ: %v", request, outcomes)
 	}

@@ -70,7 +70,7 @@ func (g *keyGenerator) recordMovedDuplicates(listed *listing) {
 // TestKeyIntentHistories requires that a primary key column follows the rules of groups and of computed values.
 func TestKeyIntentHistories(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{11000720, 11000723, 11001578, 12003182, 12003216, 12003469, 12005651, 12023736, 12032784, 12040073, 12041717, 12066500, 12068081, 12077972}
+	seeds := []uint64{11000720, 11000723, 11001578, 12003182, 12003216, 12003469, 12005651, 12023736, 12032784, 12040073, 12041717, 12066500, 12068081, 12077972, 31301422}
 	for seed := range uint64(24) {
 		seeds = append(seeds, seed)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -42,7 +43,7 @@ func TestSumHistories(t *testing.T) {
 // TestSumRegressions replays histories of TestSumHistories that undo one of two reverts of an update. The other must stay in effect.
 func TestSumRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{485, 620, 684, 13000497} {
+	for _, seed := range []uint64{485, 620, 684, 13000497, 32000025} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSumHistory(t, seed) })
 	}
 }
@@ -272,7 +273,9 @@ func (h *sumHistory) revertCommits(r *replica) {
 	indexes := h.random.Perm(len(candidates))[:min(len(candidates), chooseItem(h.random, 1, 1, 1, 2))]
 	before, effect := h.getLedger(r.durable), newLedger()
 	var ids []string
-	for _, index := range slices.Backward(slices.Sorted(slices.Values(indexes))) {
+	for _, index := range slices.SortedFunc(slices.Values(indexes), func(left, right int) int { // as history.Revert does
+		return cmp.Or(cmp.Compare(candidates[right].Clock, candidates[left].Clock), candidates[right].Dot.Compare(candidates[left].Dot))
+	}) {
 		ids = append(ids, candidates[index].Dot.String())
 		for _, target := range slices.Backward(h.effects[candidates[index].Dot].toggled) {
 			name := fmt.Sprint(target.differences)
