@@ -20,6 +20,12 @@ type removal struct {
 	reference string
 }
 
+// collectedRemoval is a commit that removed a child whose values are collected, and the digest of that child's parent.
+type collectedRemoval struct {
+	cause  causal.Dot
+	parent merge.ParentDigest
+}
+
 // removedChild is a deleted or detached row.
 type removedChild struct {
 	id merge.RowID
@@ -35,6 +41,8 @@ type childIndex struct {
 	// unknownCauses holds the commits that deleted or detached a row whose reference is collected. An entry is true if that row
 	// still has the commit's record.
 	unknownCauses map[causal.Dot]bool
+	// collectedRemovals holds, in place of such an entry, each parent that the row's deletion markers name.
+	collectedRemovals map[collectedRemoval]bool
 	// keyReuses holds the last pruned commit of each epoch that folded deletions, and whose record is collected. They are listed
 	// by the reference if that is part of the key, and so the same for all of its rows, or else under the empty one.
 	keyReuses map[string]map[causal.Epoch]merge.Stamp
@@ -68,20 +76,37 @@ func (c *childIndex) findChildren(key *schema.ForeignKey, cause causal.Dot, pare
 	return children
 }
 
+// mayHaveCollectedChild reports whether cause removed a row whose reference is collected, and can have meant parent.
+func (c *childIndex) mayHaveCollectedChild(cause causal.Dot, parent *removedParent) bool {
+	_, isUnknown := c.unknownCauses[cause]
+	return isUnknown || slices.ContainsFunc(parent.identities, func(identity uint32) bool {
+		return c.collectedRemovals[collectedRemoval{cause, merge.GetParentDigest(identity)}]
+	})
+}
+
+func (c *childIndex) addCollectedChild(key *schema.ForeignKey, cause causal.Dot, tombstone *merge.Tombstone) {
+	var parents []merge.ParentDigest
+	if !tombstone.HasIncompleteRecord && needsLastParents(key) {
+		parents = tombstone.ListLastParents(key)
+	}
+	if parents == nil {
+		c.unknownCauses[cause] = c.unknownCauses[cause] || tombstone.HasIncompleteRecord
+	}
+	for _, parent := range parents {
+		c.collectedRemovals[collectedRemoval{cause, parent}] = true
+	}
+}
+
 func (r *Restoration) indexChildren(key *schema.ForeignKey) (*childIndex, error) {
 	if found := r.children[key]; found != nil {
 		return found, nil
 	}
-	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[string]map[causal.Epoch]merge.Stamp{}}
+	found := &childIndex{map[removal][]removedChild{}, map[causal.Dot][]string{}, map[causal.Dot]bool{}, map[collectedRemoval]bool{}, map[string]map[causal.Epoch]merge.Stamp{}}
 	r.children[key] = found
 	err := r.scanDeletedRows(key.Child,
-		func(last *merge.Row, tombstone *merge.Tombstone) error {
-			err := found.addDeletedChild(key, last, tombstone)
-			for _, insert := range last.ListInserts() { // each can have had another parent
-				if own := last.SelectTag(insert.GetInsertTag()); len(last.GetTags()) > 1 {
-					slices.Reverse(own.Versions)
-					err = cmp.Or(err, found.addDeletedChild(key, last.WithLastValues(own.Versions), tombstone))
-				}
+		func(last *merge.Row, tombstone *merge.Tombstone) (err error) {
+			for _, row := range listLastRows(last) {
+				err = cmp.Or(err, found.addDeletedChild(key, row, tombstone))
 			}
 			return err
 		},
@@ -121,7 +146,8 @@ func (c *childIndex) addDeletedChild(key *schema.ForeignKey, last *merge.Row, to
 	})
 	for _, cause := range tombstone.Causes {
 		if reference := EncodeReference(key, values); isUnknown {
-			c.unknownCauses[cause], c.birthKeys[cause] = c.unknownCauses[cause] || tombstone.HasIncompleteRecord, append(c.birthKeys[cause], child.id.Key)
+			c.addCollectedChild(key, cause, tombstone)
+			c.birthKeys[cause] = append(c.birthKeys[cause], child.id.Key)
 		} else if reference != "" {
 			c.addChild(key, cause, reference, last.GetReferenceMarks(key.Child, key.ChildIndex, last.BirthKey), child)
 		} else {
@@ -165,8 +191,7 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parent *removed
 			}
 		}
 		// While the parent keeps its record, gc removes only the records of other parents' children.
-		hasRecord, isCollected := found.unknownCauses[cause]
-		isUnknown = isUnknown || hasRecord || isCollected && !parent.tombstone.HasRetainedChildren
+		isUnknown = isUnknown || found.unknownCauses[cause] || found.mayHaveCollectedChild(cause, parent) && !parent.tombstone.HasRetainedChildren
 	}
 	reuses := slices.Collect(maps.Values(found.keyReuses[""]))
 	reuses = slices.AppendSeq(reuses, maps.Values(found.keyReuses[EncodeReferenced(key, parent.Values)]))

@@ -313,7 +313,7 @@ func (r *Restoration) hasRemovedChildren(row *DeletedRow, cause causal.Dot) (boo
 	parent := &removedParent{identities: last.ListIdentities(), contents: [][]value.Value{values}}
 	for _, key := range r.listReferences(row.Table) {
 		found, err := r.indexChildren(key)
-		if _, isUnknown := found.unknownCauses[cause]; err != nil || isUnknown || len(found.findChildren(key, cause, parent)) > 0 {
+		if err != nil || found.mayHaveCollectedChild(cause, parent) || len(found.findChildren(key, cause, parent)) > 0 {
 			return true, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"meshdb/internal/model/cascade"
 	"meshdb/internal/model/causal"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/storage/kv"
@@ -80,6 +81,9 @@ func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverer) error {
 }
 
 func (f *RowUpdater) collectRow(key []byte, row *merge.Record, expired causal.Coverer) error {
+	if err := cascade.MarkLastParents(f.Table, row, expired); err != nil {
+		return kv.MarkCorrupt(err)
+	}
 	collector := merge.Collector{Expired: expired}
 	for _, inspect := range [...]func([]merge.Supersession){collector.FindMissingValues, collector.SaveMissingValues} {
 		err := ScanRecords(f.base, f.Table.ID, key, row, func(_ []byte, records []merge.Supersession) error {

@@ -108,6 +108,7 @@ func (s *Selector) selectRecord(rule *scope.Rule, key, stored []byte, needsValue
 			})
 		}
 		s.removeOutsideOwners(&selection, derivedOwners)
+		selection.Record.OmitLastParents() // they can be of another scope
 		selection.Record.Verdicts = s.listVerdicts(rule, record, selection, partialRows)
 	}
 	return selection, cmp.Or(s.err, s.checkReads())

@@ -238,6 +238,7 @@ func describeVersions(t *testing.T, node *storetest.Node) []string {
 		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Record) error {
 			for index := range row.GetPresence() {
 				row.Versions[index].Clock = 0
+				row.Versions[index].SetLastParents(nil)
 			}
 			lines = append(lines, fmt.Sprintf("%s %x %x %v", table.Name, key, row.GetFingerprint(), row.Versions))
 			return nil

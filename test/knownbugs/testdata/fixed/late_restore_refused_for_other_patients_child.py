@@ -1,5 +1,5 @@
-"""One statement deletes two patients. A visit of patient 2 was edited while the laptop was offline. After gc, the laptop refuses to
-restore patient 1, although it holds that patient and all of its visits unchanged. The control omits the edit of the visit.
+"""One statement deletes two patients. A visit of patient 2 was edited while the laptop was offline. After gc, the laptop must
+restore patient 1, because it holds that patient and all of its visits unchanged. The control omits the edit of the visit.
 """
 
 from harness import IS_CONTROL, SqlError, create_cluster, report_result, sync_nodes
