@@ -49,6 +49,8 @@ const (
 	FlagAffirmation
 	// FlagGeneratedKey is on an insert whose key its node generated. A concurrent insert of that key is another entity, even with equal values.
 	FlagGeneratedKey
+	// flagSalvaged is on an open deletion that a repair has committed again; see isSalvagedOriginal.
+	flagSalvaged
 
 	flagHasOwner PresenceFlag = 1 << 11
 

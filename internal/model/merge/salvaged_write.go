@@ -3,9 +3,12 @@ package merge
 import "meshdb/internal/model/commit"
 
 // MarkSalvaged applies to write, which has no origin, before a repair gives it that of its lost commit. The rules for sums and computed values
-// must still tell it from a copy, so it gets a mark if one of those can read it.
+// must still tell it from a copy, so it gets a mark if one of those can read it. An open deletion gets flagSalvaged.
 func MarkSalvaged(write *commit.Write) {
-	if version := (Version{Annotation: write.Annotation}); isColumn(write.Column) && (write.IsComputed || write.Column.IsTermRegister() || version.hasSubject(seenTermsSubject)) {
+	version := Version{Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
+	if write.Column == commit.PresenceColumn && version.GetRangeEnd() == OpenRangeEnd {
+		write.Value = version.WithFlag(flagSalvaged, true).Value
+	} else if isColumn(write.Column) && (write.IsComputed || write.Column.IsTermRegister() || version.hasSubject(seenTermsSubject)) {
 		write.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(salvagedSubject, commit.Mark{Subject: salvagedSubject}))
 	}
 }

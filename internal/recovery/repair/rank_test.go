@@ -173,11 +173,7 @@ func TestRewrittenCommitYieldsToWhatFollowedItsOriginal(t *testing.T) {
 			storetest.Sync(f.server, repaired)
 			storetest.RequireConverged(f.server, repaired)
 			require.Equal(t, testCase.expectedRows, repaired.ListRows("doses")[1:])
-			if testCase.reusesKey {
-				require.Equal(t, []string{"delete doses 2"}, repaired.DescribeConflicts())
-			} else {
-				require.Empty(t, repaired.DescribeConflicts())
-			}
+			require.Empty(t, repaired.DescribeConflicts())
 		})
 	}
 }

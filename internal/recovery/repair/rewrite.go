@@ -91,7 +91,7 @@ func (r *rewriter) rewriteCommit(salvaged *salvagedCommit, later []*salvagedComm
 			transaction.AddSchemaChanges(changes)
 		}
 	}
-	omissions, err := r.addOperations(transaction, salvaged, later[1:], hasOmittedChanges)
+	omissions, err := r.addOperations(transaction, salvaged, hasOmittedChanges)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ type omittedWrites struct{ lacksTarget, isProtected, mayLackScopedRow bool }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks. A scoped node cannot tell such
 // a row from one outside its scope, so it omits no edit.
-func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, later []*salvagedCommit, hasOmittedChanges bool) (omissions omittedWrites, _ error) {
+func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, hasOmittedChanges bool) (omissions omittedWrites, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
 	for _, row := range slices.SortedFunc(maps.Keys(salvaged.Operations), func(left, right derive.RowID) int {
@@ -164,9 +164,6 @@ func (r *rewriter) addOperations(transaction *store.Transaction, salvaged *salva
 		}
 		// Unless the edit supersedes a version that the server has, its row can be lost, and is then shown only if another repair returns it.
 		omissions.mayLackScopedRow = omissions.mayLackScopedRow || editsMissingRow(operation, stored) && !slices.ContainsFunc(operation.Supersedes, r.isInScopeBase)
-		if r.branch == nil {
-			closeDeletions(operation, later)
-		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
 			return omissions, err
 		}
@@ -252,35 +249,6 @@ func (r *rewriter) translateOrigin(write *commit.Write, dot causal.Dot) causal.D
 		return write.Origin
 	}
 	return cmp.Or(write.Origin, dot)
-}
-
-// closeDeletions limits each deletion of operation to its own row, because a peer can have inserted a later one after the original
-// deletion. A pending deletion of the next row keeps a concurrent REPLACE from undoing it silently, unless a commit in later reuses the key.
-func closeDeletions(operation *commit.Operation, later []*salvagedCommit) {
-	var guards []commit.Write
-	for index := range operation.Writes {
-		write := &operation.Writes[index]
-		deletion := merge.Version{Priority: write.Priority, Value: write.Value, Annotation: write.Annotation}
-		if write.Column != commit.PresenceColumn || deletion.GetRangeEnd() != merge.OpenRangeEnd {
-			continue
-		} else if deletion.HasFlag(merge.FlagRowless) {
-			write.Priority = commit.Pending
-			continue
-		}
-		guard := deletion.WithRange(write.Generation+1, merge.OpenRangeEnd)
-		write.Value = deletion.WithRange(write.Generation, write.Generation+1).Value
-		if !slices.ContainsFunc(later, func(salvaged *salvagedCommit) bool { return salvaged.writesPresence(operation) }) {
-			guards = append(guards, commit.Write{Priority: commit.Pending, Value: guard.Value, Annotation: guard.Annotation})
-		}
-	}
-	operation.Writes = append(operation.Writes, guards...)
-	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
-}
-
-// writesPresence reports whether the commit writes a presence version in the record of operation.
-func (c *salvagedCommit) writesPresence(operation *commit.Operation) bool {
-	own := c.Operations[derive.RowID{Table: operation.Table, Key: string(operation.Key)}]
-	return own != nil && own.Writes[commit.Reference{ID: commit.VersionID{Dot: c.Header.Dot}}].Value != nil
 }
 
 // translateSettings makes each mark of a reverted commit name the commit that replaces it, unless that is a branch's merge, which
