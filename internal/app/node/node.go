@@ -197,7 +197,7 @@ func (n *Node) startServices() (err error) {
 		Branches:            n.Branches,
 		Keys:                keys,
 		WaitForReplicas:     n.Network.WaitForReplicas,
-		WaitForValueHolders: n.Network.GetValues().WaitForHolders,
+		WaitForValueHolders: n.Network.WaitForValueHolders,
 		Scopes:              n.Network.GetScopes(),
 		FetchRow:            n.Network.FetchRow,
 		CheckReady:          n.CheckReady,

@@ -468,7 +468,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (_ Commit
 		}
 	}()
 	written, seenCommits := t.findWritten(), t.listSeenCommits()
-	assigned, err := t.listAssignedValues()
+	assigned, err := t.listAwaitedValues(ctx)
 	if err != nil {
 		return CommitResult{}, err
 	} else if t.hasSeenPartialWork {

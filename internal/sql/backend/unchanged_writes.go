@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -39,24 +40,34 @@ func (t TriggerTable) ReassignUnchangedRow(ctx *sql.Context, row sql.Row, assign
 	return t.stored.reassignLazyValues(ctx, values)
 }
 
-// listAssignedValues returns store.Transaction.ListAssignedValues of the node's store. A write that has assigned none, and left a table with
-// lazy values unchanged, can be the conditional retry of any earlier one, so it gets all unconfirmed values.
-func (t *Transaction) listAssignedValues() ([]valuestore.Key, error) {
-	for _, opened := range t.sources {
-		if opened.branchName != "" {
-			continue
-		}
-		keys, err := opened.ListAssignedValues()
-		if len(keys) > 0 || len(t.lazyTargets) == 0 {
-			return keys, err
-		}
-		written := opened.ListWrittenTables()
-		if slices.ContainsFunc(t.lazyTargets, func(table commit.TableID) bool { return !slices.Contains(written, table) }) {
-			keys = opened.GetView().Store.GetValues().ListUnconfirmed()
-		}
-		return keys, err
+// MinReplicasVariable is the session variable with the number of other nodes that must hold a write before its acknowledgement.
+const MinReplicasVariable = "mesh_min_replicas"
+
+// listAwaitedValues returns the lazy values that the acknowledgement of the commit waits for: those that the transaction has assigned, and
+// those of the earlier writes that it can be a conditional retry of.
+func (t *Transaction) listAwaitedValues(ctx *sql.Context) ([]valuestore.Key, error) {
+	index := slices.IndexFunc(t.sources, func(opened *source) bool { return opened.branchName == "" })
+	if index < 0 {
+		return nil, nil
 	}
-	return nil, nil
+	opened := t.sources[index]
+	assigned, err := opened.ListAssignedValues()
+	if err != nil || len(t.lazyTargets) == 0 {
+		return assigned, err
+	}
+	setting, _ := ctx.GetSessionVariable(ctx, MinReplicasVariable)
+	serverCount, _ := setting.(int64)
+	if serverCount == 0 {
+		return assigned, nil
+	}
+	node, written := opened.GetView().Store, opened.ListWrittenTables()
+	awaited, err := node.ListAwaitedValues()
+	// The first attempt can have run without the variable.
+	if len(assigned) == 0 && slices.ContainsFunc(t.lazyTargets, func(table commit.TableID) bool { return !slices.Contains(written, table) }) {
+		awaited = append(awaited, node.GetValues().ListUnconfirmed()...)
+	}
+	awaited = slices.DeleteFunc(awaited, func(key valuestore.Key) bool { return slices.Contains(assigned, key) })
+	return append(awaited, assigned...), errors.Join(err, node.RecordAwaitedValues(assigned, int(serverCount)))
 }
 
 // reassignLazyValues is store.Transaction.ReassignLazyValues.

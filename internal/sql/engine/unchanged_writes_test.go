@@ -34,9 +34,9 @@ func TestWriteWaitsForTheLazyValuesThatItLeavesUnchanged(t *testing.T) {
 	writer, _ := newPhotoNodes(t)
 	var awaited []valuestore.Key
 	writer.options.WaitForReplicas = func(context.Context, causal.Dot, int) error { return nil }
-	writer.options.WaitForValueHolders = func(_ context.Context, keys []valuestore.Key, _ int) error {
+	writer.options.WaitForValueHolders = func(_ context.Context, keys []valuestore.Key, serverCount int) error {
 		awaited = append(awaited, keys...)
-		return nil
+		return writer.options.Store.RemoveAwaitedValues(keys, serverCount)
 	}
 	writer.root.execute("CALL mesh_branch('trial'); SET mesh_min_replicas = 1")
 	const photo = "REPEAT('b', 20000)"
@@ -86,4 +86,33 @@ func TestConditionalRetryWaitsForUnconfirmedLazyValues(t *testing.T) {
 			require.Contains(t, awaited, valuestore.ComputeKey([]byte(strings.Repeat("b", 20000))), retry)
 		}
 	}
+}
+
+func TestRetryWaitsForTheValuesOfAnUnacknowledgedWrite(t *testing.T) {
+	writer, _ := newPhotoNodes(t)
+	var awaited []valuestore.Key
+	writer.options.WaitForReplicas = func(context.Context, causal.Dot, int) error { return nil }
+	writer.options.WaitForValueHolders = func(_ context.Context, keys []valuestore.Key, _ int) error {
+		awaited = keys
+		return nil
+	}
+	const attempt = "INSERT INTO photos (id, image) SELECT 82, REPEAT('e', 20000) FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM photos WHERE id = 82)"
+	node, key := writer.options.Store, valuestore.ComputeKey([]byte(strings.Repeat("e", 20000)))
+	writer.root.execute("INSERT INTO photos (id, image) VALUES (80, REPEAT('c', 20000)); SET mesh_min_replicas = 2; " + attempt)
+	require.Equal(t, []valuestore.Key{key}, awaited)
+	pin, _ := node.GetValues().FindPin(key)
+	require.NoError(t, node.GetValues().Confirm(pin, "north"))
+	require.NoError(t, node.RemoveAwaitedValues([]valuestore.Key{key}, 1))
+	for _, retry := range []string{
+		attempt,
+		"BEGIN; " + attempt + "; INSERT INTO photos (id) VALUES (83); COMMIT",
+		"BEGIN; " + attempt + "; INSERT INTO photos (id, image) VALUES (84, REPEAT('d', 20000)); COMMIT",
+		"INSERT IGNORE INTO photos (id, image) VALUES (82, REPEAT('e', 20000)), (85, NULL)",
+	} {
+		writer.root.execute(retry)
+		require.Contains(t, awaited, key, retry)
+	}
+	require.NoError(t, node.RemoveAwaitedValues(awaited, 2))
+	writer.root.execute("INSERT INTO photos (id) VALUES (86)")
+	require.Empty(t, awaited)
 }

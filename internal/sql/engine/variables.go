@@ -16,7 +16,7 @@ import (
 const (
 	messageVariable         = "mesh_message"
 	applicationUserVariable = "mesh_user"
-	minReplicasVariable     = "mesh_min_replicas"
+	minReplicasVariable     = backend.MinReplicasVariable
 	replicaTimeoutVariable  = "mesh_replica_timeout"
 )
 

@@ -212,6 +212,14 @@ func (s *Store) ListPins(afterNumber uint64) (pins []Pin, changed <-chan struct{
 	return pins, s.pinsChanged
 }
 
+// FindPin returns the pin of key.
+func (s *Store) FindPin(key Key) (_ Pin, isPinned bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pin, isPinned := s.pins[key]
+	return pin, isPinned
+}
+
 // changePin replaces a pin that ListPins returned by the result of change, unless its Number has changed since.
 func (s *Store) changePin(listed Pin, change func(current Pin) Pin) error {
 	s.mutex.Lock()

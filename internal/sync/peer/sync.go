@@ -160,7 +160,7 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 		err := n.waitUntil(attempt, hasMinHolderCount)
 		cancel()
 		if err == nil {
-			return n.waitForValueHolders(ctx, dot, replicaCount)
+			return n.waitForWrittenValues(ctx, dot, replicaCount)
 		}
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)

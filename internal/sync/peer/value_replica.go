@@ -102,8 +102,8 @@ func (r valueReplica) GetCacheBytes() int64 {
 	return max(limit, valuestore.DefaultCacheBytes)
 }
 
-// waitForValueHolders returns once serverCount other servers hold the lazy values that the commit dot writes.
-func (n *Network) waitForValueHolders(ctx context.Context, dot causal.Dot, serverCount int) error {
+// waitForWrittenValues returns once serverCount other servers hold the lazy values that the commit dot writes.
+func (n *Network) waitForWrittenValues(ctx context.Context, dot causal.Dot, serverCount int) error {
 	if !n.usesLazyValues() {
 		return nil
 	}
@@ -111,10 +111,20 @@ func (n *Network) waitForValueHolders(ctx context.Context, dot causal.Dot, serve
 	if err != nil {
 		return err
 	}
-	if len(keys) > 0 {
-		defer n.demandServer()()
+	return n.WaitForValueHolders(ctx, keys, serverCount)
+}
+
+// WaitForValueHolders returns once serverCount other servers hold each of keys.
+func (n *Network) WaitForValueHolders(ctx context.Context, keys []valuestore.Key, serverCount int) error {
+	if len(keys) == 0 {
+		return nil
 	}
-	return n.values.WaitForHolders(ctx, keys, serverCount)
+	defer n.demandServer()()
+	if err := n.values.WaitForHolders(ctx, keys, serverCount); err != nil {
+		return err
+	}
+	_ = n.store.RemoveAwaitedValues(keys, serverCount) // a record that stays only repeats a query
+	return nil
 }
 
 // listWrittenValues returns all unconfirmed values if the log lacks the commit.

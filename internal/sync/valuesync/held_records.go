@@ -38,7 +38,12 @@ func (e *Exchange) updateHeldRecords(ctx context.Context) (held map[valuestore.K
 	}
 	if !isComplete {
 		e.mutex.Lock()
-		keys = append(keys, e.missing.listNewest()...)
+		// An earlier format left no evidence of the values that a server has fetched, only of those that it wrote.
+		for key, missing := range e.missing.values {
+			if writer, _ := e.replica.FindWriter(missing.commit); writer == e.self.Name {
+				keys = append(keys, key)
+			}
+		}
 		e.mutex.Unlock()
 	}
 	var writeErr error
