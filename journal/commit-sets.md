@@ -47,7 +47,7 @@ A second attempt looked for exact detection within those 12 bytes, and built not
 | Fetch the whole hash when an extension arrives | Every node that had it can be gone, and the clone's commits would then never sync. While one remains, it refuses the extension itself, which the test of that clone now asserts. |
 | Derive half of the next epoch's ID from the hash | 48 bits, for new epochs only. Two restores of one backup would then share an ID once in 2^32, and restores are far more common than clones of a running process. |
 
-No script can show the miss: it needs a cloned process, and about 65,536 tries. `TestPrunedEpochOfAClonedDiskContinuesOnlyWithItsOwnHistory` forges the hash instead.
+[Format 5 sends 8 bytes](bugs/pruned-epoch-compared-by-16-bits.md). No script can show the miss: it needs a cloned process, and about 65,536 tries. `TestPrunedEpochOfAClonedDiskContinuesOnlyWithItsOwnHistory` forges the hash instead.
 
 The commit set digest was the XOR of all those hashes. I tried to keep its value by sending one XOR for each run. That fails when two nodes
 got different forks of one path as runs: neither can compute the XOR of their common part. The digest now covers the tips' whole hashes and the

@@ -3,6 +3,7 @@
 package causal
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/subtle"
 	"encoding/binary"
@@ -101,8 +102,11 @@ func ReadDots(reader *wire.Reader) []Dot {
 // Hash is a link of an epoch's hash chain: a SHA-256 truncated to 128 bits.
 type Hash [16]byte
 
-// HashPrefixBytes is how much of its hash a pruned epoch takes along in a state sync.
+// HashPrefixBytes is how much of an epoch's hash its path lists and the digest covers. A state sync of format 4 sent no more of a pruned epoch.
 const HashPrefixBytes = 2
+
+// RunHashBytes is how much of its hash a pruned epoch takes along in a state sync: as much as its random ID has.
+const RunHashBytes = 8
 
 // Abbreviate returns the hash with zeros after HashPrefixBytes.
 func (h Hash) Abbreviate() Hash {
@@ -110,9 +114,20 @@ func (h Hash) Abbreviate() Hash {
 	return h
 }
 
-// Matches reports whether the hashes are equal, or one is the abbreviation of the other.
+// Matches reports whether the hashes are equal, or one is the other with zeros after HashPrefixBytes or RunHashBytes.
 func (h Hash) Matches(other Hash) bool {
-	return h == other || h == other.Abbreviate() || h.Abbreviate() == other
+	length := min(h.countKnownBytes(), other.countKnownBytes())
+	return bytes.Equal(h[:length], other[:length])
+}
+
+func (h Hash) countKnownBytes() int {
+	var zero Hash
+	for _, length := range [...]int{HashPrefixBytes, RunHashBytes} {
+		if bytes.Equal(h[length:], zero[length:]) {
+			return length
+		}
+	}
+	return len(h)
 }
 
 // Xor returns the bitwise exclusive or of the hashes.

@@ -47,11 +47,17 @@ type Run struct {
 	Node      string
 	Continues Dot
 	Epochs    EpochList
+	// HashSuffixes is empty, or has the next HashSuffixBytes of each epoch's hash. Those are zeros if the sender lacks them.
+	HashSuffixes []byte
 }
+
+// HashSuffixBytes is the size of an element of Run.HashSuffixes.
+const HashSuffixBytes = RunHashBytes - HashPrefixBytes
 
 // CutFirst returns the record of the run's first epoch, and the rest of the run.
 func (r Run) CutFirst() (EpochRecord, Run) {
 	last, hash, rest := r.Epochs.cutFirst()
+	suffixBytes := copy(hash[HashPrefixBytes:RunHashBytes], r.HashSuffixes)
 	record := EpochRecord{Epoch: last.Epoch, Node: r.Node, Continues: r.Continues, Last: last.Sequence, Hash: hash, Pruned: last.Sequence}
-	return record, Run{r.Node, last, rest}
+	return record, Run{r.Node, last, rest, r.HashSuffixes[suffixBytes:]}
 }

@@ -49,6 +49,8 @@ type runEpoch struct {
 	run    uint32
 	// previousByteOffset is where the previous epoch starts in the run's list, if offset is not zero.
 	previousByteOffset uint32
+	// index counts the run's epochs before this one.
+	index uint32
 }
 
 // Extend locates records, which are new or changed and in any order, and runs, whose epochs are new. It takes over records.
@@ -94,6 +96,7 @@ func (e *Extension) indexRuns(runs []Run) error {
 			last, hash, rest := remaining.cutFirst()
 			next.epoch, e.HashChange = last.Epoch, e.HashChange.Xor(hash)
 			e.runEpochs = append(e.runEpochs, next)
+			next.index++
 			next.offset, next.previousByteOffset, remaining = next.offset+last.Sequence, uint32(len(run.Epochs)-len(remaining)), rest
 		}
 	}
@@ -141,6 +144,9 @@ func (e *Extension) FindRecord(epoch Epoch) *LocatedRecord {
 func (e *Extension) decodeRunEpoch(entry runEpoch) LocatedRecord {
 	run := e.runs[entry.run]
 	run.Epochs = run.Epochs[entry.previousByteOffset:]
+	if entry.index > 0 && len(run.HashSuffixes) > 0 {
+		run.HashSuffixes = run.HashSuffixes[(entry.index-1)*HashSuffixBytes:]
+	}
 	record, rest := run.CutFirst()
 	if entry.offset > 0 {
 		record, _ = rest.CutFirst()

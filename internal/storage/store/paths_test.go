@@ -37,25 +37,23 @@ func TestPrunedEpochOfAClonedDiskContinuesOnlyWithItsOwnHistory(t *testing.T) {
 	byLog, bySnapshot := storetest.NewNode(t, "first"), storetest.NewNode(t, "second")
 	byLog.PullSnapshot(server)
 	bySnapshot.PullSnapshot(server)
-	record, _ := byLog.GetGraph().GetRecord(shared.Epoch)
-	require.Equal(t, record.Hash.Abbreviate(), record.Hash)
+	relayed := storetest.NewNode(t, "third")
+	relayed.PullSnapshot(bySnapshot)
+	record, _ := relayed.GetGraph().GetRecord(shared.Epoch)
+	require.Equal(t, make([]byte, len(record.Hash)-causal.RunHashBytes), record.Hash[causal.RunHashBytes:], "the epoch must arrive in a run")
 
 	late, err := original.ReadMissing(byLog.GetCoverage())[0].Decode(1)
 	require.NoError(t, err)
-	different := slices.Clone(late.Commits)
-	different[0].Seal(different[0].PreviousHash.Xor(causal.Hash{1}), commit.HashBody(different[0].Body))
-	_, err = byLog.Apply(t.Context(), []commit.Batch{{Commits: different}})
-	require.ErrorIs(t, err, commit.ErrHashMismatch)
-
-	// A known issue: only a node that has had the epoch's commits sees a difference after causal.HashPrefixBytes.
-	different = slices.Clone(late.Commits)
-	different[0].Seal(different[0].PreviousHash.Xor(causal.Hash{causal.HashPrefixBytes: 1}), commit.HashBody(different[0].Body))
-	_, err = server.Apply(t.Context(), []commit.Batch{{Commits: different}})
-	require.ErrorIs(t, err, commit.ErrHashMismatch)
-	misled := storetest.NewNode(t, "third")
-	misled.PullSnapshot(server)
-	_, err = misled.Apply(t.Context(), []commit.Batch{{Commits: different}})
-	require.NoError(t, err, "if this is now refused, remove the README's line")
+	for index := range causal.RunHashBytes {
+		var difference causal.Hash
+		difference[index] = 1
+		different := slices.Clone(late.Commits)
+		different[0].Seal(different[0].PreviousHash.Xor(difference), commit.HashBody(different[0].Body))
+		for _, receiver := range []*storetest.Node{server, byLog, relayed} {
+			_, err = receiver.Apply(t.Context(), []commit.Batch{{Commits: different}})
+			require.ErrorIs(t, err, commit.ErrHashMismatch, "index=%d", index)
+		}
+	}
 
 	byLog.Pull(original)
 	bySnapshot.PullSnapshot(original)

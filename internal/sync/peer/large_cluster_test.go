@@ -60,7 +60,7 @@ func TestLatePeerReceivesEachPrunedEpochOnce(t *testing.T) {
 	server.addEpochs(tips, 25)
 
 	traffic := laptop.syncWith(server)
-	require.Less(t, traffic.BytesSent+traffic.BytesReceived, int64(12*epochCount))
+	require.Less(t, traffic.BytesSent+traffic.BytesReceived, int64((12+causal.HashSuffixBytes)*epochCount))
 	require.EqualValues(t, epochCount+25, traffic.CommitsReceived)
 	requireConverged(server, laptop)
 	require.Nil(t, server.network.GetLoss())

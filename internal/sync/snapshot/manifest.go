@@ -20,6 +20,8 @@ const (
 	flagHasParents = 1 << 2
 	// flagHasRuns is added to that of a manifest with Runs.
 	flagHasRuns = 1 << 3
+	// flagHasHashSuffixes is added if those have HashSuffixes.
+	flagHasHashSuffixes = 1 << 4
 )
 
 // Manifest is the first frame of a snapshot. It describes the sender's commit set relative to the base,
@@ -30,7 +32,7 @@ type Manifest struct {
 	// Epochs lists, in ascending order, the epochs with commits outside the base and those in the sender's
 	// version vector, except those in Runs. The receiver has the records of their other ancestors.
 	Epochs []Epoch
-	// Runs lists epochs that are wholly outside the base and pruned, and that another epoch continues.
+	// Runs lists epochs that are wholly outside the base and pruned, and that another epoch continues. All or none have HashSuffixes.
 	Runs []causal.Run
 	// Schema and Settings list only what commits outside the base wrote.
 	Schema   []SchemaRecord
@@ -134,7 +136,12 @@ func (m *Manifest) Encode() []byte {
 	}
 	if len(m.Runs) > 0 {
 		encoded[codeIndex] |= flagHasRuns
-		encoded = appendRuns(encoded, m.Runs)
+		if encoded = appendRuns(encoded, m.Runs); len(m.Runs[0].HashSuffixes) > 0 {
+			encoded[codeIndex] |= flagHasHashSuffixes
+			for _, run := range m.Runs {
+				encoded = append(encoded, run.HashSuffixes...)
+			}
+		}
 	}
 	if m.Previous != (ID{}) {
 		encoded = appendPartEnd(encoded, PartEnd{m.Previous, m.PreviousLastRow})
@@ -180,13 +187,13 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 	}
 	if len(reader.Remaining()) > 0 { // version 1 ends here
 		code := reader.ReadUint8()
-		if m.Deferral = Deferral(code &^ (flagHasParents | flagHasRuns)); m.Deferral > DeferRowHistory {
+		if m.Deferral = Deferral(code &^ (flagHasParents | flagHasRuns | flagHasHashSuffixes)); m.Deferral > DeferRowHistory {
 			reader.Fail()
 		} else if code&flagHasParents != 0 {
 			m.readParents(&reader)
 		}
 		if code&flagHasRuns != 0 {
-			m.Runs = readRuns(&reader)
+			m.Runs = readRuns(&reader, code&flagHasHashSuffixes != 0)
 		}
 	}
 	if len(reader.Remaining()) > 0 && m.Deferral != DeferNothing {

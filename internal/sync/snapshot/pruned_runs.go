@@ -36,7 +36,7 @@ func appendRuns(encoded []byte, runs []causal.Run) []byte {
 	return append(encoded, lengths...)
 }
 
-func readRuns(reader *wire.Reader) (runs []causal.Run) {
+func readRuns(reader *wire.Reader, hasHashSuffixes bool) (runs []causal.Run) {
 	var epochCounts []int
 	totalCount := 0
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
@@ -59,6 +59,9 @@ func readRuns(reader *wire.Reader) (runs []causal.Run) {
 		if first, _ := run.CutFirst(); !isValidRecord(first) {
 			reader.Fail()
 		}
+	}
+	for index := 0; index < len(runs) && hasHashSuffixes && reader.Err() == nil; index++ {
+		runs[index].HashSuffixes = reader.ReadFixed(epochCounts[index] * causal.HashSuffixBytes)
 	}
 	return runs
 }

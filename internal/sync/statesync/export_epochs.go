@@ -5,10 +5,11 @@ import (
 
 	"meshdb/internal/model/causal"
 	"meshdb/internal/storage/epochstore"
+	"meshdb/internal/storage/kv"
 	"meshdb/internal/sync/snapshot"
 )
 
-// addEpochs lists in the manifest the epochs with commits outside the base, and the tips. It reads only the records of those
+// addEpochs lists in the manifest the epochs with commits outside the base, and the tips. It keeps only the records of those
 // after the expired prefix of their path.
 func (e *Exporter) addEpochs() error {
 	paths := e.view.GetPaths()
@@ -58,6 +59,37 @@ func (e *Exporter) addEpochs() error {
 		e.manifest.Epochs = append(e.manifest.Epochs, epoch)
 		if logged := epoch.GetLoggedRange(); logged.First <= logged.Last {
 			e.loggedRanges[record.Epoch] = logged
+		}
+	}
+	return e.addHashSuffixes()
+}
+
+// addHashSuffixes reads the records of the runs' epochs in the order of their keys, since a path lists only a prefix of each hash.
+func (e *Exporter) addHashSuffixes() (err error) {
+	type runEpoch struct {
+		last  causal.Dot
+		index int
+	}
+	var epochs []runEpoch
+	ends := make([]int, len(e.manifest.Runs))
+	for index, run := range e.manifest.Runs {
+		for last := range run.Epochs.Iterate() {
+			epochs = append(epochs, runEpoch{last, len(epochs)})
+		}
+		ends[index] = len(epochs) * causal.HashSuffixBytes
+	}
+	suffixes, start := make([]byte, len(epochs)*causal.HashSuffixBytes), 0
+	for index, end := range ends {
+		e.manifest.Runs[index].HashSuffixes, start = suffixes[start:end:end], end
+	}
+	slices.SortFunc(epochs, func(left, right runEpoch) int { return left.last.Compare(right.last) })
+	stored := e.view.GetState().NewCursor(kv.EpochSpace)
+	defer kv.CloseCursor(stored, &err)
+	for _, epoch := range epochs {
+		key := kv.EncodeNumbers(uint64(epoch.last.Epoch))
+		// An epoch whose record is malformed keeps only the prefix, so that an export which needs no more of it still works.
+		if record, err := epochstore.DecodeRecord(key, stored.Lookup(key)); err == nil && record.Last == epoch.last.Sequence {
+			copy(suffixes[epoch.index*causal.HashSuffixBytes:], record.Hash[causal.HashPrefixBytes:causal.RunHashBytes])
 		}
 	}
 	return nil
