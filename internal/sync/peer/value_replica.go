@@ -38,6 +38,8 @@ func (n *Network) usesLazyValues() bool {
 	return n.store.GetValues().GetUnconfirmed().Count > 0
 }
 
+func (r valueReplica) UsesLazyValues() bool { return r.usesLazyValues() }
+
 func (r valueReplica) ScanReferences(ctx context.Context, includesHistory bool, visit func(valuesync.Reference)) error {
 	return scanReferences(ctx, r.store, includesHistory, visit)
 }

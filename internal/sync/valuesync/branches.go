@@ -8,6 +8,18 @@ import (
 	"meshdb/internal/storage/valuestore"
 )
 
+// scanBranchBases visits the references that the branches show and have from their node. A damaged branch must not stop the node's uploads.
+func (e *Exchange) scanBranchBases(ctx context.Context, visit func(Reference)) {
+	err := e.replica.ScanBranchReferences(ctx, func(reference Reference) {
+		if _, isApplied := e.replica.FindWriter(reference.Commit); isApplied {
+			visit(reference)
+		}
+	})
+	if err != nil && ctx.Err() == nil {
+		e.logger.Warn("listing the lazy values of branches failed", "error", err)
+	}
+}
+
 // KeepBranchValues makes a laptop fetch and pin the values that its branches show and its own tables no longer do.
 // No server knows of a branch, so the servers collect those once their retention period has passed.
 func (e *Exchange) KeepBranchValues(ctx context.Context) error {

@@ -41,6 +41,8 @@ type Replica interface {
 	ScanReferences(ctx context.Context, includesHistory bool, visit func(Reference)) error
 	// ScanBranchReferences visits those that a table or conflict of a branch shows.
 	ScanBranchReferences(ctx context.Context, visit func(Reference)) error
+	// UsesLazyValues is false if the node has no lazy column and no unconfirmed value.
+	UsesLazyValues() bool
 	// EvictValues is that of the node's store.
 	EvictValues(ctx context.Context, keys []valuestore.Key) (valuestore.Totals, error)
 	// ListOwnTips returns the last commits that this member wrote.

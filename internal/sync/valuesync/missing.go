@@ -204,11 +204,16 @@ func (e *Exchange) scanAfter(ctx context.Context, scanNumber uint64) error {
 		}
 	})
 	var lacking []Reference
-	err := e.replica.ScanReferences(ctx, true, func(reference Reference) {
+	addIfLacking := func(reference Reference) {
 		if !e.values.Has(reference.Key) {
 			lacking = append(lacking, Reference{Key: reference.Key, Clock: reference.Clock, Commit: reference.Commit})
 		}
-	})
+	}
+	err := e.replica.ScanReferences(ctx, true, addIfLacking)
+	if err == nil && e.replica.UsesLazyValues() {
+		e.scanBranchBases(ctx, addIfLacking)
+		err = ctx.Err()
+	}
 	if e.AddReferences(lacking); err != nil {
 		return err
 	}
