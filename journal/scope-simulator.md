@@ -112,6 +112,11 @@ The flag `-watch` adds each change of the matching records to a history's trace.
 | F 500104 | [A laptop showed a visit under another patient.](bugs/author-shows-collided-visit-under-other-patient.md) |
 | C 510024 | [An author lacked its own hidden insert.](bugs/author-lacks-own-hidden-insert.md) |
 | CX 510325 | [A kept orphan stayed listed.](bugs/kept-orphan-stays-listed-on-laptop.md) |
+| FX 520000 | **Leak.** [A cascade opened another patient's allergy.](bugs/cascade-opens-other-patients-allergy.md) |
+| F 520136 | **Leak.** [A late child of a collision reached one scope.](bugs/late-child-of-collision-reaches-remaining-scope.md) |
+| FX 520197 | [An unlisted orphan](bugs/unsent-reference-loses-parent-silently.md), which is open. |
+| C 520140 | The comparison's. It did not know that a `restore` gives an allergy its patient's new key. |
+| CX 520013, 520232 | Blind writes of known kinds in other statements: a cascade or the action `delete` beside a hidden duplicate, and a `restore` of an outside row's `UNIQUE` value. |
 | FX 510188 | The oracle's. A resolution decides for the inserts of a row's former key, but the oracle followed only one of two key updates. |
 | C 510249, 510404 | Blind writes to a collision with an outside insert, which the comparison recognized only in the statement's row and its ancestors. These reached it by a cascade, and as the new parent. |
 | CX 200219 | The comparison's. A row with two concurrent deletions is listed under the key of the one with the higher epoch, and the fleets' nodes had drawn different epochs. An epoch's first bytes now follow from its node. |

@@ -19,4 +19,7 @@ includes the commit checks the open conflicts again. Unless the node has the par
 **Cost.** After a transfer, the laptop lists a conflict that no full node has, until its next sync with a server. So does a row that it loads with an outside parent without `foreign_key_checks`.
 A download on a node with a tail reads each row that is in a `foreign_key` conflict.
 
+**Open.** The reverse: the tail deletes a parent of which its author lacked a child. That child is listed only if the parent's record is under the referenced key, so not after a concurrent key update, or for a `UNIQUE` value.
+Nothing stored leads from that value to the tombstone. Its `delete` conflict does, but the same merge job writes that after it has checked the children. `unsent_deletion_leaves_child_unlisted.py` shows it.
+
 **Tests.** `TestReferenceOfTailIsListedWhileItsParentIsAbsent`, `TestNewRowDoesNotAdoptUnsentChildOfEvictedParent`, `TestOutsideReferenceThatTheTailOnlyKeepsIsNoConflict`. The simulator now requires a conflict of each laptop's row without its parent.

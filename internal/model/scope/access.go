@@ -135,6 +135,11 @@ func listSeenTags(row *merge.Row, version *merge.Version) merge.Tags {
 	if tags := version.ListStoredTags(); tags != nil {
 		return tags
 	}
+	return getDefaultTags(row, version)
+}
+
+// getDefaultTags returns the insert of row that version, of row or of a child, means if it stores no tags.
+func getDefaultTags(row *merge.Row, version *merge.Version) merge.Tags {
 	own, inserts := merge.GetEpochTag(version.GetOrigin().Epoch), ListInserts(row)
 	if slices.Contains(inserts, 0) && !slices.Contains(inserts, own) {
 		return merge.Tags{0}

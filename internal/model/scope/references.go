@@ -3,6 +3,7 @@ package scope
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -252,5 +253,33 @@ func (r *Rule) IsChildOf(row *merge.Row, reference Reference, parent *Parent) bo
 	case r.isRecorded(reference): // it has no tags
 		return !parent.HasWithheldInsert() && len(parent.Row.GetSeparatedTags()) == 0
 	}
-	return parent.Access.includesSeen(parent.Row, row.ListParentTagsOf(reference.Version, r.OwnerKey, parent.Row))
+	// A child whose author also saw a separated insert is in a conflict, and can be of either.
+	seen := row.ListParentTagsOf(reference.Version, r.OwnerKey, parent.Row)
+	return parent.Access.includesSeen(parent.Row, seen) && !seen.Intersects(parent.Row.GetSeparatedTags())
+}
+
+// MovesChildrenOfOtherParents reports whether reference, of row, is a key update of several inserts that meant different parents under the birth key.
+// former is the record of the parent's table at that key.
+func (r *Rule) MovesChildrenOfOtherParents(row *merge.Row, reference Reference, former *merge.Record) bool {
+	seen := subtractTags(listSeenTags(row, reference.Version), row.GetSeparatedTags())
+	if len(seen) < 2 || !row.IsDeleted() && !row.HasCollision(r.Table) {
+		return false
+	}
+	var meant []string
+	for _, insert := range row.GetPresence() {
+		if insert.IsDeletion() || insert.HasFlag(merge.FlagAffirmation) || !slices.Contains(seen, insert.GetInsertTag()) {
+			continue
+		}
+		identities := r.listMeantIdentities(new(merge.Row), Reference{r.ExtractReference(row.BirthKey), &insert})
+		var tags merge.Tags
+		for parent := range former.IterateRows() {
+			if len(ListInserts(parent)) > 1 && (identities == nil || slices.Contains(identities, parent.GetIdentity(parent.BirthKey))) {
+				if tags = insert.ListParentTags(r.OwnerKey, new(merge.Row)); tags == nil {
+					tags = getDefaultTags(parent, &insert)
+				}
+			}
+		}
+		meant = append(meant, fmt.Sprint(identities, tags))
+	}
+	return len(slices.Compact(meant)) > 1
 }

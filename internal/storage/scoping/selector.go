@@ -175,7 +175,7 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 	references, earlierEdits := s.applyLateTransfers(rule, row, s.listEffectiveReferences(rule, row)), scope.ListEditsOfEarlierRow(rule.Table, row)
 	for _, reference := range references {
 		isOutdated := len(references) > 1 && row.IsVisible() && scope.IsOutdated(row, reference, references) && !s.isShownReference(rule, row, reference)
-		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !rule.IsAmbiguous(row, reference, references) && s.leadsToScope(rule, row, reference) {
+		if !isOutdated && !slices.Contains(earlierEdits, reference.Version.GetReference()) && !s.isAmbiguous(rule, row, reference, references) && s.leadsToScope(rule, row, reference) {
 			access.AddGrant(row, reference.Version)
 		}
 	}
@@ -183,6 +183,16 @@ func (s *Selector) findOwnerAccess(rule *scope.Rule, row *merge.Row) (access sco
 		access.Withhold(earlierEdits)
 	}
 	return access
+}
+
+func (s *Selector) isAmbiguous(rule *scope.Rule, row *merge.Row, reference scope.Reference, references []scope.Reference) bool {
+	if rule.IsAmbiguous(row, reference, references) {
+		return true
+	} else if rule.Kind != scope.KindOwned || !rule.IsInPrimaryKey() || !row.HasKeyVersion() || !row.MayHaveUncertainChildren() {
+		return false
+	}
+	formerKey := rule.ExtractReference(row.BirthKey)
+	return formerKey != nil && rule.MovesChildrenOfOtherParents(row, reference, s.loadRecord(rule.Parent.Table, string(formerKey)))
 }
 
 func (s *Selector) leadsToScope(rule *scope.Rule, row *merge.Row, reference scope.Reference) bool {

@@ -1,6 +1,7 @@
 package scopesync_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -116,4 +117,54 @@ func TestAuthorShowsNoInsertOfCollisionUnderAnotherPatient(t *testing.T) {
 	if len(laptop.Run("SELECT note FROM visits JOIN patients ON patient = patients.id")) > 0 {
 		assert.Contains(t, listConflicts(laptop), "foreign_key|visits|[11]|NULL")
 	}
+}
+
+func TestChildOfBothInsertsStaysWithheldAfterConcurrentSeparation(t *testing.T) {
+	server, laptop := newClinic(t)
+	south, other := scopetest.NewLaptop(server, "second", "south"), scopetest.NewServer(t, "other")
+	south.Run("INSERT INTO visits VALUES (10, 2, 1, 'secret twin')")
+	separated := south.Run(getLastCommit)[0]
+	south.Sync(server)
+	other.CatchUp(server.Node)
+	other.Run("INSERT INTO results (visit, scan) VALUES (10, 'secret or not')")
+	server.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[11]')", server.Run("SELECT id FROM mesh_conflicts")[0], separated))
+	server.CatchUp(other.Node)
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+	server.Run("CALL mesh_resolve('" + server.Run("SELECT id FROM mesh_conflicts WHERE table_name = 'results'")[0] + "', 'keep')")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"secret or not"}, laptop.Run("SELECT scan FROM results"))
+}
+
+// Each clinic gives its own patient 3 the same allergy, so the two are one row, which follows the first patient's key.
+func TestCascadeOpensNoAllergyOfAnotherPatient(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("ALTER TABLE allergies ADD severity TEXT")
+	laptop.Sync(server)
+	south := scopetest.NewLaptop(server, "second", "south")
+	laptop.Run("INSERT INTO patients VALUES (3, 1, NULL, 'Ben')")
+	separated := laptop.Run(getLastCommit)[0]
+	laptop.Run("INSERT INTO allergies VALUES (3, 'nuts', 'mild')")
+	south.Run("INSERT INTO patients VALUES (3, 2, NULL, 'secret twin')")
+	laptop.Sync(server)
+	south.Sync(server)
+	south.Run("INSERT INTO allergies VALUES (3, 'nuts', 'secret severity')")
+	server.Run(fmt.Sprintf("CALL mesh_resolve('%s', 'separate', '%s', '[4]')", server.Run("SELECT id FROM mesh_conflicts WHERE table_name = 'patients'")[0], separated))
+	south.Sync(server)
+	server.Run("UPDATE patients SET id = 5 WHERE id = 4")
+	require.Equal(t, []string{"5"}, server.Run("SELECT patient FROM allergies WHERE name = 'nuts'"))
+	laptop.Sync(server)
+	requireNoSecret(t, laptop)
+}
+
+func TestCascadeKeepsBothInsertsOfOnePatientsAllergyInScope(t *testing.T) {
+	server, laptop := newClinic(t)
+	server.Run("ALTER TABLE allergies ADD severity TEXT")
+	laptop.Sync(server)
+	laptop.Run("INSERT INTO allergies VALUES (1, 'nuts', 'mild')")
+	server.Run("INSERT INTO allergies VALUES (1, 'nuts', 'severe')")
+	laptop.Sync(server)
+	server.Run("UPDATE patients SET id = 5 WHERE id = 1")
+	laptop.Sync(server)
+	assert.Equal(t, []string{"update|allergies|[5, \"nuts\"]|severity"}, listConflicts(laptop))
 }

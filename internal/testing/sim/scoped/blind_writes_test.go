@@ -67,14 +67,32 @@ func (p *fleetPair) hasBeenOutside(key [2]string, clinic string) bool {
 	})
 }
 
-// listDeletedDescendants returns the table and key of each row on n to which drawn cascades, if it is a DELETE.
-func listDeletedDescendants(drawn statement, n *node) (keys [][2]string) {
-	for _, row := range listJoinedRows(n) {
-		if drawn.freesKey && slices.Contains(row.listLineage()[1:], drawn.row.listLineage()[0]) {
-			keys = append(keys, row.listLineage()[0])
-		}
+// listDescendants returns the table and key of each row on n to which a deletion of parent cascades.
+func listDescendants(n *node, parent shownRow) (keys [][2]string) {
+	for _, child := range listChildren(n, parent) {
+		keys = append(append(keys, child.listLineage()[0]), listDescendants(n, child)...)
 	}
 	return keys
+}
+
+// holderPattern matches the table and key of the row whose UNIQUE value refuses a revert or resolution.
+var holderPattern = regexp.MustCompile(`since row (\w+) (\[\d+\]) has the value`)
+
+// returnsOutsideValue reports whether full refuses text, a revert or resolution, for the UNIQUE value of a row that scoped lacks and that hasBeenOutside.
+// It asks a copy, because a procedure cannot be rolled back.
+func (p *fleetPair) returnsOutsideValue(text string, scoped, full *node) (isBlind bool) {
+	if !p.hasCrossReferences || !strings.HasPrefix(text, "CALL mesh_revert") && !strings.HasSuffix(text, "'restore')") {
+		return false
+	}
+	p.full.t.Run(fmt.Sprint("step=", p.step, ",full"), func(t *testing.T) {
+		copied := copyNodes(t, full)[0]
+		copied.Run(listConflictsQuery)
+		_, err := copied.TryRun(text)
+		if holder := holderPattern.FindStringSubmatch(fmt.Sprint(err)); holder != nil {
+			isBlind = p.hasBeenOutside([2]string(holder[1:]), scoped.clinic) && len(scoped.Run(buildKeyQuery(holder[1], "id = "+strings.Trim(holder[2], "[]")))) == 0
+		}
+	})
+	return isBlind
 }
 
 // isBlind reports whether full has a marker, an insert, a hidden duplicate or a child that drawn depends on, that scoped lacks, and that hasBeenOutside.
@@ -92,10 +110,16 @@ func (p *fleetPair) isBlind(drawn statement, scoped, full *node) bool {
 		return true
 	}
 	// A statement that frees a key also moves or deletes its hidden duplicates.
-	duplicateQuery := fmt.Sprintf("SELECT COUNT(*) FROM mesh_conflicts WHERE kind = 'unique' AND detail->>'$.constraint' = 'PRIMARY' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'",
-		drawn.row.table, drawn.row.getKey())
-	return drawn.freesKey && scoped.Run(duplicateQuery)[0] < full.Run(duplicateQuery)[0] && isOutside(drawn.row.listLineage()[0]) ||
-		slices.ContainsFunc(slices.Concat(drawn.row.listLineage(), drawn.newParent.listLineage(), listDeletedDescendants(drawn, full)), lacksOutsideInsert) ||
+	lacksOutsideDuplicate := func(key [2]string) bool {
+		query := fmt.Sprintf("SELECT COUNT(*) FROM mesh_conflicts WHERE kind = 'unique' AND detail->>'$.constraint' = 'PRIMARY' AND table_name = '%s' AND REPLACE(row_key, ' ', '') = '%s'", key[0], key[1])
+		return scoped.Run(query)[0] < full.Run(query)[0] && isOutside(key)
+	}
+	var descendants [][2]string
+	if drawn.freesKey {
+		descendants = listDescendants(full, drawn.row)
+	}
+	return drawn.freesKey && slices.ContainsFunc(append(drawn.row.listLineage()[:1], descendants...), lacksOutsideDuplicate) ||
+		slices.ContainsFunc(slices.Concat(drawn.row.listLineage(), drawn.newParent.listLineage(), descendants), lacksOutsideInsert) ||
 		slices.ContainsFunc(drawn.childQueries, lacksOutsideRow)
 }
 

@@ -24,11 +24,11 @@ type fleetPair struct {
 // A statement that the scoped laptop refuses runs in neither fleet, and checkBlindWrite takes one that depends on outside records. The servers sync
 // before a laptop changes between them, because a full laptop would carry their commits.
 func TestScopedAndFullLaptopsGiveEqualResults(t *testing.T) {
-	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139, 4219, 500052, 500094, 510024, 510249, 510404}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
+	runSeeds(t, []uint64{18, 26, 35, 242, 364, 385, 537, 556, 621, 1139, 4219, 500052, 500094, 510024, 510249, 510404, 520140}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, false) })
 }
 
 func TestScopedAndFullLaptopsGiveEqualResultsWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 3016, 200219, 400049, 400098, 510325, 520013, 520232}, func(t *testing.T, seed uint64) { runPairHistory(t, seed, true) })
 }
 
 func runPairHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
@@ -111,7 +111,7 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 		ids := chooseItem(p.workload, p.commits[max(0, len(p.commits)-20):]...)
 		drawn, fullText = statement{text: "CALL mesh_revert('" + ids[0] + "')", recordEffect: func() {}}, "CALL mesh_revert('"+ids[1]+"')"
 	}
-	if scoped.clinic != "" && p.isBlind(drawn, scoped, full) {
+	if scoped.clinic != "" && (p.isBlind(drawn, scoped, full) || p.returnsOutsideValue(fullText, scoped, full)) {
 		checkBlindWrite()
 		return
 	}
@@ -121,7 +121,7 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 		if chart, isChart := strings.CutPrefix(fullText, "UPDATE patients SET chart = "); isChart {
 			taken = [2]string(strings.Split(full.Run(buildKeyQuery("patients", "chart = "+strings.Fields(chart)[0]))[0], "|"))
 		}
-		require.True(p.full.t, p.hasBeenOutside(taken, scoped.clinic), "only the scoped fleet accepts on %s: %s", scoped, drawn.text)
+		require.True(p.full.t, p.hasBeenOutside(taken, scoped.clinic), "only the scoped fleet accepts on %s: %s; the full one: %v", scoped, drawn.text, full.lastError)
 		scoped.finishStatement(false)
 		checkBlindWrite()
 	} else if scoped.finishStatement(isAccepted) {
@@ -135,7 +135,13 @@ func (p *fleetPair) runStatement(nodeIndex, draw int) {
 // requireWithheldKey requires that the conflict id of scoped is that of a hidden row which an outside key update has moved on full.
 func (p *fleetPair) requireWithheldKey(scoped, full *node, id, description string) {
 	fields, fullKeys := strings.Split(strings.ReplaceAll(description, " ", ""), "/"), listConflictKeys(full, "delete")
-	hasMovedConflict := slices.ContainsFunc(p.listLinkedKeys([2]string(fields[1:])), func(key [2]string) bool { return slices.Contains(fullKeys, key) })
+	movedKeys := p.listLinkedKeys([2]string(fields[1:]))
+	if numbers := numberPattern.FindAllString(fields[2], -1); fields[1] == "allergies" { // a restore gives one the key that its patient has got meanwhile
+		for _, patient := range p.listLinkedKeys([2]string{"patients", "[" + numbers[0] + "]"}) {
+			movedKeys = append(movedKeys, shownRow{table: "allergies", id: numbers[1], parent: strings.Trim(patient[1], "[]")}.listLineage()[0])
+		}
+	}
+	hasMovedConflict := slices.ContainsFunc(movedKeys, func(key [2]string) bool { return slices.Contains(fullKeys, key) })
 	require.True(p.full.t, fields[0] == "delete" && hasMovedConflict, "only the scoped %s has conflict %s", scoped, description)
 	_, err := scoped.TryRun(fmt.Sprintf("CALL mesh_resolve('%s', 'keep')", id))
 	require.ErrorContains(p.full.t, err, "outside the scope", "only the scoped %s has conflict %s", scoped, description)
@@ -152,12 +158,13 @@ func (p *fleetPair) addResolvedRow(drawn *statement, n *node, description string
 	if len(numbers) > 1 {
 		resolved.parent = numbers[0]
 	}
+	drawn.row = resolved
 	for _, row := range listJoinedRows(n) {
 		if row.listLineage()[0] == resolved.listLineage()[0] {
 			drawn.row = row
 		}
 	}
-	if strings.HasSuffix(drawn.text, "'delete')") {
+	if drawn.freesKey = strings.HasSuffix(drawn.text, "'delete')"); drawn.freesKey {
 		if drawn.childQueries = p.listCrossReferenceQueries(resolved); fields[0] == "foreign_key" {
 			drawn.childQueries = append(drawn.childQueries, listChildQueries(resolved)...)
 		}

@@ -70,11 +70,11 @@ type faultHistory struct {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5390, 5492, 6580}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
+	runSeeds(t, []uint64{10, 23, 55, 99, 191, 304, 332, 434, 533, 5390, 5492, 6580, 520136}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, false) })
 }
 
 func TestPromisesHoldWithCrossReferences(t *testing.T) {
-	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
+	runFewSeeds(t, []uint64{1, 241, 1077, 100796, 100806, 300229, 520000}, func(t *testing.T, seed uint64) { runFaultHistory(t, seed, true) })
 }
 
 func runFaultHistory(t *testing.T, seed uint64, hasCrossReferences bool) {
@@ -184,6 +184,7 @@ func (n *node) beginStatement(text string) bool {
 	}
 	for part := range strings.SplitSeq(text, ";\n") {
 		if _, err := n.TryRun(part); err != nil {
+			n.lastError = err
 			require.NotRegexp(n.fleet.t, "internal error|corrupt|malformed|syntax", err.Error(), part)
 			return false
 		}
@@ -235,11 +236,18 @@ func (h *faultHistory) checkLaptops() {
 }
 
 // requireListedOrphans requires a conflict of each row whose owner n lacks. An update conflict excuses one, since any of its values can make the row a member.
+// While n has a tail, so does the delete conflict of a renumbered owner; see open/scoped_sync.
 func (h *faultHistory) requireListedOrphans(n *node) {
 	listed := slices.Concat(listConflictKeys(n, "foreign_key"), listConflictKeys(n, "update"))
 	for parent, tables := range childTables {
 		for _, table := range tables {
-			for _, line := range n.Run(buildKeyQuery(table, "parent NOT IN (SELECT id FROM "+parent+")")) {
+			condition := "parent NOT IN (SELECT id FROM " + parent + ")"
+			for _, key := range listConflictKeys(n, "delete") {
+				if key[0] == parent && len(h.movedKeys[key]) > 0 && len(n.replica.ListTail()) > 0 {
+					condition += " AND parent <> " + strings.Trim(key[1], "[]")
+				}
+			}
+			for _, line := range n.Run(buildKeyQuery(table, condition)) {
 				require.Contains(h.t, listed, [2]string(strings.Split(line, "|")), "%s shows a row without its parent", n)
 			}
 		}

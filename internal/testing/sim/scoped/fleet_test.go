@@ -65,8 +65,9 @@ type node struct {
 	checkedCommitSet causal.Hash
 	// watchedRecords is the last result of logWatchedRecords.
 	watchedRecords []string
-	// lastStatement is the last argument of beginStatement.
+	// lastStatement is the last argument of beginStatement, and lastError the last error of one.
 	lastStatement string
+	lastError     error
 }
 
 // newFleet returns a fleet that has synced. Unless isScoped is true, its laptops are full nodes.

@@ -85,7 +85,7 @@ type statement struct {
 	insertedKey [2]string
 	// childQueries select the table and key of the rows whose references the statement changes or follows, apart from the cascades along owner keys.
 	childQueries []string
-	// freesKey is true for a DELETE of row.
+	// freesKey is true if the statement deletes row.
 	freesKey bool
 	// newParent is the patient to which the statement moves the children of row.
 	newParent shownRow
