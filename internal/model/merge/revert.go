@@ -207,10 +207,11 @@ func (p *Planner) revertPresence(target *rowEffect, isDeletedSince bool) {
 
 // findConcurrentCommits records the writers of the row that are concurrent with target, as far as that can change their relation to it.
 func (p *Planner) findConcurrentCommits(target *rowEffect) error {
+	affectsAllCells := target.undidDeletion || target.Written.hasSeparationMarker()
 	for _, version := range p.before.Versions {
 		earlier, later := version.Dot, target.Dot
 		isRelevant := isContent(version) || version.Kind == commit.KindRevert // see undoesSameInsert
-		if version.Dot == target.Dot || target.IsConcurrent == nil || !isRelevant || !target.undidDeletion && len(target.Written.GetRegister(version.Column)) == 0 {
+		if version.Dot == target.Dot || target.IsConcurrent == nil || !isRelevant || !affectsAllCells && len(target.Written.GetRegister(version.Column)) == 0 {
 			continue
 		} else if version.Clock >= target.Clock {
 			if earlier, later = later, earlier; version.Origin.IsZero() && version.Column != commit.KeyColumn || !version.isIndependentKind(target.Kind) {

@@ -191,7 +191,7 @@ func (p *Planner) returnRow(target *rowEffect, made, undone []Version) error {
 		return nil
 	}
 	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
-		p.restoreCell(column, &target.Superseded, target.Dot)
+		p.restoreCell(column, &target.Superseded, target.Dot, nil)
 	})
 	p.restoreImpliedVersions(target)
 	if slices.ContainsFunc(p.stored.GetPresence(), func(deletion Version) bool { return deletion.Kind == commit.KindResolution }) {
@@ -225,8 +225,9 @@ func (p *Planner) hasValues(removed *Row) bool {
 	return !slices.ContainsFunc(p.table.Columns, isMissing) && (!value.IsNullKey(p.birthKey) || !isMissing(keyRegister))
 }
 
-// restoreCell gives a row that has returned its values of column in removed, which the commit deleter removed.
-func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causal.Dot) {
+// restoreCell gives a row that has returned its values of column in removed, which the commit deleter removed. They hide no version
+// of the commits in editors.
+func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causal.Dot, editors []causal.Dot) {
 	prior := removed.GetRegister(column.ID)
 	if len(prior) == 0 {
 		p.withdrawCell(column)
@@ -246,7 +247,7 @@ func (p *Planner) restoreCell(column *schema.Column, removed *Row, deleter causa
 		p.rewrite(greatest, p.getRestorePriority(column.ID))
 	default:
 		p.writeAboveLosers(column, prior, func(version *Version) bool {
-			return removed.hasReturnedAbove(version) || p.hadLostTo(column, version, &prior[0])
+			return !slices.Contains(editors, version.Dot) && (removed.hasReturnedAbove(version) || p.hadLostTo(column, version, &prior[0]))
 		})
 	}
 }

@@ -157,7 +157,7 @@ func (p *Planner) returnMovedRow(target *rowEffect) error {
 			}
 		}
 		p.reclassifyStrays()
-		p.visitCells(&removed, new(Row), func(column *schema.Column) { p.restoreCell(column, &removed, deletions[0].GetOrigin()) })
+		p.visitCells(&removed, new(Row), func(column *schema.Column) { p.restoreCell(column, &removed, deletions[0].GetOrigin(), nil) })
 		for _, deletion := range deletions {
 			p.withholdDeletion(deletion)
 		}

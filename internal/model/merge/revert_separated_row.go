@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/model/causal"
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/schema"
 	"meshdb/internal/model/value"
@@ -78,11 +79,18 @@ func (p *Planner) isSeparatedBy(target *rowEffect) bool {
 	return value.IsNullKey(p.birthKey) && target.Kind == commit.KindResolution
 }
 
-// revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had.
+// revertSeparation gives the selected row the versions that target moved to another row, at the ranks that they had. A value that
+// the row shows, and that target had not seen, stays shown.
 func (p *Planner) revertSeparation(target *rowEffect) {
 	p.SupersedeInRecord(func(version *Version) bool { return version.Column == commit.SeparationColumn && p.isExpected(version) })
 	p.revertPresence(target, false)
-	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) { p.restoreCell(column, &target.Superseded, target.Dot) })
+	p.visitCells(&target.Superseded, &target.Written, func(column *schema.Column) {
+		var editors []causal.Dot
+		if shown := p.before.FindShown(p.table, column); shown != nil && p.before.IsShown() && (shown.Clock > target.Clock || slices.Contains(target.concurrentCommits, shown.Dot)) {
+			editors = append(editors, shown.Dot)
+		}
+		p.restoreCell(column, &target.Superseded, target.Dot, editors)
+	})
 }
 
 // revertAcceptedSeparations gives each deletion the tags that Draft.AcceptSeparations removed in target.
