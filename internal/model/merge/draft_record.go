@@ -204,7 +204,7 @@ func (d *Draft) foldMarkers(record *Record) {
 	isFoldable := func(marker *Version) bool {
 		return !isColumn(marker.Column) && marker.isEffectiveDeletion() && marker.GetRangeEnd() != OpenRangeEnd && !marker.isDrafted() &&
 			!slices.ContainsFunc(versions, func(other Version) bool {
-				return marker.Covers(other.Generation) && (isColumn(other.Column) || !other.IsDeletion() || record.isSalvagedOriginal(&other))
+				return marker.Covers(other.Generation) && (isColumn(other.Column) || !other.IsDeletion() || record.isSalvagedOriginal(&other) || record.hasClosedCopy(&other))
 			})
 	}
 	remaining := Record{Versions: versions}

@@ -142,7 +142,8 @@ func (r *Record) ListDeletionsOf(generation uint32) (deletions []Version) {
 }
 
 func (r *Record) isHiddenBy(generation uint32, presence *Version) bool {
-	return presence.Covers(generation) && !r.isExemptArrival(generation, presence) && !r.isBeyondSalvagedRange(generation, presence)
+	return presence.Covers(generation) && !r.isExemptArrival(generation, presence) && !r.isBeyondSalvagedRange(generation, presence) &&
+		(generation <= presence.Generation || !r.hasClosedCopy(presence))
 }
 
 // SelectRow returns the row of the given generation: its own versions, and a rowless copy of every other version that hides it.

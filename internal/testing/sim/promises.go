@@ -106,7 +106,8 @@ func (c *checker) findResurrectedRows(coverage causal.Coverage, source *store.St
 		for _, id := range holders {
 			writes := c.presenceWrites[reference.RowID{Table: key.Table, Key: id.Key}]
 			for _, deletion := range writes {
-				if coverage.Covers(deletion.ID.Dot) && reference.Covers(deletion.Write, id.Generation) && !c.isUndone(coverage, deletion, id.Generation, writes) {
+				if coverage.Covers(deletion.ID.Dot) && reference.Covers(deletion.Write, id.Generation) && !c.isUndone(coverage, deletion, id.Generation, writes) &&
+					!c.repeatsClosedDeletion(coverage, deletion, id.Generation, writes) {
 					failures = append(failures, fmt.Sprintf("row %s is shown after its deletion by commit %s", actual.DescribeRow(key), deletion.ID.Dot))
 				}
 			}
@@ -123,6 +124,13 @@ func (c *checker) isUndone(coverage causal.Coverage, deletion *presenceWrite, ge
 			isInsert := !reference.IsDeletion(write.Write) && write.Priority == commit.Direct && write.Generation > deletion.Generation && write.Generation <= generation
 			return write.ID.Dot == later.Dot && (isInsert || reference.Covers(write.Write, generation))
 		}))
+	})
+}
+
+// repeatsClosedDeletion reports whether a resolution wrote deletion again, while another commit closed its range before the given generation.
+func (c *checker) repeatsClosedDeletion(coverage causal.Coverage, deletion *presenceWrite, generation uint32, writes []*presenceWrite) bool {
+	return deletion.Writer.Kind == commit.KindResolution && slices.ContainsFunc(writes, func(closed *presenceWrite) bool {
+		return coverage.Covers(closed.ID.Dot) && reference.ClosesRange(closed.Write, deletion.Write) && !reference.Covers(closed.Write, generation)
 	})
 }
 

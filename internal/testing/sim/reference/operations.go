@@ -109,7 +109,7 @@ type operationBuilder struct {
 func (b *operationBuilder) addInsert(record Row, values []value.Value) {
 	b.write(commit.PresenceColumn, encodePresence(0, b.encodeSpelling(values)))
 	for _, open := range record[commit.PresenceColumn] {
-		if state, spelling := decodePresence(open.Value); Covers(open.Write, b.generation) {
+		if state, spelling := decodePresence(open.Value); Covers(open.Write, b.generation) && !record.isClosedByCopy(open) {
 			open.Origin, open.Value = cmp.Or(open.Origin, open.ID.Dot), encodePresence(state|int64(b.generation-open.Generation)<<12, spelling)
 			b.Supersedes, b.Writes = append(b.Supersedes, commit.Reference{ID: open.ID}), append(b.Writes, open.Write)
 		}

@@ -88,7 +88,7 @@ func (r Row) selectGeneration(generation uint32) Row {
 	row := Row{}
 	for column, register := range r {
 		for _, version := range register {
-			if version.Generation == generation || Covers(version.Write, generation) {
+			if version.Generation == generation || Covers(version.Write, generation) && !r.isClosedByCopy(version) {
 				if version.Generation != generation {
 					state, spelling := decodePresence(version.Value)
 					version.Generation, version.Value = generation, encodePresence(state&^flagHasKey|flagRowless, spelling)
@@ -98,6 +98,17 @@ func (r Row) selectGeneration(generation uint32) Row {
 		}
 	}
 	return row.setStraysAside()
+}
+
+// isClosedByCopy reports whether a resolution has repeated a deletion with an open range, which another copy in r, a whole record, has closed.
+func (r Row) isClosedByCopy(deletion Version) bool {
+	return deletion.Writer.Kind == commit.KindResolution && slices.ContainsFunc(r[commit.PresenceColumn], func(other Version) bool { return ClosesRange(other.Write, deletion.Write) })
+}
+
+// ClosesRange reports whether closed and open are copies of one deletion, and only the first has a closed range.
+func ClosesRange(closed, open commit.Write) bool {
+	return !open.Origin.IsZero() && closed.Origin == open.Origin && closed.Generation == open.Generation && IsEffectiveDeletion(closed) &&
+		!Covers(closed, math.MaxUint32) && Covers(open, math.MaxUint32)
 }
 
 // strayColumn holds a row's versions, of any column, whose authors saw only inserts that have been separated from it.
