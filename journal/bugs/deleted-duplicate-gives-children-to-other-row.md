@@ -10,6 +10,7 @@ A tester, a model, gave two patients one chart number on two nodes. `DELETE` of 
 
 **Cost.** Such a program must now accept the new parent with `keep`.
 
-**Open.** A merge opens no `foreign_key` conflict, so it withholds a branch's deletion of such a row in a `delete` conflict, unless the branch has decided its children (`merge_withholds_deletion_of_unique_duplicate.py`).
+**In a merge,** the child then kept the branch's deletion from applying, which a tester, a model, found. If the branch had seen the child and another row still has the value, the merge now deletes the row and opens the same
+`foreign_key` conflict (`TestMergeDeletesADuplicateWhoseChildItsBranchHadSeen`). A child that the branch has edited still withholds it.
 
 **Test.** `TestDeletionOfADuplicateGivesNoChildToTheOtherRow`.

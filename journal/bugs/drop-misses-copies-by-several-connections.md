@@ -19,6 +19,7 @@ A tester, a model, found it on running nodes. A client read a table and wrote co
 | A drop covers only the earliest read of the node that any write has followed. | An application lists doses, inserts a visit and edits a dose. Each `RemoveField` then lists every row that was written since the process started. |
 | The same with the latest read | The application reads the row again after its edit, which hides it. |
 | Each scan of the node is a source of each new table. | A dump reads all tables. Its reload fills one and drops the next, which listed the edits since the dump. A table with the name or the column names of an older one now takes only that as its source. |
+| A deleted row can be older than the target. | In a new database, each table's first insert follows a scan of an empty one, whose drop then listed all its rows. The row's history now decides. |
 | A scan stays a source after its connection has written the table. | A script that checks a table, inserts elsewhere, and then edits and drops the table, listed its own edit. |
 
 **Cost.** Each query that is no lookup takes a mutex of the node, and each written row updates a counter for each table that its connection has scanned; speed was not measured. More drops list rows: an import into a new table

@@ -15,4 +15,7 @@ renumbered or unmarked copy the refusal stays, because the row can be the conver
 
 **Cost.** A scan of the dropped table with one lookup per row, where the revert was refused before; not measured.
 
+**Recorded reads cannot lift it.** A node records [some reads that can have fed a write](drop-misses-copies-by-several-connections.md), but not their absence. A client that dumps the table from another node, or before a restart, and loads
+converted rows makes the script's commits and no read here. Allowing that revert would return its deleted row.
+
 `merge_revert_refused_for_unrelated_deletion.py` in `test/knownbugs` shows the first form.

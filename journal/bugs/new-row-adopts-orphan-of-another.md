@@ -17,8 +17,9 @@ that the deletion of their parent had seen.
 **Cost.** Without checks, a child's insert
 reads its parent if that table has tombstones. After `gc` has removed them all, such a child gets no mark and stays a conflict.
 
-**Open.** While the node's history is pending, it cannot tell whether the deletion had seen a child, and leaves that in a conflict (`pending_history_orphans_reloaded_child.py`, by the console tester, a model). Comparing the
-clocks instead would give the new row a late child with an earlier clock. Refusing the insert was an earlier bug. The deletion would have to store its version vector, or write each child that it leaves.
+**While history is pending,** or after `gc`, the log cannot tell whether the deletion had seen a child, which stayed in a conflict; the console tester, a model, found that. Comparing the clocks would give the new row a late child with an
+earlier clock. So each node's last deletion from a parent table without foreign key checks stores its version vector in a setting, of about 30 bytes a node (`TestReloadKeepsTheChildrenThatAPrunedDeletionHadSeen`). The children of its earlier
+such deletions still need the log.
 
 The open seeds 3592 of `TestRandomHistories`, 150006293 of the intent survey and 385 of the scoped comparison now pass. An adoption changed each history; their failures were not traced.
 

@@ -24,6 +24,7 @@ still name the shared table, and every rename would copy its table. So it must h
 **Next.** Replay can tell them apart, but would have to divide the stored rows by the creation that their author had seen. A version does not record that, and the rename that loses can change with
 each late commit. Every operation would have to name the creation, and keep that through collection and state sync. It was not built.
 
-**Mitigation.** The conflict of the second rename now says that the table has the rows of several nodes (`TestConflictOfASharedTemporaryNameSaysThatRowsAreMixed`). It does not name those rows.
+**Mitigation.** The conflict of the second rename says that the table or column has the rows of several nodes, and names up to 1,000 that the losing rename's node wrote (`TestConflictOfASharedTemporaryNameListsTheRowsOfTheLosingMigration`).
+Listing it scans the table.
 
 **Test.** `shared_temporary_name_merges_tables.py`, expected to fail.

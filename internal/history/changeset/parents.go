@@ -70,7 +70,7 @@ func (p *Plan) withholdDeletion(row rowHandle) ([]rowHandle, error) {
 
 // findParentsOfUnplannedChildren returns the deleted rows that a shown child outside the change set needs.
 func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context, isReplaced map[rowHandle]bool) ([]rowHandle, error) {
-	found := make([][]rowHandle, len(p.chunks))
+	found, orphans := make([][]rowHandle, len(p.chunks)), make([][]orphan, len(p.chunks))
 	holders := valueHolders{plan: p}
 	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) (err error) {
 		chunk := &p.chunks[index]
@@ -84,10 +84,11 @@ func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context, isReplaced ma
 					}
 				}
 			}
-			err = errors.Join(err, search.close())
+			orphans[index], err = append(orphans[index], search.orphans...), errors.Join(err, search.close())
 		}
 		return err
 	})
+	p.orphans = slices.Concat(orphans...)
 	return slices.Concat(found...), err
 }
 
@@ -99,6 +100,7 @@ type childSearch struct {
 	index      *store.IndexReader // nil before the first search
 	rows       *store.RowReaders
 	projection merge.Projection
+	orphans    []orphan
 }
 
 func (s *childSearch) close() error {
@@ -128,28 +130,42 @@ func (s *childSearch) hasUnplannedChild(parent *plannedRow, err *error) bool {
 	}
 	for childKey := range s.index.FindRows(reference) {
 		var names []parentName
-		if names, *err = s.listParents(childKey); *err != nil {
+		var isSeen bool
+		if names, isSeen, *err = s.listParents(childKey); *err != nil {
 			return false
-		} else if slices.ContainsFunc(names, func(name parentName) bool { return slices.Contains(parent.names, name) }) &&
-			(len(names) == 1 && names[0].value == "" || !s.holders.hasOtherHolder(nameByValue(s.key, string(reference)), err)) {
+		} else if !slices.ContainsFunc(names, func(name parentName) bool { return slices.Contains(parent.names, name) }) {
+			continue
+		}
+		needsIdentity := len(names) == 1 && names[0].value == ""
+		if needsIdentity && (!isSeen || !s.key.RefersToUniqueIndex()) || !s.holders.hasOtherHolder(nameByValue(s.key, string(reference)), err) {
 			return true
+		} else if needsIdentity {
+			s.orphans = append(s.orphans, orphan{s.key, reference, slices.Clone(childKey)})
 		}
 	}
 	return false
 }
 
-// listParents returns the parents that the child shown at childKey needs, unless the plan changes that child.
-func (s *childSearch) listParents(childKey []byte) ([]parentName, error) {
+// orphan is a child that the deletion of one of two rows with a UNIQUE value had seen. It stays in a foreign_key conflict, as it did for that author.
+type orphan struct {
+	key                 *schema.ForeignKey
+	reference, childKey []byte
+}
+
+// listParents returns the parents that the child shown at childKey needs, unless the plan changes that child. isSeen is
+// ChangeSet.HasSeen of its reference.
+func (s *childSearch) listParents(childKey []byte) (_ []parentName, isSeen bool, _ error) {
 	id, record, err := s.rows.GetShownRow(s.key.Child.ID, childKey)
 	if record == nil || s.plan.findRow(s.key.Child.ID, id) != nil {
-		return nil, err
+		return nil, false, err
 	}
 	child := record.SelectRow(id.Generation)
 	if s.plan.isOlderChild(s.key, child) {
-		return nil, nil
+		return nil, false, nil
 	}
 	values, err := s.projection.GetValues(s.key.Child, []byte(id.Key), child)
-	return appendParents(nil, s.key, []byte(id.Key), child, values), err
+	isSeen = s.plan.set.HasSeen != nil && s.plan.set.HasSeen(cascade.GetReferenceVersion(s.key, child).Dot)
+	return appendParents(nil, s.key, []byte(id.Key), child, values), isSeen, err
 }
 
 // valueHolders finds the rows that hold a referenced value after the change. It is safe for concurrent use.

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/derive"
 	"meshdb/internal/storage/store"
 )
 
@@ -52,6 +53,7 @@ type Plan struct {
 	operationBytes atomic.Int64
 	// planners holds those of the serial passes.
 	planners map[commit.TableID]*recordPlanner
+	orphans  []orphan
 }
 
 type plannedChunk struct {
@@ -182,6 +184,9 @@ func (p *Plan) AddTo(transaction *store.Transaction) (body []byte, _ error) {
 				return nil, err
 			}
 		}
+	}
+	for _, child := range p.orphans {
+		transaction.KeepConflict(child.key.Child, derive.GetForeignKeyConflict(child.key), child.reference, child.childKey)
 	}
 	return body, transaction.AddOperations(body, operationCount)
 }

@@ -224,6 +224,11 @@ func (r *reader) loadDetail(open *openConflict) error {
 		for _, dot := range change.ConcurrentCommits {
 			open.detail.Changes = append(open.detail.Changes, origin{Commit: dot, Node: r.view.GetNodeName(dot)})
 		}
+		if column, isMixed := change.FindMixedRegister(); isMixed {
+			rows, err := r.describeMixedRows(change, column)
+			open.detail.Reason += rows
+			return err
+		}
 		return nil
 	}
 	row, err := readRow(r.rows, open.Table, open.GetRowID())

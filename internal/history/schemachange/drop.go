@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"meshdb/internal/model/commit"
 	"meshdb/internal/model/merge"
 	"meshdb/internal/model/schema"
+	"meshdb/internal/storage/commitlog"
 	"meshdb/internal/storage/store"
 )
 
@@ -131,9 +133,19 @@ func (d *drop) newObjectCopy(record copyRecord) objectCopy {
 // hasRowsOlderThanTarget reports whether the dropped table had a row when the target of copied was created. Otherwise there was nothing to migrate.
 func (d *drop) hasRowsOlderThanTarget(copied Copy) (isOlder bool, _ error) {
 	_, creationClock := d.view.GetCatalog().GetCreation(copied.Target, copied.TargetColumn)
-	err := d.view.ScanRows(d.table.ID, func(_ []byte, record *merge.Record) error {
-		isOlder = isOlder || slices.ContainsFunc(record.GetPresence(), func(version merge.Version) bool { return version.Clock < creationClock || version.IsDeletion() })
-		return d.ctx.Err()
+	isOlderPresence := func(version merge.Version) bool {
+		return version.Column == commit.PresenceColumn && version.Clock < creationClock
+	}
+	err := d.view.ScanRows(d.table.ID, func(birthKey []byte, record *merge.Record) error {
+		if isOlder = isOlder || slices.ContainsFunc(record.GetPresence(), isOlderPresence); isOlder || !record.HasDeletion() {
+			return d.ctx.Err()
+		}
+		supersessions, err := d.rows.GetHistory(d.table.ID, birthKey, record)
+		isOlder = len(supersessions) == 0 || slices.ContainsFunc(supersessions, func(removed merge.Supersession) bool { return slices.ContainsFunc(removed.Versions, isOlderPresence) })
+		if errors.Is(err, commitlog.ErrHistoryPending) {
+			isOlder, err = true, nil
+		}
+		return err
 	})
 	return isOlder, err
 }

@@ -30,8 +30,8 @@ type Snapshot interface {
 	HasConflicts(table commit.TableID) bool
 	HasTombstones(table commit.TableID) bool
 	IsEmpty(table commit.TableID) bool
-	// HasSeen reports whether the commit later is known to depend on earlier.
-	HasSeen(later, earlier causal.Dot) (bool, error)
+	// HasSeen reports whether the commit later, which has deleted rows of table, is known to depend on earlier.
+	HasSeen(table commit.TableID, later, earlier causal.Dot) (bool, error)
 	// HasMarkedRows reports whether a row of table can have a tag, or another identity than the default for its key.
 	HasMarkedRows(table commit.TableID) bool
 }

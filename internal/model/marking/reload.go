@@ -26,7 +26,7 @@ func (m *marker) wasOrphanedKnowingly(reference referencedValue, child merge.Row
 		deletions, err := m.listDeletions(reference, identity)
 		for index := 0; index < len(deletions) && err == nil; index++ {
 			var hasSeen bool
-			if hasSeen, err = m.Snapshot.HasSeen(deletions[index], written.Dot); hasSeen {
+			if hasSeen, err = m.Snapshot.HasSeen(key.Parent.ID, deletions[index], written.Dot); hasSeen {
 				return true, err
 			}
 		}

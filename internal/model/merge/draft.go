@@ -158,6 +158,7 @@ func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
 // has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
+	versions = omitReplacedConversions(versions)
 	if len(versions) > 1 && slices.ContainsFunc(versions, func(version Version) bool { return version.isReserveCopy() }) {
 		versions = OmitReserveCopies(column, versions)
 		for index, version := range versions { // one that competes goes on competing

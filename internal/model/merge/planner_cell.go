@@ -56,6 +56,7 @@ func (p *Planner) replaceCell(column *schema.Column, values []Version, isDeleted
 	}
 	values, keepsVersions := p.applyReferences(column, values)
 	if !keepsVersions {
+		p.supersedeReplacedConversions(column)
 		p.supersedeExpected(column.ID)
 	}
 	if values[0].isOutcome() && p.stamp.Kind == commit.KindRevert { // its copy is no outcome, with which alone a reserve copy competes

@@ -212,11 +212,15 @@ func MayExposeSettledVersion(column, changed *schema.Column) bool {
 		(column.Policy != changed.Policy || column.Policy == schema.PolicyMax && !column.Type.Equals(changed.Type))
 }
 
-// exposesSettledVersion is MayExposeSettledVersion for the versions of the row.
+// exposesSettledVersion is MayExposeSettledVersion for the versions of the row. Under max, a version that does not fit is exposed by its conflict.
 func (r *Row) exposesSettledVersion(table *schema.Table, column, changed *schema.Column) bool {
 	if !MayExposeSettledVersion(column, changed) || len(r.getCurrentRegister(column)) < 2 {
 		return false
 	}
 	shown, exposed := r.FindShown(table, column), r.FindShown(table, changed)
-	return !HaveSameValue(column, exposed.Value, shown.Value) && !exposed.competesWith(column, shown)
+	isUnfitSettled := func(version Version) bool {
+		return version.GetID() != shown.GetID() && isUnfit(changed, version.Value) && !version.competesWith(column, shown)
+	}
+	return !HaveSameValue(column, exposed.Value, shown.Value) && !exposed.competesWith(column, shown) ||
+		changed.Policy == schema.PolicyMax && slices.ContainsFunc(r.getCurrentRegister(column), isUnfitSettled)
 }

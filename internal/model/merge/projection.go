@@ -64,7 +64,7 @@ func (p *Projection) setStoredValues(table *schema.Table, row *Row) {
 			shown = row.findShownIn(table, table.Columns[position], versions[start:end])
 		}
 		if shown != nil {
-			values[position] = coerce(table.Columns[position], shown.Value)
+			values[position] = coerce(table.Columns[position], shown.getLocalValue(table.Columns[position]))
 		}
 	}
 	for _, position := range table.TermPositions {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"meshdb/internal/model/causal"
@@ -105,6 +106,57 @@ func (m ReferenceMarks) withClock(clock causal.Clock) commit.Marks {
 
 func (m ReferenceMarks) replaceClock(subject uint32, clock causal.Clock) commit.Marks {
 	return commit.NewMarks(m.ReplaceSubject(subject, commit.Mark{Subject: subject, Identity: uint32(clock >> 32)}, commit.Mark{Subject: subject, Identity: uint32(clock)}))
+}
+
+// markConvertedValue returns the mark that names the value which v converts. It is equal on each node that converts that value.
+func (v *Version) markConvertedValue() commit.Mark {
+	identity := binary.BigEndian.AppendUint64(causal.AppendDot(make([]byte, 0, 40), v.Origin), uint64(v.getRankClock()))
+	return commit.Mark{Subject: conversionSubject, Identity: hashNonzero(identity)}
+}
+
+func (v *Version) isConversion() bool { return v.Kind == commit.KindSchema && v.hasClockMarks() }
+
+// isConversionReplacedBy reports whether v converts a value of which other has replaced another node's conversion.
+func (v *Version) isConversionReplacedBy(other *Version) bool {
+	return v.isConversion() && v.Generation == other.Generation && slices.Contains(other.getMarks(), v.markConvertedValue())
+}
+
+// omitReplacedConversions returns versions, which are in rank order, without the conversions that the first has replaced.
+func omitReplacedConversions(versions []Version) []Version {
+	if len(versions) < 2 || !versions[0].hasSubject(conversionSubject) {
+		return versions
+	}
+	return slices.DeleteFunc(slices.Clone(versions), func(version Version) bool { return version.isConversionReplacedBy(&versions[0]) })
+}
+
+// supersedeReplacedConversions keeps a conversion that the highest version of column has replaced from outlasting that version.
+func (p *Planner) supersedeReplacedConversions(column *schema.Column) {
+	if register := p.getCell(column); len(register) > 1 {
+		highest := register[0]
+		p.supersede(func(version *Version) bool {
+			return version.Column == column.ID && version.isConversionReplacedBy(&highest)
+		})
+	}
+}
+
+// markReplacedConversions applies to write, an update of column. It names the converted values that the update replaces, and those that the
+// replaced versions had named, so that it competes with no conversion by a node that has repeated the retype.
+func (b *writeBuilder) markReplacedConversions(column *schema.Column, write *commit.Write) {
+	if !column.MayHoldOtherTypes && column.Group == "" || !column.HasUpdateConflicts() || column.MayHaveTerms {
+		return
+	}
+	var replaced ReferenceMarks
+	for _, version := range b.row.getCurrentRegister(column) {
+		if slices.Contains(b.operation.Supersedes, version.GetReference()) {
+			if version.isConversion() {
+				replaced = append(replaced, version.markConvertedValue())
+			}
+			replaced = append(replaced, version.getMarks().SelectSubject(conversionSubject)...)
+		}
+	}
+	if len(replaced) > 0 {
+		write.Marks = ReferenceMarks(write.Marks.GetList()).withLatestMarks(conversionSubject, replaced)
+	}
 }
 
 // isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.

@@ -71,7 +71,7 @@ func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Vers
 // competesWith reports whether v and other, which column shows or ranks higher, are a conflict. Equal values are one if they belong to
 // different rows, or if one was computed from the cell's previous value: two decrements must not count once.
 func (v *Version) competesWith(column *schema.Column, other *Version) bool {
-	if v.isReserveCopy() && !other.isOutcome() {
+	if v.isReserveCopy() && !other.isOutcome() || column.HasUpdateConflicts() && v.isConversionReplacedBy(other) {
 		return false
 	} else if !column.HasUpdateConflicts() && v.Generation == other.Generation {
 		return !HaveSameValue(column, v.Value, other.Value) && (v.isOfOtherRow() != other.isOfOtherRow() || v.isUnsettledByPolicy(column, other))

@@ -246,6 +246,8 @@ func (r *Row) FindTotalOutOfRange(table *schema.Table, column *schema.Column) va
 func (r *Row) isUnfitBase(column *schema.Column, base *Version) bool {
 	if !column.MayHoldOtherTypes {
 		return false
+	} else if len(column.LocalRetypes) > 0 {
+		return isUnfit(column, base.getLocalValue(column))
 	}
 	total := r.GetTotal(column, base)
 	return isUnfit(column, total) && (slices.Equal(total, base.Value) || column.Type.FindExceededBound(total) == nil)

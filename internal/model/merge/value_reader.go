@@ -134,7 +134,7 @@ func (r *ValueReader) readRegisters(encoded []byte) (presence value.Value, gener
 		} else if position := r.table.GetPosition(id); position >= 0 && r.isSelected[position] {
 			switch column := r.table.Columns[position]; {
 			case annotation.Generation < generation:
-			case column.IsAddedToGroup || column.MayHaveTerms && !annotation.Marks.IsEmpty() || column.IsAdded && hasSeveralPresences:
+			case column.IsAddedToGroup || len(column.LocalRetypes) > 0 || column.MayHaveTerms && !annotation.Marks.IsEmpty() || column.IsAdded && hasSeveralPresences:
 				return nil, generation, true, nil
 			case id != previous:
 				values[position] = coerce(column, stored)

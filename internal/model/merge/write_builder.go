@@ -117,6 +117,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 				b.row.markBase(column, write)
 			}
 			b.markReplacedValues(column, write)
+			b.markReplacedConversions(column, write)
 			if hasChangeAt(column.KeyPositions, before, after) || b.keepsKeyGroupWrite(column) {
 				write.Marks = commit.NewMarks(ReferenceMarks(write.Marks.GetList()).ReplaceSubject(keyGroupSubject, markKeyGroup(b.table, after)))
 			}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -216,6 +217,12 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 		expected.Name = merged.Name // the author had not seen the column lose its name
 	}
 	err := merged.mergeAttributes(&expected, desired)
+	if err == nil && merged.DeclaredPolicy == PolicyMax && removesMaxByComment(&expected, desired) {
+		err = newError(ErrConcurrentChange, "column %s keeps the policy max; mesh_set_policy removes it", merged.Name)
+	}
+	if err != nil && column.isAddedTwice && !change.SeesRepeatedCreation && desired.Name != expected.Name && desired.Name != merged.Name {
+		err = mixedRowsError{fmt.Errorf("%w; several nodes had added this column, so %s has the values of all, and those for %s must be moved with SQL", err, merged.Name, desired.Name)}
+	}
 	if holder := t.findLiveColumn(merged.Name); holder != nil && holder != column && column.drop == nil {
 		err, merged.Name = newError(ErrColumnExists, "%s", merged.Name), column.Name
 	}
@@ -231,6 +238,9 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	column.mayHaveTerms = column.mayHaveTerms || desired.DeclaredPolicy == PolicySum
 	column.mayHoldReferences = column.mayHoldReferences || desired.DeclaredPolicy == PolicyLazy
 	previousType := column.Type
+	if !merged.Type.Equals(previousType) {
+		column.addLocalRetype(change)
+	}
 	column.ColumnDefinition = merged
 	column.addWrittenType(previousType)
 	column.addWrittenType(desired.Type)

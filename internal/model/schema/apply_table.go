@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -153,8 +154,8 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 	}
 	var merge attributeMerge
 	mergeAttribute(&merge, "name", &name, expected, tableName{change.Database, change.Name})
-	if err := merge.getError(); err != nil && table.isCreatedTwice {
-		return fmt.Errorf("%w; several nodes had created this table, so %s has the rows of all, and those for %s must be moved with SQL", err, table.name.name, change.Name)
+	if err := merge.getError(); err != nil && table.isCreatedTwice && !change.SeesRepeatedCreation {
+		return mixedRowsError{fmt.Errorf("%w; several nodes had created this table, so %s has the rows of all, and those for %s must be moved with SQL", err, table.name.name, change.Name)}
 	} else if name == table.name {
 		return err
 	}
@@ -163,6 +164,17 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 	}
 	e.closeConflicts(ErrTableExists, table.id, 0)
 	return e.claimTableName(table, name)
+}
+
+// mixedRowsError is the cause of a Conflict between two renames of a table or column that several nodes had created.
+type mixedRowsError struct{ error }
+
+func (e mixedRowsError) Unwrap() error { return e.error }
+
+// FindMixedRegister returns the column, or commit.PresenceColumn for a table, in which c has left the writes of two migrations.
+func (c *Conflict) FindMixedRegister() (_ commit.ColumnID, isMixed bool) {
+	_, isMixed = errors.AsType[mixedRowsError](c.cause)
+	return c.column, isMixed
 }
 
 func (o *TableOptions) mergeAttributes(merge *attributeMerge, expected, desired TableOptions) {

@@ -89,9 +89,10 @@ func (b *builtTable) buildColumns() {
 		column.MayHaveTerms = (source.mayHaveTerms || source.allowsOtherTypes) && column.IsStored && hasTermRegister(column.ID)
 		column.MayHoldReferences = source.mayHoldReferences && column.IsStored
 		b.MayHoldReferences = b.MayHoldReferences || column.MayHoldReferences || source.allowsOtherTypes
-		_, fits := column.Type.Coerce(source.fill)
-		column.Fill = column.Type.CoerceForDisplay(source.fill)
-		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault
+		column.LocalRetypes = source.localRetypes
+		column.WrittenFill, column.HasRowDefault = column.ApplyLocalRetypes(source.fill, 0), source.hasRowDefault
+		_, fits := column.Type.Coerce(column.WrittenFill)
+		column.Fill = column.Type.CoerceForDisplay(column.WrittenFill)
 		column.IsAdded = column.IsStored && column.ID&addedColumnBit != 0
 		column.HasFillConflict = !fits || source.hasRowDefault
 		if match := groupPattern.FindStringSubmatch(column.Comment); match != nil && column.IsStored {
@@ -219,6 +220,9 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 	for _, position := range positions {
 		column := t.Columns[position]
 		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.Policy == PolicyMax, column.generator.fingerprint)
+		for _, retype := range column.LocalRetypes {
+			parts = append(parts, retype.Mark, retype.isReverted)
+		}
 		if column.IsAddedToGroup {
 			parts = append(parts, "added to group")
 		}

@@ -118,6 +118,8 @@ type Column struct {
 	// WrittenFill is Fill under the type that the column was added with.
 	WrittenFill value.Value
 	// HasFillConflict is true if a row that shows Fill is in a schema conflict: WrittenFill does not fit the type, or
+	// LocalRetypes is in the order of replay.
+	LocalRetypes []LocalRetype
 	// HasRowDefault is true.
 	HasFillConflict bool
 	// HasRowDefault is true if the column was added with a default that differs between rows.

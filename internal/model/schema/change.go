@@ -119,6 +119,11 @@ type Change struct {
 	// PrefersSignedKey is set in a retype of an integer key column: if no type contains both it and a concurrent retype, the
 	// column becomes a signed BIGINT. Formats 1 and 2 lack it, and their rows can have keys that fit only the first type.
 	PrefersSignedKey bool `json:",omitzero"`
+	// SeesRepeatedCreation is set in a rename whose author knew that several nodes had created the table or column. Formats 1 to 4 lack it.
+	SeesRepeatedCreation bool `json:",omitzero"`
+	// ConvertsLocalRows is set in a LocalRetype, and RevertsLocalRetype in the revert of one. Formats 1 to 4 lack both.
+	ConvertsLocalRows  bool `json:",omitzero"`
+	RevertsLocalRetype bool `json:",omitzero"`
 
 	// Salt, unless zero, gives the table of CreateTable an ID that no equal statement gets. It is not stored.
 	Salt uint64 `json:"-"`

@@ -135,7 +135,9 @@ func (s *state) invertTableChange(table *tableState, change *Change) (Change, er
 			if order.After.ID != 0 {
 				order.After.Name = table.getColumnName(order.After.ID)
 			}
-			return ModifyColumn(table.id, column.id, table.showColumn(definition), order), err
+			inverse := ModifyColumn(table.id, column.id, table.showColumn(definition), order)
+			inverse.isInverse = true
+			return inverse, err
 		}
 	case KindCreateIndex:
 		return DropIndex(table.id, change.NewIndex.ID), nil

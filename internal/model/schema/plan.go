@@ -63,6 +63,7 @@ func (c *Change) getIdentity() Change {
 	identity.Reverted, identity.PrefersSignedKey, identity.FollowsUpgrade = Reverted{}, false, false
 	identity.SeenForeignKeys, identity.Predecessor, identity.Missed, identity.CopyMasks = nil, 0, nil, nil
 	identity.SeenObjects, identity.Replaces, identity.SeenReplacements, identity.Successors = nil, 0, nil, nil
+	identity.ConvertsLocalRows, identity.RevertsLocalRetype, identity.SeesRepeatedCreation = false, false, false
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject, identity.TriggerTable = c.NewObject.ID, nil, 0
 	}
@@ -252,7 +253,7 @@ func (p *planner) completeRenameTable(table *tableState) error {
 	if _, err := p.findTargetDatabase(); err != nil {
 		return err
 	}
-	change.Expected.Database, change.Expected.Name = table.name.database, table.name.name
+	change.Expected.Database, change.Expected.Name, change.SeesRepeatedCreation = table.name.database, table.name.name, table.isCreatedTwice
 	if name := (tableName{change.Database, change.Name}); !change.isInverse && p.findLiveTable(name) == nil && p.countHolders(name, table.id) > 0 {
 		return newError(ErrNotReplicable, "another table once had the name %s, and offline nodes may still write to it or repeat "+
 			"this migration: choose a new name, or change the table with ALTER TABLE", change.Name)

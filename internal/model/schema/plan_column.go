@@ -142,6 +142,8 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 	if err := getFirstError(table.completeColumn(&desired, &expected), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
+	table.completeLocalRetype(column, change)
+	change.SeesRepeatedCreation = column.isAddedTwice && desired.Name != expected.Name
 	change.PrefersSignedKey = table.isKeyColumn(column.id) && getBigint(desired.Type) != nil && !desired.Type.Equals(expected.Type)
 	if shown := p.catalog.Tables[table.id]; change.Order != (ColumnOrder{}) {
 		change.Expected.Order = ColumnOrder{First: true}

@@ -120,6 +120,12 @@ func (d *ColumnDefinition) mergePolicy(merge *attributeMerge, expected, desired 
 	}
 }
 
+// removesMaxByComment reports whether a change from expected to desired is one of formats 1 to 3 that removes PolicyMax. A change of a
+// later format declares that policy, which the comment then no longer removes.
+func removesMaxByComment(expected, desired *ColumnDefinition) bool {
+	return expected.DeclaredPolicy == "" && expected.getDeclaredPolicy() == PolicyMax && desired.getDeclaredPolicy() == ""
+}
+
 // SetPolicy returns the changes that give column, of table, a policy. There are none if it has declared that policy already.
 func SetPolicy(table *Table, column *Column, policy Policy) ([]Change, error) {
 	if err := getFirstError(policy.validate(), column.checkPolicy(policy)); err != nil || column.getDeclaredPolicy() == policy {

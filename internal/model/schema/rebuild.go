@@ -64,7 +64,7 @@ func needsColumnRebuild(before *Table, column *Column) bool {
 	old := before.Columns[position]
 	// Widening changes nothing, unless some value did not fit before.
 	isRetyped := !column.Type.Equals(old.Type) && (old.MayHoldOtherTypes || !column.Type.Contains(old.Type))
-	return isRetyped || column.NotNull != old.NotNull || column.Group != old.Group || column.Policy != old.Policy ||
+	return isRetyped || !hasSameLocalRetypes(column, old) || column.NotNull != old.NotNull || column.Group != old.Group || column.Policy != old.Policy ||
 		!column.HasUpdateConflicts() && column.OnUpdate.IsSet() != old.OnUpdate.IsSet() ||
 		!bytes.Equal(column.WrittenFill, old.WrittenFill) || column.HasFillConflict != old.HasFillConflict || column.IsAddedToGroup != old.IsAddedToGroup ||
 		column.Generated.IsSet() && (column.generator.fingerprint != old.generator.fingerprint || !column.Type.Equals(old.Type))

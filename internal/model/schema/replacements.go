@@ -1,12 +1,16 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
 
 // Equal creations of an index, constraint or stored object count once, so a drop removes one that it has not seen. That is right if both are the
 // same step of a migration. They are not if they replace different objects, and then the object stays.
+
+// noReplacedMember is the Change.Replaces of the first member with its name. Zero means that the format lacks the field.
+const noReplacedMember ID = 1
 
 // memberSummary is what this file needs of a member of any type.
 type memberSummary struct {
@@ -67,7 +71,7 @@ func (s *state) recordReplacements(change *Change) {
 				last = other
 			}
 		}
-		change.Replaces = last.id
+		change.Replaces = cmp.Or(last.id, noReplacedMember)
 	} else if change.Kind.isDrop() && change.Object != 0 {
 		change.SeenReplacements = []ID{}
 		for _, id := range append([]ID{change.Object}, change.Dependents...) {
@@ -82,7 +86,7 @@ func (s *state) recordReplacements(change *Change) {
 // findUnseenReplacement returns a creation that replaces another object than each one that a drop has seen, or nil.
 func (r *repetition) findUnseenReplacement() *appliedChange {
 	for index, creation := range r.replacements {
-		if len(r.seenReplacements) > 0 && !slices.Contains(r.seenReplacements, creation.Replaces) {
+		if len(r.seenReplacements) > 0 && creation.Replaces != noReplacedMember && !slices.Contains(r.seenReplacements, creation.Replaces) {
 			return &r.replacements[index]
 		}
 	}
@@ -98,7 +102,7 @@ func (e *editor) keepUnseenReplacement(change *Change) {
 	ids := []ID{change.getCreatedObject()}
 	if change.SeenReplacements != nil {
 		ids = append([]ID{change.Object}, change.Dependents...)
-	} else if change.Replaces == 0 {
+	} else if change.Replaces == 0 || change.Replaces == noReplacedMember {
 		return
 	}
 	for _, id := range ids {

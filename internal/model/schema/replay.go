@@ -115,6 +115,8 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	}
 	if change.Kind == KindCreateTable && e.tables[change.Table] != nil {
 		e.editTable(change.Table).isCreatedTwice = true
+	} else if change.Kind == KindAddColumn && e.findTableColumn(change.Table, change.Column) != nil {
+		e.editTable(change.Table).findColumn(change.Column).isAddedTwice = true
 	}
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||

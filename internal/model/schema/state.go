@@ -87,6 +87,8 @@ type columnState struct {
 	// keyWidth never decreases once the column has been AUTO_INCREMENT or has referred to such a one.
 	keyWidth     keyWidth
 	isWidenedKey bool
+	localRetypes []LocalRetype
+	isAddedTwice bool // as tableState.isCreatedTwice
 	dropState
 }
 

@@ -12,13 +12,18 @@ import (
 	"meshdb/internal/model/schema"
 )
 
-// traceDeletion precedes the deletion of a row of table; see schemachange.RecordDeletion.
+// traceDeletion precedes the deletion of a row of table; see schemachange.RecordDeletion and store.Transaction.RecordUncheckedDeletion.
 func (w rowWriter) traceDeletion(table *schema.Table) error {
 	transaction := w.transaction
 	if slices.Contains(transaction.Statement.deletedTables, table.ID) {
 		return nil
 	}
 	transaction.Statement.deletedTables = append(transaction.Statement.deletedTables, table.ID)
+	if !w.checksForeignKeys && len(table.ReferencedBy) > 0 {
+		if err := w.source.RecordUncheckedDeletion(table.ID); err != nil {
+			return err
+		}
+	}
 	return schemachange.RecordDeletion(w.source.Transaction, table.ID, transaction.editedTables, func() schemachange.Deletion {
 		if transaction.connectionID == 0 {
 			transaction.connectionID = rand.Uint64()>>16 + 1

@@ -52,6 +52,7 @@ func TestDropListsTheEditThatACopyBySeveralConnectionsMissed(t *testing.T) {
 		"busy node":             {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1), "user: SELECT * FROM rx", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
 		"ranges":                {[]string{createAmounts, readDoses + " WHERE id < 2", formatAmountInserts("writer", 1), readDoses + " WHERE id >= 2", formatAmountInserts("writer", 2, 3)}, dropDoseTable, false},
 		"column":                {[]string{addColumn, "reader: SELECT id, dose FROM rx", fillColumn}, dropDoseColumn, false},
+		"cleared source":        {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, "TRUNCATE rx;" + dropDoseTable, false},
 		"column into a table":   {[]string{createAmounts, readDoses, formatAmountInserts("writer", 1, 2, 3)}, dropDoseColumn, false},
 		"target with rows":      {[]string{createAmounts, formatAmountInserts("admin", 8, 9), readDoses, formatAmountInserts("reader", 1, 2, 3)}, dropDoseTable, true},
 		"older target":          {[]string{createAmounts, formatAmountInserts("admin", 9), "admin: DROP TABLE rx;" + doseSetup, readDoses, formatAmountInserts("reader", 1, 2)}, "TRUNCATE rx;" + dropDoseTable, true},
@@ -83,13 +84,17 @@ func TestDropAfterOrdinaryWorkOfSeveralConnectionsOpensNoConflict(t *testing.T) 
 		"requests":          {createAmounts, readDoses, formatAmountInserts("a", 1), readDoses, formatAmountInserts("b", 2), formatAmountInserts("c", 3), edit, dropColumn},
 		"pooled connection": {createAmounts, readDoses, formatAmountInserts("user", 1), edit, formatAmountInserts("user", 2, 3), dropTable},
 		"own edit":          {createAmounts, formatAmountInserts("admin", 9), "admin: SELECT * FROM rx;" + editDose, formatAmountInserts("admin", 1, 2), dropTable},
-		"own later edit":    {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), readDoses + ";" + editDose, dropTable},
-		"own deletion":      {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), "reader: DELETE FROM rx WHERE id = 1;" + dropDoseTable},
-		"later statement":   {createAmounts, formatAmountInserts("a", 9), readDoses, edit, "reader: " + copyDoseTable, formatAmountInserts("reader", 1), "reader: " + dropDoseTable},
-		"later scan":        {createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2), edit, readDoses, formatAmountInserts("reader", 3, 4), dropTable},
-		"reload of a dump":  {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: DROP TABLE notes;" + createNotes + ";" + dropDoseTable},
-		"load of a dump":    {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: CREATE DATABASE trial; USE trial;" + createNotes, dropTable},
-		"other backfill":    {"admin: " + createNotes + "; ALTER TABLE notes ADD n INT", readDoses, "admin: SELECT * FROM notes; UPDATE notes SET n = 5 WHERE id = 1; UPDATE notes SET n = 6 WHERE id = 2", edit, dropColumn},
+		"new database": {
+			"admin: DROP TABLE rx; CREATE TABLE rx (id INT PRIMARY KEY, drug TEXT, dose INT)", createAmounts, readDoses, formatAmountInserts("writer", 1),
+			"user: INSERT INTO rx VALUES (1, 'a', 5), (2, 'b', 6); DELETE FROM rx WHERE id = 2", dropColumn,
+		},
+		"own later edit":   {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), readDoses + ";" + editDose, dropTable},
+		"own deletion":     {createAmounts, formatAmountInserts("a", 9), readDoses, formatAmountInserts("reader", 1, 2), "reader: DELETE FROM rx WHERE id = 1;" + dropDoseTable},
+		"later statement":  {createAmounts, formatAmountInserts("a", 9), readDoses, edit, "reader: " + copyDoseTable, formatAmountInserts("reader", 1), "reader: " + dropDoseTable},
+		"later scan":       {createAmounts, formatAmountInserts("admin", 9), readDoses, formatAmountInserts("reader", 1, 2), edit, readDoses, formatAmountInserts("reader", 3, 4), dropTable},
+		"reload of a dump": {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: DROP TABLE notes;" + createNotes + ";" + dropDoseTable},
+		"load of a dump":   {"admin: " + createNotes, readDoses + "; SELECT * FROM notes", edit, "loader: CREATE DATABASE trial; USE trial;" + createNotes, dropTable},
+		"other backfill":   {"admin: " + createNotes + "; ALTER TABLE notes ADD n INT", readDoses, "admin: SELECT * FROM notes; UPDATE notes SET n = 5 WHERE id = 1; UPDATE notes SET n = 6 WHERE id = 2", edit, dropColumn},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,10 @@
 package engine
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestConstraintThatIsAddedAgainKeepsItsConflicts(t *testing.T) {
 	const table = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, note TEXT); INSERT INTO t VALUES (1, 1, 1, ''), (2, 2, 1, ''); REPLACE INTO t VALUES (1, 1, 1, ''); ALTER TABLE t "
@@ -69,4 +73,29 @@ func TestConflictOfASharedTemporaryNameSaysThatRowsAreMixed(t *testing.T) {
 	node.root.requireRows(list, "1")
 	node, _ = mergeScripts(t, create+doseSetup, "RENAME TABLE tmp TO heights", "RENAME TABLE tmp TO weights")
 	node.root.requireRows(list, "0")
+}
+
+func TestConflictOfASharedTemporaryNameListsTheRowsOfTheLosingMigration(t *testing.T) {
+	const list = "SELECT SUBSTRING_INDEX(detail->>'$.reason', '; ', -1) FROM mesh_conflicts WHERE kind = 'schema'"
+	for _, migration := range []string{
+		"CREATE TABLE tmp (id INT PRIMARY KEY); INSERT INTO tmp SELECT id FROM rx WHERE id %s; RENAME TABLE tmp TO %s",
+		"ALTER TABLE rx ADD tmp INT; UPDATE rx SET tmp = 70 WHERE id %s; ALTER TABLE rx RENAME COLUMN tmp TO %s",
+	} {
+		node, peer := mergeScripts(t, doseSetup, fmt.Sprintf(migration, "= 1", "heights"), fmt.Sprintf(migration, "> 1", "weights"))
+		expected := "from laptop are the rows [2], [3]"
+		if strings.Contains(node.root.execute("SELECT detail->>'$.statement' FROM mesh_conflicts")[0], "heights") {
+			expected = "from server are the rows [1]"
+		}
+		node.root.requireRows(list, expected)
+		peer.root.requireRows(list, expected)
+	}
+}
+
+func TestViewThatAMergeOmittedCanBeCreatedAgain(t *testing.T) {
+	const first, second = "CREATE OR REPLACE VIEW v AS SELECT 1;", "CREATE OR REPLACE VIEW v AS SELECT 2;"
+	const onBranch = "CALL mesh_branch('b'); USE `main@b`;" + first + second + "USE main; CALL mesh_merge('b');" + first + "SELECT 1"
+	for _, scripts := range [][2]string{{onBranch, first + second + "SELECT 1"}, {first + second + "SELECT 1", onBranch}} {
+		node, _ := mergeScripts(t, doseSetup, scripts[0], scripts[1])
+		node.root.requireRows("SELECT * FROM v", "1")
+	}
 }

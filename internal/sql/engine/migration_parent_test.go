@@ -125,3 +125,34 @@ func TestCopyIsNoParentForTheChildOfACollidingInsert(t *testing.T) {
 	node.syncWith(peer)
 	node.root.requireRows(listConflicts)
 }
+
+func TestMergeDeletesADuplicateWhoseChildItsBranchHadSeen(t *testing.T) {
+	for _, action := range []string{"RESTRICT", "CASCADE", "SET NULL"} {
+		setup := "CREATE TABLE p (id INT PRIMARY KEY, chart INT UNIQUE); CREATE TABLE v (id INT PRIMARY KEY, chart INT, note TEXT, FOREIGN KEY (chart) REFERENCES p (chart) ON DELETE " + action + ")"
+		const left, right = "INSERT INTO p VALUES (1, 7); INSERT INTO v VALUES (10, 7, '')", "INSERT INTO p VALUES (2, 7)"
+		const deleteFirst, merge, listParents = "CALL mesh_branch('b'); DELETE FROM `main@b`.p WHERE id = 1;", "CALL mesh_merge('b');", "SELECT id FROM p ORDER BY id"
+		for _, refresh := range []string{"", "CALL mesh_branch_refresh('b');"} {
+			node, _ := mergeScripts(t, setup, left, right)
+			node.root.requireRows(deleteFirst+refresh+merge+listParents, "2")
+			node.root.requireRows(listBrokenKeys, "v [10]")
+			node.root.requireRows("CALL mesh_revert(mesh_last_commit());"+listParents, "1", "2")
+			node.root.requireRows(listBrokenKeys)
+		}
+		// The deletion is withheld if the other row has gone.
+		node, _ := mergeScripts(t, setup, left, right)
+		node.root.requireRows(deleteFirst+"DELETE FROM p WHERE id = 2;"+merge+listParents, "1")
+	}
+}
+
+func TestReloadKeepsTheChildrenThatAPrunedDeletionHadSeen(t *testing.T) {
+	for visitsArriveFirst, expected := range map[bool][]string{true: nil, false: {"v [1]"}} {
+		node, peer := mergeScripts(t, visitSetup, "SELECT 1", "SELECT 1")
+		if peer.root.execute("INSERT INTO v VALUES (1, 1)"); visitsArriveFirst {
+			node.syncWith(peer)
+		}
+		node.root.execute("SET foreign_key_checks = 0; DELETE FROM p")
+		node.syncWith(peer)
+		node.node.CollectAll()
+		node.root.requireRows("INSERT INTO p VALUES (1, 'Ada');"+listBrokenKeys, expected...)
+	}
+}

@@ -22,6 +22,13 @@ const maxLargeCommitWorkerCount = 6
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
 // take much memory, they go to spilled, to which the log's encoder adds tables until waitForEncoder returns.
 func (j *mergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
+	if err := j.foldLocalOperations(local, spilled, waitForEncoder); err != nil || local.commit.Kind != commit.KindSchema || local.commit.OperationCount == 0 {
+		return err
+	}
+	return j.Result.RecountOpened(j.Base.state)
+}
+
+func (j *mergeJob) foldLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
 	stepBytes := j.Store.options.StepBytes
 	isLarge := func(part *localCommit) bool {
 		return part.spilled != nil || max(len(part.commit.Body), part.rowBytes) > stepBytes

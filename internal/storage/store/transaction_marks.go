@@ -23,16 +23,18 @@ type markingSnapshot struct {
 	ancestors map[causal.Dot]*causal.CommitSet
 }
 
-func (s markingSnapshot) HasSeen(later, earlier causal.Dot) (_ bool, err error) {
+func (s markingSnapshot) HasSeen(table commit.TableID, later, earlier causal.Dot) (_ bool, err error) {
 	if s.IsOnPath(earlier, later) {
 		return true, nil
 	} else if s.ancestors[later] == nil {
 		s.ancestors[later], err = s.FindAncestors(s.Store.lifetime, later, causal.Dot{Epoch: later.Epoch, Sequence: later.Sequence + 1})
 	}
-	if errors.Is(err, commitlog.ErrHistoryPending) { // the set then has the ancestors up to the gap
-		err = nil
+	if err != nil && !errors.Is(err, commitlog.ErrHistoryPending) { // the set then has the ancestors up to the gap
+		return false, err
+	} else if s.ancestors[later].Covers(earlier) {
+		return true, nil
 	}
-	return s.ancestors[later].Covers(earlier), err
+	return s.hasUncheckedDeletionSeen(table, later, earlier)
 }
 
 func (s markingSnapshot) HasConflicts(table commit.TableID) bool {

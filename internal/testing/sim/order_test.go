@@ -21,19 +21,27 @@ func TestDeliveryOrder(t *testing.T) {
 		"schema change", "refused foreign_key break", "refused unique break", "refused check break",
 		"update conflict", "delete conflict", "foreign_key conflict", "unique conflict", "check conflict", "schema conflict",
 	}
-	runSeeds(t, 8, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
-		c := newCluster(t, seed, 3, workload.Clinic)
-		for range 60 {
-			makeConcurrentCommit(chooseItem(c.random, c.nodes...))
-		}
-		written := maps.Clone(c.coverage)
-		for _, name := range []string{"reader1", "reader2"} {
-			c.addNode(name, vfs.NewCrashableMem()).deliverInRandomOrder(written, false)
-		}
-		c.addNode("writer", vfs.NewCrashableMem()).deliverInRandomOrder(written, true)
-		c.countConflictKinds()
-		return c.paths
-	})
+	runSeeds(t, 8, expectedPaths, runDeliveryOrders)
+}
+
+// TestDeliveryOrderRegressions replays a history in which a foreign key moves under a child that is in a conflict.
+func TestDeliveryOrderRegressions(t *testing.T) {
+	t.Parallel()
+	runDeliveryOrders(t, 1053)
+}
+
+func runDeliveryOrders(t testing.TB, seed uint64) PathCounts {
+	c := newCluster(t, seed, 3, workload.Clinic)
+	for range 60 {
+		makeConcurrentCommit(chooseItem(c.random, c.nodes...))
+	}
+	written := maps.Clone(c.coverage)
+	for _, name := range []string{"reader1", "reader2"} {
+		c.addNode(name, vfs.NewCrashableMem()).deliverInRandomOrder(written, false)
+	}
+	c.addNode("writer", vfs.NewCrashableMem()).deliverInRandomOrder(written, true)
+	c.countConflictKinds()
+	return c.paths
 }
 
 func makeConcurrentCommit(n *node) {

@@ -217,7 +217,7 @@ func (r *replica) changeSchema() {
 				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
 					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
 			}
-			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || isFormerOrphan(after, opened),
+			require.True(r.t, isDropped && (wasInConflict || isUnseen) || isChildOfReusedKey(before, after, opened) || isFormerOrphan(after, opened) || isOrphanOfFormerParent(before, after, opened),
 				"commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
@@ -241,6 +241,17 @@ func isFormerOrphan(after *reference.State, opened reference.Conflict) bool {
 	return key != nil && key.PreviousDropClock != 0 && !slices.ContainsFunc(key.Columns, func(column schema.ColumnReference) bool {
 		register := after.Versions[opened.Row][column.ID]
 		return len(register) > 0 && register[0].Writer.Clock > key.PreviousDropClock
+	})
+}
+
+// isOrphanOfFormerParent reports whether opened is the conflict of a foreign key that after has moved, and the child had one with the same
+// value under the former parent table.
+func isOrphanOfFormerParent(before, after *reference.State, opened reference.Conflict) bool {
+	key := findForeignKey(after, opened)
+	return key != nil && key.HasMoved() && slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool {
+		former := findForeignKey(before, open)
+		return former != nil && open.Row == opened.Row && open.Value == opened.Value && former.HasSameColumns(key) &&
+			former.Parent != nil && former.Parent.ID == key.FormerTargets[len(key.FormerTargets)-1].Table
 	})
 }
 

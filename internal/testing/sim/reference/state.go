@@ -7,9 +7,12 @@ package reference
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/base/wire"
 	"meshdb/internal/model/causal"
@@ -258,8 +261,16 @@ func (r Row) isLosing(table *schema.Table, column *schema.Column, version Versio
 	return shown == nil || competes(column, version, *shown) || escapesPolicy(column, version, *shown)
 }
 
+// isReplacedConversion reports whether a retype wrote converted, and edit names its value as replaced.
+func isReplacedConversion(converted, edit Version) bool {
+	const conversionSubject = 1<<32 - 17
+	identity := xxhash.Sum64(binary.BigEndian.AppendUint64(causal.AppendDot(nil, converted.Origin), uint64(converted.getClock())))
+	return converted.Writer.Kind == commit.KindSchema && len(listIdentities(converted, contentSubject)) == 2 && converted.Generation == edit.Generation &&
+		slices.Contains(listIdentities(edit, conversionSubject), max(1, uint32(identity)))
+}
+
 func competes(column *schema.Column, left, right Version) bool {
-	return column.HasUpdateConflicts() && (!left.isReserveCopy() || right.isOutcome()) && (!haveSameValue(column, left.Value, right.Value) || getSeenAmount(left).Subtract(getSeenAmount(right)).GetSign() != 0 ||
+	return column.HasUpdateConflicts() && !isReplacedConversion(left, right) && (!left.isReserveCopy() || right.isOutcome()) && (!haveSameValue(column, left.Value, right.Value) || getSeenAmount(left).Subtract(getSeenAmount(right)).GetSign() != 0 ||
 		(left.IsComputed || right.IsComputed) && cmp.Or(left.Origin, left.ID.Dot) != cmp.Or(right.Origin, right.ID.Dot))
 }
 

@@ -1,4 +1,4 @@
-"""Two nodes run the same two retypes, and one then edits a row and deletes another. The other's conversions conflict with both.
+"""Two nodes run the same two retypes, and one then edits a row and deletes another. The other's conversion conflicts with the deletion.
 
 With CASE_CONTROL=1, only one node runs the migration.
 """
